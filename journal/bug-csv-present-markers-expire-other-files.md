@@ -10,6 +10,6 @@
 
 **Rejected.** Writing no markers after the payments would leave a new row without them whenever its file also has an expired row.
 
-**Cost.** An expired row gets no markers when it is submitted again.
+**Cost.** An expired row got no markers when it was submitted again. [A later fix](bug-csv-late-markers-paid-twice.md) writes all markers before the payments.
 
 **Test.** `pay_other_file_after_markers_of_an_appended_row_have_expired`.

@@ -8,6 +8,6 @@
 
 **Failed attempt.** The markers were written after the payments, under the present date. Their expiry [made other files `too_old`](bug-csv-present-markers-expire-other-files.md), so this was undone.
 
-**Open.** Any date that the ledger accepts for such a marker is later than its row's, and raises the horizon on expiry.
+**Fix.** They have [the earliest date that the ledger accepts](bug-csv-late-markers-paid-twice.md), so their expiry raises the horizon by 1 µs.
 
-**Test.** `add_markers_when_an_expired_row_is_submitted_again`, an expected failure.
+**Test.** `add_markers_when_an_expired_row_is_submitted_again`.

@@ -1,6 +1,7 @@
 //! Executes any number of operations in order, and classifies what the bank knows about each.
 
 mod batch;
+mod markers;
 mod window;
 
 use std::collections::{HashMap, VecDeque};
@@ -12,6 +13,7 @@ use heronfield_protocol::{Detail, Operation, Outcome, ResultCode, StoredWrite, T
 use serde::Serialize;
 
 use self::batch::PendingBatch;
+pub(crate) use self::markers::{Marker, write_markers};
 use self::window::RequestWindow;
 use crate::id_index::IndexedClient;
 
@@ -95,6 +97,8 @@ pub fn get_first_created_at(answer: &CallResult) -> Option<Timestamp> {
 /// again if it overtook that. Nothing is executed after an operation that stays unanswered or throttled;
 /// the remaining operations share its error, unless the ledger has answered them. A request that times out
 /// behind another, or with over 256 operations, is first sent again in parts, so an outage can take three timeouts.
+///
+/// A request without a write has no marker, and is answered before the next one is sent.
 ///
 /// A `RequireWrite` is repeated like a throttled operation while its write has no outcome. A query or
 /// a `RequireIndex` beside other operations fails the call with `NotSent`.

@@ -226,9 +226,8 @@ pub(crate) async fn look_up_ids(
 
 /// Fails at an error other than `too_old`.
 ///
-/// A marker that orders the requests would have the present date, and on expiry make the unsent
-/// payments `too_old`.
-pub(crate) async fn execute_unordered(
+/// Ordered look-ups would have only one request in flight.
+async fn execute_unordered(
     client: &IndexedClient,
     operations: &[Operation<'_>],
 ) -> Result<Vec<CallResult>, ClientError> {

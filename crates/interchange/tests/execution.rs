@@ -6,9 +6,9 @@ mod mock_cluster;
 
 use std::time::Duration;
 
-use heronfield_client::{Client, Limits};
+use heronfield_client::{Client, Limits, WriteId};
 use heronfield_interchange::execution::execute_in_order;
-use heronfield_protocol::{AccountId, Operation};
+use heronfield_protocol::{AccountId, Command, Operation};
 
 use self::mock_cluster::{Behavior, MockCluster};
 
@@ -20,7 +20,10 @@ async fn read_accounts(behavior: Behavior, account_count: u64) -> Vec<u64> {
         ..Limits::default()
     };
     let client = Client::connect_with_limits(&cluster.config, limits).unwrap();
-    let reads = Vec::from_iter((0..account_count).map(|id| Operation::GetAccount(AccountId(id))));
+    let mut reads =
+        Vec::from_iter((0..account_count).map(|id| Operation::GetAccount(AccountId(id))));
+    // Only a request with a write is pipelined. The mock answers a write like the read of account 0.
+    reads[0] = WriteId::generate_unique().build_write(Command::Marker);
     let answers = execute_in_order(&client, &reads, |_| {}).await;
     assert_eq!(answers.len(), reads.len());
     Vec::from_iter(answers.iter().flatten().map(|outcome| outcome.sequence))

@@ -166,12 +166,6 @@ async fn submit_csv(
             let progress = start_item_progress("Submitting", rows.len() as u64);
             let report_progress = |count| progress.set_position(count as u64);
             let mut answers = file.submit_checked_rows(client, report_progress).await;
-            if !file.write_missing_markers(client, &answers).await {
-                output.print_message(format_args!(
-                    "warning: some ids of {name} have no marker, and would be paid again without their \
-                     diacritics; submit the unchanged file again"
-                ));
-            }
             file.resolve_reencoded_conflicts(client, &mut answers).await;
             answers
         }

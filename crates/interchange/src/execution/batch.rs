@@ -13,6 +13,7 @@ use heronfield_protocol::request::{
 use heronfield_protocol::{Command, Compact, Operation, OperationId, ResultCode, Timestamp};
 
 use super::get_result_code;
+use super::markers::generate_undated_id;
 use crate::id_index::IndexedClient;
 
 /// Above the encoded size of a `RequireIndex`.
@@ -96,7 +97,9 @@ impl<'a> PendingBatch<'a> {
         }
         let is_followed =
             operations.len() < unsent.len() && !operations.last().is_some_and(is_write_requirement);
-        let marker = is_followed.then(WriteId::generate_unique);
+        let marker = is_followed
+            .then(|| generate_marker_id(operations))
+            .flatten();
         let marker_write = marker.map(|marker| marker.build_write(Command::Marker));
         let mut request = Vec::with_capacity(operations.len() + 1 + ORDERING_OPERATION_COUNT);
         match &search {
@@ -180,6 +183,19 @@ impl<'a> PendingBatch<'a> {
         }
         (answers, has_overtaken)
     }
+}
+
+/// Dates the marker that follows `operations` like the latest of their writes, so that its expiry raises the
+/// bank's horizon no further than theirs. If that date is `too_old`, the next request is skipped and sent again.
+fn generate_marker_id(operations: &[Operation<'_>]) -> Option<WriteId> {
+    let dates = operations.iter().filter_map(|operation| match operation {
+        Operation::Write(write) => Some(write.created_at),
+        _ => None,
+    });
+    Some(WriteId {
+        created_at: dates.max()?.min(Timestamp::read_clock()),
+        id: generate_undated_id(),
+    })
 }
 
 fn is_write_requirement(operation: &Operation<'_>) -> bool {

@@ -5,13 +5,12 @@
 
 use heronfield_client::CallResult;
 use heronfield_protocol::{
-    Amount, Command, Currency, Digest, Operation, OperationId, ResultCode, StoredWrite,
-    TermsDigest, Timestamp,
+    Amount, Currency, Digest, OperationId, ResultCode, StoredWrite, TermsDigest, Timestamp,
 };
 
 use super::fingerprints::{add_fingerprint, hash_amount};
 use super::{OriginalTerms, Payment, Transaction, TransactionStatus};
-use crate::execution::{get_result_code, get_stored_write};
+use crate::execution::{Marker, get_result_code, get_stored_write, write_markers};
 use crate::id_index::IndexedClient;
 use crate::identity::convert_to_id;
 
@@ -32,13 +31,19 @@ fn hash_terms(digest: &TermsDigest, amount: Amount, currency: Currency) -> Terms
     ])
 }
 
-fn build_marker(id: OperationId, payment: &Payment, now: Timestamp) -> Operation<'static> {
+fn build_marker(id: OperationId, payment: &Payment) -> Marker {
     let digest = add_fingerprint(
         hash_terms(&payment.terms_digest, payment.amount, payment.currency),
         &payment.terms_digest,
         hash_amount(payment.amount, payment.currency),
     );
-    Operation::build_write(id, now, Command::Marker).with_terms_digest(Some(digest))
+    (id, Some(digest))
+}
+
+/// Returns the earliest date of a payment among `transactions`.
+pub(super) fn find_min_payment_date(transactions: &[Transaction]) -> Timestamp {
+    let payments = (transactions.iter()).filter(|transaction| transaction.get_payment().is_some());
+    (payments.map(|payment| payment.created_at).min()).unwrap_or_default()
 }
 
 /// Writes the markers of the refused payments whose look-ups in `answers` found nothing. Returns the
@@ -61,16 +66,17 @@ pub(super) async fn record_refusals(
             Some((index, transaction.get_payment().filter(|_| needs_marker)?))
         },
     ));
-    let now = Timestamp::read_clock();
+    let min_payment_date = find_min_payment_date(transactions);
     for slot_index in 0..SLOT_COUNT {
         let markers = Vec::from_iter(refusals.iter().map(|&(index, payment)| {
             build_marker(
                 derive_refusal_id(transactions[index].id, slot_index),
                 payment,
-                now,
             )
         }));
-        let mut marker_answers = client.execute_in_order(&markers, |_| {}).await.into_iter();
+        let mut marker_answers = write_markers(client, &markers, min_payment_date)
+            .await
+            .into_iter();
         refusals.retain(|&(index, _)| {
             let answer = marker_answers.next().expect("each marker has an answer");
             if answer.is_err() {

@@ -7,13 +7,14 @@ use std::collections::BTreeSet;
 
 use heronfield_client::CallResult;
 use heronfield_protocol::{
-    Amount, Command, Digest, Operation, OperationId, ResultCode, StoredWrite, TermsDigest,
-    Timestamp,
+    Amount, Digest, Operation, OperationId, ResultCode, StoredWrite, TermsDigest, Timestamp,
 };
 
-use super::refused_ids::{SLOT_COUNT, derive_refusal_id, matches_other_refusal};
+use super::refused_ids::{
+    SLOT_COUNT, derive_refusal_id, find_min_payment_date, matches_other_refusal,
+};
 use super::{Instruction, OriginalTerms, Transaction, TransactionStatus};
-use crate::execution::{WriteStatus, get_result_code, get_stored_write};
+use crate::execution::{WriteStatus, get_result_code, get_stored_write, write_markers};
 use crate::id_index::IndexedClient;
 use crate::identity::convert_to_id;
 
@@ -73,8 +74,7 @@ pub(super) async fn record_reused_ids(
             || (status.is_refused && get_stored_write(&answers[index]).is_some())
             || unrecorded_indexes.binary_search(&index).is_ok()
     };
-    let now = Timestamp::read_clock();
-    let build_marker = |id| Operation::build_write(id, now, Command::Marker);
+    let build_marker = |id| (id, None);
     let (mut markers, mut repeat_ids) = (Vec::new(), BTreeSet::new());
     for (index, (transaction, status)) in transactions.iter().zip(&*statuses).enumerate() {
         let Some(payment) = transaction.get_payment() else {
@@ -93,15 +93,15 @@ pub(super) async fn record_reused_ids(
                 }
             }
         } else if status.repeat_of.is_some() {
-            let marker = build_marker(derive_fingerprints_id(transaction));
-            markers.push(marker.with_terms_digest(Some(payment.terms_digest.clone())));
+            let digest = Some(payment.terms_digest.clone());
+            markers.push((derive_fingerprints_id(transaction), digest));
             repeat_ids.insert(derive_repeat_id(transaction));
         }
     }
     if (statuses.iter()).all(|status| status.status != WriteStatus::Unknown) {
         markers.extend(repeat_ids.into_iter().map(build_marker));
     }
-    let marker_answers = client.execute_in_order(&markers, |_| {}).await;
+    let marker_answers = write_markers(client, &markers, find_min_payment_date(transactions)).await;
     if let Some(failure) = marker_answers.iter().find(|answer| answer.is_err()) {
         for (index, (transaction, status)) in transactions.iter().zip(statuses).enumerate() {
             if transaction.get_payment().is_some() && is_conflict(index, status) {

@@ -118,8 +118,6 @@ pub struct TransferFile {
     non_ascii_id_indexes: Vec<usize>,
     /// The answer to each new id, if the id index could not answer [`Self::check_simplified_ids`].
     new_id_error: Option<ClientError>,
-    /// Whether a marker of [`Self::check_simplified_ids`] was `too_old`.
-    has_missing_markers: bool,
     errors: FileErrors,
 }
 

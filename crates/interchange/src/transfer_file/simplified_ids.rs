@@ -7,17 +7,15 @@
 use std::collections::{BTreeMap, HashSet};
 
 use heronfield_client::{CallResult, ClientError};
-use heronfield_protocol::{
-    Command, Digest, Operation, OperationId, ResultCode, StoredWrite, TermsDigest, Timestamp,
-};
+use heronfield_protocol::{Digest, Operation, OperationId, ResultCode, StoredWrite, TermsDigest};
 
 use super::{RowAmount, TransferFile, TransferRow, submit_rows};
-use crate::execution::get_stored_write;
+use crate::execution::{get_result_code, get_stored_write, write_markers};
 use crate::id_index::IndexedClient;
 use crate::identity::{
     convert_to_id, derive_id, list_simplified_spellings, may_be_simplified, simplify_spelling,
 };
-use crate::reencoded_ids::{execute_unordered, look_up_ids};
+use crate::reencoded_ids::look_up_ids;
 use crate::table::TableError;
 use crate::text::Quoted;
 
@@ -86,7 +84,7 @@ impl TransferFile {
         client: &IndexedClient,
     ) -> Result<(), ClientError> {
         let result = match self.refuse_respelled_ids(client).await {
-            Ok(()) if self.get_errors().is_none() => self.write_initial_markers(client).await,
+            Ok(()) if self.get_errors().is_none() => self.write_row_markers(client).await,
             result => result,
         };
         match result {
@@ -183,49 +181,21 @@ impl TransferFile {
         Ok(())
     }
 
-    /// The markers are dated before every row, so that their expiry makes none `too_old`.
-    async fn write_initial_markers(&mut self, client: &IndexedClient) -> Result<(), ClientError> {
-        let min_created_at = self.rows.iter().map(|row| row.created_at.0).min();
-        let created_at = Timestamp(min_created_at.unwrap_or(0).saturating_sub(1));
-        self.has_missing_markers =
-            !write_markers(client, self.iterate_non_ascii_rows(), |_| created_at).await?;
+    /// A marker is `id_conflict` if another spelling wrote it first, and stays `too_old` if only its id is known.
+    async fn write_row_markers(&self, client: &IndexedClient) -> Result<(), ClientError> {
+        let min_created_at = (self.rows.iter().map(|row| row.created_at).min()).unwrap_or_default();
+        for rows in Vec::from_iter(self.iterate_non_ascii_rows()).chunks(CHUNK_ROW_COUNT) {
+            let markers = Vec::from_iter(rows.iter().flat_map(|row| {
+                (list_simplified_spellings(&row.source_id).into_iter()).filter_map(|spelling| {
+                    Some((row.derive_marker_id(&spelling)?, Some(row.hash_source_id())))
+                })
+            }));
+            for answer in write_markers(client, &markers, min_created_at).await {
+                if get_result_code(&answer) != Some(ResultCode::TooOld) {
+                    answer?;
+                }
+            }
+        }
         Ok(())
     }
-
-    /// If a marker was `too_old`, writes those of the rows that have an outcome in `answers` under each
-    /// row's `created_at`, which is safe only after the payments. A later date would make other files `too_old`
-    /// on expiry, so an expired row gets none. Returns `false` at any other error.
-    pub async fn write_missing_markers(
-        &self,
-        client: &IndexedClient,
-        answers: &[CallResult],
-    ) -> bool {
-        let indexes = (self.non_ascii_id_indexes.iter()).filter(|&&index| answers[index].is_ok());
-        let rows = Vec::from_iter(indexes.map(|&index| &self.rows[index]));
-        !self.has_missing_markers
-            || write_markers(client, rows, |row| row.created_at)
-                .await
-                .is_ok()
-    }
-}
-
-/// Returns whether no marker was `too_old`. One is `id_conflict` if another spelling wrote it first.
-async fn write_markers(
-    client: &IndexedClient,
-    rows: impl IntoIterator<Item = &TransferRow>,
-    get_created_at: impl Fn(&TransferRow) -> Timestamp,
-) -> Result<bool, ClientError> {
-    let (rows, mut is_complete) = (Vec::from_iter(rows), true);
-    for rows in rows.chunks(CHUNK_ROW_COUNT) {
-        let markers = Vec::from_iter(rows.iter().flat_map(|&row| {
-            let created_at = get_created_at(row);
-            (list_simplified_spellings(&row.source_id).into_iter()).filter_map(move |spelling| {
-                let id = row.derive_marker_id(&spelling)?;
-                let marker = Operation::build_write(id, created_at, Command::Marker);
-                Some(marker.with_terms_digest(Some(row.hash_source_id())))
-            })
-        }));
-        is_complete &= (execute_unordered(client, &markers).await?.iter()).all(Result::is_ok);
-    }
-    Ok(is_complete)
 }

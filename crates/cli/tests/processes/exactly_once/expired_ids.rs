@@ -4,11 +4,12 @@ use std::fmt::Write;
 use std::fs;
 
 use heronfield_client::WriteId;
+use heronfield_interchange::execution::execute_in_order;
 use heronfield_interchange::id_index::IndexedClient;
 use heronfield_interchange::identity::derive_id;
 use heronfield_interchange::time::format_time;
 use heronfield_interchange::transfer_file::TransferFile;
-use heronfield_protocol::{Command, Operation, Timestamp};
+use heronfield_protocol::{AccountId, Command, Operation, Timestamp};
 use pollster::block_on;
 use serde_json::json;
 
@@ -157,9 +158,7 @@ fn pay_no_expired_id_again_without_its_diacritics() {
     assert_eq!(cluster.read_balance(2), "1000000002.00");
 }
 
-/// An open bug: a marker with the row's date is `too_old`, and one with a later date would raise the horizon.
 #[test]
-#[should_panic(expected = "the id without diacritics was paid again")]
 fn add_markers_when_an_expired_row_is_submitted_again() {
     let cluster = start_cluster("keep");
     let submit_id = |id: &str, date: &str| {
@@ -203,11 +202,8 @@ fn pay_other_file_after_markers_of_an_appended_row_have_expired() {
     assert_eq!(cluster.read_balance(2), "1000000003.00");
 }
 
-#[test]
-fn pay_file_whose_markers_have_expired() {
-    let cluster = start_cluster("keep");
-    let content = format!("{CSV_HEADER}Łódź-1,{FIRST_DATE},1,2,1,\n");
-    // Like a submission that is interrupted between its markers and its payments.
+/// Acts like a submission that is interrupted between its markers and its payments.
+fn write_file_markers(cluster: &TestCluster, content: &str) {
     let mut file = TransferFile::read_file(content.as_bytes(), Default::default()).unwrap();
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let index_directory = tempfile::tempdir().unwrap();
@@ -217,9 +213,85 @@ fn pay_file_whose_markers_have_expired() {
         file.prepare_rows(client.get_client()).await.unwrap();
         file.check_simplified_ids(&client).await.unwrap();
     });
+}
+
+#[test]
+fn pay_file_whose_markers_have_expired() {
+    let cluster = start_cluster("keep");
+    let content = format!("{CSV_HEADER}Łódź-1,{FIRST_DATE},1,2,1,\n");
+    write_file_markers(&cluster, &content);
     expire_records(&cluster);
     (cluster.submit_content("rows.csv", &content)).expect_success();
     assert_eq!(cluster.read_balance(2), "1000000001.00");
+}
+
+#[test]
+fn write_markers_before_the_payments_of_a_file_with_an_expired_row() {
+    let cluster = start_cluster("keep");
+    let old_content = format!("{CSV_HEADER}invoice-1,{FIRST_DATE},1,2,1,\n");
+    (cluster.submit_content("rows.csv", &old_content)).expect_success();
+    expire_records(&cluster);
+    let content = format!("{old_content}Łódź-1,{LATER_DATE},1,2,1,\n");
+    write_file_markers(&cluster, &content);
+    (cluster.submit_content("rows.csv", &content.replace("Łódź", "Lodz")))
+        .expect_failure("differs only in diacritics");
+    expect_later_file_paid_after_expiry(&cluster);
+}
+
+/// Checks that no record raises the horizon of bank 1 to `LATER_DATE`.
+fn expect_later_file_paid_after_expiry(cluster: &TestCluster) {
+    expire_records(cluster);
+    let content = format!("{CSV_HEADER}salary-1,{LATER_DATE},1,2,1,\n");
+    (cluster.submit_content("later.csv", &content)).expect_success();
+}
+
+#[test]
+fn pay_later_file_after_the_ordering_markers_of_writes_have_expired() {
+    let cluster = start_cluster("keep");
+    let rows =
+        (0..5000).map(|index| format!("row-{index},2026-12-01T09:00:00.{index:06}Z,1,2,1,\n"));
+    let content = format!("{CSV_HEADER}{}", String::from_iter(rows));
+    (cluster.submit_content("rows.csv", &content)).expect_success();
+    expect_later_file_paid_after_expiry(&cluster);
+    // The ordering markers are now `too_old`.
+    (cluster.submit_content("rows.csv", &content)).expect_success();
+    assert_eq!(cluster.read_balance(2), "1000005001.00");
+}
+
+#[test]
+fn pay_later_file_after_several_requests_of_reads() {
+    let cluster = start_cluster("keep");
+    let reads = vec![Operation::GetAccount(AccountId(1)); 5000];
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let answers = runtime.block_on(execute_in_order(&cluster.connect_bank(1), &reads, |_| {}));
+    assert!(answers.iter().all(Result::is_ok));
+    expect_later_file_paid_after_expiry(&cluster);
+}
+
+#[test]
+fn pay_later_file_after_the_markers_of_messages_have_expired() {
+    let cluster = start_cluster("keep");
+    // The second refusal follows the expiry of a marker for the same date.
+    for id in ["TILL02", "TILL03"] {
+        let refused = (IsoPayment::FIRST.format_payment().replace("TILL01", id)).replace(
+            "<ChrgBr>",
+            "<IntrBkSttlmDt>2099-01-01</IntrBkSttlmDt><ChrgBr>",
+        );
+        cluster.expect_status_report(&refused, 1, &["DT01"]);
+        expire_records(&cluster);
+    }
+    cluster.expect_status_report(&IsoPayment::FIRST.format_payment(), 0, &["ACSC"]);
+    // The second conflict has an expired date.
+    for message_id in ["M-3", "M-4"] {
+        let conflict = IsoPayment {
+            message_id,
+            creditor: "Shop Three",
+            ..IsoPayment::FIRST
+        };
+        cluster.expect_status_report(&conflict.format_payment(), 1, &["RJCT", "AM05"]);
+        expire_records(&cluster);
+    }
+    expect_later_file_paid_after_expiry(&cluster);
 }
 
 #[test]

@@ -8,7 +8,9 @@ mod spelling;
 use std::num::NonZeroU32;
 
 use heronfield_protocol::{BankId, Digest, OperationId, PublicKey};
-pub(crate) use simplification::{list_simplified_spellings, may_be_simplified, simplify_spelling};
+pub(crate) use simplification::{
+    list_lookup_spellings, list_simplified_spellings, may_be_simplified,
+};
 pub use spelling::{SpellingError, check_id_characters, check_spreadsheet_id};
 pub(crate) use spelling::{is_placeholder, is_placeholder_uuid};
 

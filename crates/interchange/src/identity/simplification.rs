@@ -2,8 +2,10 @@
 //!
 //! The ids of markers depend on the results.
 
-use icu_normalizer::DecomposingNormalizerBorrowed;
+use icu_normalizer::{ComposingNormalizerBorrowed, DecomposingNormalizerBorrowed};
 use icu_properties::props::{EnumeratedProperty, Script};
+
+use crate::text::CODE_PAGES;
 
 /// The lower-case Latin letters without a canonical decomposition.
 const BASE_LETTERS: [(char, &str); 12] = [
@@ -58,22 +60,65 @@ fn find_replacement(
     Some(text[..upper_case_length].to_uppercase() + &text[upper_case_length..])
 }
 
-/// Applies `digraphs`, and removes all other diacritics.
-fn remove_diacritics(text: &str, digraphs: &[(char, &str)], is_upper_case: bool) -> String {
-    String::from_iter(text.chars().map(|letter| {
+/// Applies `digraphs`, and removes all other diacritics. `is_upper_case` receives the text after a letter.
+fn remove_diacritics(
+    text: &str,
+    digraphs: &[(char, &str)],
+    is_upper_case: fn(&str) -> bool,
+) -> String {
+    let mut spelling = String::with_capacity(text.len());
+    for (offset, letter) in text.char_indices() {
+        if letter.is_ascii() {
+            spelling.push(letter);
+            continue;
+        }
         let base = decompose_letter(letter);
-        find_replacement(letter, digraphs, is_upper_case)
+        let is_upper_case = is_upper_case(&text[offset + letter.len_utf8()..]);
+        spelling += &find_replacement(letter, digraphs, is_upper_case)
             .or_else(|| find_replacement(base, &BASE_LETTERS, is_upper_case))
-            .unwrap_or_else(|| base.into())
-    }))
+            .unwrap_or_else(|| base.into());
+    }
+    spelling
 }
 
-/// Returns the spelling that `text` shares with its partial simplifications: `Lodz` for `Łódź` and `Lódz`.
-pub(crate) fn simplify_spelling(text: &str) -> String {
-    if text.is_ascii() {
-        return text.into();
+/// Returns whether an id is still recognized without `character`. Words of other scripts distinguish ids.
+fn is_droppable(character: char) -> bool {
+    !character.is_ascii()
+        && match Script::for_char(character) {
+            Script::Common => !character.is_alphanumeric(),
+            script => script == Script::Latin,
+        }
+}
+
+/// Lists what encoders that ignore errors make of `text`, in ASCII, ISO 8859-1 and each code page.
+fn list_lossy_encodings(text: &str) -> Vec<String> {
+    let encode_text = |is_unmappable: &dyn Fn(char) -> bool| {
+        text.replace(
+            |character| is_droppable(character) && is_unmappable(character),
+            "",
+        )
+    };
+    let mut spellings = vec![
+        encode_text(&|_| true),
+        encode_text(&|character| character > '\u{ff}'),
+    ];
+    spellings.extend(CODE_PAGES.map(|encoding| {
+        encode_text(&|character| encoding.encode(character.encode_utf8(&mut [0; 4])).2)
+    }));
+    spellings
+}
+
+/// Lists the spellings under which a richer or another partly simplified form of `text` has left a marker:
+/// `text` itself, and `text` without diacritics, with and without digraphs.
+pub(crate) fn list_lookup_spellings(text: &str) -> Vec<String> {
+    let mut spellings = vec![text.into()];
+    if !text.is_ascii() {
+        spellings.extend(
+            [&[][..], &DIGRAPHS].map(|digraphs| remove_diacritics(text, digraphs, |_| true)),
+        );
+        spellings.dedup();
     }
-    remove_diacritics(text, &[], true)
+    spellings
 }
 
 /// Returns whether `text` may be a simplification of another id. A number or a UUID is none.
@@ -83,16 +128,29 @@ pub(crate) fn may_be_simplified(text: &str) -> bool {
 
 /// Lists the other spellings that `text` may be given, each once.
 pub(crate) fn list_simplified_spellings(text: &str) -> Vec<String> {
-    let is_retained =
-        |letter: &char| letter.is_ascii() || Script::for_char(*letter) != Script::Latin;
-    let mut spellings = vec![
-        simplify_spelling(text),
-        remove_diacritics(text, &DIGRAPHS, true),
-        remove_diacritics(text, &DIGRAPHS, false),
-        // An encoder that ignores errors, with and without a decomposition before it.
-        String::from_iter(text.chars().map(decompose_letter).filter(is_retained)),
-        String::from_iter(text.chars().filter(is_retained)),
+    let case_rules: [fn(&str) -> bool; 3] = [
+        |_| true,
+        |_| false,
+        |rest| !rest.starts_with(char::is_lowercase),
     ];
+    let mut spellings = list_lossy_encodings(text);
+    let mut forms = vec![
+        text.into(),
+        ComposingNormalizerBorrowed::new_nfkc().normalize(text),
+    ];
+    forms.dedup();
+    for form in forms {
+        for digraphs in [&[][..], &DIGRAPHS] {
+            spellings.extend(case_rules.map(|rule| remove_diacritics(&form, digraphs, rule)));
+        }
+        // A decomposition, followed by an ASCII encoder that ignores errors.
+        let base_letters = form.chars().map(decompose_letter);
+        spellings.push(
+            base_letters
+                .filter(|&letter| !is_droppable(letter))
+                .collect(),
+        );
+    }
     // The reader trims ids.
     spellings
         .iter_mut()
@@ -110,16 +168,20 @@ mod tests {
     #[test]
     fn list_spellings_of_converters() {
         for (text, expected) in [
-            ("Łódź-1", "Lodz-1|d-1|odz-1"),
+            ("Łódź-1", "Lodz-1|d-1|odz-1|ód-1|Łd-1"),
             ("Müller-1", "Mller-1|Mueller-1|Muller-1"),
             ("Öl-1", "OEl-1|Oel-1|Ol-1|l-1"),
-            ("Größe", "Gre|Groe|Groesse|Grosse"),
-            ("İş ı", "Is|Is i"),
-            ("Hóa đơn 1", "Ha n 1|Hoa don 1|Hoa on 1"),
+            ("Größe", "Gre|Groe|Groesse|Grosse|Grße"),
+            ("İş ı", "Is|Is i|ı|ş"),
+            (
+                "Hóa đơn 1",
+                "Ha n 1|Ha đn 1|Hoa don 1|Hoa on 1|Hóa n 1|Hóa đn 1",
+            ),
             ("Č1", "C1"),
             ("Счёт-1", "Счет-1"),
             ("Τιμολόγιο-1", "Τιμολογιο-1"),
-            ("Заказ-が-한-№1", ""),
+            ("Заказ-が-한-1", ""),
+            ("Заказ-が-한-№1", "Заказ-が-한-1|Заказ-が-한-No1"),
             ("invoice-1", ""),
         ] {
             assert_eq!(

@@ -2,7 +2,7 @@
 //! `Lodz-1` and `Łódź-1`.
 //!
 //! A simplified id does not determine its original. So before a row is sent, it leaves a marker for each
-//! simplification of its id, derived from that and from its accounts and amount. Each row looks one marker up.
+//! simplification of its id, derived from that and from its accounts and amount. Each row looks up at most three.
 
 use std::collections::{BTreeMap, HashSet};
 
@@ -13,7 +13,7 @@ use super::{RowAmount, TransferFile, TransferRow, submit_rows};
 use crate::execution::{get_result_code, get_stored_write, write_markers};
 use crate::id_index::IndexedClient;
 use crate::identity::{
-    convert_to_id, derive_id, list_simplified_spellings, may_be_simplified, simplify_spelling,
+    convert_to_id, derive_id, list_lookup_spellings, list_simplified_spellings, may_be_simplified,
 };
 use crate::reencoded_ids::look_up_ids;
 use crate::table::TableError;
@@ -137,14 +137,16 @@ impl TransferFile {
             .iterate_non_ascii_rows()
             .map(|row| row.hash_source_id().to_string());
         let file_digests = HashSet::<_>::from_iter(digests);
-        let derive_marker_id =
-            |row: &TransferRow| row.derive_marker_id(&simplify_spelling(&row.source_id));
+        let list_marker_ids = |row: &TransferRow| {
+            let spellings = list_lookup_spellings(&row.source_id).into_iter();
+            Vec::from_iter(spellings.filter_map(|spelling| row.derive_marker_id(&spelling)))
+        };
         let is_of_other_id = |_: &TransferRow, marker: &StoredWrite| {
             (marker.terms_digest.as_ref())
                 .is_some_and(|digest| !file_digests.contains(&digest.to_string()))
         };
         let mut rows =
-            find_matching_rows(client, &self.rows, derive_marker_id, is_of_other_id).await?;
+            find_matching_rows(client, &self.rows, list_marker_ids, is_of_other_id).await?;
         if !self.non_ascii_id_indexes.is_empty() {
             // A simplified id has left no marker.
             let file_ids = HashSet::<_>::from_iter(self.rows.iter().map(|row| row.id));

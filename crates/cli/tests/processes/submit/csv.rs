@@ -272,6 +272,39 @@ fn distinguish_payments_whose_ids_differ_in_diacritics() {
 }
 
 #[test]
+fn pay_no_id_again_that_was_simplified_partly() {
+    let cluster = TestCluster::start_cluster("");
+    for (original, converted) in [
+        ("Dvořák-1", "Dvoák-1"),
+        ("Łódź-2", "ód-2"),
+        ("Nguyễn-Hóa-3", "Nguyn-Hóa-3"),
+        ("São-nº4", "Sao-no4"),
+        ("Müller-Café-5", "Mueller-Café-5"),
+        ("ÖBB-Übertrag-6", "OEBB-Uebertrag-6"),
+        ("Šárka-7", "árka-7"),
+        ("Reçu-n°8", "Recu-n8"),
+    ] {
+        for (first, second, amount) in [(original, converted, 1), (converted, original, 2)] {
+            let submit_id = |id| submit_rows(&cluster, &[(&format!("{id}-{amount}"), amount)]);
+            submit_id(first).expect_success();
+            submit_id(second).expect_failure("differs only in diacritics");
+        }
+    }
+    assert_eq!(cluster.read_balance(2), format_balance(2400));
+}
+
+#[test]
+fn pay_equal_amounts_whose_ids_differ_in_non_ascii_letters() {
+    let cluster = TestCluster::start_cluster("");
+    let ids = "pay-Иванов pay-Петров pay-张伟 pay-王芳 pay-ユーキ pay-ユキ Müller-1 Möller-1 \
+               Kříž-1 Číž-1 fee-€ fee-£";
+    for id in ids.split_whitespace() {
+        submit_rows(&cluster, &[(id, 1)]).expect_success();
+    }
+    assert_eq!(cluster.read_balance(2), format_balance(1200));
+}
+
+#[test]
 fn pay_only_one_of_two_ids_that_look_alike() {
     let cluster = TestCluster::start_cluster("");
     let paid_rows = [("ΕΝΟΊΚΙΟ-1", 1), ("PAC-1", 1)];

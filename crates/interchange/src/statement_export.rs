@@ -34,22 +34,36 @@ pub async fn open_statement(
     from: Option<Timestamp>,
     to: Option<Timestamp>,
 ) -> Result<Statement, StatementError> {
-    match client
-        .open_statement(account_id, Some(from.unwrap_or_default()), to)
-        .await
-    {
-        Err(QueryError::Refused(ResultCode::TooOld)) => {
-            let mut retained = client.open_statement(account_id, None, None).await?;
-            let entries = retained.read_entries().await?;
-            let oldest_time =
-                entries.map_or(retained.range.timestamp, |entries| entries[0].timestamp);
-            // The start of that block may have expired.
-            Err(StatementError::StartUnavailable(Timestamp(
-                oldest_time.0 + 1,
-            )))
-        }
+    let from = from.unwrap_or_default();
+    match client.open_statement(account_id, Some(from), to).await {
+        Err(QueryError::Refused(ResultCode::TooOld)) => Err(StatementError::StartUnavailable(
+            find_earliest_start(client, account_id, from).await?,
+        )),
         result => Ok(result?),
     }
+}
+
+/// Returns the earliest time after `refused_start` from which the replicas open a statement, by binary
+/// search. Only a query shows that: each operator prunes its own archive.
+async fn find_earliest_start(
+    client: &Client,
+    account_id: AccountId,
+    mut refused_start: Timestamp,
+) -> Result<Timestamp, QueryError> {
+    let retained_range = client.find_range(Some(account_id), None, None).await?;
+    let mut served_start = Timestamp(retained_range.timestamp.0.saturating_add(1));
+    while served_start.0.saturating_sub(refused_start.0) > 1 {
+        let middle = Timestamp(refused_start.0.midpoint(served_start.0));
+        match client
+            .open_statement(account_id, Some(middle), Some(served_start))
+            .await
+        {
+            Ok(_) => served_start = middle,
+            Err(QueryError::Refused(ResultCode::TooOld)) => refused_start = middle,
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(served_start)
 }
 
 /// The file format of a statement.

@@ -5,6 +5,7 @@ mod only_copy;
 mod other_tools;
 mod refill;
 mod removed_state;
+mod statement_start;
 
 use std::fs;
 

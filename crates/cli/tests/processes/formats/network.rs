@@ -265,9 +265,7 @@ fn skip_pruned_segments_with_span_index_of_format_1() {
     );
 }
 
-/// An open bug: `open_statement` takes the start from the retention, and never probes the archives.
 #[test]
-#[should_panic(expected = "the advised start omits an available entry")]
 fn advise_the_oldest_available_start_of_a_statement() {
     const STATEMENT: &str = "statement 1 --config bank-1/bank.toml";
     let (mut cluster, _) = copy_network("format-2-network");

@@ -33,6 +33,7 @@ mod other_columns;
 mod record;
 mod scale;
 mod split_amount;
+mod split_text;
 #[cfg(test)]
 mod tests;
 mod titles;
@@ -57,7 +58,7 @@ pub(crate) use number::{is_leading_group, remove_trailing_zeros};
 use other_columns::OtherColumns;
 use record::RecordReader;
 use titles::Titles;
-pub(crate) use titles::is_subject_word;
+pub(crate) use titles::{has_subject, is_subject_word};
 
 use crate::text::{Encoding, decode_text};
 use crate::time::DateOrder;
@@ -275,7 +276,8 @@ impl<R: Read, const N: usize> TableReader<R, N> {
             .and_then(|()| self.other_columns.check_values(&self.records, currency))
             .and_then(|()| {
                 let field_indexes = &self.header.field_indexes;
-                split_amount::check_amounts(&self.records, &cells, field_indexes, currency)
+                split_amount::check_amounts(&self.records, &cells, field_indexes, currency)?;
+                split_text::check_texts(&self.records, &cells, field_indexes, self.min_field_count)
             })
             .and(title_check);
         Ok((cells, check))

@@ -158,6 +158,16 @@ impl<R: BufRead> RecordReader<R> {
     /// Returns the indexes of the fields in which text follows the closing quote, as in `"12"50`. The
     /// parser joins both parts.
     pub(super) fn list_misquoted_fields(&self, separator: u8) -> Vec<usize> {
+        self.filter_quoted_fields(separator, |suffix| !suffix.trim_ascii().is_empty())
+    }
+
+    /// Returns the indexes of the fields that start with a quote, in ascending order.
+    pub(super) fn list_quoted_fields(&self, separator: u8) -> Vec<usize> {
+        self.filter_quoted_fields(separator, |_| true)
+    }
+
+    /// `predicate` receives the text after the closing quote of each quoted field.
+    fn filter_quoted_fields(&self, separator: u8, predicate: fn(&[u8]) -> bool) -> Vec<usize> {
         let mut indexes = Vec::new();
         if !self.source_bytes.contains(&b'"') {
             return indexes;
@@ -172,7 +182,7 @@ impl<R: BufRead> RecordReader<R> {
             }
             let length = rest.iter().position(|&byte| byte == separator);
             let (text, next) = rest.split_at(length.unwrap_or(rest.len()));
-            if is_quoted && !text.trim_ascii().is_empty() {
+            if is_quoted && predicate(text) {
                 indexes.push(index);
             }
             rest = next.get(1..).unwrap_or_default();

@@ -247,3 +247,67 @@ fn refuse_ambiguous_and_malformed_times() {
         assert_eq!(parse_time(text, None), Err(TimeError::Malformed), "{text}");
     }
 }
+
+/// Reads `NAMES=ROWS`, in which `^` separates the rows.
+fn read_payment_table(case: &str) -> Result<(), TableError> {
+    let columns = [
+        Column::new_required("amount"),
+        Column::new_required("reference"),
+        Column::new_optional("id"),
+        Column::new_optional("created_at"),
+        Column::new_optional("credit_account"),
+        Column::new_optional("currency"),
+    ];
+    let text = case.replace(['=', '^'], "\n") + "\n";
+    let mut reader = TableReader::new(text.as_bytes(), columns, TableOptions::default())?;
+    while reader.read_row()?.is_some() {}
+    Ok(())
+}
+
+#[test]
+fn refuse_text_whose_separator_may_shift_later_columns() {
+    for case in [
+        "reference,amount,note=Rent January 1, 2027,12.50",
+        "reference,amount,note=Rent January 1, 2027,1234",
+        "reference,amount,note=Rent January 1, 2027, 12.50",
+        "reference,amount,note=Invoices 1001,1002,12.5",
+        "reference,amount,note=Flat,12,1850.00",
+        "reference,amount,note=Part of 1,200.00,12.50",
+        "reference,amount,note=5\" pipes, 20,\"1,250.00\"",
+        "reference,amount,note=Deposit,10.00^Invoices 1001,1002,1234",
+        "reference,amount,note,memo=Invoices 1001, 1002, 1003,1234",
+        "reference,invoice,amount,note=Rent, January,1001,1234",
+        "address,amount,reference=Main Street, 12,1234",
+        "id,amount,reference=rent, 12,1234",
+        "amount,reference,credit_account,note=12.50,Flat, 3,2",
+        "amount,reference,id,note=12.50,Rent, January,invoice-1",
+        "reference;amount;note=Rent; 2027;12,50",
+    ] {
+        let result = read_payment_table(case).map_err(|error| error.to_string());
+        let is_refused = (result.as_ref()).is_err_and(|text| text.contains("quote the text"));
+        assert!(is_refused, "case={case:?} result={result:?}");
+    }
+}
+
+#[test]
+fn accept_ordinary_text_before_amount() {
+    for case in [
+        "reference,amount,note=\"Rent January 1, 2027\",12.50",
+        "reference,amount,note=\"Rent January 1\", 2027,12.50",
+        "reference,amount,note=Rent January 1,\"2027\",12.50",
+        "reference,amount,note=Rent January 1, 2027,3 rooms",
+        "reference,amount,note=Deposit,10.00^Invoice 1,250.00,4711^Rent,500,4711",
+        "reference,amount,cost centre=Invoice 1,250,4711^Rent,12.50,4711^Rent, 12.50 ,4711",
+        "reference, amount, cost centre=Invoice 1, 250, 4711",
+        "reference,amount,hours=Consulting,800,7.5^Invoice 1001,800.00,7.25",
+        "reference,amount,invoice=Order 7,800,4711.0^Order 8,800,2026.001",
+        "reference,amount,currency,hours=Week 1, 800,EUR,7.25",
+        "reference,amount,invoice date=Invoice 1, 800,15.12.2020",
+        "name,credit_account,amount,reference=Acme,2,100,1001^Shop 24,2,12.50,1001",
+        "id,created_at,credit_account,amount,reference=a1, 2020-12-15,2,100,1001",
+        "reference;amount;hours=Week 1;800;7,25",
+    ] {
+        let result = read_payment_table(case);
+        assert!(result.is_ok(), "case={case:?} result={result:?}");
+    }
+}

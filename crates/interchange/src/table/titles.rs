@@ -200,7 +200,7 @@ fn is_phrase(title: &str) -> bool {
 }
 
 /// Returns whether `text` has a word that describes a file: a noun such as `payments`, a month, a year or a currency.
-fn has_subject(text: &str) -> bool {
+pub(crate) fn has_subject(text: &str) -> bool {
     let (words, tokens) = (Words::split_text(text), Vec::from_iter(split_tokens(text)));
     words.contains_any(SUBJECT_TERMS)
         || has_descriptive_word(&words)

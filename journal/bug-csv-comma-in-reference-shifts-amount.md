@@ -1,0 +1,25 @@
+# An unquoted comma in a reference paid a wrong amount
+
+**Found by** an independent model tester of the file formats.
+
+**Symptom.** Under `reference,amount,note`, the row `Rent January 1, 2027,12.50` paid 2,027.00.
+
+**Cause.** A row may omit its last fields, so the field count does not reveal an extra comma. The reader considered such a
+comma only inside an amount or an account.
+
+**Fix.** `split_text::check_texts` joins each unquoted text field (a reference, an id or an ignored column) with its
+successors. It refuses the row if every later column then still has a valid value, and the row has a sign of that reading:
+
+- One space follows the separator, unlike others in the row. This covers a shifted account or id, and `;` and `|`.
+- The amount is whole and the displaced value has two decimals.
+- The comma stands between digits, and the displaced value has decimals or an earlier row omits as many fields.
+  If the amount has decimals itself, the joined digits must be a number, as in `Part of 1,200.00,12.50`.
+
+**Rejected.** Refusing every row with a second valid reading would refuse `Rent,250,4711` under `reference,amount,cost centre`.
+
+**Remaining.** `Invoices 1001,1002,500` without an earlier short row still pays 1,002.00: every CSV writer writes the amount
+1002 with the note 500 as these bytes. The same holds for `;` or `|` without a following space.
+
+**Cost.** `Consulting,800,7.25` under `reference,amount,hours` is refused. `800.00`, quotes, or a currency after the amount resolve it.
+
+**Tests.** `refuse_text_whose_separator_may_shift_later_columns` fails without the fix. `accept_ordinary_text_before_amount` passes before and after.

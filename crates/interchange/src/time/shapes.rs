@@ -3,6 +3,7 @@
 //! [`parse_time`] accepts only what it can read for certain. This module serves the opposite need:
 //! text that may be a date must not be ignored.
 
+use std::cell::LazyCell;
 use std::collections::HashMap;
 use std::sync::LazyLock;
 use std::time::Duration;
@@ -12,7 +13,7 @@ use jiff::civil::Date;
 use jiff::tz::Offset;
 
 use super::{DateOrder, format_time, parse_time};
-use crate::table::{is_day_prefix, is_listed, is_scheduling_word, is_subject_word};
+use crate::table::{has_subject, is_day_prefix, is_listed, is_scheduling_word, is_subject_word};
 use crate::text::{Token, normalize_digits, split_tokens};
 
 /// A local time without an offset is read as UTC, and can then be this far in the future.
@@ -61,6 +62,19 @@ const MAX_NEAR_DAY_COUNT: i64 = 62;
 /// Only after one of these is a second date the end of a period.
 const RANGE_CONJUNCTIONS: &str = "to till til until thru through and bis und au à et a al hasta até tot en \
     do až ile y e la по до έως ως până ate tom tm iki kuni līdz đến upto";
+/// The words between a label and the first date of a range.
+const RANGE_PREPOSITIONS: &str =
+    "from between vom von zwischen du entre desde dal van od från fra с от з від από từ";
+/// Like the subject of a title, these label a range of dates as the period that is paid for.
+const RANGE_LABELS: &str = "range dates pay valid cover covering coverage billing insurance term cycle fortnight \
+    dated worked rendered incurred fy kw periode woche okres období wynagrodzenia период період";
+/// The heads of German compounds that do so too.
+const RANGE_LABEL_SUFFIXES: [&str; 2] = ["abrechnung", "zeitraum"];
+/// A text with one of these has neither a period nor a creation date, wherever the word stands.
+const RESCHEDULING_WORDS: &str = "postpone postponed postponement defer deferred deferral reschedule rescheduled \
+    move moved delay delayed verschoben verlegt reporté reportée reportés reportées";
+/// Only the words this near to a date bear on its meaning.
+const MAX_WORD_DISTANCE: usize = 8;
 
 static MONTHS_BY_PREFIX: LazyLock<HashMap<&str, i8>> = LazyLock::new(|| {
     let mut months = HashMap::new();
@@ -124,20 +138,28 @@ impl FutureDateFinder {
         {
             return true;
         }
+        let is_rescheduled = LazyCell::new(|| {
+            (tokens.iter()).any(|token| is_listed(RESCHEDULING_WORDS, &token.text.to_lowercase()))
+        });
         let (mut index, mut period_end_limit) = (0, 0);
+        let (mut start_index, mut start_dates) = (0, Vec::new());
         while index + 1 < tokens.len() {
             let Some((length, dates)) = self.read_date(&tokens, index, context) else {
                 index += 1;
                 continue;
             };
             let is_period_end = (index < period_end_limit
-                && !tokens[index].gap.contains([':', ',']))
+                && !tokens[index].gap.contains([':', ','])
+                && (!matches!(context, DateContext::Note | DateContext::Title)
+                    || is_period_range(&tokens, [start_index, index], [&start_dates, &dates])))
                 || follows_period_start(&tokens, index);
             // A title such as `Export of 08/01/2027` has the day on which the file was made.
             let is_today =
                 |&date: &Date| (0..=24).contains(&date.duration_until(self.max_date).as_hours());
-            let is_creation_date = context == DateContext::Title && dates.iter().any(is_today);
-            if !is_period_end && !is_creation_date && is_future(&dates) {
+            let is_creation_date = context == DateContext::Title
+                && dates.iter().any(is_today)
+                && !has_scheduling_label(&tokens, index);
+            if is_future(&dates) && (!(is_period_end || is_creation_date) || *is_rescheduled) {
                 return true;
             }
             if dates.contains(&self.max_date)
@@ -145,6 +167,7 @@ impl FutureDateFinder {
             {
                 return true;
             }
+            (start_index, start_dates) = (index, dates);
             index += length;
             let has_conjunction = (tokens.get(index))
                 .is_some_and(|token| is_listed(RANGE_CONJUNCTIONS, token.text) && token.gap == " ");
@@ -493,13 +516,80 @@ fn find_label(tokens: &[Token], index: usize) -> String {
 
 /// Returns whether a word near `index` says when to pay. `Payment` and `pay run` only name the subject.
 fn has_scheduling_word(tokens: &[Token], index: usize) -> bool {
-    const MAX_WORD_DISTANCE: usize = 8;
     let end_index = tokens.len().min(index + MAX_WORD_DISTANCE);
     (index.saturating_sub(MAX_WORD_DISTANCE)..end_index).any(|index| {
         let word = tokens[index].text.to_lowercase();
         let is_pay_run = word == "pay"
             && (tokens.get(index + 1)).is_some_and(|next| next.text.eq_ignore_ascii_case("run"));
         is_scheduling_word(&word) && !is_subject_word(&word) && !is_pay_run
+    })
+}
+
+/// Returns whether two consecutive dates, with these token indexes and readings, are labeled as a period.
+/// After an unknown label, as in `Payroll slipped from A to B`, the second may be the day of the payments.
+fn is_period_range(
+    tokens: &[Token],
+    [start_index, end_index]: [usize; 2],
+    [start_dates, end_dates]: [&[Date]; 2],
+) -> bool {
+    let is_any = |token: &Token, terms| is_listed(terms, &token.text.to_lowercase());
+    let is_known = |token: &Token| {
+        let word = token.text.to_lowercase();
+        is_listed(RANGE_LABELS, &word)
+            || RANGE_LABEL_SUFFIXES
+                .iter()
+                .any(|suffix| word.ends_with(suffix))
+            || is_any(token, PERIODIC_PAYMENTS)
+            || has_subject(token.text)
+            || token.text.strip_suffix('s').is_some_and(has_subject)
+    };
+    let prefix = &tokens[start_index.saturating_sub(MAX_WORD_DISTANCE)..start_index];
+    let mut words = prefix.iter().rev().filter(|token| {
+        !token.is_number()
+            && token.text.len() > 1
+            && !is_any(token, RANGE_PREPOSITIONS)
+            && !is_any(token, "for the in and all für")
+    });
+    let label = words.next();
+    let gap = tokens[end_index].gap;
+    if label.is_some_and(|label| is_any(label, PERIOD_LABELS)) {
+        return true;
+    }
+    // An arrow states a change.
+    if gap.contains(|next| matches!(next, '>' | '\u{2190}'..='\u{21ff}' | '\u{2794}'..='\u{27ff}'))
+    {
+        return false;
+    }
+    // Other punctuation, such as a dash, states a range.
+    let Some(label) = label.filter(|_| gap.trim().is_empty()) else {
+        return true;
+    };
+    let has_whole_months = start_dates.iter().any(|date| date.day() == 1)
+        && end_dates.iter().any(|&date| date == date.last_of_month());
+    if prefix
+        .last()
+        .is_some_and(|token| is_any(token, RANGE_PREPOSITIONS))
+    {
+        // An unknown word before the label, in the same clause, is a name or a verb.
+        let mut next_gap = label.gap;
+        let mut words =
+            words.take_while(|word| std::mem::replace(&mut next_gap, word.gap).trim().is_empty());
+        is_known(label) && (has_whole_months || words.all(is_known))
+    } else {
+        is_known(label) || (has_whole_months && label.text.starts_with(char::is_uppercase))
+    }
+}
+
+/// Returns whether the label of the date at `index` says when to pay, as `Execute on` and `Release date` do.
+fn has_scheduling_label(tokens: &[Token], index: usize) -> bool {
+    let mut words = (tokens[..index].iter().rev().take(MAX_WORD_DISTANCE))
+        .map(|token| token.text.to_lowercase());
+    let label = words.find(|word| !is_day_prefix(word) && !is_listed("for datum", word));
+    label.is_some_and(|label| {
+        let mut stems = ["", "d", "ed"]
+            .into_iter()
+            .filter_map(|suffix| label.strip_suffix(suffix));
+        stems.any(is_scheduling_word) && !is_subject_word(&label)
     })
 }
 

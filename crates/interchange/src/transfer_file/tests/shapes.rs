@@ -596,6 +596,43 @@ fn refuse_title_with_a_future_day_that_resembles_a_period() {
 }
 
 #[test]
+fn distinguish_rescheduled_date_from_end_of_period() {
+    let now = crate::time::parse_time("2027-01-09T09:00:00Z", None).unwrap();
+    let finder = FutureDateFinder::new(now, None);
+    let instructions = "Payments postponed from START to END|Payroll moved from START to END|\
+        Payroll pushed back from START to END|Payroll Slipped From START to END|Move payroll from START to END|\
+        Payments paused from START until END|Zahlungen ausgesetzt vom START bis END|Payroll changed START to END|\
+        Paiements reportés du START au END|Pagos aplazados del START al END|Payments START -> END|\
+        Payments rescheduled START - END|Execution from START to END|Payments from START to END (delayed)|\
+        Bump payroll from 2027-01-05 to END|Execute on 01/09/2027|Release date: 01/09/2027|\
+        Payments to be executed on 01/09/2027|Payments postponed to 01/09/2027";
+    let periods = "START to END|From START to END|Payroll from START to END|Supplier payments from START to END|\
+        Acme Ltd payroll START to END|Acme payroll for the period from START to END|Office cleaning START - END|\
+        Payments between START and END|Abrechnung vom START bis END|Salaires du START au END|\
+        Contractors for START through END|Payments in EUR from START to END|Payroll Q1 2027 (START to END)|\
+        Date range START to END|Period START -> END|Acme Ltd payroll from 2027-01-01 to END|\
+        Rent from 1 January 2027 to 31 March 2027|Exported on 09/01/2027|Date: 09/01/2027|\
+        Export date 01/09/2027|Pay run 09/01/2027|Payment 09/01/2027|Acme 09/01/2027|Execute on 2027-01-09|\
+        Invoices dated START to END|Lohnabrechnung vom START bis END|Acme - Payments from START to END|\
+        Payments moved from 2026-12-20 to START";
+    for (start, end) in [("2027-01-05", "2027-02-28"), ("01.01.2027", "31.01.2027")] {
+        let read = |text: &str| {
+            let text = text.replace("START", start).replace("END", end);
+            Ok(finder.contains_future_date(&text, DateContext::Title))
+        };
+        assert_cases(periods, read, |result| *result == Ok(false));
+        assert_cases(instructions, read, |result| *result == Ok(true));
+    }
+    let read_note = |label: &str| read_column(&format!("note={label} 2020-01-05 to 2999-03-01"));
+    assert_refusals("Postponed from|On hold from", read_note, "when to pay");
+    assert_cases(
+        "From|Valid from|Pay for|Payment for|Cleaning from|Deferred income from",
+        read_note,
+        Result::is_ok,
+    );
+}
+
+#[test]
 fn accept_range_over_a_whole_past_month() {
     let now = crate::time::parse_time("2027-03-02T09:00:00Z", None).unwrap();
     let finder = FutureDateFinder::new(now, None);

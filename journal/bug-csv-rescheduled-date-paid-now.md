@@ -1,0 +1,23 @@
+# A title that rescheduled the payments was paid at once
+
+**Found by** an independent model tester of the file formats.
+
+**Symptom.** On 9 January 2027, files titled `Payments postponed from 2027-01-05 to 2027-02-28` or `Execute on 01/09/2027` were paid.
+
+**Cause.** `contains_future_date` had two exemptions that ignored the label: any date after another was the end of a period, and
+any date that could be today was the creation date.
+
+**Fix.** In a title or note, two dates that a word joins are a period only if they have no label or a known one, such as `Payroll`.
+After `from`, the earlier words of its clause must be known too, unless the range covers whole months. Without `from`, a capitalized
+word may label whole months. An arrow needs a label such as `Period`. A date under a scheduling label is no creation date.
+A verb such as `postponed` or `moved` cancels both exemptions anywhere in the text.
+
+**Rejected.** A list of verbs alone pays `Payroll slipped from A to B`. Requiring every word to be known refuses each title with a company name.
+
+**Remaining.** An unlisted verb passes where it has the shape of a name: `Payroll slipped A - B`, `Bump payroll A to B`, and
+`Bump payroll from A to B` over whole months. A note with an unknown word is a description, with one date or two: `Moved from A to B`.
+
+**Cost.** These titles are refused while their end is in the future: `Office cleaning A to B`, `Deferred income A - B`, and
+`Acme payroll from A to B` for part of a month. `Period: A to B` passes.
+
+**Test.** `distinguish_rescheduled_date_from_end_of_period`.

@@ -14,6 +14,6 @@ and digraphs whose case follows the next letter. A row also looks up the markers
 **Cost.** A marker and a look-up for each further distinct spelling: five instead of three for `Łódź-1`. Up to two more look-ups for each non-ASCII id.
 With equal accounts and amount, `fee-1` is now refused after `fee-€1`.
 
-**Open.** By reading: an id that loses letters of another script than Latin, and two different lossy conversions of an original that was never submitted, are not recognized. They cannot be told from distinct ids.
+**Open.** Two different conversions of an original that was never submitted are both paid (`pay_only_one_of_two_conversions_of_an_unsubmitted_id`). By reading, so is an id that loses letters of another script than Latin. They cannot be told from distinct ids.
 
 **Tests.** `pay_no_id_again_that_was_simplified_partly`, `pay_equal_amounts_whose_ids_differ_in_non_ascii_letters`.

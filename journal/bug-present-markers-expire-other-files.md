@@ -13,6 +13,7 @@ The ISO 20022 markers are dated [like those of a CSV file](bug-csv-late-markers-
 A generated UUIDv7 under an earlier date would make the SDK consult the id index for the other ids of its process, so the id of an ordering marker is a hash.
 
 **Cost.** Requests of only reads are not pipelined: one round trip for 4,092 reads. If all writes of a request have expired, so has its marker's date, and the requests behind it are sent again.
+Submitting 50,000 expired rows again took 3.3, 2.2 and 2.9 s instead of 1.8, 2.0 and 2.2 s, in alternating runs of the dev profile on a loaded machine.
 
 **Tests.** `pay_later_file_after_the_ordering_markers_of_writes_have_expired`, `pay_later_file_after_several_requests_of_reads`, `pay_later_file_after_the_markers_of_messages_have_expired`.
 The calls in `crates/interchange/tests/execution.rs` now start with a write, so that they are still pipelined.

@@ -293,6 +293,20 @@ fn pay_no_id_again_that_was_simplified_partly() {
     assert_eq!(cluster.read_balance(2), format_balance(2400));
 }
 
+/// An open bug: both ids are conversions of `Dvořák-1`, which was never submitted and so has no markers.
+#[test]
+#[should_panic(expected = "the second conversion was paid again")]
+fn pay_only_one_of_two_conversions_of_an_unsubmitted_id() {
+    let cluster = TestCluster::start_cluster("");
+    submit_rows(&cluster, &[("Dvoák-1", 1)]).expect_success();
+    submit_rows(&cluster, &[("Dvorak-1", 1)]);
+    assert_eq!(
+        cluster.read_balance(2),
+        format_balance(100),
+        "the second conversion was paid again"
+    );
+}
+
 #[test]
 fn pay_equal_amounts_whose_ids_differ_in_non_ascii_letters() {
     let cluster = TestCluster::start_cluster("");

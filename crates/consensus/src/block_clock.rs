@@ -131,12 +131,20 @@ impl BlockClock {
     }
 
     /// Returns the wall clock, or the replicas' median if that is later or they would refuse the wall clock.
+    /// A proposal is also a vote, so a median that the wall clock contradicts needs the clocks of a quorum.
     fn get_calendar_time(&self, now: Now) -> Timestamp {
         let median = self.median_wall.read_time(now.monotonic);
         match self.is_skewed(now) {
-            true => median,
+            true if self.count_clocks_near_median(now) > 2 * self.fault_limit => median,
+            true => now.wall,
             false => median.max(now.wall),
         }
+    }
+
+    fn count_clocks_near_median(&self, now: Now) -> usize {
+        (self.reports.values())
+            .filter(|[wall, _]| !self.is_far_from_median(wall.read_time(now.monotonic), now))
+            .count()
     }
 
     /// Returns the calendar time of a child of `parent` that is proposed now.

@@ -170,3 +170,20 @@ fn report_a_follower_that_executes_but_does_not_vote() {
     cluster.run_for(SECOND);
     assert_eq!(get_phase(&cluster, 5), Phase::Ready);
 }
+
+/// Otherwise a calendar time that 2f clocks accept could expire requests, and the other clocks revive them.
+#[test]
+fn commit_no_calendar_time_that_less_than_a_quorum_of_clocks_shows() {
+    let mut cluster = start_cluster(1);
+    let leader = cluster.get_leader();
+    for distance in 1..=4 {
+        cluster.set_clock_offset((leader + distance) % 7, DAY_S * 1_000_000);
+    }
+    cluster.run_for(SECOND);
+    let get_height = |cluster: &Simulation| cluster.require_status(leader).executed_height;
+    let height = get_height(&cluster);
+    cluster.run_for(10 * SECOND);
+    assert_eq!(get_height(&cluster), height);
+    set_clocks(&mut cluster, 0..7, 0);
+    cluster.verify_promises();
+}

@@ -17,9 +17,10 @@ successors. It refuses the row if every later column then still has a valid valu
 
 **Rejected.** Refusing every row with a second valid reading would refuse `Rent,250,4711` under `reference,amount,cost centre`.
 
-**Remaining.** `Invoices 1001,1002,500` without an earlier short row still pays 1,002.00: every CSV writer writes the amount
-1002 with the note 500 as these bytes. The same holds for `;` or `|` without a following space.
+**Remaining.** `Invoices 1001,1002,1234` without an earlier short row still pays 1,002.00: every CSV writer writes the amount
+1002 with the note 1234 as these bytes. The same holds for `;` or `|` without a following space.
 
 **Cost.** `Consulting,800,7.25` under `reference,amount,hours` is refused. `800.00`, quotes, or a currency after the amount resolve it.
 
 **Tests.** `refuse_text_whose_separator_may_shift_later_columns` fails without the fix. `accept_ordinary_text_before_amount` passes before and after.
+`refuse_text_whose_separator_shifts_a_whole_amount` is an expected failure.

@@ -20,4 +20,4 @@ A verb such as `postponed` or `moved` cancels both exemptions anywhere in the te
 **Cost.** These titles are refused while their end is in the future: `Office cleaning A to B`, `Deferred income A - B`, and
 `Acme payroll from A to B` for part of a month. `Period: A to B` passes.
 
-**Test.** `distinguish_rescheduled_date_from_end_of_period`.
+**Test.** `distinguish_rescheduled_date_from_end_of_period`. `refuse_title_that_reschedules_with_an_unknown_verb` is an expected failure.

@@ -289,6 +289,14 @@ fn refuse_text_whose_separator_may_shift_later_columns() {
     }
 }
 
+/// The same bytes are the amount 1002 with the note 1234.
+#[test]
+#[should_panic(expected = "the row is accepted")]
+fn refuse_text_whose_separator_shifts_a_whole_amount() {
+    let result = read_payment_table("reference,amount,note=Invoices 1001,1002,1234");
+    assert!(result.is_err(), "the row is accepted");
+}
+
 #[test]
 fn accept_ordinary_text_before_amount() {
     for case in [

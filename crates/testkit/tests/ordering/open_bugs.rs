@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use heronfield_testkit::lies::Lie;
-use heronfield_testkit::simulation::{Crash, Settings};
+use heronfield_testkit::simulation::{Crash, Hardware, Settings};
 
 use crate::SECOND;
 use crate::monitor_lies::{build_load_settings, measure_lie, start_load};
@@ -29,10 +29,28 @@ fn answer_every_call_within_5_s_under_two_censors_at_380_ms() {
         site_round_trips: vec![vec![Duration::from_millis(380)]],
         ..build_load_settings(7)
     };
+    check_wait_under_two_censors(settings, 7 * SECOND);
+}
+
+/// Each view's deadline allows five syncs, and its start and end take more.
+#[test]
+#[should_panic(expected = "a call has waited for over 5 s")]
+fn answer_every_call_within_5_s_under_two_censors_with_syncs_of_250_ms() {
+    let settings = Settings {
+        hardware: Some(Hardware {
+            sync_time: Duration::from_millis(250),
+            ..Hardware::default()
+        }),
+        ..build_load_settings(7)
+    };
+    check_wait_under_two_censors(settings, 12 * SECOND);
+}
+
+fn check_wait_under_two_censors(settings: Settings, duration: Duration) {
     let mut simulation = start_load(settings, 50.0);
     simulation.run_for(4 * SECOND);
     let start = simulation.take_snapshot();
-    measure_lie(&mut simulation, Lie::Censor, 0, 7 * SECOND);
+    measure_lie(&mut simulation, Lie::Censor, 0, duration);
     let report = simulation.measure_load(&(start..simulation.take_snapshot()));
     assert_eq!(report.view_changes, 2, "{report}");
     assert!(

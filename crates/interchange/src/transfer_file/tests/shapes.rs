@@ -596,6 +596,17 @@ fn refuse_title_with_a_future_day_that_resembles_a_period() {
 }
 
 #[test]
+#[should_panic(expected = "the title is read as a period")]
+fn refuse_title_that_reschedules_with_an_unknown_verb() {
+    let now = crate::time::parse_time("2027-01-09T09:00:00Z", None).unwrap();
+    let title = "Payroll slipped 2027-01-05 - 2027-02-28";
+    assert!(
+        FutureDateFinder::new(now, None).contains_future_date(title, DateContext::Title),
+        "the title is read as a period"
+    );
+}
+
+#[test]
 fn distinguish_rescheduled_date_from_end_of_period() {
     let now = crate::time::parse_time("2027-01-09T09:00:00Z", None).unwrap();
     let finder = FutureDateFinder::new(now, None);

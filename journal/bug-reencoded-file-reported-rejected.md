@@ -6,11 +6,12 @@
 
 **Cause.** Only ids were compared under other encodings. The ledger compares references and digests byte for byte.
 
-**Fix.** After a conflict, the stored write is compared with every other decoding of the text. If one matches exactly, and so do date, accounts, amount and currency, the first outcome is reported.
+**Fix.** After a conflict, the stored write is compared with every other decoding of the text. If one matches exactly, and so do date, accounts, amount and currency, the outcome is unknown. So it is if character references or trimmed spaces hide the bytes.
+A second version reported the first outcome. Another tester showed it confirming other payments: `Invoice 7/Б` and `Invoice 7/С` are each other's decodings, and a character reference skipped the digest.
 A first version answered `too_old` for expired writes, on the wrong guess that the id index has no terms.
 
-**Rejected.** Comparing only the ASCII characters, as for ids, would confirm any two Cyrillic references. A look-up before the submission would slow every file with an accent.
+**Rejected.** Comparing only the ASCII characters, as for ids, would match any two Cyrillic references. A look-up before the submission would slow every file with an accent.
 
 **Cost.** One look-up per conflicting CSV row with a non-ASCII reference.
 
-**Test.** `reject_no_paid_transfer_under_a_corrected_encoding`.
+**Test.** `reject_no_paid_transfer_under_a_corrected_encoding`, `give_no_final_status_to_a_conflict_with_a_character_reference`.

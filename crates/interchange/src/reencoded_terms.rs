@@ -1,6 +1,7 @@
-//! Recognizes an `id_conflict` whose only cause is another decoding of the payment's text.
+//! Recognizes an `id_conflict` whose only cause may be another decoding of the payment's text.
 //!
-//! A rejection would tell the bank to pay again under a new id.
+//! A rejection would tell the bank to pay again under a new id. But two texts can be each other's decoding by
+//! chance, so the outcome is unknown.
 
 use std::collections::BTreeSet;
 
@@ -19,10 +20,12 @@ pub(crate) struct TextTerms<'a> {
     pub(crate) reference: &'a str,
     /// The inputs of the terms digest, if they depend on the encoding.
     pub(crate) digest_fields: Option<&'a [Box<str>]>,
+    /// Whether the text does not determine its bytes, so that no other decoding can be computed.
+    pub(crate) is_transformed: bool,
 }
 
 impl TextTerms<'_> {
-    /// Returns whether `lookup` has found this payment under another decoding.
+    /// Returns whether `lookup` may have found this payment under another decoding.
     pub(crate) fn is_reencoded_write(
         &self,
         lookup: &CallResult,
@@ -40,19 +43,24 @@ impl TextTerms<'_> {
         if *created_at != self.created_at || !has_same_movement(transfer) {
             return false;
         }
+        let stored = transfer.reference.as_str();
         if let Some((fields, digest)) = self.digest_fields.zip(terms_digest.as_ref()) {
-            return list_other_decodings(&fields.join(FIELD_SEPARATOR)).any(|text| {
+            let matches_digest = |text: &str| {
                 let fields = Vec::from_iter(text.split(FIELD_SEPARATOR).map(str::trim));
                 digest.has_same_terms(&TermsDigest::hash_fields(&fields))
-            });
+            };
+            let text = fields.join(FIELD_SEPARATOR);
+            return !matches_digest(&text)
+                && (self.is_transformed
+                    || list_other_decodings(&text).any(|other| matches_digest(&other)));
         }
         // Either decoding may have trimmed a byte that the other reads as part of a letter.
-        let stored = transfer.reference.as_str();
         let pairs = [(self.reference, stored), (stored, self.reference)];
         self.reference != stored
-            && pairs.into_iter().any(|(text, expected)| {
-                list_other_decodings(text).any(|other| other.trim() == expected)
-            })
+            && (self.is_transformed
+                || pairs.into_iter().any(|(text, expected)| {
+                    list_other_decodings(text).any(|other| other.trim() == expected)
+                }))
     }
 }
 

@@ -36,8 +36,10 @@ pub struct Payment {
     pub terms_digest: TermsDigest,
     /// Whether the id may depend on the encoding. A trimmed space may be a letter in another.
     pub(super) has_non_ascii_id: bool,
-    /// The inputs of `terms_digest`, if they or the id depend on the encoding, and they determine their bytes.
+    /// The inputs of `terms_digest`, if they or the id depend on the encoding.
     pub(super) digest_fields: Option<Box<[Box<str>]>>,
+    /// Whether the text does not determine its bytes.
+    pub(super) is_transformed: bool,
     pub(super) conditions: Box<[Condition]>,
     /// The debited side.
     pub payer: Party,
@@ -149,7 +151,8 @@ fn parse_payment(
             &references,
         )),
         has_non_ascii_id,
-        digest_fields: (has_non_ascii_text && !is_transformed)
+        is_transformed,
+        digest_fields: (has_non_ascii_text || is_transformed)
             .then(|| digest_fields.into_iter().map(Box::from).collect()),
         payer,
         payee,

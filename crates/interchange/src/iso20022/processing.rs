@@ -132,7 +132,11 @@ pub async fn process_document(
                         &directory,
                     ) =>
                 {
-                    TransactionStatus::from_answer(answer)
+                    TransactionStatus {
+                        status: WriteStatus::Unknown,
+                        description: "this id was executed with text that may differ only in its encoding; look it up".into(),
+                        ..TransactionStatus::from_conflict(get_sequence(answer).unwrap_or_default())
+                    }
                 }
                 (Some(denial), Some(payment)) => {
                     build_denied_status(*denial, answer.clone(), payment, transaction)
@@ -214,7 +218,7 @@ async fn find_reencoded_payments(
             accounts: transfer.map(|transfer| (transfer.debit_account, transfer.credit_account)),
             amount: Some(payment.amount),
             reference: payment.reference.as_str(),
-            digest_fields: payment.digest_fields.as_deref(),
+            digest_fields: (payment.digest_fields.as_deref()).filter(|_| !payment.is_transformed),
         })
     });
     let (payments, file_ids) = (
@@ -228,7 +232,7 @@ async fn find_reencoded_payments(
     )))
 }
 
-/// Returns whether `answer` is a look-up that has found `payment` under another decoding of its text.
+/// Returns whether `answer` is a look-up that may have found `payment` under another decoding of its text.
 fn is_reencoded_payment(
     answer: &CallResult,
     payment: &Payment,
@@ -239,6 +243,7 @@ fn is_reencoded_payment(
         created_at,
         reference: payment.reference.as_str(),
         digest_fields: payment.digest_fields.as_deref(),
+        is_transformed: payment.is_transformed,
     };
     terms.is_reencoded_write(answer, |stored| {
         let transfer = decide_payment(payment, directory, Timestamp::read_clock())

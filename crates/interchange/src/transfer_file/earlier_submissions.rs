@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
-use heronfield_client::{CallResult, ClientError};
+use heronfield_client::{CallResult, ClientError, OutcomeUnknown};
 use heronfield_protocol::{ResultCode, Transfer};
 
 use super::{RowAmount, RowId, TransferFile, TransferRow, submit_rows};
@@ -32,7 +32,7 @@ pub enum EarlierOutcomes {
 #[derive(Debug, Default)]
 pub struct UsedIds {
     applied_row_numbers: BTreeSet<u64>,
-    /// These have the id of a payment, but are not known to have its accounts and amount.
+    /// These have the id of a payment, but are not known to have its terms.
     unconfirmed_row_numbers: BTreeSet<u64>,
     /// The ledger no longer knows whether it has executed these.
     expired_count: usize,
@@ -61,8 +61,8 @@ impl fmt::Display for UsedIds {
         }
         if !unconfirmed.is_empty() {
             sentences.push(format!(
-                "{} of its rows (row {}) have the id of an earlier payment, but other or unreadable accounts \
-                 or amounts; look up that payment before changing the id",
+                "{} of its rows (row {}) have the id of an earlier payment, but other or unreadable terms; \
+                 look up that payment before changing the id",
                 unconfirmed.len(),
                 format_row_numbers(unconfirmed),
             ));
@@ -93,7 +93,7 @@ impl TransferRow {
 }
 
 impl TransferFile {
-    /// Replaces each `id_conflict` among the `answers` to all rows whose only cause is the encoding of a reference.
+    /// Makes each `id_conflict` among the `answers` to all rows unknown if its only cause may be the encoding of a reference.
     pub async fn resolve_reencoded_conflicts(
         &self,
         client: &IndexedClient,
@@ -110,6 +110,7 @@ impl TransferFile {
                 created_at: row.created_at,
                 reference: row.reference.as_str(),
                 digest_fields: None,
+                is_transformed: false,
             };
             match &lookups {
                 Ok(lookups)
@@ -117,7 +118,7 @@ impl TransferFile {
                         row.has_same_movement(stored)
                     }) =>
                 {
-                    answer.clone_from(&lookups[index])
+                    *answer = Err(OutcomeUnknown::Indeterminate(ResultCode::IdConflict).into());
                 }
                 Ok(_) => {}
                 Err(error) => *answer = Err(*error),
@@ -209,8 +210,7 @@ impl TransferFile {
         };
         if self.has_all_terms() && row_ids.iter().zip(&answers).all(is_executed) {
             // Only a repetition compares the terms of a write that has left the ledger's state.
-            let mut answers = submit_rows(client, &self.rows, |_| {}).await;
-            self.resolve_reencoded_conflicts(client, &mut answers).await;
+            let answers = submit_rows(client, &self.rows, |_| {}).await;
             let is_conflict = |answer| get_result_code(answer) == Some(ResultCode::IdConflict);
             if !answers.iter().any(is_conflict) {
                 return Ok(EarlierOutcomes::Complete(answers));
@@ -223,7 +223,10 @@ impl TransferFile {
                     let transfer =
                         get_stored_write(answer).and_then(|write| write.transfer.as_ref());
                     let row_numbers = match self.rows.get(index).zip(transfer) {
-                        Some((row, transfer)) if row.has_same_movement(transfer) => {
+                        Some((row, transfer))
+                            if row.has_same_movement(transfer)
+                                && row.reference == transfer.reference =>
+                        {
                             &mut used_ids.applied_row_numbers
                         }
                         _ => &mut used_ids.unconfirmed_row_numbers,

@@ -1,4 +1,4 @@
-//! A payment whose text is read under another encoding keeps its first outcome.
+//! A payment whose text is read under another encoding is neither rejected nor confirmed.
 
 use super::expired_ids::{FIRST_DATE, expire_records, start_cluster};
 use crate::support::{CSV_HEADER, IsoPayment};
@@ -37,11 +37,34 @@ fn reject_no_paid_transfer_under_a_corrected_encoding() {
         );
     };
     let (name, applied) = (b"\xa3\xf3d\x9f", [",applied,", "ACSC"]);
+    let unknown = [",unknown,id_conflict", "PDNG"];
     check_statuses(name, "windows-1252", applied);
-    check_statuses(name, "windows-1250", applied);
-    check_statuses("Łódź".as_bytes(), "utf-8", applied);
-    check_statuses("Łądź".as_bytes(), "utf-8", ["id_conflict", "RJCT"]);
+    check_statuses(name, "windows-1250", unknown);
+    check_statuses("Łódź".as_bytes(), "utf-8", unknown);
+    check_statuses(
+        "Łądź".as_bytes(),
+        "utf-8",
+        [",rejected,id_conflict", "RJCT"],
+    );
     expire_records(&cluster);
-    check_statuses(name, "windows-1250", applied);
+    check_statuses(name, "windows-1250", unknown);
+    check_statuses(name, "windows-1252", applied);
     assert_eq!(cluster.read_balance(2), "1000000009.50");
+}
+
+/// A character reference hides the bytes of a name, so its other decodings cannot be compared.
+#[test]
+fn give_no_final_status_to_a_conflict_with_a_character_reference() {
+    let cluster = start_cluster("keep");
+    let format_payment = |creditor| {
+        IsoPayment {
+            creditor,
+            ..IsoPayment::FIRST
+        }
+        .format_payment()
+    };
+    let first = format_payment("£ukasz Mu&#241;oz");
+    cluster.expect_status_report(&first, 0, &["ACSC"]);
+    cluster.expect_status_report(&format_payment("Łukasz Mu&#241;oz"), 3, &["PDNG", "AM05"]);
+    cluster.expect_status_report(&first, 0, &["ACSC"]);
 }

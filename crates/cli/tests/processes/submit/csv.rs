@@ -92,6 +92,9 @@ fn name_the_rows_of_a_refused_file_whose_ids_paid_other_terms() {
     let result = cluster.submit_content("rows.csv", &text.replace("6.00", "7.00"));
     result.expect_failure("has already applied the ids of 1 of its rows (row 2)");
     result.expect_failure("1 of its rows (row 3) have the id of an earlier payment");
+    let text = format!("{HEADER},reference\na-1,{TERMS},5.00,Rent\na-3,{TERMS},many,Rent\n");
+    (cluster.submit_content("rows.csv", &text))
+        .expect_failure("1 of its rows (row 2) have the id of an earlier payment");
 }
 
 #[test]

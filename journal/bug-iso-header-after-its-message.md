@@ -11,6 +11,7 @@ So it is if they are the same, the previous message has no header, and the heade
 
 **Second fix.** An independent model tester of that fix found two faults. A header of the whole file counted as the previous message's own, so the copy was paid again. Now only a header that directly
 precedes that message in the same element counts. And a past `BizPrcgDt` between two messages refused every payment; it now applies to all of them as a start time. The test failed for each without its fix.
+That fix kept indexes into a list that then shrank, so the envelope `header, message, message, header, message` aborted the gateway, as another model tester showed. It now keeps the headers themselves.
 
 **Rejected.** Applying the header to the previous message guesses at an order that head.001 does not have. Refusing the whole document would hide payments that an earlier release settled.
 

@@ -6,12 +6,14 @@
 
 **Cause.** Only ids were compared under other encodings. The ledger compares references and digests byte for byte.
 
-**Fix.** After a conflict, the stored write is compared with every other decoding of the text. If one matches exactly, and so do date, accounts, amount and currency, the outcome is unknown. So it is if character references or trimmed spaces hide the bytes.
-A second version reported the first outcome. Another tester showed it confirming other payments: `Invoice 7/Б` and `Invoice 7/С` are each other's decodings, and a character reference skipped the digest.
-A first version answered `too_old` for expired writes, on the wrong guess that the id index has no terms.
+**Fix.** A conflict is unknown instead of rejected if date, accounts, amount, currency and the reference's ASCII words match, and the text depends on the encoding. An unknown result replaces no known one.
 
-**Rejected.** Comparing only the ASCII characters, as for ids, would match any two Cyrillic references. A look-up before the submission would slow every file with an accent.
+**Failed attempt.** The first fix computed every other decoding, and reported the first outcome after an exact match. Another model tester found three faults:
 
-**Cost.** One look-up per conflicting CSV row with a non-ASCII reference.
+- It confirmed other payments: `Invoice 7/Б` and `Invoice 7/С` are each other's decodings, and a character reference skipped the digest.
+- A character reference or a trimmed space still gave `RJCT`.
+- Two documents of 35,000 conflicting Cyrillic payments blocked the gateway for 31 s.
+
+**Cost.** One look-up per conflicting CSV row with a non-ASCII reference. A true conflict that meets these conditions is unknown too.
 
 **Test.** `reject_no_paid_transfer_under_a_corrected_encoding`, `give_no_final_status_to_a_conflict_with_a_character_reference`.

@@ -12,7 +12,7 @@ use crate::text::Quoted;
 const MAX_BLOCK_BYTES: usize = 1 << 20;
 
 /// The non-empty leaves of a block, by path from the block. `@Ccy` names that attribute.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Block {
     pub(super) name: String,
     /// Describes the first element or attribute that the schema does not allow.

@@ -77,7 +77,7 @@ pub fn read_document(
     let mut document = Document::default();
     let mut processing_time = None;
     while let Some(message_name) = reader.find_message()? {
-        for header in reader.list_ambiguous_headers() {
+        for header in &reader.ambiguous_headers {
             processing_time = processing_time.max(read_processing_time(header, time_zone)?);
         }
         match message_name.starts_with("pacs.028") {

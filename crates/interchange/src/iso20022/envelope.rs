@@ -30,8 +30,8 @@ pub(super) struct MessageReader<R> {
     previous_message: Option<PreviousMessage>,
     /// Describes the first header that may belong to the message before it.
     misplaced_header: Option<String>,
-    /// The indexes of [`Self::list_ambiguous_headers`] in [`Self::list_headers`].
-    ambiguous_header_indexes: Vec<usize>,
+    /// The headers of the current message that may also belong to the previous one.
+    pub(super) ambiguous_headers: Vec<Block>,
 }
 
 struct PreviousMessage {
@@ -76,7 +76,7 @@ impl<R: BufRead> MessageReader<R> {
             namespace: None,
             previous_message: None,
             misplaced_header: None,
-            ambiguous_header_indexes: Vec::new(),
+            ambiguous_headers: Vec::new(),
         }
     }
 
@@ -219,11 +219,10 @@ impl<R: BufRead> MessageReader<R> {
         let Some(previous) = &self.previous_message else {
             return;
         };
-        self.ambiguous_header_indexes.clear();
+        self.ambiguous_headers.clear();
         let terms = (self.header_terms.iter()).map(|term| (term, previous.header_term_depth));
         let headers = [(&self.application_header, previous.application_header_depth)];
-        for (index, (header, earlier_header_depth)) in headers.into_iter().chain(terms).enumerate()
-        {
+        for (header, earlier_header_depth) in headers.into_iter().chain(terms) {
             if !header.is_awaiting_message {
                 continue;
             }
@@ -237,19 +236,9 @@ impl<R: BufRead> MessageReader<R> {
                     header.block.name
                 ));
             } else if is_ambiguous {
-                self.ambiguous_header_indexes.push(index);
+                self.ambiguous_headers.push(header.block.clone());
             }
         }
-    }
-
-    /// Returns the headers of the current message that may also belong to the previous one.
-    pub(super) fn list_ambiguous_headers(&self) -> Vec<&Block> {
-        let headers = self.list_headers();
-        Vec::from_iter(
-            self.ambiguous_header_indexes
-                .iter()
-                .map(|&index| headers[index]),
-        )
     }
 
     /// Returns the unsupported payment message that the namespace of the current element names.

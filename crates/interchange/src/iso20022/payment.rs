@@ -36,10 +36,10 @@ pub struct Payment {
     pub terms_digest: TermsDigest,
     /// Whether the id may depend on the encoding. A trimmed space may be a letter in another.
     pub(super) has_non_ascii_id: bool,
-    /// The inputs of `terms_digest`, if they or the id depend on the encoding.
+    /// The inputs of `terms_digest`, if `has_non_ascii_id` holds and they determine their bytes.
     pub(super) digest_fields: Option<Box<[Box<str>]>>,
-    /// Whether the text does not determine its bytes.
-    pub(super) is_transformed: bool,
+    /// Whether `terms_digest` may depend on the encoding.
+    pub(super) has_non_ascii_terms: bool,
     pub(super) conditions: Box<[Condition]>,
     /// The debited side.
     pub payer: Party,
@@ -139,8 +139,7 @@ fn parse_payment(
         is_transformed || !text.is_ascii() || !message_id.is_none_or(str::is_ascii)
     });
     let digest_fields = list_digest_fields(fields.block, end_to_end_id);
-    let has_non_ascii_text =
-        has_non_ascii_id || !digest_fields.iter().all(|field| field.is_ascii());
+    let has_non_ascii_terms = is_transformed || !digest_fields.iter().all(|field| field.is_ascii());
     let payment = Payment {
         amount,
         currency,
@@ -151,8 +150,8 @@ fn parse_payment(
             &references,
         )),
         has_non_ascii_id,
-        is_transformed,
-        digest_fields: (has_non_ascii_text || is_transformed)
+        has_non_ascii_terms,
+        digest_fields: (has_non_ascii_id && !is_transformed)
             .then(|| digest_fields.into_iter().map(Box::from).collect()),
         payer,
         payee,

@@ -19,7 +19,7 @@ use crate::execution::{
 };
 use crate::id_index::IndexedClient;
 use crate::reencoded_ids::{TextId, find_reencoded_ids};
-use crate::reencoded_terms::TextTerms;
+use crate::reencoded_terms::find_reencoded_transfer;
 use crate::time::check_not_in_future;
 
 /// The content of one `TxInfAndSts`.
@@ -218,7 +218,7 @@ async fn find_reencoded_payments(
             accounts: transfer.map(|transfer| (transfer.debit_account, transfer.credit_account)),
             amount: Some(payment.amount),
             reference: payment.reference.as_str(),
-            digest_fields: (payment.digest_fields.as_deref()).filter(|_| !payment.is_transformed),
+            digest_fields: payment.digest_fields.as_deref(),
         })
     });
     let (payments, file_ids) = (
@@ -239,24 +239,26 @@ fn is_reencoded_payment(
     created_at: Timestamp,
     directory: &BankDirectory,
 ) -> bool {
-    let terms = TextTerms {
-        created_at,
-        reference: payment.reference.as_str(),
-        digest_fields: payment.digest_fields.as_deref(),
-        is_transformed: payment.is_transformed,
+    let Some(write) = get_stored_write(answer).filter(|_| payment.has_non_ascii_terms) else {
+        return false;
     };
-    terms.is_reencoded_write(answer, |stored| {
-        let transfer = decide_payment(payment, directory, Timestamp::read_clock())
-            .map_or_else(|denial| denial.transfer, Some);
-        let reference = stored.reference.clone();
-        transfer.is_some_and(|transfer| {
+    let Some(stored) = find_reencoded_transfer(write, created_at, payment.reference.as_str())
+    else {
+        return false;
+    };
+    let has_other_text =
+        stored.reference != payment.reference || get_candidate_transfer(write, payment).is_none();
+    let transfer = decide_payment(payment, directory, Timestamp::read_clock())
+        .map_or_else(|denial| denial.transfer, Some);
+    let reference = stored.reference.clone();
+    has_other_text
+        && transfer.is_some_and(|transfer| {
             *stored
                 == Transfer {
                     reference,
                     ..transfer
                 }
         })
-    })
 }
 
 /// Returns the transfer of `write`, unless its digest shows that it is not for `payment`.

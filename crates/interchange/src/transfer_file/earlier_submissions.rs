@@ -13,7 +13,7 @@ use super::{RowAmount, RowId, TransferFile, TransferRow, submit_rows};
 use crate::execution::{get_result_code, get_stored_write};
 use crate::id_index::IndexedClient;
 use crate::reencoded_ids::{TextId, find_reencoded_ids, look_up_ids};
-use crate::reencoded_terms::TextTerms;
+use crate::reencoded_terms::find_reencoded_transfer;
 use crate::table::TableError;
 use crate::text::{Encoding, Quoted};
 
@@ -106,18 +106,15 @@ impl TransferFile {
         let ids = Vec::from_iter(conflicts.iter().map(|(row, _)| (row.id, row.created_at)));
         let lookups = look_up_ids(client, ids).await;
         for (index, (row, answer)) in conflicts.into_iter().enumerate() {
-            let terms = TextTerms {
-                created_at: row.created_at,
-                reference: row.reference.as_str(),
-                digest_fields: None,
-                is_transformed: false,
+            let is_reencoded = |lookup| {
+                get_stored_write(lookup)
+                    .and_then(|write| {
+                        find_reencoded_transfer(write, row.created_at, row.reference.as_str())
+                    })
+                    .is_some_and(|stored| row.has_same_movement(stored))
             };
             match &lookups {
-                Ok(lookups)
-                    if terms.is_reencoded_write(&lookups[index], |stored| {
-                        row.has_same_movement(stored)
-                    }) =>
-                {
+                Ok(lookups) if is_reencoded(&lookups[index]) => {
                     *answer = Err(OutcomeUnknown::Indeterminate(ResultCode::IdConflict).into());
                 }
                 Ok(_) => {}

@@ -41,18 +41,14 @@ fn reject_no_paid_transfer_under_a_corrected_encoding() {
     check_statuses(name, "windows-1252", applied);
     check_statuses(name, "windows-1250", unknown);
     check_statuses("Łódź".as_bytes(), "utf-8", unknown);
-    check_statuses(
-        "Łądź".as_bytes(),
-        "utf-8",
-        [",rejected,id_conflict", "RJCT"],
-    );
+    check_statuses(b"Lublin", "utf-8", [",rejected,id_conflict", "RJCT"]);
     expire_records(&cluster);
     check_statuses(name, "windows-1250", unknown);
     check_statuses(name, "windows-1252", applied);
     assert_eq!(cluster.read_balance(2), "1000000009.50");
 }
 
-/// A character reference hides the bytes of a name, so its other decodings cannot be compared.
+/// A character reference hides the bytes of a name.
 #[test]
 fn give_no_final_status_to_a_conflict_with_a_character_reference() {
     let cluster = start_cluster("keep");

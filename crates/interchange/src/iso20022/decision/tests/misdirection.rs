@@ -373,6 +373,7 @@ fn settle_no_message_that_may_own_the_header_after_it() {
             }
         }
         assert_eq!(list_settled("<F>1P2</F>", ""), [true, true]);
+        assert_eq!(list_settled("<F>P13P2</F>", ""), [true, true]);
         let past_date = "<BizPrcgDt>2020-12-02T08:00:00Z</BizPrcgDt>";
         assert_eq!(list_settled("<F>1H2</F>", past_date), [true, true]);
     }

@@ -43,8 +43,10 @@ pub(crate) async fn write_markers(
     let build_write = |(id, digest): &Marker, created_at| {
         Operation::build_write(*id, created_at, Command::Marker).with_terms_digest(digest.clone())
     };
-    let mut created_at =
-        (min_payment_date.min(Timestamp::read_clock())).saturating_sub(DATE_OFFSET);
+    // In a look-up, the date 0 means that the date is unknown.
+    let mut created_at = (min_payment_date.min(Timestamp::read_clock()))
+        .saturating_sub(DATE_OFFSET)
+        .max(Timestamp(1));
     let writes = Vec::from_iter(markers.iter().map(|marker| build_write(marker, created_at)));
     let mut answers = client.execute_in_order(&writes, |_| {}).await;
     for margin in RETRY_MARGINS_S.map(Duration::from_secs) {

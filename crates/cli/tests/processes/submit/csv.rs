@@ -98,6 +98,16 @@ fn name_the_rows_of_a_refused_file_whose_ids_paid_other_terms() {
 }
 
 #[test]
+fn write_the_markers_of_a_file_with_a_row_of_1970() {
+    let cluster = TestCluster::start_cluster("");
+    let text = format!("{HEADER}\na-1,1970-01-01,1,2,1.00\nŁódź-1,{TERMS},5.00\n");
+    cluster.submit_content("rows.csv", &text);
+    (cluster.submit_content("rows.csv", &format!("{HEADER}\nLodz-1,{TERMS},5.00\n")))
+        .expect_failure("differs only in diacritics");
+    assert_eq!(cluster.read_balance(2), format_balance(500));
+}
+
+#[test]
 fn pay_file_once_under_any_encoding() {
     let cluster = TestCluster::start_cluster("");
     let bytes = [

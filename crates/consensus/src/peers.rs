@@ -41,6 +41,7 @@ pub(crate) struct PeerReport {
     pub(crate) complaint: Option<Complaint>,
     pub(crate) sync_time: Duration,
     pub(crate) last_sync_time: Duration,
+    pub(crate) connected_bank_count: usize,
 }
 
 impl PeerReport {

@@ -109,6 +109,9 @@ impl OrderingStage {
             OrderingInput::BankSession(credential) => {
                 self.consensus.handle_bank_session(credential)
             }
+            OrderingInput::BankDisconnected(bank_id) => {
+                self.consensus.handle_bank_disconnection(bank_id)
+            }
             OrderingInput::State(event) => self.handle_state_event(event, now),
             OrderingInput::Shutdown => {
                 self.stop_deadline

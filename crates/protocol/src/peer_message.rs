@@ -154,6 +154,8 @@ pub struct Heartbeat {
     pub sync_time_us: u64,
     /// The duration of its last one, or the age of the current one if that is more.
     pub last_sync_time_us: u64,
+    /// The number of banks that have an open connection to the sender.
+    pub connected_bank_count: u32,
     /// The sender's clocks.
     pub clocks: ClockReport,
     /// The lowest height of the committed blocks that the sender still serves.

@@ -65,6 +65,7 @@ impl Consensus {
             complaint: heartbeat.complaint,
             sync_time: Duration::from_micros(heartbeat.sync_time_us),
             last_sync_time: Duration::from_micros(heartbeat.last_sync_time_us),
+            connected_bank_count: heartbeat.connected_bank_count as usize,
         });
         self.handle_certificates(sender, heartbeat.certificates, now);
         if self.reserve_small_response(sender, now) {
@@ -177,6 +178,7 @@ impl Consensus {
             last_sync_time_us: convert_to_microseconds(
                 self.wal_queue.get_last_sync_time(now.monotonic),
             ),
+            connected_bank_count: self.connected_banks.len() as u32,
             clocks: self.clock.build_report(now),
             tail_start: self.tail.get_start_height(),
             certificates: self.get_latest_certificates(),

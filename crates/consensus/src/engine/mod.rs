@@ -24,13 +24,14 @@ mod voting;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use hashbrown::HashSet;
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::peer_message::Complaint;
 use heronfield_protocol::statement::Equivocation;
 use heronfield_protocol::status::Phase;
 use heronfield_protocol::view_start::{ReportMessage, StartBlocks, ViewStart};
 use heronfield_protocol::{
-    BlockRef, Certificate, Commit, Committee, Digest, Evidence, FastVote, Genesis, Height,
+    BankId, BlockRef, Certificate, Commit, Committee, Digest, Evidence, FastVote, Genesis, Height,
     InlineRequests, Now, PeerMessage, Prepare, ReplicaIndex, ReplicaStatus, Signed, SigningKey,
     Suspect, Timeout, Timestamp, View,
 };
@@ -188,6 +189,8 @@ pub struct Consensus {
     lane: Lane,
     recent_requests: RecentRequests,
     session_keys: SessionKeys,
+    /// The banks that have an open connection to this replica.
+    connected_banks: HashSet<BankId>,
     tree: BlockTree,
     tail: CommittedTail,
     checkpoints: CheckpointTracker,
@@ -271,6 +274,7 @@ impl Consensus {
             round_trip: Duration::ZERO,
             pool: RequestPool::new(config.pool_bytes),
             recent_requests: RecentRequests::default(),
+            connected_banks: HashSet::new(),
             session_keys: SessionKeys::default(),
             tree: BlockTree::default(),
             tail: CommittedTail::new(committee.get_genesis_block(), genesis.timestamp),

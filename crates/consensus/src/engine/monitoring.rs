@@ -169,6 +169,10 @@ impl Consensus {
             is_leader_distant: leader
                 .round_trip
                 .is_some_and(|mean| mean.min(leader.last_round_trip) > 2 * reference + SLOW_MARGIN),
+            is_leader_missing_banks: leader.report.is_some_and(|report| {
+                let bank_count = self.connected_banks.len();
+                bank_count.saturating_sub(report.connected_bank_count) > bank_count / 3
+            }),
             has_quorum: voter_count >= 2 * fault_limit,
             is_awaiting_fetches: voters.contains(&(self.get_leader(), true))
                 || fetching_count > 0 && voters.len() - fetching_count <= 2 * fault_limit,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use heronfield_protocol::authenticator::SessionCredential;
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::{
-    Now, PeerMessage, RefusalReason, ReplicaIndex, Request, VerifiedRequest,
+    BankId, Now, PeerMessage, RefusalReason, ReplicaIndex, Request, VerifiedRequest,
 };
 
 use super::Consensus;
@@ -33,7 +33,13 @@ impl Consensus {
 
     /// Stores the MAC key that a bank has shared on its own connection.
     pub fn handle_bank_session(&mut self, credential: SessionCredential) {
+        self.connected_banks.insert(credential.bank_id);
         self.session_keys.insert_credential(credential);
+    }
+
+    /// Notes that the last connection of `bank_id` has closed.
+    pub fn handle_bank_disconnection(&mut self, bank_id: BankId) {
+        self.connected_banks.remove(&bank_id);
     }
 
     fn admit_request(

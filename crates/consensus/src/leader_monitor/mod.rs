@@ -75,6 +75,8 @@ pub(crate) struct Observation {
     pub(crate) is_leader_muted: bool,
     /// Whether the round trip to the leader is over twice the (f+1)-th shortest.
     pub(crate) is_leader_distant: bool,
+    /// Whether the leader reports under two thirds as many connected banks as this replica has.
+    pub(crate) is_leader_missing_banks: bool,
     /// Whether 2f peers are ready and not silent.
     pub(crate) has_quorum: bool,
     /// Whether the leader, or a follower that the quorum needs, is fetching uncommitted blocks.
@@ -248,6 +250,7 @@ impl LeaderMonitor {
         }
         self.slowness
             .update_loads(observation.is_lane_full, elapsed);
+        self.slowness.is_leader_unreachable = delays_banks && observation.is_leader_missing_banks;
 
         self.lateness = match lane_excess > factor * LANE_MARGIN {
             true => (self.lateness + elapsed).min(MAX_LATENESS + MAX_COMPLAINT_LAG),

@@ -2,6 +2,7 @@
 //!
 //! Under overload, leading itself slows a replica down, and its successor would do no better. So slowness
 //! counts only if the leader was slow as a follower too, or if it began without a rise of the load.
+//! The load explains only the delay of requests that reach the leader, not that of banks which cannot.
 
 use std::time::Duration;
 
@@ -23,6 +24,8 @@ pub(super) struct SlownessDetector {
     /// The time since each replica last looked slow.
     fast_times: HashMap<ReplicaIndex, Duration>,
     was_slow_as_follower: bool,
+    /// Whether the leader delays banks, and reports that over a third are not connected to it.
+    pub(super) is_leader_unreachable: bool,
     /// For how long a slow leader's successors must still be fast, to show that it was the cause.
     trial_time: Duration,
     /// The slow leaders since `trial_time` was last zero. Of more than f, one was honest.
@@ -151,7 +154,8 @@ impl SlownessDetector {
         self.is_slow_for(SLOW_DURATION + self.unconfirmed_time)
             && self.fast_times.get(&self.leader) < Some(&(SLOW_DURATION / 2))
             && (self.was_slow_as_follower
-                || self.slow_leader_count < fault_limit && !self.may_be_overloaded())
+                || self.slow_leader_count < fault_limit
+                    && (self.is_leader_unreachable || !self.may_be_overloaded()))
     }
 
     fn is_slow_for(&self, duration: Duration) -> bool {

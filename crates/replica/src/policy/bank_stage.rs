@@ -196,6 +196,11 @@ impl<Id: Copy + Ord> BankStage<Id> {
         self.pauses.resume_connections(connections)
     }
 
+    /// Returns whether `bank_id` has an open connection.
+    pub fn has_sessions(&self, bank_id: BankId) -> bool {
+        !self.get_sessions(bank_id).is_empty()
+    }
+
     fn get_sessions(&self, bank_id: BankId) -> &[(BankSession, Id)] {
         self.banks.get(&bank_id).map_or(&[], |bank| &bank.sessions)
     }

@@ -13,7 +13,7 @@ use heronfield_pipeline::{StateCommand, StateEvent};
 use heronfield_protocol::authenticator::SessionCredential;
 use heronfield_protocol::encoding::encode_into;
 use heronfield_protocol::peer_message::MAX_PEER_MESSAGE_BYTES;
-use heronfield_protocol::{PeerMessage, ReplicaIndex, VerifiedRequest, decode_value};
+use heronfield_protocol::{BankId, PeerMessage, ReplicaIndex, VerifiedRequest, decode_value};
 use heronfield_transport::{CloseReason, ConnectionId, Connections, Handler, Peer};
 
 use super::busy_polling::BusyPolling;
@@ -32,6 +32,7 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(20);
 pub(super) enum OrderingCommand {
     Requests(Vec<VerifiedRequest>, Charge),
     BankSession(SessionCredential),
+    BankDisconnected(BankId),
     Persisted(Persisted),
     Verified(VerificationResult),
     State(StateEvent),
@@ -166,6 +167,9 @@ impl Handler for OrderingLoop {
             OrderingCommand::Verified(result) => self.handle_input(OrderingInput::Verified(result)),
             OrderingCommand::BankSession(credential) => {
                 self.handle_input(OrderingInput::BankSession(credential))
+            }
+            OrderingCommand::BankDisconnected(bank_id) => {
+                self.handle_input(OrderingInput::BankDisconnected(bank_id))
             }
             OrderingCommand::State(event) => self.handle_input(OrderingInput::State(event)),
             OrderingCommand::Shutdown => self.handle_input(OrderingInput::Shutdown),

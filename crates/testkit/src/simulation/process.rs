@@ -10,7 +10,7 @@ use heronfield_ordering::{
     VerificationResult, WalCommand, WalStage,
 };
 use heronfield_protocol::authenticator::SessionCredential;
-use heronfield_protocol::{BankMessage, Now, ReplicaIndex, VerifiedRequest};
+use heronfield_protocol::{BankId, BankMessage, Now, ReplicaIndex, VerifiedRequest};
 use heronfield_replica::policy::{Charge, KeyDirectory, TransferStage, compute_bank_loop_count};
 use heronfield_safety::VotingRecord;
 use heronfield_state::{StageId, StateAction, StateConfig, StateInput, StateStage, build_stages};
@@ -63,6 +63,7 @@ impl Stage {
 pub enum StageOutput {
     Requests(Vec<VerifiedRequest>, Charge),
     BankSession(SessionCredential),
+    BankDisconnected(BankId),
     BankMessage(NodeId, BankMessage),
     Ordering(OrderingAction),
     Wal(Persisted),

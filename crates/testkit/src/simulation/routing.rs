@@ -41,6 +41,9 @@ impl Simulation {
             StageOutput::BankSession(credential) => {
                 self.queue_ordering_input(machine, OrderingInput::BankSession(credential));
             }
+            StageOutput::BankDisconnected(bank_id) => {
+                self.queue_ordering_input(machine, OrderingInput::BankDisconnected(bank_id));
+            }
             StageOutput::BankMessage(node, message) => self.send_to_bank(machine, node, message),
             StageOutput::Ordering(action) => self.route_ordering_action(machine, action),
             StageOutput::Wal(persisted) => self.release_signatures(machine, persisted),

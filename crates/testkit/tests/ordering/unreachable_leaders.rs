@@ -1,0 +1,68 @@
+//! Honest replicas that their peers can reach and the banks cannot, while the load rises.
+
+use std::time::Duration;
+
+use heronfield_testkit::simulation::{MONTH_END_EXPONENT, Settings, Simulation};
+
+use crate::SECOND;
+use crate::monitor_lies::build_load_settings;
+
+fn cut_banks(simulation: &mut Simulation, machine: usize) {
+    for bank_index in 0..simulation.get_settings().bank_count {
+        let bank_node = simulation.get_bank_node(bank_index);
+        simulation.cut_direction(bank_node, machine);
+        simulation.cut_direction(machine, bank_node);
+    }
+}
+
+/// Starts a cluster in which no bank can connect to `unreachable_machines`. Machine 1 leads.
+fn start_idle_cluster(unreachable_machines: &[usize]) -> Simulation {
+    let settings = Settings {
+        site_round_trips: vec![vec![Duration::from_millis(150)]],
+        ..build_load_settings(7)
+    };
+    let mut simulation = Simulation::start_cluster(settings, 1);
+    for &machine in unreachable_machines {
+        cut_banks(&mut simulation, machine);
+    }
+    simulation.run_for(4 * SECOND);
+    assert_eq!(simulation.get_leader(), 1);
+    simulation
+}
+
+#[track_caller]
+fn check_rising_load(
+    mut simulation: Simulation,
+    transfers_per_second: f64,
+    expected_view_changes: u64,
+) {
+    simulation.set_total_rate(transfers_per_second, MONTH_END_EXPONENT);
+    let start = simulation.run_period(8 * SECOND).start;
+    let period = simulation.run_period(SECOND);
+    simulation.run_for(SECOND);
+    let violations = simulation.get_violations();
+    assert!(violations.is_empty(), "{violations}");
+    let view_changes = simulation.measure_load(&(start..period.end)).view_changes;
+    let report = simulation.measure_load(&period);
+    assert!(
+        view_changes == expected_view_changes && report.p99_ms < 600.0,
+        "view_changes={view_changes}, expected_view_changes={expected_view_changes}: {report}"
+    );
+}
+
+#[test]
+fn replace_two_leaders_that_no_bank_reaches_while_the_load_rises() {
+    check_rising_load(start_idle_cluster(&[1, 2]), 40_000.0, 2);
+}
+
+#[test]
+fn replace_a_leader_that_loses_its_banks_as_the_load_rises() {
+    let mut simulation = start_idle_cluster(&[]);
+    cut_banks(&mut simulation, 1);
+    check_rising_load(simulation, 20_000.0, 1);
+}
+
+#[test]
+fn keep_the_leader_while_no_bank_reaches_two_followers_and_the_load_rises() {
+    check_rising_load(start_idle_cluster(&[5, 6]), 20_000.0, 0);
+}

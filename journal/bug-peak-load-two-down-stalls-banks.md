@@ -9,7 +9,8 @@ That is inferred from the rates; the run did not record the result codes. The or
 
 **Fix.** All banks share the rate of two, and a block's reads have eight threads of their own.
 
-**Result.** At a seventh of the length, six runs answered every call within 0.4 s. In three alternating pairs, the p99 was 130 to 146 ms without the threads and 122 to 134 ms with them. The full size was not run again.
+**Result.** At a seventh of the length, six runs answered every call within 0.4 s. In three alternating pairs, the p99 was 130 to 146 ms without the threads and 122 to 134 ms with them.
+One run at full size, at ddaff09 on a quiet machine, answered all 57.4 million transfers without a violation. The p99 was 1,112 ms, the slowest call took 1,848 ms, and the longest bank stall was 639 ms.
 
 **Cost.** Banks can make a replica read 82 MB/s instead of 41.
 

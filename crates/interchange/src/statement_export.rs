@@ -34,17 +34,18 @@ pub async fn open_statement(
     from: Option<Timestamp>,
     to: Option<Timestamp>,
 ) -> Result<Statement, StatementError> {
-    let from = from.unwrap_or_default();
+    let (from, search_client) = (from.unwrap_or_default(), client.with_shared_timeout());
     match client.open_statement(account_id, Some(from), to).await {
         Err(QueryError::Refused(ResultCode::TooOld)) => Err(StatementError::StartUnavailable(
-            find_earliest_start(client, account_id, from).await?,
+            find_earliest_start(&search_client, account_id, from).await?,
         )),
         result => Ok(result?),
     }
 }
 
 /// Returns the earliest time after `refused_start` from which the replicas open a statement, by binary
-/// search. Only a query shows that: each operator prunes its own archive.
+/// search. Only a query shows that: each operator prunes its own archive. At the timeout, returns the
+/// earliest time that was served.
 async fn find_earliest_start(
     client: &Client,
     account_id: AccountId,
@@ -52,14 +53,20 @@ async fn find_earliest_start(
 ) -> Result<Timestamp, QueryError> {
     let retained_range = client.find_range(Some(account_id), None, None).await?;
     let mut served_start = Timestamp(retained_range.timestamp.0.saturating_add(1));
+    let origin = served_start.0.saturating_add(1_000_000);
     while served_start.0.saturating_sub(refused_start.0) > 1 {
-        let middle = Timestamp(refused_start.0.midpoint(served_start.0));
+        // The geometric mean of the ages finds the order of magnitude first.
+        let [min_age, max_age] =
+            [served_start, refused_start].map(|start| u128::from(origin - start.0));
+        let middle = origin - (min_age * max_age).isqrt() as u64;
+        let middle = Timestamp(middle.clamp(refused_start.0 + 1, served_start.0 - 1));
         match client
             .open_statement(account_id, Some(middle), Some(served_start))
             .await
         {
             Ok(_) => served_start = middle,
             Err(QueryError::Refused(ResultCode::TooOld)) => refused_start = middle,
+            Err(error) if error.is_transient() => break,
             Err(error) => return Err(error),
         }
     }

@@ -16,7 +16,8 @@ use crate::identity::convert_to_id;
 
 /// How long a marker precedes its payments. After its expiry, the dates in between remain for other markers.
 const DATE_OFFSET: Duration = Duration::from_millis(1);
-/// What each retry adds to the earliest accepted date, because the horizon may rise during the search for it.
+/// What a retry adds to the earliest accepted date, by the number of retries that have written nothing. The
+/// horizon may rise during the search for that date.
 const RETRY_MARGINS_S: [u64; 5] = [0, 1, 16, 256, u32::MAX as u64];
 /// How many dates one request of that search tests.
 const PROBE_COUNT: u64 = 1024;
@@ -49,7 +50,11 @@ pub(crate) async fn write_markers(
         .max(Timestamp(1));
     let writes = Vec::from_iter(markers.iter().map(|marker| build_write(marker, created_at)));
     let mut answers = client.execute_in_order(&writes, |_| {}).await;
-    for margin in RETRY_MARGINS_S.map(Duration::from_secs) {
+    let mut margins = RETRY_MARGINS_S
+        .map(Duration::from_secs)
+        .into_iter()
+        .peekable();
+    while let Some(&margin) = margins.peek() {
         let indexes =
             Vec::from_iter((0..answers.len()).filter(|&index| is_too_old(&answers[index])));
         if indexes.is_empty() {
@@ -72,6 +77,9 @@ pub(crate) async fn write_markers(
                 break;
             }
         };
+        if new_answers.iter().all(is_too_old) {
+            margins.next();
+        }
         for (index, answer) in indexes.into_iter().zip(new_answers) {
             answers[index] = answer;
         }

@@ -1,16 +1,18 @@
 //! The start that a refused statement names.
 
 use std::fs;
+use std::time::{Duration, Instant};
 
+use heronfield_client::{BankConfig, Client, Limits};
 use heronfield_interchange::statement_export::{StatementError, open_statement};
 use heronfield_protocol::{AccountId, Timestamp};
 use pollster::block_on;
 
 use super::{FIRST_SEGMENT_NAME, start_expiring_cluster};
-use crate::support::wait_until;
+use crate::support::{TestCluster, wait_until};
 
-#[test]
-fn name_earliest_start_that_archives_serve() {
+/// Connects to a cluster without its first segment, over links that delay each message by `delay_us`.
+fn connect_to_pruned_cluster(timeout: Duration, delay_us: u64) -> (TestCluster, Client) {
     let (mut cluster, _) = start_expiring_cluster();
     cluster.wait_for_new_checkpoint();
     let paths = Vec::from_iter((0..7).map(|index| {
@@ -24,7 +26,39 @@ fn name_earliest_start_that_archives_serve() {
     paths.iter().for_each(|path| fs::remove_file(path).unwrap());
     cluster.restart_replicas(0..7);
 
-    let client = cluster.connect_bank(1);
+    let mut config = BankConfig::load_file(cluster.directory.get_bank_config_path(1)).unwrap();
+    (config.replicas.iter_mut()).for_each(|replica| replica.delay_us = delay_us);
+    let limits = Limits {
+        timeout,
+        ..Limits::default()
+    };
+    let client = Client::connect_with_limits(&config, limits).unwrap();
+    wait_until("the cluster answers", || {
+        block_on(client.find_feed_range(None)).is_ok()
+    });
+    (cluster, client)
+}
+
+#[test]
+fn end_the_search_for_a_start_at_the_timeout() {
+    let timeout = Duration::from_secs(10);
+    let (_cluster, client) = connect_to_pruned_cluster(timeout, 300_000);
+    let started_at = Instant::now();
+    let error = block_on(open_statement(&client, AccountId(1), None, None)).err();
+    assert!(
+        matches!(error, Some(StatementError::StartUnavailable(_))),
+        "error={error:?}"
+    );
+    assert!(
+        started_at.elapsed() < timeout * 3 / 2,
+        "elapsed={:?}",
+        started_at.elapsed()
+    );
+}
+
+#[test]
+fn name_earliest_start_that_archives_serve() {
+    let (_cluster, client) = connect_to_pruned_cluster(Duration::from_secs(120), 0);
     let open_from = |from| block_on(open_statement(&client, AccountId(1), from, None));
     let get_named_start = |from| match open_from(from).err() {
         Some(StatementError::StartUnavailable(start)) => start,

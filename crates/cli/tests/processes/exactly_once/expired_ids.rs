@@ -579,3 +579,19 @@ fn report_the_lookups_that_precede_a_repeated_payment() {
     cluster.expect_status_report(&envelope, 1, &["DT01", "ACSC"]);
     assert_eq!(cluster.read_balance(2), "1000000008.50");
 }
+
+/// The markers exceed the retention, so the first expire while the others are written.
+#[test]
+fn pay_file_whose_markers_expire_during_its_submission() {
+    let cluster = start_cluster("keep");
+    let now = Timestamp::read_clock();
+    let rows = (0..5_000).map(|index| {
+        let date = format_time(Timestamp(now.0 - 3_600_000_000 + index));
+        format!("Łódź-{index},{date},1,2,1,\n")
+    });
+    let content = format!("{CSV_HEADER}{}", String::from_iter(rows));
+    let summary = cluster
+        .submit_content("rows.csv", &content)
+        .expect_success();
+    assert_eq!(summary["applied_count"], 5_000);
+}

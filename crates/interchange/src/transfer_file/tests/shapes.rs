@@ -716,6 +716,13 @@ fn accept_harmless_title_with_an_unlisted_word() {
     );
 }
 
+/// An open bug: `Move` may be a verb that reschedules the payments.
+#[test]
+#[should_panic(expected = "may state")]
+fn accept_period_after_a_name_with_a_rescheduling_word() {
+    read_title("Smart Move Ltd payroll period: 2020-01-05 to 2999-01-18").unwrap();
+}
+
 /// An open bug: the ledger cannot show that no id with the same appearance was paid.
 #[test]
 #[should_panic(expected = "look like Latin")]

@@ -14,6 +14,8 @@
 - A character reference or a trimmed space still gave `RJCT`.
 - Two documents of 35,000 conflicting Cyrillic payments blocked the gateway for 31 s.
 
+The second fix compared all words, although each decoding of a long reference is truncated elsewhere. A third model tester found that. Such references are now compared up to the shorter one.
+
 **Cost.** One look-up per conflicting CSV row with a non-ASCII reference. A true conflict that meets these conditions is unknown too.
 
-**Test.** `reject_no_paid_transfer_under_a_corrected_encoding`, `give_no_final_status_to_a_conflict_with_a_character_reference`.
+**Test.** `reject_no_paid_transfer_under_a_corrected_encoding`, `give_no_final_status_to_a_conflict_with_a_character_reference`, `reject_no_payment_whose_reference_another_encoding_has_truncated`.

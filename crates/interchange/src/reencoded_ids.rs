@@ -152,6 +152,10 @@ fn replace_unmappable(text: &str, encoding: &'static Encoding) -> String {
     )
 }
 
+pub(crate) fn may_be_truncated(reference: &str) -> bool {
+    reference.len() + size_of::<char>() > MAX_REFERENCE_BYTES
+}
+
 /// Returns whether `reference` may have been stored as `stored` under the encodings `source` and `target`.
 fn is_decoded_as(
     reference: &str,
@@ -173,7 +177,6 @@ fn is_decoded_as(
     };
     let [expected, actual] =
         [if is_lossy { reference } else { &decoded }, stored].map(list_characters);
-    let may_be_truncated = |text: &str| text.len() + size_of::<char>() > MAX_REFERENCE_BYTES;
     reference == stored
         || expected == actual
         || (may_be_truncated(reference) && actual.starts_with(&expected))

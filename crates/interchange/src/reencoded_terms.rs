@@ -5,6 +5,8 @@
 
 use heronfield_protocol::{StoredWrite, Timestamp, Transfer};
 
+use crate::reencoded_ids::may_be_truncated;
+
 /// Returns the transfer of `write` if it is dated `created_at` and has `reference`, or may have another decoding of it.
 pub(crate) fn find_reencoded_transfer<'a>(
     write: &'a StoredWrite,
@@ -13,14 +15,24 @@ pub(crate) fn find_reencoded_transfer<'a>(
 ) -> Option<&'a Transfer<'static>> {
     write.transfer.as_ref().filter(|transfer| {
         let stored = transfer.reference.as_str();
-        let has_same_words = !reference.is_ascii()
-            && !stored.is_ascii()
-            && list_ascii_words(reference).eq(list_ascii_words(stored));
-        write.created_at == created_at && (reference == stored || has_same_words)
+        write.created_at == created_at
+            && (reference == stored || has_same_ascii_words([reference, stored]))
     })
 }
 
-/// Lists the words that every code page decodes alike.
-fn list_ascii_words(text: &str) -> impl Iterator<Item = &str> {
-    text.split_ascii_whitespace().filter(|word| word.is_ascii())
+/// Compares the words that every code page decodes alike. Decodings differ in length, so each is truncated
+/// at another word.
+fn has_same_ascii_words(references: [&str; 2]) -> bool {
+    let is_truncated = references.into_iter().any(may_be_truncated);
+    let [first, second] = references.map(|reference| {
+        let mut words = reference.split_ascii_whitespace();
+        if is_truncated {
+            words.next_back();
+        }
+        words.filter(|word| word.is_ascii())
+    });
+    match is_truncated {
+        true => first.zip(second).all(|(word, other)| word == other),
+        false => !references.into_iter().any(str::is_ascii) && first.eq(second),
+    }
 }

@@ -64,3 +64,20 @@ fn give_no_final_status_to_a_conflict_with_a_character_reference() {
     cluster.expect_status_report(&format_payment("Łukasz Mu&#241;oz"), 3, &["PDNG", "AM05"]);
     cluster.expect_status_report(&first, 0, &["ACSC"]);
 }
+
+/// The wrong decoding is twice as long, so the limit of a reference cuts it after fewer words.
+#[test]
+fn reject_no_payment_whose_reference_another_encoding_has_truncated() {
+    let cluster = start_cluster("keep");
+    let remittance = format!(
+        "</Cdtr><RmtInf><Ustrd>{}</Ustrd></RmtInf>",
+        ["Оплата 17"; 10].join(" ")
+    );
+    let text = IsoPayment::FIRST
+        .format_payment()
+        .replace("</Cdtr>", &remittance);
+    std::fs::write(cluster.directory.get_root().join("a.xml"), &text).unwrap();
+    (cluster.run_command("submit a.xml --encoding windows-1251 --config bank-1/bank.toml"))
+        .expect_success();
+    cluster.expect_status_report(&text, 3, &["PDNG", "AM05"]);
+}

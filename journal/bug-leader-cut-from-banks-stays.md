@@ -14,7 +14,7 @@ In two runs of the same case on real processes, both leaders were replaced: the 
 
 **Failed attempt.** Counting the banks that had sent a request within 3 s needs no connection timeout. But it replaced leaders from which connected banks withhold requests, and three tests in `lane_saturation.rs` failed.
 
-**What remains.** A replica closes a silent connection after 45 s. A leader whose open connections are silently cut as the load rises can stay that long. The simulator closes them after 0.9 s, so no test shows this.
+**What remains.** A replica closes a silent connection after 45 s. A leader whose open connections are silently cut as the load rises can stay that long. The simulator closes them after 0.9 s, so the expected failure `replace_a_leader_whose_bank_connections_are_silent_but_open` announces the sessions again.
 A faulty leader can overstate the number, as it can [pad the load](bug-second-slow-leader-stays.md).
 
 **Cost.** A heartbeat has four more bytes, so replicas of wire version 3 with and without the field cannot run together. Over a third of the banks can move the leadership under overload by disconnecting from the leader.

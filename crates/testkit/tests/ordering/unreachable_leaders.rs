@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+use heronfield_ordering::OrderingInput;
+use heronfield_protocol::authenticator::{SessionCredential, SessionKey};
+use heronfield_protocol::{BankId, PublicKey, SessionId};
 use heronfield_testkit::simulation::{MONTH_END_EXPONENT, Settings, Simulation};
 
 use crate::SECOND;
@@ -65,4 +68,23 @@ fn replace_a_leader_that_loses_its_banks_as_the_load_rises() {
 #[test]
 fn keep_the_leader_while_no_bank_reaches_two_followers_and_the_load_rises() {
     check_rising_load(start_idle_cluster(&[5, 6]), 20_000.0, 0);
+}
+
+/// An open bug: a replica closes a silent bank connection only after 45 s. The simulator does so within a
+/// second, so the test announces the sessions again.
+#[test]
+#[should_panic(expected = "view_changes=0, expected_view_changes=1")]
+fn replace_a_leader_whose_bank_connections_are_silent_but_open() {
+    let mut simulation = start_idle_cluster(&[]);
+    cut_banks(&mut simulation, 1);
+    for bank_id in 1..=simulation.get_settings().bank_count as u32 {
+        let credential = SessionCredential {
+            bank_id: BankId(bank_id),
+            session_id: SessionId::default(),
+            public_key: PublicKey([0; 32]),
+            session_key: SessionKey([0; 32]),
+        };
+        simulation.schedule_input(SECOND, 1, OrderingInput::BankSession(credential));
+    }
+    check_rising_load(simulation, 20_000.0, 1);
 }

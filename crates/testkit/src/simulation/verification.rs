@@ -50,6 +50,11 @@ impl Simulation {
         self.network.jitter = self.settings.jitter;
         self.heal_cuts(|_, _| true);
         for machine_id in 0..self.machines.len() {
+            // A process outlives the crash of its disk until an operation fails that it cannot do without.
+            let machine = &self.machines[machine_id];
+            if machine.process.is_some() && machine.disk.has_crashed() {
+                self.crash_replica(machine_id, machine.scheduled_crash);
+            }
             self.repair_disk(machine_id);
             self.machines[machine_id].should_diverge = false;
             self.start_replica(machine_id);

@@ -7,7 +7,7 @@
 **Cause.** Each of about 50 queries had its own timeout.
 
 **Fix.** They share one, and the earliest start that was served by then is named. The search halves the logarithm of the age, so its first steps are not spent on the decades since 1970.
-The test of the exact start now has a timeout of 120 s for the whole search.
+The test of the exact start now has a timeout of 120 s for the whole search, and `find_the_exact_start_within_64_queries` bounds its steps.
 
 **Cost.** On a slow link the named start is later than necessary.
 

@@ -49,10 +49,24 @@ pub async fn open_statement(
 async fn find_earliest_start(
     client: &Client,
     account_id: AccountId,
-    mut refused_start: Timestamp,
+    refused_start: Timestamp,
 ) -> Result<Timestamp, QueryError> {
     let retained_range = client.find_range(Some(account_id), None, None).await?;
-    let mut served_start = Timestamp(retained_range.timestamp.0.saturating_add(1));
+    let served_start = Timestamp(retained_range.timestamp.0.saturating_add(1));
+    let open_period = |from, to| async move {
+        client
+            .open_statement(account_id, Some(from), Some(to))
+            .await
+            .map(drop)
+    };
+    search_start(refused_start, served_start, open_period).await
+}
+
+async fn search_start<F: Future<Output = Result<(), QueryError>>>(
+    mut refused_start: Timestamp,
+    mut served_start: Timestamp,
+    open_period: impl Fn(Timestamp, Timestamp) -> F,
+) -> Result<Timestamp, QueryError> {
     let origin = served_start.0.saturating_add(1_000_000);
     while served_start.0.saturating_sub(refused_start.0) > 1 {
         // The geometric mean of the ages finds the order of magnitude first.
@@ -60,13 +74,10 @@ async fn find_earliest_start(
             [served_start, refused_start].map(|start| u128::from(origin - start.0));
         let middle = origin - (min_age * max_age).isqrt() as u64;
         let middle = Timestamp(middle.clamp(refused_start.0 + 1, served_start.0 - 1));
-        match client
-            .open_statement(account_id, Some(middle), Some(served_start))
-            .await
-        {
-            Ok(_) => served_start = middle,
+        match open_period(middle, served_start).await {
+            Ok(()) => served_start = middle,
             Err(QueryError::Refused(ResultCode::TooOld)) => refused_start = middle,
-            Err(error) if error.is_transient() => break,
+            Err(QueryError::Timeout(_)) => break,
             Err(error) => return Err(error),
         }
     }
@@ -166,5 +177,48 @@ impl StatementExport {
             ))?;
         }
         writer.into_inner().map_err(|error| error.into_error())
+    }
+}
+
+#[cfg(test)]
+mod search_tests {
+    use std::cell::Cell;
+    use std::future::ready;
+    use std::time::Duration;
+
+    use super::*;
+
+    const NOW: Timestamp = Timestamp(1_800_000_000_000_000);
+
+    #[tokio::test]
+    async fn find_the_exact_start_within_64_queries() {
+        for expected in [1, NOW.0 / 2, NOW.0 - 86_400_000_000, NOW.0].map(Timestamp) {
+            let query_count = Cell::new(0);
+            let open_period = |from, _| {
+                query_count.set(query_count.get() + 1);
+                ready(
+                    (from >= expected)
+                        .then_some(())
+                        .ok_or(QueryError::Refused(ResultCode::TooOld)),
+                )
+            };
+            assert_eq!(
+                search_start(Timestamp(0), NOW, open_period).await,
+                Ok(expected)
+            );
+            assert!(query_count.get() <= 64, "query_count={query_count:?}");
+        }
+    }
+
+    #[tokio::test]
+    async fn name_no_start_while_a_holder_of_the_archive_is_down() {
+        let error = QueryError::HistoryUnavailable {
+            lacking_count: 4,
+            timeout: Duration::from_secs(10),
+        };
+        assert_eq!(
+            search_start(Timestamp(0), NOW, |_, _| ready(Err(error))).await,
+            Err(error)
+        );
     }
 }

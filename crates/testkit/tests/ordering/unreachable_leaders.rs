@@ -78,13 +78,36 @@ fn replace_a_leader_whose_bank_connections_are_silent_but_open() {
     let mut simulation = start_idle_cluster(&[]);
     cut_banks(&mut simulation, 1);
     for bank_id in 1..=simulation.get_settings().bank_count as u32 {
-        let credential = SessionCredential {
-            bank_id: BankId(bank_id),
-            session_id: SessionId::default(),
-            public_key: PublicKey([0; 32]),
-            session_key: SessionKey([0; 32]),
-        };
-        simulation.schedule_input(SECOND, 1, OrderingInput::BankSession(credential));
+        simulation.schedule_input(SECOND, 1, build_session_input(bank_id));
     }
     check_rising_load(simulation, 20_000.0, 1);
+}
+
+/// An open bug: the delayed banks are compared with all that have connected since the replica's start.
+#[test]
+#[should_panic(expected = "view_changes=0, expected_view_changes=1")]
+fn replace_an_unreachable_leader_after_most_banks_have_disconnected() {
+    let mut simulation = start_idle_cluster(&[]);
+    let bank_count = simulation.get_settings().bank_count as u32;
+    for machine in 0..7 {
+        for bank_id in bank_count + 1..=4 * bank_count {
+            simulation.schedule_input(Duration::ZERO, machine, build_session_input(bank_id));
+            simulation.schedule_input(
+                SECOND / 10,
+                machine,
+                OrderingInput::BankDisconnected(BankId(bank_id)),
+            );
+        }
+    }
+    cut_banks(&mut simulation, 1);
+    check_rising_load(simulation, 20_000.0, 1);
+}
+
+fn build_session_input(bank_id: u32) -> OrderingInput {
+    OrderingInput::BankSession(SessionCredential {
+        bank_id: BankId(bank_id),
+        session_id: SessionId::default(),
+        public_key: PublicKey([0; 32]),
+        session_key: SessionKey([0; 32]),
+    })
 }

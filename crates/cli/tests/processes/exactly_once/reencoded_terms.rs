@@ -42,6 +42,11 @@ fn reject_no_paid_transfer_under_a_corrected_encoding() {
     check_statuses(name, "windows-1250", unknown);
     check_statuses("Łódź".as_bytes(), "utf-8", unknown);
     check_statuses(b"Lublin", "utf-8", [",rejected,id_conflict", "RJCT"]);
+    check_statuses(
+        "Łódź 2".as_bytes(),
+        "utf-8",
+        [",rejected,id_conflict", "PDNG"],
+    );
     expire_records(&cluster);
     check_statuses(name, "windows-1250", unknown);
     check_statuses(name, "windows-1252", applied);
@@ -80,4 +85,9 @@ fn reject_no_payment_whose_reference_another_encoding_has_truncated() {
     (cluster.run_command("submit a.xml --encoding windows-1251 --config bank-1/bank.toml"))
         .expect_success();
     cluster.expect_status_report(&text, 3, &["PDNG", "AM05"]);
+    cluster.expect_status_report(
+        &text.replace("Оплата 17", "Оплата 18"),
+        1,
+        &["RJCT", "AM05"],
+    );
 }

@@ -1,6 +1,7 @@
 //! Streams a statement as CSV or camt.053, one page of entries at a time.
 
 use std::io;
+use std::time::{Duration, Instant};
 
 use heronfield_client::{Client, QueryError, Statement, StatementEntry};
 use heronfield_protocol::{AccountId, ResultCode, Timestamp};
@@ -68,18 +69,23 @@ async fn search_start<F: Future<Output = Result<(), QueryError>>>(
     open_period: impl Fn(Timestamp, Timestamp) -> F,
 ) -> Result<Timestamp, QueryError> {
     let origin = served_start.0.saturating_add(1_000_000);
+    let mut max_duration = Duration::ZERO;
     while served_start.0.saturating_sub(refused_start.0) > 1 {
         // The geometric mean of the ages finds the order of magnitude first.
         let [min_age, max_age] =
             [served_start, refused_start].map(|start| u128::from(origin - start.0));
         let middle = origin - (min_age * max_age).isqrt() as u64;
         let middle = Timestamp(middle.clamp(refused_start.0 + 1, served_start.0 - 1));
+        let started_at = Instant::now();
         match open_period(middle, served_start).await {
             Ok(()) => served_start = middle,
             Err(QueryError::Refused(ResultCode::TooOld)) => refused_start = middle,
             Err(QueryError::Timeout(_)) => break,
+            // The timeout has left this query too little time to show that a replica is silent.
+            Err(error) if error.is_transient() && started_at.elapsed() < 2 * max_duration => break,
             Err(error) => return Err(error),
         }
+        max_duration = max_duration.max(started_at.elapsed());
     }
     Ok(served_start)
 }
@@ -184,7 +190,6 @@ impl StatementExport {
 mod search_tests {
     use std::cell::Cell;
     use std::future::ready;
-    use std::time::Duration;
 
     use super::*;
 
@@ -208,6 +213,23 @@ mod search_tests {
             );
             assert!(query_count.get() <= 64, "query_count={query_count:?}");
         }
+    }
+
+    #[tokio::test]
+    async fn name_a_start_if_the_timeout_falls_between_the_replies_to_a_query() {
+        let error = QueryError::HistoryUnavailable {
+            lacking_count: 4,
+            timeout: Duration::from_secs(1),
+        };
+        let is_first = Cell::new(true);
+        let open_period = |_, _| {
+            if !is_first.replace(false) {
+                return ready(Err(error));
+            }
+            std::thread::sleep(Duration::from_secs(1));
+            ready(Err(QueryError::Refused(ResultCode::TooOld)))
+        };
+        assert_eq!(search_start(Timestamp(0), NOW, open_period).await, Ok(NOW));
     }
 
     #[tokio::test]

@@ -12,8 +12,9 @@ use heronfield_protocol::{AccountId, Command, Operation};
 
 use self::mock_cluster::{Behavior, MockCluster};
 
-/// Reads the first `account_count` accounts, and returns those that were answered, in order.
-async fn read_accounts(behavior: Behavior, account_count: u64) -> Vec<u64> {
+/// Reads the first `account_count` accounts, and returns those that were answered, in order. If `has_write`,
+/// a write replaces the first read.
+async fn read_accounts(behavior: Behavior, account_count: u64, has_write: bool) -> Vec<u64> {
     let cluster = MockCluster::start_replicas([behavior; 7]);
     let limits = Limits {
         timeout: Duration::from_secs(5),
@@ -23,7 +24,9 @@ async fn read_accounts(behavior: Behavior, account_count: u64) -> Vec<u64> {
     let mut reads =
         Vec::from_iter((0..account_count).map(|id| Operation::GetAccount(AccountId(id))));
     // Only a request with a write is pipelined. The mock answers a write like the read of account 0.
-    reads[0] = WriteId::generate_unique().build_write(Command::Marker);
+    if has_write {
+        reads[0] = WriteId::generate_unique().build_write(Command::Marker);
+    }
     let answers = execute_in_order(&client, &reads, |_| {}).await;
     assert_eq!(answers.len(), reads.len());
     Vec::from_iter(answers.iter().flatten().map(|outcome| outcome.sequence))
@@ -31,21 +34,39 @@ async fn read_accounts(behavior: Behavior, account_count: u64) -> Vec<u64> {
 
 #[tokio::test]
 async fn resend_a_request_that_timed_out_behind_another() {
-    let accounts = read_accounts(Behavior::IgnoresPipelinedRequests, 4200).await;
+    let accounts = read_accounts(Behavior::IgnoresPipelinedRequests, 4200, true).await;
     assert!(accounts.into_iter().eq(0..4200));
 }
 
 #[tokio::test]
 async fn split_a_request_that_is_too_long_for_the_timeout() {
-    let accounts = read_accounts(Behavior::AnswersUpTo(300), 500).await;
+    let accounts = read_accounts(Behavior::AnswersUpTo(300), 500, true).await;
     assert!(accounts.into_iter().eq(0..500));
 }
 
 #[tokio::test]
 async fn end_the_call_when_a_short_request_times_out() {
     assert!(
-        read_accounts(Behavior::AnswersUpTo(0), 500)
+        read_accounts(Behavior::AnswersUpTo(0), 500, true)
             .await
             .is_empty()
     );
+}
+
+#[tokio::test]
+async fn answer_several_requests_of_reads_without_pipelining() {
+    let accounts = read_accounts(Behavior::IgnoresPipelinedRequests, 4200, false).await;
+    assert!(accounts.into_iter().eq(0..4200));
+}
+
+#[tokio::test]
+async fn split_a_request_of_reads_that_is_too_long_for_the_timeout() {
+    let accounts = read_accounts(Behavior::AnswersUpTo(300), 500, false).await;
+    assert!(accounts.into_iter().eq(0..500));
+}
+
+#[tokio::test]
+async fn end_the_call_when_a_short_request_of_reads_times_out() {
+    let accounts = read_accounts(Behavior::AnswersUpTo(0), 500, false).await;
+    assert!(accounts.is_empty());
 }

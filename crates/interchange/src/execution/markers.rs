@@ -16,8 +16,8 @@ use crate::identity::convert_to_id;
 
 /// How long a marker precedes its payments. After its expiry, the dates in between remain for other markers.
 const DATE_OFFSET: Duration = Duration::from_millis(1);
-/// What a retry adds to the earliest accepted date, by the number of retries that have written nothing. The
-/// horizon may rise during the search for that date.
+/// What a retry adds to the earliest accepted date, by the number of consecutive retries that have written nothing.
+/// The horizon may rise during the search for that date.
 const RETRY_MARGINS_S: [u64; 5] = [0, 1, 16, 256, u32::MAX as u64];
 /// How many dates one request of that search tests.
 const PROBE_COUNT: u64 = 1024;
@@ -35,6 +35,26 @@ fn is_too_old(answer: &CallResult) -> bool {
     get_result_code(answer) == Some(ResultCode::TooOld)
 }
 
+/// Selects one of [`RETRY_MARGINS_S`]. Each margin that is used may raise the horizon by as much.
+#[derive(Default)]
+struct RetryMargins {
+    failure_count: usize,
+}
+
+impl RetryMargins {
+    /// Returns `None` after the last retry.
+    fn get_margin(&self) -> Option<Duration> {
+        (RETRY_MARGINS_S.get(self.failure_count)).map(|&seconds| Duration::from_secs(seconds))
+    }
+
+    fn record_retry(&mut self, answers: &[CallResult]) {
+        self.failure_count = match answers.iter().all(is_too_old) {
+            true => self.failure_count + 1,
+            false => 0,
+        };
+    }
+}
+
 /// Writes `markers` in order, for payments that are dated `min_payment_date` or later. Returns one answer each.
 pub(crate) async fn write_markers(
     client: &IndexedClient,
@@ -50,11 +70,8 @@ pub(crate) async fn write_markers(
         .max(Timestamp(1));
     let writes = Vec::from_iter(markers.iter().map(|marker| build_write(marker, created_at)));
     let mut answers = client.execute_in_order(&writes, |_| {}).await;
-    let mut margins = RETRY_MARGINS_S
-        .map(Duration::from_secs)
-        .into_iter()
-        .peekable();
-    while let Some(&margin) = margins.peek() {
+    let mut margins = RetryMargins::default();
+    while let Some(margin) = margins.get_margin() {
         let indexes =
             Vec::from_iter((0..answers.len()).filter(|&index| is_too_old(&answers[index])));
         if indexes.is_empty() {
@@ -77,9 +94,7 @@ pub(crate) async fn write_markers(
                 break;
             }
         };
-        if new_answers.iter().all(is_too_old) {
-            margins.next();
-        }
+        margins.record_retry(&new_answers);
         for (index, answer) in indexes.into_iter().zip(new_answers) {
             answers[index] = answer;
         }
@@ -110,4 +125,29 @@ async fn find_accepted_date(
         }
     }
     Ok(Timestamp(end))
+}
+
+#[cfg(test)]
+mod tests {
+    use heronfield_client::OutcomeUnknown;
+    use heronfield_protocol::Outcome;
+
+    use super::*;
+
+    #[test]
+    fn reset_the_margin_after_a_retry_that_wrote_a_marker() {
+        let too_old: CallResult = Err(OutcomeUnknown::Indeterminate(ResultCode::TooOld).into());
+        let answers = [too_old, Ok(Outcome::new(ResultCode::Ok, 1))];
+        let mut margins = RetryMargins::default();
+        for _ in RETRY_MARGINS_S {
+            margins.record_retry(&answers[..1]);
+            assert_eq!(margins.get_margin(), Some(Duration::from_secs(1)));
+            margins.record_retry(&answers);
+            assert_eq!(margins.get_margin(), Some(Duration::ZERO));
+        }
+        for _ in RETRY_MARGINS_S {
+            margins.record_retry(&answers[..1]);
+        }
+        assert_eq!(margins.get_margin(), None);
+    }
 }

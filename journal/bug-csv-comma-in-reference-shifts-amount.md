@@ -23,4 +23,19 @@ successors. It refuses the row if every later column then still has a valid valu
 **Cost.** `Consulting,800,7.25` under `reference,amount,hours` is refused. `800.00`, quotes, or a currency after the amount resolve it.
 
 **Tests.** `refuse_text_whose_separator_may_shift_later_columns` fails without the fix. `accept_ordinary_text_before_amount` passes before and after.
-`refuse_text_whose_separator_shifts_a_whole_amount` is an expected failure.
+`refuse_text_whose_separator_shifts_a_whole_amount` was an expected failure.
+
+## Session 4
+
+**Cause of the remainder.** A comma between digits counted only if an *earlier* row omitted fields. So the same rows were refused in one order and paid in the other,
+and a file without such a row had no sign at all.
+
+**Fix.** The first row that a shorter one would make ambiguous is remembered, and is refused when one follows. A bare number in an ignored column of free text is a sign too,
+unless the text is the id: most ids end in a digit.
+
+**Cost.** `Invoice 1,250,4711` under `reference,amount,note` is refused. So it is under `cost centre` if a later row omits that field. `250.00` or quotes resolve both.
+
+**Failed.** Counting the number as a sign in every column refused the ordinary export `Invoice 1,250,4711` under `reference,amount,cost centre` (`accept_ordinary_text_before_amount`).
+It has the shape of the shifted row, so no reader can pay one and refuse the other. `refuse_text_whose_separator_shifts_a_whole_amount_into_an_identifier` is the expected failure.
+
+**Tests.** `refuse_text_whose_separator_shifts_a_whole_amount` and `refuse_shifted_amount_before_a_row_that_omits_fields` fail without the fix.

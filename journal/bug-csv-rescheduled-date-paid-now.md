@@ -21,3 +21,17 @@ A verb such as `postponed` or `moved` cancels both exemptions anywhere in the te
 `Acme payroll from A to B` for part of a month. `Period: A to B` passes.
 
 **Test.** `distinguish_rescheduled_date_from_end_of_period`. `refuse_title_that_reschedules_with_an_unknown_verb` is an expected failure.
+
+## Failed attempts in session 4
+
+A dash between two dates makes them a period under any label. Three narrower rules were built and run on 56 model-written, model-labelled titles, each followed by `2027-01-05 - 2027-02-28`, on 9 January.
+
+| An unknown label refuses the range | Ordinary titles refused, of 40 | Instructions refused, of 16 |
+|---|---|---|
+| Never (kept) | 0 | 0 |
+| Always, as with `to` | 26 | 12 |
+| After a subject such as `Payroll` | 16 | 10 |
+| After a subject, and in lower case | 13 | 9 |
+
+Each refuses `Payroll slipped`, but also `Nómina quincenal`, `Pension contributions` and `Rent roll`, and none refuses `Pause payments`. Only the meaning of the word separates
+`Payroll slipped` from `Wages accrued`. None was kept, since a third of the ordinary titles would be refused.

@@ -18,3 +18,5 @@ and a file of one row has no rest. `refuse_split_amount_with_arbitrary_excess_de
 **Cost.** A whole amount before an unquoted reference such as `50 chairs` is refused.
 
 **Test.** `refuse_split_number_with_any_suffix`.
+
+**Failed in session 4.** A build that takes any digits for decimals refuses `33,1415`. It also refuses the ordinary rows `12,1001`, `500,4711` and `100,20270115` of the existing tests, and was dropped.

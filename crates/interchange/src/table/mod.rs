@@ -57,6 +57,7 @@ pub use number::{DecimalSeparator, is_digits};
 pub(crate) use number::{is_leading_group, remove_trailing_zeros};
 use other_columns::OtherColumns;
 use record::RecordReader;
+use split_text::SplitTextChecker;
 use titles::Titles;
 pub(crate) use titles::{has_subject, is_subject_word};
 
@@ -118,6 +119,7 @@ pub struct TableReader<R, const N: usize> {
     titles: Titles,
     last_field_notation: AmountNotation,
     other_columns: OtherColumns,
+    split_text_checker: SplitTextChecker,
     /// The currency in the name of an amount column. It is the default of the column `currency`.
     header_currency: Option<Currency>,
     /// The fewest fields in a row so far, at most `named_field_count`.
@@ -175,6 +177,7 @@ impl<R: Read, const N: usize> TableReader<R, N> {
             titles,
             last_field_notation: AmountNotation::default(),
             other_columns: OtherColumns::new(&header, &columns, date_finder),
+            split_text_checker: SplitTextChecker::default(),
             columns,
             header_currency: (header.units.iter())
                 .find_map(|unit| vocabulary::find_unit_currency(unit)),
@@ -277,7 +280,13 @@ impl<R: Read, const N: usize> TableReader<R, N> {
             .and_then(|()| {
                 let field_indexes = &self.header.field_indexes;
                 split_amount::check_amounts(&self.records, &cells, field_indexes, currency)?;
-                split_text::check_texts(&self.records, &cells, field_indexes, self.min_field_count)
+                self.split_text_checker.check_row(
+                    &self.records,
+                    &cells,
+                    field_indexes,
+                    &self.other_columns,
+                    self.min_field_count,
+                )
             })
             .and(title_check);
         Ok((cells, check))

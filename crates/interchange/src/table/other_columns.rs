@@ -89,6 +89,14 @@ impl OtherColumns {
         )
     }
 
+    /// Returns whether the field at `field_index` belongs to an ignored column of free text.
+    pub(super) fn is_note(&self, field_index: usize) -> bool {
+        (self
+            .0
+            .binary_search_by_key(&field_index, |column| column.field_index))
+        .is_ok_and(|index| self.0[index].kind == ColumnKind::Note)
+    }
+
     /// Checks the values of a data row, which states `currency`.
     pub(super) fn check_values(
         &mut self,

@@ -7,6 +7,7 @@ use std::io::BufRead;
 
 use super::currency_labels::{find_amount_label, split_affixes};
 use super::number::{NumberError, is_digits, normalize_decimal};
+use super::other_columns::OtherColumns;
 use super::record::RecordReader;
 use super::vocabulary::AMOUNT_COLUMNS;
 use super::{Cell, TableError};
@@ -16,13 +17,49 @@ use crate::time::parse_time;
 /// The most separators in one text that are considered. Each needs an omitted column.
 const MAX_SEPARATOR_COUNT: usize = 32;
 
+/// Checks the rows of one table. A short row shows that the file omits fields, also in the rows before it.
+#[derive(Default)]
+pub(super) struct SplitTextChecker {
+    /// The field count and the refusal of the first row that a shorter one would make ambiguous.
+    deferred_error: Option<(usize, TableError)>,
+}
+
+impl SplitTextChecker {
+    /// Like [`check_texts`], but the error may be that of an earlier row.
+    pub(super) fn check_row(
+        &mut self,
+        record: &RecordReader<impl BufRead>,
+        cells: &[Cell],
+        field_indexes: &[Option<usize>],
+        other_columns: &OtherColumns,
+        min_field_count: usize,
+    ) -> Result<(), TableError> {
+        let check_with = |count| check_texts(record, cells, field_indexes, other_columns, count);
+        let field_count = record.get_field_count();
+        match self.deferred_error.take() {
+            Some((count, error)) if min_field_count < count => return Err(error),
+            None => {
+                let Err(error) = check_with(min_field_count.min(field_count - 1)) else {
+                    return Ok(());
+                };
+                check_with(min_field_count)?;
+                self.deferred_error = Some((field_count, error));
+                return Ok(());
+            }
+            deferred_error => self.deferred_error = deferred_error,
+        }
+        check_with(min_field_count)
+    }
+}
+
 /// Refuses a row that is also valid, and plausible, with adjacent fields joined into one text.
 ///
 /// `field_indexes` has the field of each of `cells`, and `min_field_count` is that of the shortest row so far.
-pub(super) fn check_texts(
+fn check_texts(
     record: &RecordReader<impl BufRead>,
     cells: &[Cell],
     field_indexes: &[Option<usize>],
+    other_columns: &OtherColumns,
     min_field_count: usize,
 ) -> Result<(), TableError> {
     let terms = (cells.iter().zip(field_indexes))
@@ -48,9 +85,8 @@ pub(super) fn check_texts(
             .max();
         let mut quoted_indexes = None;
         for index in min_index.unwrap_or(0)..last_index {
-            if (terms.clone())
-                .any(|(cell, term_index)| term_index == index && cell.column_name != "id")
-            {
+            let term = terms.clone().find(|&(_, term_index)| term_index == index);
+            if term.is_some_and(|(cell, _)| cell.column_name != "id") {
                 continue;
             }
             let later_terms = terms
@@ -63,11 +99,14 @@ pub(super) fn check_texts(
                     .is_some_and(|rest| !rest.is_empty() && rest == rest.trim());
             let displaces_amount = separator == b','
                 && later_terms.clone().any(|(cell, amount_index)| {
+                    // A bare number is an unlikely note, but most ids end in a digit.
+                    let may_omit_fields = min_field_count + shift <= field_count
+                        || (term.is_none() && other_columns.is_note(amount_index + shift));
                     is_amount_cell(cell)
                         && may_displace_amount(
                             [&first, &second],
                             [cell.text, &get_text(amount_index + shift)],
-                            min_field_count + shift <= field_count,
+                            may_omit_fields,
                         )
                 });
             if first.trim().is_empty() || !(is_punctuation || displaces_amount) {
@@ -118,7 +157,7 @@ fn is_valid_value(cell: &Cell, value: &str) -> bool {
 fn may_displace_amount(
     [first, second]: [&str; 2],
     [amount, displaced]: [&str; 2],
-    has_shorter_row: bool,
+    may_omit_fields: bool,
 ) -> bool {
     let last_digits = first
         .rsplit(|next: char| !next.is_ascii_digit())
@@ -136,7 +175,7 @@ fn may_displace_amount(
             && is_decimal(&format!("{last_digits},{second}"))
     } else {
         fraction.is_some_and(|fraction| fraction.len() == 2)
-            || (is_between_digits && (fraction.is_some() || has_shorter_row))
+            || (is_between_digits && (fraction.is_some() || may_omit_fields))
     }
 }
 

@@ -289,11 +289,27 @@ fn refuse_text_whose_separator_may_shift_later_columns() {
     }
 }
 
-/// The same bytes are the amount 1002 with the note 1234.
 #[test]
-#[should_panic(expected = "the row is accepted")]
 fn refuse_text_whose_separator_shifts_a_whole_amount() {
     let result = read_payment_table("reference,amount,note=Invoices 1001,1002,1234");
+    assert!(result.is_err(), "the row is accepted");
+}
+
+#[test]
+fn refuse_shifted_amount_before_a_row_that_omits_fields() {
+    let case = "reference,amount,cost centre=Invoices 1001,1002,1234^Rent,5,4711^Deposit,10.00";
+    let message = read_payment_table(case).unwrap_err().to_string();
+    assert!(
+        message.contains("row 2") && message.contains("quote the text"),
+        "message={message}"
+    );
+}
+
+/// An export writes the amount 1002 with the cost centre 1234 as the same bytes.
+#[test]
+#[should_panic(expected = "the row is accepted")]
+fn refuse_text_whose_separator_shifts_a_whole_amount_into_an_identifier() {
+    let result = read_payment_table("reference,amount,cost centre=Invoices 1001,1002,1234");
     assert!(result.is_err(), "the row is accepted");
 }
 
@@ -313,6 +329,8 @@ fn accept_ordinary_text_before_amount() {
         "reference,amount,invoice date=Invoice 1, 800,15.12.2020",
         "name,credit_account,amount,reference=Acme,2,100,1001^Shop 24,2,12.50,1001",
         "id,created_at,credit_account,amount,reference=a1, 2020-12-15,2,100,1001",
+        "reference,id,amount,note=Rent,invoice-1,250,4711",
+        "reference,amount,note=Invoice 1,250,4 chairs^Invoice 2,250,^\"Invoice 3\",250,4711",
         "reference;amount;hours=Week 1;800;7,25",
     ] {
         let result = read_payment_table(case);

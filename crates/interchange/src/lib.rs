@@ -11,6 +11,7 @@ pub mod identity;
 pub mod iso20022;
 mod reencoded_ids;
 mod reencoded_terms;
+mod respelled_ids;
 pub mod statement_export;
 pub mod table;
 pub mod text;

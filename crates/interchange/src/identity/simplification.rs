@@ -121,13 +121,16 @@ pub(crate) fn list_lookup_spellings(text: &str) -> Vec<String> {
     spellings
 }
 
-/// Returns whether `text` may be a simplification of another id. A number or a UUID is none.
+/// Returns whether `text` may be a simplification of another id. A UUID is none.
 pub(crate) fn may_be_simplified(text: &str) -> bool {
-    text.contains(is_supported_letter) && text.parse::<uuid::Uuid>().is_err()
+    !text.is_empty() && text.parse::<uuid::Uuid>().is_err()
 }
 
 /// Lists the other spellings that `text` may be given, each once.
 pub(crate) fn list_simplified_spellings(text: &str) -> Vec<String> {
+    if text.is_ascii() {
+        return Vec::new();
+    }
     let case_rules: [fn(&str) -> bool; 3] = [
         |_| true,
         |_| false,
@@ -177,7 +180,7 @@ mod tests {
                 "Hóa đơn 1",
                 "Ha n 1|Ha đn 1|Hoa don 1|Hoa on 1|Hóa n 1|Hóa đn 1",
             ),
-            ("Č1", "C1"),
+            ("Č1", "1|C1"),
             ("Счёт-1", "Счет-1"),
             ("Τιμολόγιο-1", "Τιμολογιο-1"),
             ("Заказ-が-한-1", ""),

@@ -18,6 +18,7 @@ mod passes;
 mod payment;
 mod processing;
 mod refused_ids;
+mod respelled_ids;
 mod reused_ids;
 mod schema;
 mod statement;

@@ -10,14 +10,12 @@ use heronfield_client::session::REQUEST_LIFETIME;
 use heronfield_client::{CallResult, OutcomeUnknown};
 use heronfield_protocol::{Command, Operation, OperationId, ResultCode, Timestamp};
 
-use super::decision::{Denial, decide_payment, refuse_payment};
+use super::decision::{Denial, decide_payment};
 use super::directory::BankDirectory;
 use super::processing::{build_lookup, build_operation};
-use super::{Payment, Transaction};
+use super::{Payment, Transaction, TransactionStatus};
 use crate::execution::get_result_code;
 use crate::id_index::IndexedClient;
-use crate::reencoded_ids::Spelling;
-use crate::text::Quoted;
 
 /// The time that the second pass has at least. It doubles after each pass without an answer.
 const MIN_PASS_DURATION: Duration = Duration::from_millis(250);
@@ -26,8 +24,9 @@ const MAX_PASS_DURATION: Duration = Duration::from_secs(4);
 /// A request may time out this long before the wall clock shows its deadline.
 const CLOCK_TOLERANCE: Duration = Duration::from_millis(50);
 
-/// The payments that may be settled under another decoding of their ids, by their present ids.
-pub(super) type Spellings = HashMap<OperationId, Spelling>;
+/// The refusals of the payments that may be settled under another decoding or spelling of their ids, by their
+/// present ids.
+pub(super) type WithheldPayments = HashMap<OperationId, TransactionStatus>;
 
 /// One transaction as it is decided at the start of a pass.
 struct Step<'a> {
@@ -46,12 +45,12 @@ type Answers<'a> = (Vec<CallResult>, Vec<Option<Box<Denial<'a>>>>);
 pub(super) async fn execute_transactions<'a>(
     client: &IndexedClient,
     directory: &BankDirectory,
-    spellings: &Spellings,
+    withheld: &WithheldPayments,
     transactions: &'a [Transaction],
     report_progress: impl Fn(usize),
 ) -> Answers<'a> {
     let (mut answers, denials) =
-        execute_passes(client, directory, spellings, transactions, report_progress).await;
+        execute_passes(client, directory, withheld, transactions, report_progress).await;
     confirm_late_refusals(client, transactions, &mut answers).await;
     (answers, denials)
 }
@@ -91,7 +90,7 @@ async fn confirm_late_refusals(
 async fn execute_passes<'a>(
     client: &IndexedClient,
     directory: &BankDirectory,
-    spellings: &Spellings,
+    withheld: &WithheldPayments,
     transactions: &'a [Transaction],
     report_progress: impl Fn(usize),
 ) -> Answers<'a> {
@@ -103,7 +102,7 @@ async fn execute_passes<'a>(
         let now = Timestamp::read_clock();
         let steps = (transactions.iter().enumerate())
             .filter(|&(index, _)| answers.get(index).is_none_or(Result::is_err))
-            .map(|(index, transaction)| decide_step(index, transaction, directory, spellings, now));
+            .map(|(index, transaction)| decide_step(index, transaction, directory, withheld, now));
         let mut steps = Vec::from_iter(steps);
         let answered_count = transactions.len() - steps.len();
         let min_deadline =
@@ -185,23 +184,16 @@ fn decide_step<'a>(
     index: usize,
     transaction: &'a Transaction,
     directory: &BankDirectory,
-    spellings: &Spellings,
+    withheld: &WithheldPayments,
     now: Timestamp,
 ) -> Step<'a> {
     let &Transaction { id, created_at, .. } = transaction;
-    let decision = match (transaction.get_payment(), spellings.get(&id)) {
-        (Some(payment), Some((text, encoding))) => {
-            let reason = format!(
-                "equal terms were executed as {} under {}",
-                Quoted(text),
-                encoding.name()
-            );
-            Err(Box::new(Denial {
-                status: refuse_payment("AM05", &reason),
-                transfer: decide_payment(payment, directory, now)
-                    .map_or_else(|denial| denial.transfer, Some),
-            }))
-        }
+    let decision = match (transaction.get_payment(), withheld.get(&id)) {
+        (Some(payment), Some(status)) => Err(Box::new(Denial {
+            status: status.clone(),
+            transfer: decide_payment(payment, directory, now)
+                .map_or_else(|denial| denial.transfer, Some),
+        })),
         _ => build_operation(transaction, directory, now),
     };
     let (operation, denial) = match decision {

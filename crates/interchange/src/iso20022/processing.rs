@@ -7,11 +7,12 @@ use heronfield_protocol::{
     Command, Operation, Outcome, ResultCode, StoredWrite, Timestamp, Transfer, WriteKind,
 };
 
-use super::decision::{Denial, decide_payment};
+use super::decision::{Denial, decide_payment, refuse_payment};
 use super::directory::BankDirectory;
 use super::document::is_word;
-use super::passes::{Spellings, execute_transactions};
+use super::passes::{WithheldPayments, execute_transactions};
 use super::refused_ids::record_refusals;
+use super::respelled_ids::withhold_respelled_payments;
 use super::reused_ids::{record_reused_ids, verify_status_requests};
 use super::{DirectoryCache, Document, IsoError, Payment, Transaction};
 use crate::execution::{
@@ -20,6 +21,7 @@ use crate::execution::{
 use crate::id_index::IndexedClient;
 use crate::reencoded_ids::{TextId, find_reencoded_ids};
 use crate::reencoded_terms::find_reencoded_transfer;
+use crate::text::Quoted;
 use crate::time::check_not_in_future;
 
 /// The content of one `TxInfAndSts`.
@@ -102,10 +104,12 @@ pub async fn process_document(
     check_document(document, Timestamp::read_clock())?;
     let prepare_payments = async {
         let directory = cache.read_directory(client.get_client(), document).await?;
-        let spellings = find_reencoded_payments(client, &directory, document).await?;
-        Ok((directory, spellings))
+        let mut withheld = find_reencoded_payments(client, &directory, document).await?;
+        withhold_respelled_payments(client, &directory, &document.transactions, &mut withheld)
+            .await?;
+        Ok((directory, withheld))
     };
-    let (directory, spellings) = match prepare_payments.await {
+    let (directory, withheld) = match prepare_payments.await {
         Ok(result) => result,
         Err(error) => {
             let status = TransactionStatus::from_answer(&Err(error));
@@ -115,7 +119,7 @@ pub async fn process_document(
     let (mut answers, denials) = execute_transactions(
         client,
         &directory,
-        &spellings,
+        &withheld,
         &document.transactions,
         report_progress,
     )
@@ -147,7 +151,7 @@ pub async fn process_document(
     );
     for (transaction, status) in document.transactions.iter().zip(&mut statuses) {
         // The payment may be settled, although not under this id.
-        status.is_refused &= !spellings.contains_key(&transaction.id);
+        status.is_refused &= !withheld.contains_key(&transaction.id);
     }
     let unrecorded = record_refusals(client, &document.transactions, &answers, &mut statuses).await;
     record_reused_ids(
@@ -198,12 +202,12 @@ async fn withhold_ambiguous_repeats(
     }
 }
 
-/// Returns, by its present id, the text under which each payment may have been applied in another encoding.
+/// Returns the payments that may have been applied in another encoding.
 async fn find_reencoded_payments(
     client: &IndexedClient,
     directory: &BankDirectory,
     document: &Document,
-) -> Result<Spellings, ClientError> {
+) -> Result<WithheldPayments, ClientError> {
     let (transactions, now) = (&document.transactions, Timestamp::read_clock());
     let payments = (transactions.iter().enumerate()).filter_map(|(index, transaction)| {
         let (message_id, text) = transaction.references.get_id_texts()?;
@@ -227,8 +231,12 @@ async fn find_reencoded_payments(
     );
     let spellings =
         find_reencoded_ids(client, document.encoding, payments, file_ids.into_iter()).await?;
-    Ok(Spellings::from_iter((spellings.into_iter()).map(
-        |(index, spelling)| (transactions[index].id, spelling),
+    Ok(WithheldPayments::from_iter((spellings.into_iter()).map(
+        |(index, (text, encoding))| {
+            let (text, name) = (Quoted(&text), encoding.name());
+            let reason = format!("equal terms were executed as {text} under {name}");
+            (transactions[index].id, refuse_payment("AM05", &reason))
+        },
     )))
 }
 

@@ -2,6 +2,7 @@
 
 mod amount;
 mod earlier_submissions;
+mod month_ids;
 mod simplified_ids;
 mod submission;
 #[cfg(test)]

@@ -159,6 +159,23 @@ fn pay_no_expired_id_again_without_its_diacritics() {
 }
 
 #[test]
+fn settle_no_expired_id_again_without_its_diacritics() {
+    let mut cluster = start_cluster("keep");
+    let original = (IsoPayment::FIRST.format_payment()).replace("TILL01", "Łódź-1");
+    let converted = (IsoPayment::REGENERATED.format_payment()).replace("TILL01", "Lodz-1");
+    cluster.expect_status_report(&original, 0, &["ACSC"]);
+    cluster.expect_status_report(&IsoPayment::FIRST.format_payment(), 0, &["ACSC"]);
+    expire_records(&cluster);
+    cluster.expect_status_report(&converted, 3, &["PDNG", "AM05", "diacritics"]);
+    cluster.expect_status_report(&original, 0, &["ACSC"]);
+    // With a gap in the index no marker can be excluded, but known ids get their outcomes.
+    delete_records(&mut cluster);
+    cluster.expect_status_report(&IsoPayment::FIRST.format_payment(), 0, &["ACSC"]);
+    cluster.expect_status_report(&converted.replace("Lodz-1", "Lodz-2"), 3, &["PDNG", "NARR"]);
+    assert_eq!(cluster.read_balance(2), "1000000017.00");
+}
+
+#[test]
 fn add_markers_when_an_expired_row_is_submitted_again() {
     let cluster = start_cluster("keep");
     let submit_id = |id: &str, date: &str| {
@@ -169,7 +186,7 @@ fn add_markers_when_an_expired_row_is_submitted_again() {
     (cluster.run_command(&format_transfer(&id, FIRST_DATE))).expect_success();
     expire_records(&cluster);
     submit_id("Łódź-1", FIRST_DATE).expect_success();
-    submit_id("Lodz-1", LATER_DATE);
+    submit_id("Lodz-1", LATER_DATE).expect_failure("differs only in diacritics");
     assert_eq!(
         cluster.read_balance(2),
         "1000000001.00",

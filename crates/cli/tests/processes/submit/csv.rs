@@ -348,19 +348,91 @@ fn pay_only_one_of_two_ids_that_look_alike() {
 #[should_panic(expected = "the id without diacritics was paid again")]
 fn pay_no_id_again_whose_diacritics_left_no_marker() {
     let cluster = TestCluster::start_cluster("");
-    // Like an earlier release, a pacs.008 leaves no marker.
-    let payment = IsoPayment {
-        identifier: ("TxId", "Łódź-1"),
-        ..IsoPayment::FIRST
-    };
-    cluster.expect_status_report(&payment.format_payment(), 0, &["ACSC"]);
-    cluster.submit_content(
-        "converted.xml",
-        &payment.format_payment().replace("Łódź", "Lodz"),
-    );
+    // Like an earlier release, `transfer` leaves no marker.
+    let id = derive_id("Łódź-1");
+    let options = "--from 1 --to 2 --amount 5 --created-at 2026-12-15 --config bank-1/bank.toml";
+    (cluster.run_command(&format!("transfer --id {id} {options}"))).expect_success();
+    submit_rows(&cluster, &[("Lodz-1", 5)]);
     assert_eq!(
         cluster.read_balance(2),
-        format_balance(850),
+        format_balance(500),
         "the id without diacritics was paid again"
     );
+}
+
+fn format_payment(transaction_id: &str) -> String {
+    (IsoPayment::FIRST.format_payment()).replace("TILL01", transaction_id)
+}
+
+#[test]
+fn settle_no_payment_again_under_another_spelling_of_its_id() {
+    let cluster = TestCluster::start_cluster("");
+    let format_without_transaction_id = |message_id, end_to_end_id| {
+        let payment = IsoPayment {
+            message_id,
+            end_to_end_id,
+            ..IsoPayment::FIRST
+        };
+        payment.format_payment().replace("<TxId>TILL01</TxId>", "")
+    };
+    for [first, second] in [
+        ["Łódź-1", "Lodz-1"].map(format_payment),
+        ["Mueller-2", "Müller-2"].map(format_payment),
+        ["Łódź-3", "Lodz-3"].map(|id| format_without_transaction_id("M-1", id)),
+        ["Lodz-4", "Łódź-4"].map(|id| format_without_transaction_id(id, id)),
+    ] {
+        cluster.expect_status_report(&first, 0, &["ACSC"]);
+        cluster.expect_status_report(&second, 3, &["PDNG", "AM05", "diacritics"]);
+        cluster.expect_status_report(&first, 0, &["ACSC"]);
+    }
+    let table = format!("{HEADER}\nLodz-1,{TERMS},8.50\n");
+    (cluster.submit_content("rows.csv", &table)).expect_failure("differs only in diacritics");
+    assert_eq!(cluster.read_balance(2), format_balance(4 * 850));
+}
+
+#[test]
+fn settle_distinct_payments_whose_ids_differ_in_diacritics() {
+    let cluster = TestCluster::start_cluster("");
+    let [first, second] = ["Å-1", "A-1"].map(format_payment);
+    cluster.expect_status_report(&format!("<E>{first}{second}</E>"), 0, &["ACSC"]);
+    // A used id keeps its outcome and its conflicts.
+    cluster.expect_status_report(&second, 0, &["ACSC"]);
+    cluster.expect_status_report(&second.replace("Shop Two", "Farm"), 1, &["RJCT", "AM05"]);
+    let other_amount = format_payment("Aa-1").replace("8.50", "1.00");
+    cluster.expect_status_report(&other_amount, 0, &["ACSC"]);
+    // A refused payment leaves no marker for its spellings.
+    let refused = format_payment("Å-2").replace("CLRG", "COVE");
+    cluster.expect_status_report(&refused, 1, &["PDNG", "refused"]);
+    cluster.expect_status_report(&format_payment("A-2"), 0, &["ACSC"]);
+    assert_eq!(cluster.read_balance(2), format_balance(3 * 850 + 100));
+}
+
+#[test]
+fn pay_no_id_again_that_has_lost_its_only_letter() {
+    let cluster = TestCluster::start_cluster("");
+    for (first, second) in [("Č1001", "1001"), ("1002", "Č1002"), ("№1003", "1003")] {
+        submit_rows(&cluster, &[(first, 1)]).expect_success();
+        submit_rows(&cluster, &[(second, 1)]).expect_failure("differs only in diacritics");
+        submit_rows(&cluster, &[(second, 2)]).expect_success();
+    }
+    submit_rows(&cluster, &[("Š1001", 1), ("Č1004", 1), ("1004", 1)]).expect_success();
+    assert_eq!(cluster.read_balance(2), format_balance(1200));
+}
+
+#[test]
+fn pay_no_numeric_month_again_under_its_name_in_any_language() {
+    let cluster = TestCluster::start_cluster("");
+    submit_rows(&cluster, &[("inv.27", 1)]).expect_success();
+    submit_rows(&cluster, &[("2027-03", 1), ("4/2026", 2)]).expect_success();
+    for row in [("adr.27", 1), ("Maw-27", 1), ("Ebrill 2026", 2)] {
+        submit_rows(&cluster, &[row]).expect_failure("may be a spreadsheet's spelling");
+    }
+    // A used id, another amount, another year, a code, and both spellings in one file.
+    submit_rows(
+        &cluster,
+        &[("inv.27", 1), ("adr.27", 2), ("adr.26", 1), ("INV-27", 1)],
+    )
+    .expect_success();
+    submit_rows(&cluster, &[("2027-03", 1), ("pay.27", 1)]).expect_success();
+    assert_eq!(cluster.read_balance(2), format_balance(900));
 }

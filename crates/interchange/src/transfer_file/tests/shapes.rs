@@ -730,7 +730,8 @@ fn accept_greek_id_that_looks_latin() {
     read_id("\u{3a4}\u{399}\u{39c}-1001").unwrap();
 }
 
-/// An open bug: the Kurdish abbreviation of March has the shape of `inv.27`.
+/// An open bug: the Kurdish abbreviation of March has the shape of `inv.27`. Only a look-up of its original
+/// distinguishes them, and that may be submitted later.
 #[test]
 #[should_panic(expected = "the month is a new id")]
 fn refuse_id_that_is_a_month_of_an_unlisted_language() {

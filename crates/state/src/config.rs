@@ -52,6 +52,9 @@ pub struct StateConfig {
 }
 
 impl StateConfig {
+    /// The default of [`Self::low_disk_bytes`].
+    pub const DEFAULT_LOW_DISK_BYTES: u64 = 2_000_000_000;
+
     /// Returns the default settings.
     pub fn new(
         replica_index: ReplicaIndex,
@@ -77,7 +80,7 @@ impl StateConfig {
             certificate_interval: Duration::from_millis(250),
             removal_delay: Duration::from_secs(2),
             request_timeout: Duration::from_millis(500),
-            low_disk_bytes: 2_000_000_000,
+            low_disk_bytes: Self::DEFAULT_LOW_DISK_BYTES,
         }
     }
 }

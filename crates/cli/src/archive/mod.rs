@@ -25,8 +25,8 @@ use heronfield_console::Output;
 use heronfield_console::parsers::parse_seconds;
 use heronfield_console::progress::start_item_progress;
 use heronfield_replica::ReplicaConfig;
-use heronfield_state::{StoredState, format_segment_name};
-use heronfield_storage::is_media_error;
+use heronfield_state::{StateConfig, StoredState, format_segment_name};
+use heronfield_storage::{FileSystem, OsFileSystem, is_media_error};
 use serde::Serialize;
 
 use self::export::{run_export, update_inventory};
@@ -106,7 +106,7 @@ struct Summary {
     /// The error of the first failed copy.
     #[serde(skip)]
     first_error: Option<anyhow::Error>,
-    /// Why an export has not used the store at all.
+    /// Why an export has not used the store at all, or a fetch has stopped early.
     #[serde(skip)]
     store_error: Option<anyhow::Error>,
 }
@@ -190,33 +190,38 @@ fn run_fetch(arguments: &FetchArguments, output: &Output) -> Result<()> {
     let _lock = lock_archive(&files)?;
     let state = files.read_archive_state()?;
     let numbers = arguments.from_segment..state.count_expired_segments();
+    let config = ReplicaConfig::read_file(&arguments.config)?;
+    let low_disk_bytes =
+        (config.state.low_disk_bytes).unwrap_or(StateConfig::DEFAULT_LOW_DISK_BYTES);
     let Some(options) = &arguments.store else {
-        let config = ReplicaConfig::read_file(&arguments.config)?;
         let mut peers = PeerSources::connect_peers(&config, &files.genesis, &files.committee)?;
-        let summary = fetch_segments(&files, numbers, None, |number| {
+        let summary = fetch_segments(&files, numbers, low_disk_bytes, None, |number| {
             Ok(peers.read_intact_segment(&state, number))
         })?;
         return summary.print_summary("every reachable peer's archive", output);
     };
     let store = options.open_store()?;
     let stored_numbers = store.list_segments_in(numbers.clone())?;
-    let summary = fetch_segments(
-        &files,
-        numbers,
-        Some(&*store),
-        |number| match stored_numbers.contains(&number) {
-            true => read_intact_segment(&state, &*store, number),
-            false => Ok(None),
-        },
-    )?;
+    let summary =
+        fetch_segments(
+            &files,
+            numbers,
+            low_disk_bytes,
+            Some(&*store),
+            |number| match stored_numbers.contains(&number) {
+                true => read_intact_segment(&state, &*store, number),
+                false => Ok(None),
+            },
+        )?;
     summary.print_summary(&options.location, output)
 }
 
 /// Fills the gaps in the archive among `numbers`. `read_source` returns verified segments, from
-/// `store` if there is one.
+/// `store` if there is one. Leaves `low_disk_bytes` free, because a full volume stops the replica.
 fn fetch_segments(
     files: &ReplicaFiles,
     numbers: Range<u64>,
+    low_disk_bytes: u64,
     store: Option<&dyn Store>,
     mut read_source: impl FnMut(u64) -> Result<Option<Vec<u8>>>,
 ) -> Result<Summary> {
@@ -232,6 +237,15 @@ fn fetch_segments(
             (Err(error), Some(store)) => summary.record_error(number, error, store)?,
             (Err(error), None) => return Err(error),
             (Ok(Some(contents)), _) => {
+                let free_bytes = OsFileSystem.get_free_space(&archive.0)?;
+                if free_bytes < low_disk_bytes.saturating_add(contents.len() as u64) {
+                    summary.store_error = Some(anyhow::anyhow!(
+                        "stopped before segment {number}: {} has {free_bytes} bytes free, and the replica \
+                         needs state.low_disk_bytes={low_disk_bytes}; add space or raise --from-segment",
+                        archive.0.display()
+                    ));
+                    break;
+                }
                 // The next fetch would skip a file that has failed its read-back.
                 write_segment(&archive, number, &contents).inspect_err(|_| {
                     _ = archive.remove_object(&format_segment_name(number));

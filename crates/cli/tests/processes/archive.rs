@@ -11,6 +11,7 @@ use std::fs;
 
 use heronfield_interchange::time::parse_time;
 use heronfield_protocol::{Command, Operation};
+use heronfield_replica::ReplicaConfig;
 use heronfield_state::parse_segment_name;
 use serde_json::json;
 
@@ -204,6 +205,32 @@ fn fetch_from_peers_despite_damaged_and_stopped_ones() {
     cluster
         .run_command(&format!("archive fetch {CONFIG}"))
         .expect_failure("<STORE>");
+}
+
+#[test]
+fn fetch_no_segment_into_the_space_that_the_replica_needs() {
+    let (cluster, load) = start_expiring_cluster();
+    load.stop_transfers();
+    cluster
+        .run_command(&format!("archive export store {CONFIG} --prune-above 0"))
+        .expect_success();
+    let config_path = cluster.directory.get_replica_config_path(0);
+    let mut config = ReplicaConfig::read_file(&config_path).unwrap();
+    config.state.low_disk_bytes = Some(1 << 62);
+    fs::write(
+        config_path.with_file_name("full.toml"),
+        toml::to_string(&config).unwrap(),
+    )
+    .unwrap();
+    for source in ["store", "--peers"] {
+        let result = cluster.run_command(&format!(
+            "archive fetch {source} --config replica-0/full.toml"
+        ));
+        let summary = result
+            .expect_failure("stopped before segment 0")
+            .parse_json();
+        assert_eq!(summary["copied_count"], 0);
+    }
 }
 
 #[test]

@@ -275,6 +275,15 @@ impl Client {
         }
     }
 
+    /// Returns the highest reset number of any answer to a query so far.
+    pub(crate) fn get_query_reset_number(&self) -> u64 {
+        self.state.shared.query_reset_number.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn record_query_reset_number(&self, reset_number: u64) {
+        (self.state.shared.query_reset_number).fetch_max(reset_number, Ordering::Relaxed);
+    }
+
     /// Returns the highest sequence of any outcome so far, as `(reset_number, sequence)`.
     pub(crate) fn get_max_sequence(&self) -> (u64, u64) {
         *self.state.shared.max_sequence.lock()

@@ -41,6 +41,8 @@ pub(crate) struct SharedSession {
     pub max_sequence: Mutex<(u64, u64)>,
     /// The reset number in the replies to the batch whose callbacks are running.
     pub reset_number: AtomicU64,
+    /// The highest reset number of any answer to a query that a caller has received.
+    pub query_reset_number: AtomicU64,
     /// Why each replica is not connected.
     pub connection_errors: Mutex<Vec<Option<String>>>,
 }

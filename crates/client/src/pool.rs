@@ -95,6 +95,7 @@ impl ClientPool {
             request_count: 0.into(),
             max_sequence: (0, 0).into(),
             reset_number: 0.into(),
+            query_reset_number: 0.into(),
             connection_errors: Mutex::new(vec![
                 Some("not connected yet".to_owned());
                 replicas.len()

@@ -27,7 +27,8 @@ pub enum BankMessage {
 pub struct Reply {
     /// The digest of the request.
     pub request_digest: Digest,
-    /// The view of the block, which tells the bank where to send direct requests. It is only a hint.
+    /// The view of the block, which tells the bank where to send direct requests. Apart from its reset
+    /// number it is only a hint, and a reply that is read from the history has only that number.
     pub view: View,
     /// The encoded outcomes.
     pub payload: Bytes,

@@ -79,6 +79,11 @@ impl View {
         self.0 / Self::RESET_STRIDE
     }
 
+    /// Returns the lowest view with the same reset number.
+    pub fn get_reset_view(self) -> Self {
+        Self(self.get_reset_number() * Self::RESET_STRIDE)
+    }
+
     /// Returns the leader of this view among `replica_count` replicas.
     pub fn get_leader(self, replica_count: usize) -> ReplicaIndex {
         ReplicaIndex((self.0 % replica_count as u64) as u16)

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use heronfield_ledger::{HistoryIndex, Mirror, PageJob, RowChanges, Tables};
-use heronfield_protocol::{BlockRef, Height, StateSummary, Timestamp};
+use heronfield_protocol::{BlockRef, Height, StateSummary, Timestamp, View};
 
 use crate::certified::CertifiedState;
 use crate::directory::StateFile;
@@ -51,8 +51,8 @@ pub enum Message {
     Matched(Arc<CertifiedState>),
     /// Server or query ─► recovery: a file failed verification.
     Damaged(StateFile),
-    /// Execution ─► query: ordered queries to answer.
-    Queries(Vec<PageJob>),
+    /// Execution ─► query: the queries that a block of this view has ordered.
+    Queries(View, Vec<PageJob>),
     /// Execution ─► query: a generation has opened or closed, which cancels all queries.
     SetLoaded(bool),
 }

@@ -23,23 +23,21 @@ const EVENT_OVERHEAD_BYTES: usize = 128;
 /// A reply payload for the caller of a query.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum QueryEvent {
-    /// f+1 replicas sent it.
-    Agreed(Bytes),
+    /// f+1 replicas sent it, from the history after view reset `reset_number`.
+    Agreed { payload: Bytes, reset_number: u64 },
     /// One replica's first reply to a request, which counts only if it carries its own proof.
     Unconfirmed(Bytes),
     /// This many replicas have answered `too_old`, which describes only their own archives.
     Lacking(usize),
-    /// f+1 replicas have connected anew. This precedes a feed's first page after any view reset.
-    Reconnected,
 }
 
 impl QueryEvent {
     fn get_memory_bytes(&self) -> usize {
         match self {
-            Self::Agreed(payload) | Self::Unconfirmed(payload) => {
+            Self::Agreed { payload, .. } | Self::Unconfirmed(payload) => {
                 payload.len() + EVENT_OVERHEAD_BYTES
             }
-            Self::Lacking(_) | Self::Reconnected => EVENT_OVERHEAD_BYTES,
+            Self::Lacking(_) => EVENT_OVERHEAD_BYTES,
         }
     }
 }
@@ -49,18 +47,12 @@ pub(crate) struct QuerySender {
     events: mpsc::UnboundedSender<QueryEvent>,
     buffered_bytes: Arc<AtomicUsize>,
     last_event_at: Arc<Mutex<Instant>>,
-    reconnection_count: Arc<AtomicUsize>,
 }
 
 impl QuerySender {
     pub(super) fn send_event(&self, event: QueryEvent) {
-        let is_reply = event != QueryEvent::Reconnected;
-        if is_reply {
-            *self.last_event_at.lock() = Instant::now();
-        } else {
-            self.reconnection_count.fetch_add(1, Ordering::Relaxed);
-        }
-        if !is_reply || self.buffered_bytes.load(Ordering::Relaxed) < MAX_BUFFERED_BYTES {
+        *self.last_event_at.lock() = Instant::now();
+        if self.buffered_bytes.load(Ordering::Relaxed) < MAX_BUFFERED_BYTES {
             self.buffered_bytes
                 .fetch_add(event.get_memory_bytes(), Ordering::Relaxed);
             // An error means that the caller has gone, and its `Close` command follows.
@@ -76,7 +68,6 @@ pub(super) struct QueryReceiver {
     events: mpsc::UnboundedReceiver<QueryEvent>,
     buffered_bytes: Arc<AtomicUsize>,
     last_event_at: Arc<Mutex<Instant>>,
-    reconnection_count: Arc<AtomicUsize>,
     /// A timer with its deadline. Later deadlines reuse it, because each new one wakes the timer thread.
     timer: Option<(Instant, Delay)>,
 }
@@ -86,13 +77,11 @@ impl QueryReceiver {
     pub(super) fn register_query(client: &Client, is_feed: bool) -> Self {
         let (query_id, buffered_bytes) = (rand::random(), Arc::<AtomicUsize>::default());
         let last_event_at = Arc::new(Mutex::new(Instant::now()));
-        let reconnection_count = Arc::<AtomicUsize>::default();
         let (sender, events) = mpsc::unbounded();
         let sender = QuerySender {
             events: sender,
             buffered_bytes: buffered_bytes.clone(),
             last_event_at: last_event_at.clone(),
-            reconnection_count: reconnection_count.clone(),
         };
         client.send_query_command(QueryCommand::Open {
             query_id,
@@ -105,7 +94,6 @@ impl QueryReceiver {
             events,
             buffered_bytes,
             last_event_at,
-            reconnection_count,
             timer: None,
         }
     }
@@ -117,11 +105,6 @@ impl QueryReceiver {
     /// Returns when the newest reply arrived, even if it is unread or was dropped.
     pub(super) fn get_last_event_time(&self) -> Instant {
         *self.last_event_at.lock()
-    }
-
-    /// Returns the number of [`QueryEvent::Reconnected`] so far, including unread ones.
-    pub(super) fn count_reconnections(&self) -> usize {
-        self.reconnection_count.load(Ordering::Relaxed)
     }
 
     /// Signs `query` and sends it to every replica. Replies to earlier attempts still count.
@@ -145,6 +128,9 @@ impl QueryReceiver {
             if let Either::Left((event, _)) = select(self.events.next(), timer).await {
                 let event = event?;
                 (self.buffered_bytes).fetch_sub(event.get_memory_bytes(), Ordering::Relaxed);
+                if let QueryEvent::Agreed { reset_number, .. } = event {
+                    self.client.record_query_reset_number(reset_number);
+                }
                 return Some(event);
             }
             self.timer = None;

@@ -56,25 +56,23 @@ pub(super) fn build_subscription(standby_replicas: ReplicaSet) -> ActivityQuery 
 pub struct Feed {
     receiver: QueryReceiver,
     cursor: Option<u64>,
-    /// Whether `cursor` is known to be within the history.
-    is_cursor_checked: bool,
-    /// The reader of missed records, the live page that follows them, and the number of reconnections
-    /// that are known to precede all pages of that reader.
-    gap: Option<(PageReader, Page, usize)>,
-    /// The number of [`QueryEvent::Reconnected`] that were read from `receiver`.
-    reconnection_count: usize,
+    opened_at: Instant,
+    /// The reader of missed records, and the live page that follows them.
+    gap: Option<(PageReader, Page)>,
     /// Set if the feed starts when it was opened, and has no `cursor` yet.
     start: Option<FeedStart>,
     /// The writes up to this sequence were answered before the feed was opened.
     known_sequence: u64,
     /// The reset number under which `known_sequence` was answered.
     reset_number: u64,
-    history: FeedHistory,
+    /// Set once `cursor` is known to be within the history.
+    history: Option<FeedHistory>,
+    /// The [`QueryError::InvalidCursor`] that has ended the feed.
+    failure: Option<QueryError>,
 }
 
 struct FeedStart {
-    opened_at: Instant,
-    /// The block time at `opened_at`.
+    /// The block time when the feed was opened.
     block_time: Shared<oneshot::Receiver<Result<Timestamp, QueryError>>>,
     /// How much older than `block_time` a record may be that is saved after [`Client::open_feed`] has returned.
     margin: Duration,
@@ -105,15 +103,15 @@ impl Client {
         let mut feed = self.open_live_feed(cursor);
         if cursor.is_none() {
             (feed.reset_number, feed.known_sequence) = self.get_max_sequence();
-            feed.start = Some(self.query_feed_start());
+            feed.start = Some(self.query_feed_start(feed.opened_at));
         }
         feed
     }
 
     /// Block time never decreases, so no record after an answered query is older than its answer. Without
     /// that answer, a record and then a step of block time may precede the query.
-    fn query_feed_start(&self) -> FeedStart {
-        let (client, opened_at) = (self.clone(), Instant::now());
+    fn query_feed_start(&self, opened_at: Instant) -> FeedStart {
+        let client = self.clone();
         let (time_sender, block_time) = oneshot::channel();
         // `block_on` would panic inside the caller's own `block_on`.
         let (success_sender, success_receiver) = mpsc::channel();
@@ -123,7 +121,6 @@ impl Client {
             _ = time_sender.send(result);
         });
         FeedStart {
-            opened_at,
             block_time: block_time.shared(),
             margin: match success_receiver.recv_timeout(START_QUERY_TIMEOUT) {
                 Ok(true) => Duration::ZERO,
@@ -141,13 +138,13 @@ impl Client {
         Feed {
             receiver,
             cursor,
-            is_cursor_checked: false,
+            opened_at: Instant::now(),
             gap: None,
-            reconnection_count: 0,
             start: None,
             reset_number: 0,
             known_sequence: 0,
-            history: FeedHistory::default(),
+            history: None,
+            failure: None,
         }
     }
 
@@ -168,73 +165,98 @@ impl Feed {
         let client = self.receiver.get_client().with_shared_timeout();
         let block_time = match start.block_time.clone().await {
             Ok(Ok(time)) => time,
-            _ => client.find_block_time(start.opened_at).await?,
+            _ => client.find_block_time(self.opened_at).await?,
         };
+        let reset_number = client.get_query_reset_number();
         let from = block_time.saturating_sub(start.margin);
         let cursor = client.find_range(None, Some(from), None).await?.start_index;
-        // After a reset, other writes may have the known sequences.
-        if self.known_sequence > 0 && client.read_reset_number().await != Ok(self.reset_number) {
-            self.known_sequence = 0;
-        }
-        (self.cursor, self.is_cursor_checked, self.start) = (Some(cursor), true, None);
+        self.history = Some(FeedHistory::new(reset_number, cursor, self.opened_at));
+        (self.cursor, self.start) = (Some(cursor), None);
         Ok(())
     }
 
     /// Returns the page that starts where the previous one ended. On a quiet ledger an empty page
     /// arrives every second. After an error, or if the future is dropped, call it again.
     ///
-    /// Shortly after a view reset has replaced records before the cursor, every call fails with
-    /// [`QueryError::InvalidCursor`].
+    /// Once a view reset has replaced records before the cursor, every call fails with
+    /// [`QueryError::InvalidCursor`]. No page of the new history precedes that error.
     pub async fn read_page(&mut self) -> Result<Page, QueryError> {
-        self.history.check_comparisons()?;
+        self.failure.map_or(Ok(()), Err)?;
+        let result = self.read_next_page().await;
+        if let Err(error @ QueryError::InvalidCursor { .. }) = result {
+            self.failure = Some(error);
+        }
+        result
+    }
+
+    async fn read_next_page(&mut self) -> Result<Page, QueryError> {
         self.resolve_start().await?;
-        let mut may_precede_reconnection = false;
-        let page = loop {
-            if let Some((reader, live_page, reconnection_count)) = &mut self.gap {
-                // Whatever commits without a subscription during this read becomes the next gap.
+        let client = self.receiver.get_client().clone();
+        loop {
+            if let Some(history) = &mut self.history
+                && history.is_outdated(&client)
+            {
+                self.gap = None;
+                history.follow_reset(&client).await?;
+            }
+            let Some(page) = self.read_page_at_cursor().await.transpose() else {
+                continue;
+            };
+            // Neither a page nor an error counts that may be from another history.
+            let history = match &mut self.history {
+                Some(history) if history.is_outdated(&client) => continue,
+                Some(history) => history,
+                None => return page,
+            };
+            let page = page?;
+            self.cursor = Some(page.end_index);
+            history.record_page(&page);
+            self.receiver.renew_if_due();
+            // After a reset, other writes may have the known sequences.
+            return Ok(match history.get_reset_number() == self.reset_number {
+                true => skip_known_writes(page, self.known_sequence),
+                false => page,
+            });
+        }
+    }
+
+    /// Returns the next page of the gap or of the subscription, or `None` if the live page does not
+    /// continue at the cursor. Sets `history` before it returns a page.
+    async fn read_page_at_cursor(&mut self) -> Result<Option<Page>, QueryError> {
+        if let Some((reader, _)) = &mut self.gap {
+            // Whatever commits without a subscription during this read becomes the next gap.
+            let page = {
                 let renewals = self.receiver.run_renewals();
                 let Either::Left((result, _)) =
                     select(pin!(reader.read_page()), pin!(renewals)).await;
-                // After a view reset, the reader may hold pages of both histories.
-                let current_count = self.receiver.count_reconnections();
-                if std::mem::replace(reconnection_count, current_count) != current_count {
-                    self.history.start_comparison(self.receiver.get_client());
-                    reader.discard_buffered_pages();
-                    may_precede_reconnection = true;
-                }
-                match result.inspect_err(|error| self.history.record_error(*error))? {
-                    Some(page) => break page,
-                    None => {
-                        let page = std::mem::take(live_page);
-                        self.gap = None;
-                        break page;
-                    }
-                }
-            }
-            let live_page = self.receive_live_page().await?;
-            let cursor = self.cursor.unwrap_or(live_page.start_index);
-            // The page may be older than a valid cursor, which only a new query can tell.
-            if !self.is_cursor_checked && cursor > live_page.end_index {
-                self.receiver
-                    .get_client()
-                    .find_feed_range(Some(cursor))
-                    .await?;
-            }
-            self.is_cursor_checked = true;
-            if cursor >= live_page.start_index {
-                break skip_records_before(live_page, cursor);
-            }
-            let reader =
-                (self.receiver.get_client()).open_gap_reader(cursor..live_page.start_index);
-            self.gap = Some((reader, live_page, self.reconnection_count));
-        };
-        self.cursor = Some(page.end_index);
-        self.history.record_page(&page);
-        if may_precede_reconnection {
-            self.history.start_comparison(self.receiver.get_client());
+                result?
+            };
+            return Ok(page.or_else(|| self.gap.take().map(|(_, live_page)| live_page)));
         }
-        self.receiver.renew_if_due();
-        Ok(skip_known_writes(page, self.known_sequence))
+        let (reset_number, live_page) = self.receive_live_page().await?;
+        let client = self.receiver.get_client();
+        let cursor = self.cursor.unwrap_or(live_page.start_index);
+        match &self.history {
+            Some(history) if history.get_reset_number() != reset_number => return Ok(None),
+            Some(_) => {}
+            None => {
+                // The page may be older than a valid cursor, which only a new query can tell.
+                if cursor > live_page.end_index {
+                    client.find_feed_range(Some(cursor)).await?;
+                }
+                let started_at = self.cursor.map_or_else(Instant::now, |_| self.opened_at);
+                self.history = Some(FeedHistory::new(reset_number, cursor, started_at));
+                self.cursor = Some(cursor);
+            }
+        }
+        if cursor >= live_page.start_index {
+            return Ok(Some(skip_records_before(live_page, cursor)));
+        }
+        self.gap = Some((
+            client.open_gap_reader(cursor..live_page.start_index),
+            live_page,
+        ));
+        Ok(None)
     }
 
     /// Returns the index at which the next page starts, once it is known.
@@ -242,7 +264,8 @@ impl Feed {
         self.cursor
     }
 
-    async fn receive_live_page(&mut self) -> Result<Page, QueryError> {
+    /// Returns the next page of the subscription, after its reset number.
+    async fn receive_live_page(&mut self) -> Result<(u64, Page), QueryError> {
         let timeout = self
             .receiver
             .get_client()
@@ -253,15 +276,15 @@ impl Feed {
         while Instant::now() < deadline {
             let renewal_at = self.receiver.renew_if_due();
             let event = self.receiver.receive_until(deadline.min(renewal_at)).await;
-            if event == Some(QueryEvent::Reconnected) {
-                self.reconnection_count += 1;
-                self.history.start_comparison(self.receiver.get_client());
-            }
-            let Some(QueryEvent::Agreed(payload)) = event else {
+            let Some(QueryEvent::Agreed {
+                payload,
+                reset_number,
+            }) = event
+            else {
                 continue;
             };
             match decode_detail(&payload) {
-                Ok(Detail::Page(page)) => return Ok(*page),
+                Ok(Detail::Page(page)) => return Ok((reset_number, *page)),
                 Ok(_) => return Err(QueryError::MalformedReply),
                 Err(QueryError::Refused(ResultCode::Throttled)) => {
                     self.receiver.request_renewal(SILENCE_TIMEOUT);

@@ -1,101 +1,98 @@
 //! Notices that a view reset has replaced records before the cursor of an open feed.
 //!
-//! Records at reused indexes would otherwise be skipped. The comparison runs in the background, because it
-//! follows every outage, when the feed must not wait behind the client's queued writes.
+//! Records at reused indexes would otherwise be skipped. Every answer to a query names the last reset,
+//! so a feed knows of one before it returns a page of the new history.
 
-use std::pin::pin;
-use std::time::Duration;
+use std::time::Instant;
 
 use futures_channel::oneshot;
-use futures_timer::Delay;
-use futures_util::future::{Either, select};
+use heronfield_protocol::ResultCode;
 use heronfield_protocol::activity::Page;
 
 use super::QueryError;
 use crate::Client;
 use crate::background::run_in_background;
 
-/// The time until a failed comparison is repeated.
-const RETRY_DELAY: Duration = Duration::from_secs(1);
-
-/// What a feed has returned, and the comparisons of that with the ledger's history.
-#[derive(Default)]
+/// What a feed has returned, and the history to which that belongs.
 pub(super) struct FeedHistory {
-    /// The last page with entries, or else the first page. Its `end_index` is the cursor.
-    last_page: Option<Page>,
-    /// The cursor and the result of each comparison in progress.
-    comparisons: Vec<(u64, oneshot::Receiver<Result<(), QueryError>>)>,
-    failure: Option<QueryError>,
+    reset_number: u64,
+    /// The last page with entries, or else an empty one from the feed's start. Its `end_index` is the cursor.
+    last_page: Page,
+    /// When all records before the feed's start existed.
+    started_at: Instant,
+    /// The reset number and the result of the comparison in progress, which outlasts a dropped read.
+    comparison: Option<(u64, oneshot::Receiver<Result<(), QueryError>>)>,
 }
 
 impl FeedHistory {
+    pub fn new(reset_number: u64, cursor: u64, started_at: Instant) -> Self {
+        Self {
+            reset_number,
+            last_page: Page::build_empty(cursor),
+            started_at,
+            comparison: None,
+        }
+    }
+
+    pub fn get_reset_number(&self) -> u64 {
+        self.reset_number
+    }
+
     pub fn record_page(&mut self, page: &Page) {
-        match &mut self.last_page {
-            Some(last_page) if page.entries.is_empty() => last_page.end_index = page.end_index,
-            last_page => *last_page = Some(page.clone()),
+        match page.entries.is_empty() {
+            true => self.last_page.end_index = page.end_index,
+            false => self.last_page = page.clone(),
         }
     }
 
-    /// Compares the pages so far with the history, until that has a result or `self` is dropped.
-    pub fn start_comparison(&mut self, client: &Client) {
-        let Some(page) = self.last_page.clone() else {
-            return;
-        };
-        let (client, (mut sender, receiver)) = (client.clone(), oneshot::channel());
-        self.comparisons
-            .retain(|(cursor, _)| *cursor != page.end_index);
-        self.comparisons.push((page.end_index, receiver));
-        run_in_background(async move {
-            let comparison = pin!(async {
-                loop {
-                    match compare_page(&client, &page).await {
-                        result @ (Ok(()) | Err(QueryError::InvalidCursor { .. })) => break result,
-                        Err(_) => Delay::new(RETRY_DELAY).await,
-                    }
-                }
+    /// Returns whether any query of `client` has been answered after a later reset.
+    pub fn is_outdated(&self, client: &Client) -> bool {
+        self.reset_number < client.get_query_reset_number()
+    }
+
+    /// Moves to the history after the last known reset, unless that differs before the cursor.
+    pub async fn follow_reset(&mut self, client: &Client) -> Result<(), QueryError> {
+        let (reset_number, receiver) = self.comparison.get_or_insert_with(|| {
+            let (reset_number, started_at) = (client.get_query_reset_number(), self.started_at);
+            let (client, page) = (client.clone(), self.last_page.clone());
+            let (sender, receiver) = oneshot::channel();
+            run_in_background(async move {
+                _ = sender.send(compare_page(&client, &page, started_at).await);
             });
-            if let Either::Left((result, _)) = select(comparison, sender.cancellation()).await {
-                _ = sender.send(result);
-            }
+            (reset_number, receiver)
         });
-    }
-
-    /// Makes `error` permanent if it shows that the history has changed.
-    pub fn record_error(&mut self, error: QueryError) {
-        if let QueryError::InvalidCursor { .. } = error {
-            self.failure.get_or_insert(error);
-        }
-    }
-
-    /// Fails once any comparison or read has found a difference.
-    pub fn check_comparisons(&mut self) -> Result<(), QueryError> {
-        self.comparisons.retain_mut(|(_, receiver)| {
-            let result = receiver.try_recv();
-            if let Ok(Some(Err(error))) = result {
-                self.failure.get_or_insert(error);
-            }
-            result == Ok(None)
-        });
-        self.failure.map_or(Ok(()), Err)
+        let (reset_number, result) = (*reset_number, receiver.await);
+        self.comparison = None;
+        result.expect("the comparison sends its result")?;
+        self.reset_number = reset_number;
+        Ok(())
     }
 }
 
 /// Fails with `InvalidCursor` unless the last entry before the end of `page` is still that of `page`. A reset
-/// drops a suffix of the history, so the earlier entries are then unchanged too.
-async fn compare_page(client: &Client, page: &Page) -> Result<(), QueryError> {
-    if client.read_reset_number().await? == 0 {
-        return Ok(());
-    }
-    let (retained, cursor) = (client.find_feed_range(None).await?, page.end_index);
+/// drops a suffix of the history, so the earlier entries are then unchanged too. If `page` has no entry, none
+/// before its end may be newer than `started_at`.
+async fn compare_page(client: &Client, page: &Page, started_at: Instant) -> Result<(), QueryError> {
+    // The latency of the query must not move the start before entries that preceded `started_at`.
+    let elapsed = started_at.elapsed();
+    let (retained, cursor) = (client.find_range(None, None, None).await?, page.end_index);
     let mismatch = Err(QueryError::InvalidCursor {
         cursor,
-        record_count: retained.end,
+        record_count: retained.record_count,
     });
-    if cursor > retained.end {
+    if cursor > retained.record_count {
         return mismatch;
     }
+    let mut start_index = page.start_index;
+    if page.entries.is_empty() && start_index > retained.start_index {
+        let from = retained.timestamp.saturating_sub(elapsed);
+        start_index = match client.find_range(None, Some(from), None).await {
+            Err(QueryError::Refused(ResultCode::TooOld)) => retained.start_index,
+            range => range?.start_index.min(start_index),
+        };
+    }
     // The records since a recent reset are retained, and the archives may lack earlier ones.
-    let start_index = page.start_index.max(retained.start).min(cursor);
+    let start_index = start_index.max(retained.start_index).min(cursor);
     let mut reader = client.open_page_reader(None, start_index..cursor);
     let mut current_page = Page::default();
     while let Some(next_page) = reader.read_page().await? {

@@ -203,7 +203,7 @@ impl Client {
                 retry_timeout *= 2;
             }
             match receiver.receive_until(send_at.min(deadline)).await {
-                Some(QueryEvent::Agreed(payload)) => match decode_detail(&payload) {
+                Some(QueryEvent::Agreed { payload, .. }) => match decode_detail(&payload) {
                     Err(throttled @ QueryError::Refused(ResultCode::Throttled)) => {
                         (error, receiver) = (throttled, QueryReceiver::register_query(self, false));
                         (send_at, retry_timeout) =
@@ -231,7 +231,7 @@ impl Client {
                         break;
                     }
                 }
-                Some(QueryEvent::Lacking(_) | QueryEvent::Reconnected) | None => {}
+                Some(QueryEvent::Lacking(_)) | None => {}
             }
         }
         Err(error)

@@ -170,11 +170,6 @@ impl PageReader {
         self.pages.remaining_indexes.start
     }
 
-    /// Discards the pages that have not been returned, so that all further pages are requested after this call.
-    pub(super) fn discard_buffered_pages(&mut self) {
-        self.pages.buffered_pages.clear();
-    }
-
     /// Takes the first page, which another query has returned.
     pub(super) fn insert_first_page(&mut self, page: Page) -> Result<(), QueryError> {
         match self.pages.remaining_indexes.clone() {

@@ -101,8 +101,6 @@ pub(crate) struct QueryTable {
     entries: Vec<Entry>,
     sources: FeedSources,
     has_new_sources: bool,
-    /// The replicas that have connected since the last [`QueryEvent::Reconnected`].
-    reconnected_replicas: ReplicaSet,
 }
 
 impl QueryTable {
@@ -118,7 +116,6 @@ impl QueryTable {
             ),
             committee,
             has_new_sources: false,
-            reconnected_replicas: ReplicaSet::default(),
         }
     }
 
@@ -218,15 +215,6 @@ impl QueryTable {
     ) {
         self.sources.set_connected(replica, is_connected);
         self.has_new_sources |= !is_connected && self.sources.replace_disconnected(now);
-        if is_connected
-            && self.reconnected_replicas.insert_replica(replica)
-            && self.reconnected_replicas.count_replicas() > self.committee.get_fault_limit()
-        {
-            self.reconnected_replicas = ReplicaSet::default();
-            if let Some(entry) = self.entries.iter().find(|entry| entry.is_feed) {
-                entry.send_event(&QueryEvent::Reconnected);
-            }
-        }
     }
 
     /// Returns the command that applies a change of the feeds' active replicas.
@@ -263,7 +251,8 @@ impl QueryTable {
             if bounds.is_some() && bounds < attempt.agreed_bounds {
                 return true;
             }
-            let status = entry.tally.add_reply(replica, &reply.payload, now);
+            let reset_number = reply.view.get_reset_number();
+            let status = (entry.tally).add_reply(replica, reset_number, &reply.payload, now);
             if bounds.is_some() {
                 entry.tally.evict_digests_before(status.digest);
             }
@@ -278,7 +267,10 @@ impl QueryTable {
                     now,
                 );
             let event = match status.is_agreed {
-                true => QueryEvent::Agreed(reply.payload.clone()),
+                true => QueryEvent::Agreed {
+                    payload: reply.payload.clone(),
+                    reset_number,
+                },
                 false if is_first_reply && !entry.is_feed => {
                     QueryEvent::Unconfirmed(reply.payload.clone())
                 }

@@ -12,6 +12,9 @@ use heronfield_protocol::{Committee, Digest, ReplicaIndex, ReplicaSet};
 /// How many pages a replica may be ahead of the quorum and still count towards it.
 const MAX_PAYLOADS_PER_REPLICA: usize = 128;
 
+/// The reset number of a reply, and the digest of its payload.
+type ReplyDigest = (u64, Digest);
+
 #[derive(Default)]
 struct Votes {
     first_copy_at: Option<Duration>,
@@ -23,7 +26,7 @@ struct Votes {
 
 /// The state of a payload after one more reply.
 pub(super) struct PayloadStatus {
-    pub digest: Digest,
+    pub digest: ReplyDigest,
     /// Whether this reply was the f+1-th.
     pub is_agreed: bool,
     pub earlier_senders: ReplicaSet,
@@ -33,9 +36,9 @@ pub(super) struct PayloadStatus {
 /// The recent payloads of every replica.
 pub(super) struct Tally {
     /// By replica index, oldest first.
-    recent_digests: Vec<VecDeque<Digest>>,
+    recent_digests: Vec<VecDeque<ReplyDigest>>,
     fault_limit: usize,
-    votes: HashMap<Digest, Votes>,
+    votes: HashMap<ReplyDigest, Votes>,
 }
 
 impl Tally {
@@ -47,18 +50,22 @@ impl Tally {
         }
     }
 
-    /// Records that `replica` has sent `payload`.
+    /// Records that `replica` has sent `payload`. Replies match only if they name the same `reset_number`.
     ///
     /// The heartbeats of an idle ledger are identical, so a replica that repeats a payload after
     /// its quorum starts a new round.
     pub(super) fn add_reply(
         &mut self,
         replica: ReplicaIndex,
+        reset_number: u64,
         payload: &[u8],
         now: Duration,
     ) -> PayloadStatus {
         let quorum_size = self.fault_limit + 1;
-        let digest = Digest::hash_bytes("heronfield/reply", payload);
+        let digest = (
+            reset_number,
+            Digest::hash_bytes("heronfield/reply", payload),
+        );
         if self.recent_digests[usize::from(replica)].len() == MAX_PAYLOADS_PER_REPLICA {
             self.evict_oldest_digest(replica);
         }
@@ -81,7 +88,7 @@ impl Tally {
 
     /// If the page with `digest` has a quorum, forgets the earlier pages of its senders, which keeps the
     /// tally in the CPU cache. The caller must then discard late copies of those pages.
-    pub(super) fn evict_digests_before(&mut self, digest: Digest) {
+    pub(super) fn evict_digests_before(&mut self, digest: ReplyDigest) {
         let senders = self.votes[&digest].senders;
         if senders.count_replicas() <= self.fault_limit {
             return;
@@ -120,7 +127,11 @@ mod tests {
         let mut tally = Tally::new(&build_test_committee());
         for replica in (0..7).map(ReplicaIndex) {
             let agreed_count = (0..100_u8)
-                .filter(|&page| tally.add_reply(replica, &[page], Duration::ZERO).is_agreed)
+                .filter(|&page| {
+                    tally
+                        .add_reply(replica, 0, &[page], Duration::ZERO)
+                        .is_agreed
+                })
                 .count();
             assert_eq!(
                 agreed_count,
@@ -131,13 +142,23 @@ mod tests {
     }
 
     #[test]
+    fn match_only_replies_that_name_the_same_reset() {
+        let mut tally = Tally::new(&build_test_committee());
+        for (index, reset_number) in (0..).zip([1, 1, 0, 0, 1]) {
+            let status =
+                tally.add_reply(ReplicaIndex(index), reset_number, b"page", Duration::ZERO);
+            assert_eq!(status.is_agreed, index == 4);
+        }
+    }
+
+    #[test]
     fn report_each_identical_heartbeat_once() {
         let mut tally = Tally::new(&build_test_committee());
         for replicas in [0..7, 0..7, 2..7] {
             assert_eq!(
                 replicas
                     .filter(|&index| tally
-                        .add_reply(ReplicaIndex(index), b"heartbeat", Duration::ZERO)
+                        .add_reply(ReplicaIndex(index), 0, b"heartbeat", Duration::ZERO)
                         .is_agreed)
                     .count(),
                 1
@@ -148,19 +169,24 @@ mod tests {
     #[test]
     fn give_two_flooding_replicas_no_quorum_and_bounded_memory() {
         let mut tally = Tally::new(&build_test_committee());
-        tally.add_reply(ReplicaIndex(0), b"honest", Duration::ZERO);
-        tally.add_reply(ReplicaIndex(1), b"honest", Duration::ZERO);
+        tally.add_reply(ReplicaIndex(0), 0, b"honest", Duration::ZERO);
+        tally.add_reply(ReplicaIndex(1), 0, b"honest", Duration::ZERO);
         for number in (0..10_000_u32).map(|number| number / 2 % 300) {
             assert!(![5, 6].iter().any(|&index| {
                 tally
-                    .add_reply(ReplicaIndex(index), &number.to_le_bytes(), Duration::ZERO)
+                    .add_reply(
+                        ReplicaIndex(index),
+                        0,
+                        &number.to_le_bytes(),
+                        Duration::ZERO,
+                    )
                     .is_agreed
             }));
         }
         assert!(tally.votes.len() <= 1 + MAX_PAYLOADS_PER_REPLICA);
         assert!(
             tally
-                .add_reply(ReplicaIndex(2), b"honest", Duration::ZERO)
+                .add_reply(ReplicaIndex(2), 0, b"honest", Duration::ZERO)
                 .is_agreed
         );
     }

@@ -345,12 +345,11 @@ impl Handler for MockReplica {
                 .iter()
                 .map(|operation| self.decide_outcome(operation)),
         );
-        // Like a replica, it names no view in the reply to a query.
         let has_reset = match self.behavior {
             Behavior::KeepsRecordsAfterReset(_) | Behavior::SendsReceiptOfReset(_) => true,
             Behavior::ResetsAfterAccountRead => !matches!(operations[0], Operation::GetAccount(_)),
             _ => false,
-        } && !matches!(operations[0], Operation::Query(_));
+        };
         let reply = Reply {
             view: heronfield_protocol::View::for_reset(has_reset.into()),
             request_digest: request.get_digest(),

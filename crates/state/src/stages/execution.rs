@@ -200,7 +200,7 @@ impl Execution {
             self.interval.records.push(records);
         }
         if committed.replier.is_some() && !output.page_jobs.is_empty() {
-            actions.push(Message::Queries(output.page_jobs).address_to(StageId::Query));
+            actions.push(Message::Queries(block.view, output.page_jobs).address_to(StageId::Query));
         }
         self.advance_interval(context, committed, actions);
         self.report_height(actions);

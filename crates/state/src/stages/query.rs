@@ -29,18 +29,21 @@ const REFILL_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// How often receipts check whether a certificate covers their records.
 const CERTIFICATE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
+/// A job, after the view of the block that has ordered it.
+type OrderedJob = (View, PageJob);
+
 /// See the module documentation.
 pub struct QueryStage {
     context: Arc<Context>,
     source: HistorySource,
     /// Only banks with runnable jobs have an entry.
-    queues: BTreeMap<BankId, VecDeque<PageJob>>,
+    queues: BTreeMap<BankId, VecDeque<OrderedJob>>,
     last_bank: BankId,
     /// Receipts for records that no certificate covers yet.
-    waiting: Vec<PageJob>,
+    waiting: Vec<OrderedJob>,
     next_poll: Duration,
     /// The jobs that wait for the archive, each with the index of the record that it lacks.
-    refill_jobs: VecDeque<(u64, PageJob)>,
+    refill_jobs: VecDeque<(u64, OrderedJob)>,
     next_refill_poll: Duration,
 }
 
@@ -58,23 +61,23 @@ impl QueryStage {
         }
     }
 
-    fn add_jobs(&mut self, jobs: Vec<PageJob>) {
+    fn add_jobs(&mut self, jobs: impl IntoIterator<Item = OrderedJob>) {
         // The opening state has no certificate to put into a receipt.
         let certified = self
             .context
             .get_certified()
             .filter(|state| state.certificate.is_some());
         let certified_count = certified.map_or(0, |state| state.summary.record_count);
-        for job in jobs {
+        for (view, job) in jobs {
             if job.get_required_certified_count() > certified_count {
                 if self.waiting.len() < MAX_WAITING_JOB_COUNT {
-                    self.waiting.push(job);
+                    self.waiting.push((view, job));
                 }
                 continue;
             }
             let queue = self.queues.entry(job.get_bank_id()).or_default();
             if queue.len() < MAX_BANK_JOB_COUNT {
-                queue.push_back(job);
+                queue.push_back((view, job));
             }
         }
     }
@@ -89,13 +92,13 @@ impl QueryStage {
             .queues
             .get_mut(&bank_id)
             .expect("the key was just found");
-        let mut job = queue.pop_front().expect("no queue is empty");
+        let (view, mut job) = queue.pop_front().expect("no queue is empty");
         match job.run_step(&self.source) {
-            Ok(None) => queue.push_front(job),
-            // A page belongs to no block, so it gives no hint of the leader.
+            Ok(None) => queue.push_front((view, job)),
+            // A page names its history, but may be too late for a hint of the leader.
             Ok(Some(reply)) => actions.push(StateAction::Replies(build_messages(
                 [reply],
-                View::default(),
+                view.get_reset_view(),
             ))),
             Err(PageError::Read(ReadError::Damaged(number))) => {
                 actions.push(
@@ -106,7 +109,7 @@ impl QueryStage {
                 if self.refill_jobs.len() == MAX_REFILL_JOB_COUNT {
                     self.refill_jobs.pop_front();
                 }
-                self.refill_jobs.push_back((record_index, job));
+                self.refill_jobs.push_back((record_index, (view, job)));
             }
             Err(error) => tracing::warn!(%bank_id, %error, "cannot answer a query"),
         }
@@ -119,14 +122,14 @@ impl QueryStage {
     fn resume_refill_jobs(&mut self) {
         let status = self.context.archive_status.read().clone();
         let missing_segments = status.map(|status| status.missing_segments);
-        let is_waiting = |&(record_index, _): &(u64, PageJob)| {
+        let is_waiting = |&(record_index, _): &(u64, OrderedJob)| {
             let number = self.context.geometry.get_segment_number(record_index);
             (missing_segments.iter().flatten()).any(|range| range.contains(&number))
                 && self.source.is_refill_expected(record_index)
         };
         let resumed;
         (self.refill_jobs, resumed) = self.refill_jobs.drain(..).partition(is_waiting);
-        self.add_jobs(resumed.into_iter().map(|(_, job)| job).collect());
+        self.add_jobs(resumed.into_iter().map(|(_, job)| job));
     }
 
     fn advance_queries(
@@ -158,7 +161,9 @@ impl StateStage for QueryStage {
         match input {
             StateInput::Timer => self.advance_queries(now.monotonic, actions)?,
             StateInput::Internal(message) => match *message.0 {
-                Message::Queries(jobs) => self.add_jobs(jobs),
+                Message::Queries(view, jobs) => {
+                    self.add_jobs(jobs.into_iter().map(|job| (view, job)))
+                }
                 Message::SetLoaded(_) => {
                     self.queues.clear();
                     self.waiting.clear();

@@ -167,6 +167,15 @@ fn extend_history(cluster: &TestCluster, credit_account: u64, transfer_count: us
     block_on(client.find_feed_range(None)).unwrap().end
 }
 
+/// Copies a history of two transfers to the directories `saved`, and returns its size.
+fn save_history(cluster: &mut TestCluster) -> u64 {
+    let record_count = extend_history(cluster, 3, 2);
+    cluster.wait_for_new_checkpoint();
+    cluster.wait_for_new_checkpoint();
+    copy_data_directories(cluster, "data", "saved");
+    record_count
+}
+
 /// Reads `feed` up to `end_index`, or to an error that is not transient.
 fn read_feed(feed: &mut Feed, end_index: u64) -> Result<(), QueryError> {
     let mut result = Ok(());
@@ -203,6 +212,56 @@ fn end_only_the_feed_whose_records_a_reset_has_replaced() {
     }
 }
 
+/// Calls `open_feeds` on a history whose last 10 transfers a reset then drops. In their place, the second
+/// history has four transfers to bank 2, and it grows beyond the first.
+fn replace_history<T>(open_feeds: impl FnOnce(&TestCluster, u64) -> T) -> (TestCluster, T) {
+    let mut cluster = TestCluster::start_cluster("");
+    save_history(&mut cluster);
+    let feeds = open_feeds(&cluster, extend_history(&cluster, 2, 10));
+    copy_data_directories(&mut cluster, "saved", "data");
+    reset_view(&mut cluster);
+    extend_history(&cluster, 2, 4);
+    extend_history(&cluster, 3, 20);
+    (cluster, feeds)
+}
+
+/// Asserts that `feed` ends with `InvalidCursor` before its cursor advances.
+fn assert_feed_ends(feed: &mut Feed) {
+    let cursor = feed.get_cursor().unwrap();
+    let result = read_feed(feed, cursor + 1);
+    assert!(
+        matches!(result, Err(QueryError::InvalidCursor { .. })),
+        "the feed has skipped the transfers before cursor={cursor}: result={result:?}"
+    );
+}
+
+fn check_open_feed(get_start_index: fn(u64) -> u64) {
+    let (_cluster, mut feed) = replace_history(|cluster, end_index| {
+        let mut feed = (cluster.connect_bank(2)).open_feed(Some(get_start_index(end_index)));
+        read_feed(&mut feed, end_index).unwrap();
+        feed
+    });
+    assert_feed_ends(&mut feed);
+}
+
+#[test]
+fn end_a_feed_before_its_first_page_of_a_replaced_history() {
+    check_open_feed(|_| 0);
+}
+
+#[test]
+fn end_a_feed_without_entries_whose_start_a_reset_has_dropped() {
+    check_open_feed(|end_index| end_index);
+}
+
+/// Known issue: a cursor is a record index, which is the same in both histories.
+#[test]
+#[should_panic(expected = "the feed has skipped the transfers")]
+fn refuse_a_stored_cursor_of_a_dropped_history() {
+    let (cluster, cursor) = replace_history(|_, end_index| end_index);
+    assert_feed_ends(&mut cluster.connect_bank(2).open_feed(Some(cursor)));
+}
+
 #[test]
 fn end_a_feed_that_reads_a_gap_during_a_reset() {
     check_gap_during_reset(6000);
@@ -217,10 +276,7 @@ fn end_a_feed_whose_gap_is_beyond_the_history_after_a_reset() {
 /// which has `transfer_count` transfers in their place.
 fn check_gap_during_reset(transfer_count: usize) {
     let mut cluster = TestCluster::start_cluster("");
-    let start_index = extend_history(&cluster, 3, 2);
-    cluster.wait_for_new_checkpoint();
-    cluster.wait_for_new_checkpoint();
-    copy_data_directories(&mut cluster, "data", "saved");
+    let start_index = save_history(&mut cluster);
     let gap_end_index = extend_history(&cluster, 2, 5000);
     let mut feed = cluster.connect_bank(2).open_feed(Some(start_index));
     read_feed(&mut feed, start_index + 100).unwrap();

@@ -233,7 +233,7 @@ fn approve_plan(arguments: &PlanArguments, accepts_loss: bool, path: &Path) -> R
         "the plan {} transfers that were saved after {}: {} reports have an intact voting record; \
          add more reports, or pass --accept-loss",
         if plan.dropped_height.is_some() {
-            "drops the"
+            "drops"
         } else {
             "may drop"
         },

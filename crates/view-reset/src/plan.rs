@@ -49,9 +49,10 @@ pub struct Plan {
     pub split_state: Option<SplitState>,
     /// The last block that is kept.
     pub last_block: BlockRef,
-    /// The timestamp of that block.
+    /// The timestamp of the last kept block that is proven committed. Every dropped transfer is later.
+    /// The kept blocks after it may be a branch that never committed.
     pub last_timestamp: Timestamp,
-    /// The empty child of that block, which the replicas approve.
+    /// The empty child of `last_block`, which the replicas approve.
     pub reset_block: BlockRef,
     /// The number of reports with an intact voting record.
     pub intact_record_count: usize,
@@ -154,6 +155,10 @@ impl Plan {
             .filter(|block| block.get_slot() > checkpoint.block.get_slot() && !is_kept(block))
             .map(|block| block.height)
             .max();
+        let last_timestamp = (reports.iter().flat_map(list_committed_blocks))
+            .filter(is_kept)
+            .map(|block| tree.get_context(&block.digest).timestamp)
+            .fold(checkpoint.timestamp, Timestamp::max);
         let intact_record_count = reports
             .iter()
             .filter(|report| report.is_record_intact)
@@ -167,7 +172,7 @@ impl Plan {
             checkpoint,
             split_state: None,
             last_block,
-            last_timestamp: last_context.timestamp,
+            last_timestamp,
             reset_block,
             intact_record_count,
             dropped_height,

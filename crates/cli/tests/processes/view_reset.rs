@@ -3,9 +3,10 @@
 use std::fs;
 use std::sync::Arc;
 
+use heronfield_interchange::time::parse_time;
 use heronfield_ordering::WalStage;
-use heronfield_protocol::Genesis;
 use heronfield_protocol::status::Phase;
+use heronfield_protocol::{Genesis, Timestamp};
 use heronfield_storage::{FileSystem, OsFileSystem, WalConfig};
 use serde_json::{Value, json};
 
@@ -255,6 +256,30 @@ fn truncate_the_dropped_blocks_of_a_surviving_wal_after_a_lossy_reset() {
     .unwrap();
     let reset_numbers = (log.entry.blocks.iter()).map(|full| full.block.view.get_reset_number());
     assert_eq!(reset_numbers.min(), Some(1));
+}
+
+/// The five replicas that lose their disks could have committed another branch while the leader was isolated.
+#[test]
+fn date_a_lossy_plan_before_the_uncommitted_blocks_of_an_isolated_leader() {
+    let mut cluster = TestCluster::start_cluster("");
+    let started_at = Timestamp::read_clock();
+    write_receipt(&cluster, "before.json");
+    cluster.wait_for_new_checkpoint();
+    cluster.wait_for_new_checkpoint();
+    let leader_index = cluster.wait_for_leader().index;
+    let lost_indexes = (2..7).map(|offset| (leader_index + offset) % 7);
+    cluster.kill_replicas(lost_indexes.clone());
+    let isolated_at = Timestamp::read_clock();
+    (cluster.run_command(&format!("{TRANSFER} --amount 10 --timeout 2"))).expect_failure("");
+    cluster.processes.kill_all_replicas();
+    remove_data(&cluster, lost_indexes);
+    let reports = write_reports(&cluster);
+    let plan = run_step(&cluster, 0, &format!("plan {reports}")).expect_success();
+    let last_timestamp = parse_time(plan["last_timestamp"].as_str().unwrap(), None).unwrap();
+    assert!(
+        (started_at..isolated_at).contains(&last_timestamp),
+        "last_timestamp={last_timestamp:?} isolated_at={isolated_at:?}"
+    );
 }
 
 /// Only replica 0 has the newest state, and cannot load it.

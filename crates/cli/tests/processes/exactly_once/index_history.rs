@@ -228,7 +228,15 @@ fn replace_history<T>(open_feeds: impl FnOnce(&TestCluster, u64) -> T) -> (TestC
 /// Asserts that `feed` ends with `InvalidCursor` before its cursor advances.
 fn assert_feed_ends(feed: &mut Feed) {
     let cursor = feed.get_cursor().unwrap();
-    let result = read_feed(feed, cursor + 1);
+    let mut result = Ok(());
+    wait_until("the feed has advanced or has failed", || {
+        // A pause between pages would hide an error that comes late.
+        result = Ok(());
+        while result.is_ok() && feed.get_cursor() == Some(cursor) {
+            result = block_on(feed.read_page()).map(drop);
+        }
+        !result.is_err_and(QueryError::is_transient)
+    });
     assert!(
         matches!(result, Err(QueryError::InvalidCursor { .. })),
         "the feed has skipped the transfers before cursor={cursor}: result={result:?}"

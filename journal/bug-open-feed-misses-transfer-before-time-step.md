@@ -19,9 +19,17 @@ seconds before the call. Also, the margin for a slow query was 10 s, although tw
 
 **Cost.** `open_feed(None)` blocks its thread for one ordered read, at most for a second. The gateway does not use it.
 
-**Still open.** If the query is not answered in that second, a transfer that is saved after the call but dated over 20 s before it is missed. This was thought to need more than f wrong clocks, but an outage suffices:
+**Left open at first.** If the query is not answered in that second, a transfer that is saved after the call but dated over 20 s before it is missed. This was thought to need more than f wrong clocks, but an outage suffices:
 a block that was proposed before it keeps its time. On replica processes, three replicas were paused, a transfer was sent, the feed was opened 25 s later, and the replicas were resumed. The feed lacked the transfer;
 after a pause of 2 s it had it (one run each). The replies do not tell when a block was committed, so a start that includes this transfer would also repeat transfers of any age on a quiet ledger. A fix needs
-the commit time in the protocol, or a call that can fail. The expected failure is `start_a_feed_before_writes_that_were_proposed_before_a_long_outage`.
+the commit time in the protocol, or a call that can fail.
+
+**Second fix, in session 4.** The 20 s now count from the ledger's last record before the call, whose time a doubling and then binary search finds. The blocks that an outage delays are the last ones before it.
+The cost applies only if the first query takes over a second: about 20 queries after an outage of ten minutes, and on a quiet ledger the feed repeats the last 20 s of activity, of any age. A repeated transfer shows its id and time, and a missed one shows nothing.
+On replica processes, the run above missed the transfer before and had it afterwards, together with one from 24 s before the outage.
+The test is `start_a_feed_before_writes_that_were_proposed_before_a_long_outage`.
+
+**Still open.** Of two blocks with records that were proposed over 20 s apart and are both uncommitted at the call, the first is missed. That has been shown only on mock replicas:
+`start_a_feed_before_uncommitted_writes_that_were_proposed_25_s_apart`.
 
 **Test.** `start_a_feed_before_writes_that_precede_a_step_of_block_time`.

@@ -456,9 +456,16 @@ fn start_a_feed_before_writes_that_precede_a_step_of_block_time() {
 
 /// A block that was proposed before an outage keeps its time when it commits after the outage.
 #[test]
-#[should_panic(expected = "step_s=25")]
 fn start_a_feed_before_writes_that_were_proposed_before_a_long_outage() {
     check_feed_start(25, 600_000);
+    check_feed_start(36_000, 600_000);
+}
+
+/// Known issue: no reply says which records were saved before the call. The mock's history has one record a day.
+#[test]
+#[should_panic(expected = "step_s=86425")]
+fn start_a_feed_before_uncommitted_writes_that_were_proposed_25_s_apart() {
+    check_feed_start(24 * 3600 + 25, 600_000);
 }
 
 fn check_feed_start(step_s: u64, query_delay_ms: u64) {

@@ -29,6 +29,8 @@ use crate::background::run_in_background;
 const START_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 /// How far block time advances when a leader whose clock is 10 s slow is replaced by one that is 10 s fast.
 const MAX_BLOCK_TIME_STEP: Duration = Duration::from_secs(20);
+/// How closely [`FeedStart::find_early_cursor`] finds the time of a record.
+const START_RESOLUTION: Duration = Duration::from_secs(1);
 
 pub(super) fn build_subscription(standby_replicas: ReplicaSet) -> ActivityQuery {
     ActivityQuery::Subscribe {
@@ -74,8 +76,10 @@ pub struct Feed {
 struct FeedStart {
     /// The block time when the feed was opened.
     block_time: Shared<oneshot::Receiver<Result<Timestamp, QueryError>>>,
-    /// How much older than `block_time` a record may be that is saved after [`Client::open_feed`] has returned.
-    margin: Duration,
+    /// Whether `block_time` was known before [`Client::open_feed`] returned, so that no later record is older.
+    is_exact: bool,
+    /// The progress of [`Self::find_early_cursor`]: the last record before `block_time` is in this period.
+    last_record_period: Option<Range<Timestamp>>,
 }
 
 impl Client {
@@ -96,9 +100,10 @@ impl Client {
     ///
     /// Without a cursor it has every record that is saved after this call, whenever it is first read.
     /// The call then blocks for one query, at most for a second. The feed may also have the records of
-    /// the last round trip, and of 20 s more if that query takes longer, except for writes that this
-    /// client knows to be older. During an outage of over 20 s it can miss a record that was proposed
-    /// before the outage. For an exact start without blocking, pass the end of [`Self::find_feed_range`].
+    /// the last round trip, except for writes that this client knows to be older. If that query takes
+    /// longer, the feed starts 20 s before the ledger's last record before the call, however old that is.
+    /// It then misses a record only if that was proposed even earlier and is saved after the call. For an
+    /// exact start without blocking, pass the end of [`Self::find_feed_range`].
     pub fn open_feed(&self, cursor: Option<u64>) -> Feed {
         let mut feed = self.open_live_feed(cursor);
         if cursor.is_none() {
@@ -109,7 +114,7 @@ impl Client {
     }
 
     /// Block time never decreases, so no record after an answered query is older than its answer. Without
-    /// that answer, a record and then a step of block time may precede the query.
+    /// that answer, a record and then a step of block time, or an outage, may precede the query.
     fn query_feed_start(&self, opened_at: Instant) -> FeedStart {
         let client = self.clone();
         let (time_sender, block_time) = oneshot::channel();
@@ -122,10 +127,8 @@ impl Client {
         });
         FeedStart {
             block_time: block_time.shared(),
-            margin: match success_receiver.recv_timeout(START_QUERY_TIMEOUT) {
-                Ok(true) => Duration::ZERO,
-                _ => MAX_BLOCK_TIME_STEP,
-            },
+            last_record_period: None,
+            is_exact: success_receiver.recv_timeout(START_QUERY_TIMEOUT) == Ok(true),
         }
     }
 
@@ -154,12 +157,50 @@ impl Client {
         let block_time = self.find_range(None, None, None).await?.timestamp;
         Ok(block_time.saturating_sub(time.elapsed()))
     }
+
+    async fn find_start_index(&self, from: Option<Timestamp>) -> Result<u64, QueryError> {
+        Ok(self.find_range(None, from, None).await?.start_index)
+    }
+}
+
+impl FeedStart {
+    /// Returns the cursor at [`MAX_BLOCK_TIME_STEP`] before the last record that precedes `block_time`.
+    /// A block keeps the time of its proposal, however long an outage delays its commit.
+    async fn find_early_cursor(
+        &mut self,
+        client: &Client,
+        block_time: Timestamp,
+    ) -> Result<u64, QueryError> {
+        let period = self
+            .last_record_period
+            .get_or_insert(Timestamp(0)..block_time);
+        let retained_index = client.find_start_index(None).await?;
+        let end_index = client.find_start_index(Some(period.end)).await?;
+        // The archives may lack what precedes the retention.
+        let find_index = async |time| match client.find_start_index(Some(time)).await {
+            Err(
+                QueryError::Refused(ResultCode::TooOld) | QueryError::HistoryUnavailable { .. },
+            ) => Ok(retained_index.min(end_index)),
+            result => result,
+        };
+        // The step doubles until it has passed a record, and then halves.
+        while end_index > 0 && period.end.duration_since(period.start) > START_RESOLUTION {
+            let step = (block_time.duration_since(period.end).max(START_RESOLUTION))
+                .min(period.end.duration_since(period.start) / 2);
+            let time = period.end.saturating_sub(step);
+            match find_index(time).await? < end_index {
+                true => period.start = time,
+                false => period.end = time,
+            }
+        }
+        find_index(period.start.saturating_sub(MAX_BLOCK_TIME_STEP)).await
+    }
 }
 
 impl Feed {
     /// Sets the cursor of a feed that starts at the time of [`Client::open_feed`].
     async fn resolve_start(&mut self) -> Result<(), QueryError> {
-        let Some(start) = &self.start else {
+        let Some(start) = &mut self.start else {
             return Ok(());
         };
         let client = self.receiver.get_client().with_shared_timeout();
@@ -168,8 +209,10 @@ impl Feed {
             _ => client.find_block_time(self.opened_at).await?,
         };
         let reset_number = client.get_query_reset_number();
-        let from = block_time.saturating_sub(start.margin);
-        let cursor = client.find_range(None, Some(from), None).await?.start_index;
+        let cursor = match start.is_exact {
+            true => client.find_start_index(Some(block_time)).await?,
+            false => start.find_early_cursor(&client, block_time).await?,
+        };
         self.history = Some(FeedHistory::new(reset_number, cursor, self.opened_at));
         (self.cursor, self.start) = (Some(cursor), None);
         Ok(())

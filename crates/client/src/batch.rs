@@ -7,7 +7,6 @@ use futures_timer::Delay;
 use futures_util::future::join_all;
 use heronfield_protocol::{Operation, ResultCode, Timestamp};
 
-use crate::session::get_dependent_count;
 use crate::{CallResult, Client, ClientError, OutcomeUnknown};
 
 /// This many operations always fit in a request.
@@ -20,7 +19,7 @@ pub(crate) const THROTTLE_DELAY: Duration = Duration::from_millis(50);
 fn list_units(operations: &[Operation<'_>]) -> Vec<Range<usize>> {
     let mut units = Vec::<Range<usize>>::with_capacity(operations.len());
     for (index, operation) in operations.iter().enumerate() {
-        let end = (index + 1).saturating_add(get_dependent_count(operation));
+        let end = (index + 1).saturating_add(operation.get_dependent_count());
         match units.last_mut() {
             Some(unit) if index < unit.end => unit.end = unit.end.max(end.min(operations.len())),
             _ => units.push(index..end.min(operations.len())),

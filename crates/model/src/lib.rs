@@ -170,7 +170,10 @@ impl Model {
         self.is_unindexed = self.unindexed_count > 0;
         self.unindexed_count = self.unindexed_count.saturating_sub(1);
         if let Some(count) = self.skipped_count.checked_sub(1) {
-            self.skipped_count = count;
+            self.skipped_count = match self.books.rules >= RulesVersion::V3 {
+                true => count.max(operation.get_dependent_count() as u32),
+                false => count,
+            };
             return require_equal(actual, &throttled);
         }
         let has_budget = matches!(

@@ -96,6 +96,19 @@ implement_compact_enum!(<'a> Operation<'a> {
 });
 
 impl<'a> Operation<'a> {
+    /// Returns how many of the next operations depend on this one.
+    pub fn get_dependent_count(&self) -> usize {
+        match *self {
+            Self::RequireWrite {
+                dependent_count, ..
+            }
+            | Self::RequireIndex {
+                dependent_count, ..
+            } => dependent_count as usize,
+            _ => 0,
+        }
+    }
+
     /// Builds a write.
     #[inline]
     pub fn build_write(id: OperationId, created_at: Timestamp, command: Command<'a>) -> Self {

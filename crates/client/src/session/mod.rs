@@ -43,7 +43,6 @@ use self::queue::{Batch, MAX_OPEN_BYTES};
 use self::reply_quorum::ReplyQuorum;
 use self::retry_timer::{MAX_RETRY_INTERVAL, RetryTimer};
 use self::routing::Router;
-pub(crate) use self::submission::get_dependent_count;
 pub use self::submission::{Batchable, discard_reordered_reads};
 pub use self::window::can_queue_request;
 use self::window::{TARGET_LATENCY, Window};

@@ -17,25 +17,12 @@ impl<'a> Batchable<'a> for Operation<'a> {
     fn can_share_request(submission: &[Self]) -> bool {
         let is_contained = |(index, operation): (usize, &Self)| {
             !matches!(operation, Operation::Query(_))
-                && get_dependent_count(operation) < submission.len() - index
+                && operation.get_dependent_count() < submission.len() - index
         };
         // One operation that does not decode makes its whole request `malformed`.
         let payload = encode_operations(submission);
         submission.iter().enumerate().all(is_contained)
             && decode_operations(&payload, submission.len(), &mut Vec::new()).is_ok()
-    }
-}
-
-/// Returns how many of the next operations depend on `operation`.
-pub(crate) fn get_dependent_count(operation: &Operation<'_>) -> usize {
-    match *operation {
-        Operation::RequireWrite {
-            dependent_count, ..
-        }
-        | Operation::RequireIndex {
-            dependent_count, ..
-        } => dependent_count as usize,
-        _ => 0,
     }
 }
 

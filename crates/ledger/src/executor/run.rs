@@ -8,8 +8,8 @@ use bytes::Bytes;
 use heronfield_prefetch::{PREFETCH_BURST_SIZE, prefetch_lines};
 use heronfield_protocol::outcome::OutcomeEncoder;
 use heronfield_protocol::{
-    ActivityQuery, BlockContext, ClusterId, Command, Operation, Outcome, ResultCode, Timestamp,
-    WriteEvent,
+    ActivityQuery, BlockContext, ClusterId, Command, Operation, Outcome, ResultCode, RulesVersion,
+    Timestamp, WriteEvent,
 };
 
 use super::decide::{Decider, Sender};
@@ -179,10 +179,19 @@ impl Runner<'_, '_> {
             } => {
                 let result = self.require_write(sender, id, operation_index);
                 encoder.push_outcome(&self.build_outcome(result));
-                let skipped_count = match result {
+                let mut skipped_count = match result {
                     ResultCode::Ok => 0,
                     _ => later_count.min(dependent_count as usize),
                 };
+                // A skipped requirement is not met, so its own dependents are skipped too.
+                let mut offset = 1;
+                while self.context.rules >= RulesVersion::V3 && offset <= skipped_count {
+                    let count = self.operations[operation_index + offset].get_dependent_count();
+                    skipped_count = offset
+                        .saturating_add(count)
+                        .clamp(skipped_count, later_count);
+                    offset += 1;
+                }
                 let skipped = self.build_outcome(ResultCode::Throttled);
                 (0..skipped_count).for_each(|_| encoder.push_outcome(&skipped));
                 return Ok(skipped_count);

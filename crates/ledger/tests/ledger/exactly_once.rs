@@ -254,3 +254,34 @@ fn execute_dependent_operations_only_after_the_required_write() {
         [NotFound, Ok, Ok, Ok]
     );
 }
+
+#[test]
+fn skip_the_dependents_of_a_skipped_requirement() {
+    use ResultCode::{NotFound, Ok, Throttled};
+    let require_write = |dependent_count| Operation::RequireWrite {
+        id: OperationId::from_u128(u128::MAX),
+        dependent_count,
+    };
+    let index_requirement = Operation::RequireIndex {
+        end_index: u64::MAX,
+        dependent_count: 1,
+    };
+    for (rules, last_requirement, expected) in [
+        (RulesVersion::V2, require_write(1), [Ok, Ok]),
+        (RulesVersion::V3, require_write(1), [Throttled, Ok]),
+        (RulesVersion::V3, require_write(u32::MAX), [Throttled; 2]),
+        (RulesVersion::V3, index_requirement, [Throttled, Ok]),
+    ] {
+        let mut ledger = TestLedger::default();
+        ledger.rules = rules;
+        let mut operations = vec![require_write(1), last_requirement];
+        operations.extend([1, 2].map(|amount| {
+            Operation::Write(ledger.build_write(build_transfer_command(1, 2, amount)))
+        }));
+        assert_eq!(
+            list_results(&ledger.submit_operations(1, &operations)),
+            [[NotFound, Throttled], expected].concat(),
+            "rules={rules:?} operations={operations:?}"
+        );
+    }
+}

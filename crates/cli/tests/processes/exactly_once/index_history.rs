@@ -7,7 +7,7 @@ use std::time::Duration;
 use heronfield_client::{Feed, QueryError, WriteId};
 use heronfield_interchange::id_index::IndexedClient;
 use heronfield_interchange::time::format_time;
-use heronfield_protocol::{Command, OperationId, Timestamp};
+use heronfield_protocol::{Command, Operation, OperationId, ResultCode, Timestamp};
 use pollster::block_on;
 
 use super::expired_ids::{
@@ -296,5 +296,23 @@ fn check_gap_during_reset(transfer_count: usize) {
     assert!(
         matches!(error, QueryError::InvalidCursor { .. }),
         "error={error}"
+    );
+}
+
+/// Known issue: a requirement has no date, so the ledger cannot tell an expired id from an unused one.
+#[test]
+#[should_panic(expected = "the saved transfer is not_found")]
+fn answer_no_not_found_to_the_requirement_of_an_expired_write() {
+    let cluster = start_cluster("keep");
+    (cluster.run_command(&format_transfer(ID, FIRST_DATE))).expect_success();
+    expire_records(&cluster);
+    let requirement = Operation::RequireWrite {
+        id: ID.parse().unwrap(),
+        dependent_count: 0,
+    };
+    let result = block_on(cluster.connect_bank(1).execute_operation(requirement));
+    assert!(
+        !result.is_ok_and(|outcome| outcome.result == ResultCode::NotFound),
+        "the saved transfer is not_found"
     );
 }

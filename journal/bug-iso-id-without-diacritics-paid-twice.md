@@ -10,6 +10,8 @@
 A refused payment leaves no such marker unless it is only too early, so that its correction can settle. While the id index is behind, payments with text ids are only looked up.
 
 **Cost.** One more round trip for a document with a payment that has no UETR, and a look-up for each such payment. An id with diacritics adds markers and two round trips.
+In three alternating runs of the dev profile on a loaded machine, the gateway's median for one payment was 10.1, 10.4 and 11.3 ms instead of 5.1, 6.1 and 6.7 ms.
+20,000 payments took 0.58, 0.69 and 0.55 s instead of 0.44, 0.48 and 0.65 s.
 `A-3` is refused after `Å-3` with equal banks and amount, even between other customers, because a conversion changes their names too.
 While the index is behind, a conflict under a known text id is `PDNG` instead of `RJCT`, and a gateway may wait for the index twice.
 

@@ -13,6 +13,7 @@ mod store;
 mod store_identity;
 mod verified_objects;
 
+use std::collections::BTreeSet;
 use std::fs::{File, TryLockError};
 use std::ops::Range;
 use std::path::PathBuf;
@@ -227,7 +228,17 @@ fn fetch_segments(
 ) -> Result<Summary> {
     let archive = DirectoryStore(files.get_archive_path());
     // An expired segment stays in the state directory for a moment, and then moves to the archive.
-    let mut local_numbers = DirectoryStore(files.get_state_path()).list_segments()?;
+    // One that was open before a restore or a state transfer is incomplete.
+    let (state, expiring) = (
+        files.read_archive_state()?,
+        DirectoryStore(files.get_state_path()),
+    );
+    let mut local_numbers = BTreeSet::new();
+    for number in expiring.list_segments()? {
+        if numbers.contains(&number) && read_intact_segment(&state, &expiring, number)?.is_some() {
+            local_numbers.insert(number);
+        }
+    }
     local_numbers.extend(archive.list_segments()?);
     let numbers = numbers.filter(|number| !local_numbers.contains(number));
     let progress = start_item_progress("Fetching segments", numbers.clone().count() as u64);

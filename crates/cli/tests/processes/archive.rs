@@ -207,6 +207,25 @@ fn fetch_from_peers_despite_damaged_and_stopped_ones() {
         .expect_failure("<STORE>");
 }
 
+/// A restore leaves the replica's earlier open segment in the state directory.
+#[test]
+fn fetch_an_expired_segment_that_is_incomplete_in_the_state_directory() {
+    let (mut cluster, load) = start_expiring_cluster();
+    load.stop_transfers();
+    let [state_path, archive_path] = ["state", "archive"]
+        .map(|name| (cluster.directory.get_data_directory(0).join(name)).join(FIRST_SEGMENT_NAME));
+    wait_until("the first segment has left the state", || {
+        !state_path.exists()
+    });
+    cluster.stop_replica(0);
+    let contents = fs::read(&archive_path).unwrap();
+    (cluster.run_command(&format!("archive export store {CONFIG} --prune-above 0")))
+        .expect_success();
+    fs::write(state_path, &contents[..contents.len() / 2]).unwrap();
+    (cluster.run_command(&format!("archive fetch store {CONFIG}"))).expect_success();
+    assert!(fs::read(archive_path).ok() == Some(contents));
+}
+
 #[test]
 fn fetch_no_segment_into_the_space_that_the_replica_needs() {
     let (cluster, load) = start_expiring_cluster();

@@ -13,6 +13,8 @@ use heronfield_protocol::{BankId, Bic, GenesisBank, GenesisReplica, PublicKey, S
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
+use super::genesis::refuse_existing_file;
+
 pub(super) const CONSENSUS_KEY_NAME: &str = "consensus.key";
 pub(super) const OPERATOR_KEY_NAME: &str = "operator.key";
 pub(super) const BANK_KEY_NAME: &str = "bank.key";
@@ -98,6 +100,9 @@ pub enum Descriptor {
 
 /// Writes a new consensus, TLS and operator key into `directory`. Never replaces a key.
 pub fn generate_replica_keys(directory: &Path) -> Result<GenesisReplica> {
+    for name in [CONSENSUS_KEY_NAME, TLS_KEY_NAME, OPERATOR_KEY_NAME] {
+        refuse_existing_file(&directory.join(name))?;
+    }
     Ok(GenesisReplica {
         consensus_key: generate_key(directory, CONSENSUS_KEY_NAME)?,
         tls_key: generate_key(directory, TLS_KEY_NAME)?,

@@ -68,6 +68,30 @@ fn join_members(directory: &ClusterDirectory, base_port: u16) {
 }
 
 #[test]
+fn write_no_file_when_init_refuses_an_existing_data_directory() {
+    let directory = tempfile::tempdir().unwrap();
+    let root = directory.path();
+    let options = assemble_genesis(root, 7400);
+    let init = format!("replica init replica-0 {options} --accounts-file public/accounts.csv");
+    run_command(root, &init).expect_success();
+    let paths = ["genesis.json", "replica.toml", "operator.toml"]
+        .map(|name| root.join("replica-0").join(name));
+    paths.iter().for_each(|path| fs::remove_file(path).unwrap());
+    run_command(root, &init).expect_failure("replica-0/data");
+    assert_eq!(paths.iter().find(|path| path.exists()), None);
+}
+
+#[test]
+fn write_no_key_when_another_key_of_the_replica_exists() {
+    let directory = tempfile::tempdir().unwrap();
+    let key_path = directory.path().join("replica/consensus.key");
+    run_command(directory.path(), "keys replica replica").expect_success();
+    fs::remove_file(&key_path).unwrap();
+    run_command(directory.path(), "keys replica replica").expect_failure("tls.key");
+    assert!(!key_path.exists());
+}
+
+#[test]
 fn run_network_assembled_from_descriptors_and_move_replica() {
     let mut cluster = TestCluster::build_cluster(join_members);
     cluster.restart_replicas(0..4);

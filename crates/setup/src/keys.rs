@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
 use heronfield_console::Output;
 use heronfield_console::json_file::create_json_file;
@@ -12,8 +12,6 @@ use heronfield_files::{Access, create_private_directories};
 use heronfield_protocol::{BankId, Bic, GenesisBank, GenesisReplica, PublicKey, SigningKey};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-
-use super::genesis::refuse_existing_file;
 
 pub(super) const CONSENSUS_KEY_NAME: &str = "consensus.key";
 pub(super) const OPERATOR_KEY_NAME: &str = "operator.key";
@@ -101,7 +99,12 @@ pub enum Descriptor {
 /// Writes a new consensus, TLS and operator key into `directory`. Never replaces a key.
 pub fn generate_replica_keys(directory: &Path) -> Result<GenesisReplica> {
     for name in [CONSENSUS_KEY_NAME, TLS_KEY_NAME, OPERATOR_KEY_NAME] {
-        refuse_existing_file(&directory.join(name))?;
+        let path = directory.join(name);
+        ensure!(
+            !path.exists(),
+            "cannot create {}: File exists",
+            path.display()
+        );
     }
     Ok(GenesisReplica {
         consensus_key: generate_key(directory, CONSENSUS_KEY_NAME)?,

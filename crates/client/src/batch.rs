@@ -7,7 +7,7 @@ use futures_timer::Delay;
 use futures_util::future::join_all;
 use heronfield_protocol::{Operation, ResultCode, Timestamp};
 
-use crate::{CallResult, Client, ClientError, OutcomeUnknown};
+use crate::{CallResult, Client, ClientError, OutcomeUnknown, WriteId};
 
 /// This many operations always fit in a request.
 const CHUNK_OPERATION_COUNT: usize = 32;
@@ -56,6 +56,19 @@ pub fn is_absent_write(operation: &Operation<'_>, result: &CallResult) -> bool {
         && (result.as_ref()).is_ok_and(|outcome| outcome.result == ResultCode::NotFound)
 }
 
+/// If `operation` is a `RequireWrite` and `result` is `not_found`, returns the look-up that tells an unused
+/// id from an expired one. The requirement has no date, so the ledger answers both alike.
+fn build_requirement_lookup(
+    operation: &Operation<'_>,
+    result: &CallResult,
+) -> Option<Operation<'static>> {
+    let (&Operation::RequireWrite { id, .. }, Ok(outcome)) = (operation, result) else {
+        return None;
+    };
+    let created_at = id.get_created_at().unwrap_or_else(Timestamp::read_clock);
+    (outcome.result == ResultCode::NotFound).then(|| WriteId { id, created_at }.build_lookup())
+}
+
 impl Client {
     /// Executes one operation. Dropping the future does not withdraw it.
     pub async fn execute_operation(&self, operation: Operation<'_>) -> CallResult {
@@ -70,6 +83,7 @@ impl Client {
     ///
     /// A look-up that is no dependent answers `not_found` only once the ledger's time has reached the start
     /// of this call, so no request that had expired by then can still execute.
+    /// A `RequireWrite` whose write has left the retention is `too_old`, and its dependents are not executed.
     pub async fn execute_batch(&self, operations: &[Operation<'_>]) -> Vec<CallResult> {
         let (client, started_at) = (self.with_shared_timeout(), Timestamp::read_clock());
         let mut results = client.execute_with_retries(operations).await;
@@ -111,10 +125,19 @@ impl Client {
         let client = self.with_shared_timeout();
         let mut units = list_units(operations);
         let mut results = client.execute_units(operations, &units).await;
+        // The retries may take the whole timeout, so these are sent first.
+        let lookups = Vec::from_iter((0..operations.len()).filter_map(|index| {
+            let lookup = [build_requirement_lookup(
+                &operations[index],
+                &results[index],
+            )?];
+            (client.needs_id_index(&lookup))
+                .then(|| (index, client.execute_submission(&lookup, None)))
+        }));
         loop {
             units.retain(|unit| results[unit.clone()].iter().any(needs_retry));
             if units.is_empty() || client.get_remaining_time() <= THROTTLE_DELAY {
-                return results;
+                break;
             }
             Delay::new(THROTTLE_DELAY).await;
             let new_results = client.execute_units(operations, &units).await;
@@ -127,6 +150,14 @@ impl Client {
                 }
             }
         }
+        for (index, lookup) in lookups {
+            if build_requirement_lookup(&operations[index], &results[index]).is_some()
+                && let error @ Err(_) = lookup.await.remove(0)
+            {
+                results[index] = error.map_err(ClientError::mark_as_sent);
+            }
+        }
+        results
     }
 
     /// Executes `units` once, and returns the results of their operations.

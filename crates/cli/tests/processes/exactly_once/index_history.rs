@@ -299,9 +299,8 @@ fn check_gap_during_reset(transfer_count: usize) {
     );
 }
 
-/// Known issue: a requirement has no date, so the ledger cannot tell an expired id from an unused one.
+/// A requirement has no date, so the ledger cannot tell an expired id from an unused one.
 #[test]
-#[should_panic(expected = "the saved transfer is not_found")]
 fn answer_no_not_found_to_the_requirement_of_an_expired_write() {
     let cluster = start_cluster("keep");
     (cluster.run_command(&format_transfer(ID, FIRST_DATE))).expect_success();
@@ -311,8 +310,8 @@ fn answer_no_not_found_to_the_requirement_of_an_expired_write() {
         dependent_count: 0,
     };
     let result = block_on(cluster.connect_bank(1).execute_operation(requirement));
-    assert!(
-        !result.is_ok_and(|outcome| outcome.result == ResultCode::NotFound),
-        "the saved transfer is not_found"
+    assert_eq!(
+        result.map_err(|error| error.get_result_code()),
+        Err(Some(ResultCode::TooOld))
     );
 }

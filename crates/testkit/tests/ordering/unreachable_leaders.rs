@@ -1,5 +1,6 @@
 //! Honest replicas that their peers can reach and the banks cannot, while the load rises.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use heronfield_ordering::OrderingInput;
@@ -7,8 +8,9 @@ use heronfield_protocol::authenticator::{SessionCredential, SessionKey};
 use heronfield_protocol::{BankId, PublicKey, SessionId};
 use heronfield_testkit::simulation::{MONTH_END_EXPONENT, Settings, Simulation};
 
-use crate::SECOND;
+use crate::cluster::Cluster;
 use crate::monitor_lies::build_load_settings;
+use crate::{ALL, SECOND, list_all_except};
 
 fn cut_banks(simulation: &mut Simulation, machine: usize) {
     for bank_index in 0..simulation.get_settings().bank_count {
@@ -83,9 +85,7 @@ fn replace_a_leader_whose_bank_connections_are_silent_but_open() {
     check_rising_load(simulation, 20_000.0, 1);
 }
 
-/// An open bug: the delayed banks are compared with all that have connected since the replica's start.
 #[test]
-#[should_panic(expected = "view_changes=0, expected_view_changes=1")]
 fn replace_an_unreachable_leader_after_most_banks_have_disconnected() {
     let mut simulation = start_idle_cluster(&[]);
     let bank_count = simulation.get_settings().bank_count as u32;
@@ -101,6 +101,55 @@ fn replace_an_unreachable_leader_after_most_banks_have_disconnected() {
     }
     cut_banks(&mut simulation, 1);
     check_rising_load(simulation, 20_000.0, 1);
+}
+
+/// Of 30 banks that have connected to every replica, those from `leader_bank_ids` stay connected to the leader and
+/// the first `follower_bank_count` to the followers. The first `delayed_bank_count` send to the followers alone.
+fn count_view_changes(
+    leader_bank_ids: Range<u32>,
+    follower_bank_count: u32,
+    delayed_bank_count: u32,
+) -> u64 {
+    let mut cluster = Cluster::start_replicas();
+    let (view, leader) = (cluster.get_view(), cluster.get_leader());
+    for machine in ALL {
+        let connected_bank_ids = match machine == leader {
+            true => leader_bank_ids.clone(),
+            false => 0..follower_bank_count,
+        };
+        for bank_id in 0..30 {
+            cluster.schedule_input(Duration::ZERO, machine, build_session_input(bank_id));
+            if !connected_bank_ids.contains(&bank_id) {
+                let input = OrderingInput::BankDisconnected(BankId(bank_id));
+                cluster.schedule_input(SECOND / 10, machine, input);
+            }
+        }
+    }
+    for _ in 0..40 {
+        if cluster.get_view() == view {
+            for bank_id in 0..delayed_bank_count {
+                cluster.submit_request(bank_id, &list_all_except(leader));
+            }
+        }
+        cluster.run_for(SECOND / 10);
+    }
+    cluster.get_view().0 - view.0
+}
+
+#[test]
+fn replace_the_leader_only_if_over_a_third_of_the_connected_banks_cannot_reach_it() {
+    assert_eq!(count_view_changes(3..9, 9, 3), 0);
+    assert_eq!(count_view_changes(4..9, 9, 4), 1);
+}
+
+#[test]
+fn keep_the_leader_while_the_only_connected_bank_withholds_requests_from_it() {
+    assert_eq!(count_view_changes(0..1, 1, 1), 0);
+}
+
+#[test]
+fn keep_the_leader_while_only_disconnected_banks_are_delayed() {
+    assert_eq!(count_view_changes(0..0, 0, 9), 0);
 }
 
 fn build_session_input(bank_id: u32) -> OrderingInput {

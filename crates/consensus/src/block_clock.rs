@@ -55,6 +55,8 @@ pub(crate) struct BlockClock {
     step: Option<(Duration, RunningClock)>,
     /// The last wall and settled clock of each replica, including this one.
     reports: BTreeMap<ReplicaIndex, [RunningClock; 2]>,
+    /// The longest time for which each peer's last report may have been in transit.
+    max_report_delays: BTreeMap<ReplicaIndex, Duration>,
     median_wall: RunningClock,
     /// The highest settled clock that a quorum has reached. It includes f+1 honest replicas, so every
     /// honest leader confirms the same step.
@@ -75,6 +77,7 @@ impl BlockClock {
             settled: wall,
             step: None,
             reports: BTreeMap::new(),
+            max_report_delays: BTreeMap::new(),
             median_wall: wall,
             quorum_settled: wall,
             slew_limit: RunningClock(i128::MIN),
@@ -128,6 +131,11 @@ impl BlockClock {
             let wall = RunningClock::new(now.wall, now.monotonic);
             self.settled = self.settled.max(confirmed.min(wall));
         }
+    }
+
+    /// Records that the last report of `sender` was in transit for at most `max_delay`.
+    pub(crate) fn record_max_report_delay(&mut self, sender: ReplicaIndex, max_delay: Duration) {
+        self.max_report_delays.insert(sender, max_delay);
     }
 
     /// Returns the wall clock, or the replicas' median if that is later or they would refuse the wall clock.
@@ -214,6 +222,19 @@ impl BlockClock {
         subtract_times(now.wall, self.median_wall.read_time(now.monotonic))
     }
 
+    /// Returns the part of [`Self::get_offset_us`] that the transit times of the reports cannot explain.
+    /// A delayed report makes its sender's clock look earlier, never later.
+    fn compute_proven_offset_us(&self, now: Now) -> i64 {
+        let mut min_offsets_us = Vec::from_iter(self.reports.iter().map(|(index, [wall, _])| {
+            let max_delay = self.max_report_delays.get(index).copied();
+            let latest_time = wall.read_time(now.monotonic + max_delay.unwrap_or_default());
+            subtract_times(now.wall, latest_time).max(0)
+        }));
+        min_offsets_us.sort_unstable();
+        let median_us = min_offsets_us.get(min_offsets_us.len() / 2);
+        self.get_offset_us(now).min(*median_us.unwrap_or(&i64::MAX))
+    }
+
     /// Returns whether this replica refuses the blocks of a leader with the median clock.
     pub(crate) fn is_skewed(&self, now: Now) -> bool {
         self.is_far_from_median(now.wall, now)
@@ -238,7 +259,7 @@ impl BlockClock {
         };
         check_offset(
             "clock_offset",
-            self.get_offset_us(now),
+            self.compute_proven_offset_us(now),
             MAX_CLOCK_SKEW / 2,
             "the wall clock differs from the median of the replicas",
         );

@@ -54,6 +54,9 @@ impl Consensus {
             self.unready_times.insert(sender, now.monotonic);
         }
         self.clock.record_report(sender, heartbeat.clocks, now);
+        // The connection is FIFO, so `sender` built this heartbeat after it received the last one that it has echoed.
+        let max_delay = now.monotonic.saturating_sub(self.peers[sender].echoed_at);
+        self.clock.record_max_report_delay(sender, max_delay);
         self.peers[sender].report = Some(PeerReport {
             is_ready: heartbeat.is_ready,
             is_joining: heartbeat.is_joining && !heartbeat.is_ready,

@@ -253,7 +253,6 @@ fn fetch_no_backlog_of_headers_again_for_a_late_proposal() {
 
 /// The offset from a peer's clock includes the time that its heartbeat has waited for the link.
 #[test]
-#[should_panic(expected = "`clock_offset` is raised although all clocks agree")]
 fn raise_no_clock_alarm_for_heartbeats_that_are_6_s_late() {
     let mut cluster = start_cluster(96 << 20);
     cluster.set_link_filter(|_, receiver, _| match receiver {
@@ -265,4 +264,29 @@ fn raise_no_clock_alarm_for_heartbeats_that_are_6_s_late() {
         !(cluster.get_status(SLOW_INDEX).alarms).contains_key("clock_offset"),
         "`clock_offset` is raised although all clocks agree"
     );
+}
+
+#[test]
+fn raise_the_clock_alarm_for_a_wrong_clock_whether_or_not_heartbeats_are_late() {
+    for (delay_s, offset_ms) in [
+        (0, 5_200),
+        (0, -5_200),
+        (3, 5_200),
+        (6, 5_200),
+        (6, -12_000),
+    ] {
+        let mut cluster = start_cluster(96 << 20);
+        cluster.set_link_filter(move |_, receiver, _| {
+            Some(delay_s * SECOND * u32::from(receiver == SLOW_INDEX))
+        });
+        let lag = Duration::from_millis(i64::unsigned_abs(offset_ms));
+        for (index, clock_lag) in cluster.clock_lags.iter_mut().enumerate() {
+            *clock_lag = lag * u32::from((index == SLOW_INDEX) == (offset_ms < 0));
+        }
+        cluster.run_for(8 * SECOND);
+        assert!(
+            (cluster.get_status(SLOW_INDEX).alarms).contains_key("clock_offset"),
+            "`clock_offset` is not raised with delay_s={delay_s}, offset_ms={offset_ms}"
+        );
+    }
 }

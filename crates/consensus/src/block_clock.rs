@@ -172,6 +172,7 @@ impl BlockClock {
     ) -> Timestamp {
         let quorum_time = self.quorum_settled.read_time(now.monotonic);
         (self.settled.read_time(now.monotonic))
+            .max(quorum_time)
             .min(self.get_calendar_time(now))
             .min(quorum_time.saturating_add(MAX_CLOCK_SKEW))
             .max(parent_timestamp.saturating_add(elapsed.min(MAX_CLOCK_SKEW) / 2))

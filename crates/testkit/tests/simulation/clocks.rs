@@ -53,6 +53,27 @@ fn keep_block_time_and_resume_after_a_short_step_of_any_number_of_clocks() {
     }
 }
 
+#[test]
+fn keep_block_time_under_a_leader_that_has_started_with_a_wrong_clock() {
+    for offset_s in [-3_600, -8, 3_600] {
+        let mut cluster = start_cluster(1);
+        let leader = cluster.get_leader();
+        let successor = (leader + 1) % 7;
+        cluster.set_clock_offset(successor, offset_s * 1_000_000);
+        cluster.restart_replicas([successor], Crash::Kill);
+        cluster.run_for(3 * SECOND);
+        cluster.restart_replicas([leader], Crash::Kill);
+        cluster.run_for(12 * SECOND);
+        assert_eq!(cluster.get_leader(), successor, "offset_s={offset_s}");
+        let actual_offset_s = get_block_time_offset_s(&cluster);
+        assert!(
+            (-1..=0).contains(&actual_offset_s),
+            "the leader's clock is off by {offset_s} s, block time by {actual_offset_s} s"
+        );
+        cluster.assert_no_violations();
+    }
+}
+
 /// Checks that banks are served while block time is a day ahead, and that the clocks catch up.
 fn verify_half_speed(cluster: &mut Simulation) {
     cluster.check_commits_resume();

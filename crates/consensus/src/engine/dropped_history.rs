@@ -10,9 +10,9 @@ use heronfield_protocol::{BlockRef, Digest, Height};
 
 use super::Consensus;
 use crate::FullBlock;
-use crate::block_tree::{BlockTree, get_parent_key};
+use crate::block_tree::{BlockTree, get_key, get_parent_key};
 
-/// A certified block of the current reset, and those of its ancestors that the WAL named at start.
+/// A certified block of the current reset, and those of its ancestors that the WAL or a fetched header has named.
 #[derive(Debug)]
 pub(super) struct ResetChain {
     anchor: BlockRef,
@@ -59,8 +59,24 @@ impl Consensus {
         });
     }
 
+    /// Adds the ancestors that the headers in the tree name. A replica that has not applied the reset has
+    /// no other proof that its peers' certificates were kept, and a later one may need its vote.
+    pub(super) fn extend_reset_chain(&mut self) {
+        let Some(chain) = &mut self.reset_chain else {
+            return;
+        };
+        let mut key = (chain.ancestors.first_key_value())
+            .map_or(get_key(&chain.anchor), |(&height, &digest)| {
+                (height, digest)
+            });
+        while let Some(node) = self.tree.get_node(&key) {
+            key = get_parent_key(&node.block);
+            chain.ancestors.insert(key.0, key.1);
+        }
+    }
+
     /// Forgets what the reset of the current view may have dropped. This replica has not applied that
-    /// reset, so it has to find the chain again from later certificates.
+    /// reset, so it has to find the chain again from the reset's headers or later certificates.
     pub(super) fn enter_reset(&mut self) {
         self.derive_reset_chain(&HashMap::new());
         self.commits.clear_quorums();

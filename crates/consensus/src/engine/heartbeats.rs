@@ -111,6 +111,7 @@ impl Consensus {
         mut certificates: LatestCertificates,
         now: Now,
     ) {
+        self.extend_reset_chain();
         certificates.retain_blocks(|block| match sender == self.index {
             true => !self.is_dropped(block),
             false => !self.may_be_dropped(block),

@@ -198,3 +198,25 @@ fn become_ready_after_a_reset_that_dropped_the_checkpoint_of_the_handshake() {
     cluster.run_for(3 * SECOND);
     assert_executing(&mut cluster, &ALL);
 }
+
+/// No certificate of the reset exists without its vote, and its peers have no blocks before their checkpoint.
+#[test]
+fn commit_after_a_reset_with_a_lagging_replica_that_did_not_approve() {
+    let (mut cluster, _) = commit_after_backup();
+    let reports = lose_disks(&mut cluster, 3);
+    let plan = cluster.derive_plan(&reports[..BACKUP_INDEX], None).unwrap();
+    let approvals = approve_plan(&cluster, &plan, &ALL[..BACKUP_INDEX]);
+    for index in 2..BACKUP_INDEX {
+        let replica = cluster.simulation.open_stopped_replica(index);
+        replica.apply_approvals(approvals.clone(), false).unwrap();
+        cluster.start_replica(index);
+    }
+    cluster.start_replica(BACKUP_INDEX);
+    cluster.run_for(5 * SECOND);
+    let status = cluster.get_status(BACKUP_INDEX);
+    assert!(
+        status.executed_height > plan.last_block.height,
+        "nothing has committed since the reset: {status:?}"
+    );
+    assert_executing(&mut cluster, &ALL[2..]);
+}

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-/// Older deliveries are forgotten.
+/// The default of `max_target_delay`.
 const MAX_TARGET_DELAY: Duration = Duration::from_secs(4);
 
 /// Keeps a first-in, first-out queue short in time, whatever limits its rate.
@@ -11,15 +11,32 @@ const MAX_TARGET_DELAY: Duration = Duration::from_secs(4);
 /// It admits a minimum plus the bytes that were delivered within the last `target_delay`. At a
 /// bottleneck, Little's law then makes the delay `target_delay` plus the time that the minimum takes.
 /// Without one, each round trip multiplies the window by `target_delay` over that round trip.
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub struct DeliveryWindow {
+    max_target_delay: Duration,
     sent_bytes: u64,
     delivered_bytes: u64,
     /// The time of each recent delivery, and `delivered_bytes` before it.
     deliveries: VecDeque<(Duration, u64)>,
 }
 
+impl Default for DeliveryWindow {
+    fn default() -> Self {
+        Self::new(MAX_TARGET_DELAY)
+    }
+}
+
 impl DeliveryWindow {
+    /// Creates a window that forgets deliveries older than `max_target_delay`.
+    pub fn new(max_target_delay: Duration) -> Self {
+        Self {
+            max_target_delay,
+            sent_bytes: 0,
+            delivered_bytes: 0,
+            deliveries: VecDeque::new(),
+        }
+    }
+
     /// Records that `byte_count` bytes have entered the queue.
     pub fn record_send(&mut self, byte_count: usize) {
         self.sent_bytes += byte_count as u64;
@@ -27,7 +44,7 @@ impl DeliveryWindow {
 
     /// Records that `byte_count` of the bytes in flight have left the queue.
     pub fn record_delivery(&mut self, byte_count: usize, now: Duration) {
-        let is_old = |delivery: &mut (Duration, u64)| delivery.0 + MAX_TARGET_DELAY < now;
+        let is_old = |delivery: &mut (Duration, u64)| delivery.0 + self.max_target_delay < now;
         while self.deliveries.pop_front_if(is_old).is_some() {}
         self.deliveries.push_back((now, self.delivered_bytes));
         self.delivered_bytes += byte_count as u64;

@@ -134,6 +134,8 @@ pub(super) struct InFlightBatch<Token> {
     pub last_refusal: Option<RefusalReason>,
     /// Whether a connection has closed since the first request was sent.
     pub has_lost_connection: bool,
+    /// Whether the session's own earlier requests may have added to its latency.
+    pub(super) was_queued: bool,
 }
 
 impl<Token> InFlightBatch<Token> {

@@ -380,7 +380,7 @@ impl<Token> Session<Token> {
         // Only the age of a batch shows an outage: its last request may have been signed afterwards.
         let age = now - batch.get_first_signing_time();
         self.window
-            .record_answer(batch.get_request_bytes(), age, now);
+            .record_answer(batch.get_request_bytes(), batch.was_queued, age, now);
         actions.push(Action::Complete(Completion {
             repeated_request: (batch.may_have_repeated()).then(|| batch.attempt.request.clone()),
             submissions: batch.submissions,
@@ -507,7 +507,7 @@ impl<Token> Session<Token> {
                 now.monotonic - oldest.get_first_signing_time()
             });
             self.pacer.record_send(count, oldest_age, now.monotonic);
-            self.window.record_send(batch.get_request_bytes());
+            let was_queued = self.window.record_send(batch.get_request_bytes());
             self.unanswered_since.get_or_insert(now.monotonic);
             self.in_flight.push(InFlightBatch {
                 retry_at: now.monotonic + attempt.get_first_interval(),
@@ -519,6 +519,7 @@ impl<Token> Session<Token> {
                 quorum: ReplyQuorum::default(),
                 last_refusal: None,
                 has_lost_connection: false,
+                was_queued,
             });
         }
     }

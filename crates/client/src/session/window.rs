@@ -12,9 +12,14 @@ use super::queue::MAX_OPEN_BYTES;
 
 /// Most of what a replica holds for a bank, which leaves room for requests signed again.
 pub(crate) const MAX_WINDOW_BYTES: usize = BANK_WINDOW_BYTES / 4 * 3;
-/// The latency of a session with a lasting backlog. Any other session keeps its rate when the latency
-/// suddenly rises to half of this.
+/// The latency of a session with a lasting backlog, unless commits are slow. Any other session keeps its
+/// rate when the latency suddenly rises to half of this.
 pub(super) const TARGET_LATENCY: Duration = Duration::from_millis(2_500);
+/// A target below the latency without a queue would shrink the window to one request, and shorten no
+/// latency. So the target is at least this multiple of that latency, which varies by one sync in three.
+const UNQUEUED_LATENCY_GAIN: f64 = 1.5;
+/// Suffices for a commit that takes 5 s.
+const MAX_TARGET_LATENCY: Duration = Duration::from_millis(7_500);
 /// After `busy`, the limit regains this fraction of the answered bytes, so few requests are refused.
 const RECOVERY_DIVISOR: usize = 16;
 
@@ -32,15 +37,18 @@ pub(super) struct Window {
     /// What the replicas are believed to hold for this session.
     limit_bytes: usize,
     in_flight_count: usize,
+    /// The latency of the last request that was sent without a queue, or any lower one since.
+    unqueued_latency: Duration,
 }
 
 impl Default for Window {
     fn default() -> Self {
         Self {
-            deliveries: DeliveryWindow::default(),
+            deliveries: DeliveryWindow::new(MAX_TARGET_LATENCY),
             burst_bytes: MAX_REQUEST_BYTES,
             limit_bytes: MAX_WINDOW_BYTES,
             in_flight_count: 0,
+            unqueued_latency: Duration::ZERO,
         }
     }
 }
@@ -48,21 +56,35 @@ impl Default for Window {
 impl Window {
     /// One request always fits. Small ones are limited to the number of full ones in the largest window.
     pub(super) fn has_room_for(&self, byte_count: usize) -> bool {
+        let target_latency =
+            TARGET_LATENCY.max(self.unqueued_latency.mul_f64(UNQUEUED_LATENCY_GAIN));
         self.in_flight_count == 0
             || self.in_flight_count < MAX_WINDOW_BYTES / MAX_OPEN_BYTES
                 && self.deliveries.count_in_flight_bytes() + byte_count <= self.limit_bytes
                 && self
                     .deliveries
-                    .count_free_bytes(self.burst_bytes, TARGET_LATENCY)
+                    .count_free_bytes(self.burst_bytes, target_latency)
                     >= byte_count
     }
 
-    pub(super) fn record_send(&mut self, byte_count: usize) {
+    /// Returns whether the request is queued behind others: more than one batch's bytes are now in flight.
+    pub(super) fn record_send(&mut self, byte_count: usize) -> bool {
         self.deliveries.record_send(byte_count);
         self.in_flight_count += 1;
+        self.in_flight_count > 1 && self.deliveries.count_in_flight_bytes() > MAX_OPEN_BYTES
     }
 
-    pub(super) fn record_answer(&mut self, byte_count: usize, latency: Duration, now: Duration) {
+    /// `was_queued` is the result of [`Self::record_send`].
+    pub(super) fn record_answer(
+        &mut self,
+        byte_count: usize,
+        was_queued: bool,
+        latency: Duration,
+        now: Duration,
+    ) {
+        if !was_queued || latency < self.unqueued_latency {
+            self.unqueued_latency = latency;
+        }
         // Even if each batch takes the whole `latency`, a burst takes a quarter of the target.
         // After an outage, when all banks resume at once, it is less than one request.
         let batch_count = (TARGET_LATENCY / 4).div_duration_f64(latency);

@@ -120,6 +120,21 @@ fn queue_no_calls_after_the_latency_has_risen_to_a_second() {
 }
 
 #[test]
+fn answer_every_call_while_each_commit_takes_seconds() {
+    for latency_ms in [2_000, 2_600, 3_000, 4_000] {
+        let mut cluster = Cluster::new(20 * SECOND);
+        let mut answered_count = cluster.run_load(3 * SECOND, 10);
+        cluster.latency = latency_ms * MILLISECOND;
+        answered_count += cluster.run_load(70 * SECOND, 10);
+        let waiting_time = STEP * (cluster.submission_count as u32 - answered_count as u32);
+        assert!(
+            waiting_time < cluster.latency + SECOND,
+            "latency_ms={latency_ms}, waiting_time={waiting_time:?}"
+        );
+    }
+}
+
+#[test]
 fn use_the_capacity_while_the_backlog_outlasts_the_timeout() {
     for service_time_ms in [40, 400, 2_000] {
         let mut cluster = Cluster::new(10 * SECOND);

@@ -138,16 +138,11 @@ pub fn run_replica_init(arguments: &ReplicaInitArguments, output: &Output) -> Re
     let accounts = read_accounts(accounts_path, arguments.accounts_format.to_table_options())?;
     verify_settlement_accounts(&genesis, &accounts, None)?;
     let opening_state = build_verified_state(directory, &genesis, accounts, accounts_path)?;
-    // This is the last check, so it precedes the other files.
-    let data_config = ReplicaConfig {
-        data_directory: directory.join(&config.data_directory),
-        consensus_key_file: directory.join(&config.consensus_key_file),
-        ..config.clone()
-    };
-    let data_directory = initialize_data_directory(&data_config, &genesis.build_committee())?;
-    opening_state.link_into(&data_directory.get_state_path())?;
     genesis.write_file(&directory.join(GENESIS_NAME))?;
-    write_replica_configs(directory, &config, &genesis)?;
+    let resolved_config = write_replica_configs(directory, &config, &genesis)?;
+    opening_state.link_into(
+        &initialize_data_directory(&resolved_config, &genesis.build_committee())?.get_state_path(),
+    )?;
     output.print_result(
         &json!({ "index": index, "config_file": config_path }),
         format!(

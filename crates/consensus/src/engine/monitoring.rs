@@ -161,10 +161,6 @@ impl Consensus {
                     .is_some_and(|report| report.last_sync_time > vote_delay + SLOW_MARGIN)
         };
         let leader = &self.peers[self.get_leader()];
-        let is_leader_missing_banks = leader.report.is_some_and(|report| {
-            let bank_count = self.connected_banks.len();
-            bank_count.saturating_sub(report.connected_bank_count) > bank_count / 3
-        });
         Observation {
             is_leader_silent: !self.is_leader() && now >= silent_at,
             is_leader_muted: leader.is_muted(now),
@@ -173,7 +169,10 @@ impl Consensus {
             is_leader_distant: leader
                 .round_trip
                 .is_some_and(|mean| mean.min(leader.last_round_trip) > 2 * reference + SLOW_MARGIN),
-            is_leader_missing_banks,
+            is_leader_missing_banks: leader.report.is_some_and(|report| {
+                let bank_count = self.connected_banks.len();
+                bank_count.saturating_sub(report.connected_bank_count) > bank_count / 3
+            }),
             has_quorum: voter_count >= 2 * fault_limit,
             is_awaiting_fetches: voters.contains(&(self.get_leader(), true))
                 || fetching_count > 0 && voters.len() - fetching_count <= 2 * fault_limit,
@@ -185,18 +184,7 @@ impl Consensus {
             slow_round_trips: (self.peers.list_live(now))
                 .map(|(index, peer)| (index, is_slow(peer)))
                 .collect(),
-            // Only the leader's own report shows that it is the cause. Without one, a few banks that
-            // withhold requests must not end a view merely because the others have disconnected.
-            bank_count: match is_leader_missing_banks {
-                true => self.count_connected_or_delayed_banks(),
-                false => self.session_keys.count_banks(),
-            },
+            bank_count: self.session_keys.count_banks(),
         }
-    }
-
-    fn count_connected_or_delayed_banks(&self) -> usize {
-        let disconnected_banks = (self.monitor.list_delayed_banks())
-            .filter(|bank_id| !self.connected_banks.contains(bank_id));
-        self.connected_banks.len() + disconnected_banks.count()
     }
 }

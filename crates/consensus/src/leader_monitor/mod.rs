@@ -91,7 +91,7 @@ pub(crate) struct Observation {
     pub(crate) vote_delay: Duration,
     /// Each peer, and whether the round trip to it is much longer than to most.
     pub(crate) slow_round_trips: Vec<(ReplicaIndex, bool)>,
-    /// The number of banks of which over a third must be delayed. It includes every delayed bank.
+    /// The number of banks that have connected.
     pub(crate) bank_count: usize,
 }
 
@@ -174,10 +174,6 @@ impl LeaderMonitor {
     /// Records that no block names an overdue request of `bank_id`, which has connected.
     pub(crate) fn record_delayed_bank(&mut self, bank_id: BankId) {
         self.slowness.record_delayed_bank(bank_id, self.time);
-    }
-
-    pub(crate) fn list_delayed_banks(&self) -> impl Iterator<Item = BankId> {
-        self.slowness.list_delayed_banks()
     }
 
     pub(crate) fn restart_timers(&mut self) {

@@ -84,10 +84,6 @@ impl SlownessDetector {
         self.delayed_banks.insert(bank_id, time);
     }
 
-    pub(super) fn list_delayed_banks(&self) -> impl Iterator<Item = BankId> {
-        self.delayed_banks.keys().copied()
-    }
-
     /// Returns whether over a third of `bank_count` banks have recently been delayed. As for replicas, a third
     /// are assumed not to collude.
     pub(super) fn update_delayed_banks(&mut self, bank_count: usize, time: Duration) -> bool {

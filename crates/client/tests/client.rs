@@ -485,3 +485,18 @@ fn check_feed_start(step_s: u64, query_delay_ms: u64) {
         "step_s={step_s} query_delay_ms={query_delay_ms}"
     );
 }
+
+#[test]
+fn continue_a_feed_without_entries_after_a_lossless_reset_although_block_time_lags() {
+    static RESET: std::sync::OnceLock<()> = std::sync::OnceLock::new();
+    let cluster = MockCluster::start_replicas([ResetsWithFrozenTime(&RESET); 7]);
+    let client = Client::connect_bank(&cluster.config).unwrap();
+    let mut feed = client.open_feed(Some(30));
+    for page_index in 0..5 {
+        if page_index == 2 {
+            RESET.set(()).unwrap();
+        }
+        let page = block_on(feed.read_page()).unwrap();
+        assert!(page.entries.is_empty() && page.end_index == 30);
+    }
+}

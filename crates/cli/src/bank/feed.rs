@@ -18,7 +18,7 @@ use super::ConnectionOptions;
 #[derive(Debug, Args)]
 pub struct FeedArguments {
     /// The first record index: an earlier run's cursor, or an event's record_index + 1
-    /// [default: the oldest retained record; with --follow, now]
+    /// [default: the oldest retained record; with --follow, now, or earlier if the ledger does not answer at once]
     #[arg(long, value_name = "INDEX")]
     cursor: Option<u64>,
     /// Keep printing events as they commit, until interrupted

@@ -213,7 +213,12 @@ impl Feed {
             true => client.find_start_index(Some(block_time)).await?,
             false => start.find_early_cursor(&client, block_time).await?,
         };
-        self.history = Some(FeedHistory::new(reset_number, cursor, self.opened_at));
+        self.history = Some(FeedHistory::new(
+            self.receiver.get_client(),
+            reset_number,
+            cursor,
+            self.opened_at,
+        ));
         (self.cursor, self.start) = (Some(cursor), None);
         Ok(())
     }
@@ -288,7 +293,7 @@ impl Feed {
                     client.find_feed_range(Some(cursor)).await?;
                 }
                 let started_at = self.cursor.map_or_else(Instant::now, |_| self.opened_at);
-                self.history = Some(FeedHistory::new(reset_number, cursor, started_at));
+                self.history = Some(FeedHistory::new(client, reset_number, cursor, started_at));
                 self.cursor = Some(cursor);
             }
         }

@@ -6,30 +6,50 @@
 use std::time::Instant;
 
 use futures_channel::oneshot;
-use heronfield_protocol::ResultCode;
+use futures_util::future::{FutureExt, Shared};
 use heronfield_protocol::activity::Page;
+use heronfield_protocol::{ResultCode, Timestamp};
 
 use super::QueryError;
 use crate::Client;
 use crate::background::run_in_background;
+
+/// When all records before a feed's start existed.
+#[derive(Clone)]
+struct StartTime {
+    /// Canceled unless its query is answered before a reset.
+    block_time: Shared<oneshot::Receiver<Timestamp>>,
+    /// Gives only an estimate of `block_time`, which follows the clocks of the leaders.
+    instant: Instant,
+}
 
 /// What a feed has returned, and the history to which that belongs.
 pub(super) struct FeedHistory {
     reset_number: u64,
     /// The last page with entries, or else an empty one from the feed's start. Its `end_index` is the cursor.
     last_page: Page,
-    /// When all records before the feed's start existed.
-    started_at: Instant,
+    start_time: StartTime,
     /// The reset number and the result of the comparison in progress, which outlasts a dropped read.
     comparison: Option<(u64, oneshot::Receiver<Result<(), QueryError>>)>,
 }
 
 impl FeedHistory {
-    pub fn new(reset_number: u64, cursor: u64, started_at: Instant) -> Self {
+    pub fn new(client: &Client, reset_number: u64, cursor: u64, started_at: Instant) -> Self {
+        let (client, (sender, block_time)) = (client.clone(), oneshot::channel());
+        run_in_background(async move {
+            if let Ok(range) = client.find_range(None, None, None).await
+                && client.get_query_reset_number() == reset_number
+            {
+                _ = sender.send(range.timestamp);
+            }
+        });
         Self {
             reset_number,
             last_page: Page::build_empty(cursor),
-            started_at,
+            start_time: StartTime {
+                block_time: block_time.shared(),
+                instant: started_at,
+            },
             comparison: None,
         }
     }
@@ -53,11 +73,12 @@ impl FeedHistory {
     /// Moves to the history after the last known reset, unless that differs before the cursor.
     pub async fn follow_reset(&mut self, client: &Client) -> Result<(), QueryError> {
         let (reset_number, receiver) = self.comparison.get_or_insert_with(|| {
-            let (reset_number, started_at) = (client.get_query_reset_number(), self.started_at);
+            let (reset_number, start_time) =
+                (client.get_query_reset_number(), self.start_time.clone());
             let (client, page) = (client.clone(), self.last_page.clone());
             let (sender, receiver) = oneshot::channel();
             run_in_background(async move {
-                _ = sender.send(compare_page(&client, &page, started_at).await);
+                _ = sender.send(compare_page(&client, &page, start_time).await);
             });
             (reset_number, receiver)
         });
@@ -71,10 +92,14 @@ impl FeedHistory {
 
 /// Fails with `InvalidCursor` unless the last entry before the end of `page` is still that of `page`. A reset
 /// drops a suffix of the history, so the earlier entries are then unchanged too. If `page` has no entry, none
-/// before its end may be newer than `started_at`.
-async fn compare_page(client: &Client, page: &Page, started_at: Instant) -> Result<(), QueryError> {
-    // The latency of the query must not move the start before entries that preceded `started_at`.
-    let elapsed = started_at.elapsed();
+/// before its end may be newer than `start_time`.
+async fn compare_page(
+    client: &Client,
+    page: &Page,
+    start_time: StartTime,
+) -> Result<(), QueryError> {
+    // The latency of the query must not move the start before entries that preceded `start_time`.
+    let elapsed = start_time.instant.elapsed();
     let (retained, cursor) = (client.find_range(None, None, None).await?, page.end_index);
     let mismatch = Err(QueryError::InvalidCursor {
         cursor,
@@ -85,7 +110,10 @@ async fn compare_page(client: &Client, page: &Page, started_at: Instant) -> Resu
     }
     let mut start_index = page.start_index;
     if page.entries.is_empty() && start_index > retained.start_index {
-        let from = retained.timestamp.saturating_sub(elapsed);
+        let from = match start_time.block_time.await {
+            Ok(block_time) => Timestamp(block_time.0.saturating_add(1)),
+            Err(oneshot::Canceled) => retained.timestamp.saturating_sub(elapsed),
+        };
         start_index = match client.find_range(None, Some(from), None).await {
             Err(QueryError::Refused(ResultCode::TooOld)) => retained.start_index,
             range => range?.start_index.min(start_index),

@@ -77,6 +77,11 @@ pub enum Behavior {
     /// Answers no request that requires an earlier one, as if that had taken the link for the whole timeout.
     #[allow(dead_code, reason = "only the tests of ordered execution use it")]
     IgnoresPipelinedRequests,
+    /// Has the history of [`answer_archive_query`], with both writes at a block time that never advances.
+    /// A lossless view reset precedes the first subscription after the value is set.
+    ResetsWithFrozenTime(&'static OnceLock<()>),
+    /// What [`Self::ResetsWithFrozenTime`] becomes.
+    HasResetWithFrozenTime,
     /// Counts queries and answers none.
     IgnoresQueries,
     /// Answers `throttled` for this long after its first request, and then nothing.
@@ -183,6 +188,22 @@ impl MockReplica {
                     }
                 }
                 return answer_archive_query(select_whole_history(*query), 0);
+            }
+            (
+                Behavior::ResetsWithFrozenTime(_) | Behavior::HasResetWithFrozenTime,
+                Operation::Query(query),
+            ) => {
+                if let Behavior::ResetsWithFrozenTime(reset) = self.behavior
+                    && reset.get().is_some()
+                    && matches!(query, ActivityQuery::Subscribe { .. })
+                {
+                    self.behavior = Behavior::HasResetWithFrozenTime;
+                }
+                let is_after_writes = matches!(query, ActivityQuery::FindRange { from, .. } if *from > Some(Timestamp(30 * DAY_US)));
+                return match is_after_writes {
+                    true => answer_archive_query(*query, 0),
+                    false => answer_archive_query(select_whole_history(*query), 0),
+                };
             }
             (Behavior::HasHorizon(_), Operation::Query(query)) => {
                 return answer_archive_query(*query, 0);
@@ -346,7 +367,9 @@ impl Handler for MockReplica {
                 .map(|operation| self.decide_outcome(operation)),
         );
         let has_reset = match self.behavior {
-            Behavior::KeepsRecordsAfterReset(_) | Behavior::SendsReceiptOfReset(_) => true,
+            Behavior::KeepsRecordsAfterReset(_)
+            | Behavior::SendsReceiptOfReset(_)
+            | Behavior::HasResetWithFrozenTime => true,
             Behavior::ResetsAfterAccountRead => !matches!(operations[0], Operation::GetAccount(_)),
             _ => false,
         };

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use heronfield_client::{Feed, QueryError, WriteId};
 use heronfield_interchange::id_index::IndexedClient;
@@ -15,7 +15,7 @@ use super::expired_ids::{
     start_cluster, wait_for_segment_removal,
 };
 use crate::sdk_queries::send_transfers;
-use crate::support::{TestCluster, wait_until};
+use crate::support::{TIMEOUT, TestCluster, wait_until};
 use crate::view_reset::reset_view;
 
 /// Stops all replicas, replaces the directory `to` of each with a copy of `from`, and starts them.
@@ -213,26 +213,30 @@ fn end_only_the_feed_whose_records_a_reset_has_replaced() {
 }
 
 /// Calls `open_feeds` on a history whose last 10 transfers a reset then drops. In their place, the second
-/// history has four transfers to bank 2, and it grows beyond the first.
-fn replace_history<T>(open_feeds: impl FnOnce(&TestCluster, u64) -> T) -> (TestCluster, T) {
+/// history has four transfers to bank 2, and it grows beyond the first, to at least the returned size.
+fn replace_history<T>(open_feeds: impl FnOnce(&TestCluster, u64) -> T) -> (TestCluster, T, u64) {
     let mut cluster = TestCluster::start_cluster("");
-    save_history(&mut cluster);
+    let saved_count = save_history(&mut cluster);
     let feeds = open_feeds(&cluster, extend_history(&cluster, 2, 10));
     copy_data_directories(&mut cluster, "saved", "data");
     reset_view(&mut cluster);
     extend_history(&cluster, 2, 4);
     extend_history(&cluster, 3, 20);
-    (cluster, feeds)
+    (cluster, feeds, saved_count + 24)
 }
 
-/// Asserts that `feed` ends with `InvalidCursor` before its cursor advances.
-fn assert_feed_ends(feed: &mut Feed) {
+/// Asserts that `feed` ends with `InvalidCursor` before a page of the second history advances its cursor.
+/// Such a page reaches `end_index`, since one block has all records from the cursor to there. A buffered page
+/// of the first history may advance the cursor too, past the records that charge for the feed's own reads.
+fn assert_feed_ends(feed: &mut Feed, end_index: u64) {
     let cursor = feed.get_cursor().unwrap();
     let mut result = Ok(());
     wait_until("the feed has advanced or has failed", || {
         // A pause between pages would hide an error that comes late.
         result = Ok(());
-        while result.is_ok() && feed.get_cursor() == Some(cursor) {
+        let deadline = Instant::now() + TIMEOUT;
+        while result.is_ok() && feed.get_cursor() < Some(end_index) {
+            assert!(Instant::now() < deadline, "the feed has not advanced");
             result = block_on(feed.read_page()).map(drop);
         }
         !result.is_err_and(QueryError::is_transient)
@@ -244,12 +248,12 @@ fn assert_feed_ends(feed: &mut Feed) {
 }
 
 fn check_open_feed(get_start_index: fn(u64) -> u64) {
-    let (_cluster, mut feed) = replace_history(|cluster, end_index| {
+    let (_cluster, mut feed, end_index) = replace_history(|cluster, end_index| {
         let mut feed = (cluster.connect_bank(2)).open_feed(Some(get_start_index(end_index)));
         read_feed(&mut feed, end_index).unwrap();
         feed
     });
-    assert_feed_ends(&mut feed);
+    assert_feed_ends(&mut feed, end_index);
 }
 
 #[test]
@@ -266,8 +270,11 @@ fn end_a_feed_without_entries_whose_start_a_reset_has_dropped() {
 #[test]
 #[should_panic(expected = "the feed has skipped the transfers")]
 fn refuse_a_stored_cursor_of_a_dropped_history() {
-    let (cluster, cursor) = replace_history(|_, end_index| end_index);
-    assert_feed_ends(&mut cluster.connect_bank(2).open_feed(Some(cursor)));
+    let (cluster, cursor, end_index) = replace_history(|_, end_index| end_index);
+    assert_feed_ends(
+        &mut cluster.connect_bank(2).open_feed(Some(cursor)),
+        end_index,
+    );
 }
 
 #[test]

@@ -58,10 +58,13 @@ pub fn create_private_directories(path: &Path) -> io::Result<()> {
 
 /// Creates a private directory in `parent`, which is removed when the result is dropped.
 pub fn create_temporary_directory(parent: &Path, prefix: &str) -> io::Result<TempDir> {
-    tempfile::Builder::new()
+    let directory = tempfile::Builder::new()
         .prefix(prefix)
         .permissions(Permissions::from_mode(PRIVATE_DIRECTORY_MODE))
-        .tempdir_in(parent)
+        .tempdir_in(parent)?;
+    let path = directory.path();
+    initialize_entry(&open_entry(path)?, path, PRIVATE_DIRECTORY_MODE);
+    Ok(directory)
 }
 
 /// Makes the existing directory `path` and the regular files in it private.

@@ -92,15 +92,25 @@ impl DataDirectory {
         identity: Identity,
     ) -> Result<Self, DataDirectoryError> {
         let directory = Self::lock_directory(file_system, path)?;
-        let mut entry_names = file_system.list_directory(path)?.into_iter();
-        if let Some(entry_name) = entry_names.find(|name| name == IDENTITY_NAME || name == WAL_NAME)
-        {
-            let path = directory.path;
-            return Err(DataDirectoryError::NotEmpty { path, entry_name });
-        }
+        Self::verify_unused(file_system, path)?;
         directory.write_identity(file_system, identity)?;
         directory.create_subdirectories(file_system)?;
         Ok(directory)
+    }
+
+    /// Fails if the existing directory `path` has an identity or a WAL.
+    pub fn verify_unused(
+        file_system: &dyn FileSystem,
+        path: &Path,
+    ) -> Result<(), DataDirectoryError> {
+        let mut entry_names = file_system.list_directory(path)?.into_iter();
+        match entry_names.find(|name| name == IDENTITY_NAME || name == WAL_NAME) {
+            Some(entry_name) => Err(DataDirectoryError::NotEmpty {
+                path: path.into(),
+                entry_name,
+            }),
+            None => Ok(()),
+        }
     }
 
     /// Opens the directory `path` of the replica `identity`.

@@ -130,6 +130,25 @@ fn restore_backup_for_owner_of_replica_keys() {
     assert_private(&data_directory);
 }
 
+/// Only root can create another user's files, so any other user checks that it keeps its own.
+#[test]
+fn initialize_replica_for_owner_of_its_directory() {
+    let root = tempfile::tempdir().unwrap();
+    let options = crate::setup::assemble_genesis(root.path(), 7400);
+    let directory = root.path().join("replica-0");
+    if rustix::process::geteuid().is_root() {
+        for path in list_tree(&directory) {
+            chown(path, Some(SERVICE_USER_ID), Some(SERVICE_USER_ID)).unwrap();
+        }
+    }
+    let init = format!("replica init replica-0 {options} --accounts-file public/accounts.csv");
+    crate::support::run_command(root.path(), &init).expect_success();
+    let expected = directory.metadata().unwrap().uid();
+    for path in list_tree(&directory) {
+        assert_eq!(path.metadata().unwrap().uid(), expected, "{path:?}");
+    }
+}
+
 #[test]
 #[cfg(target_os = "linux")]
 fn sync_new_files_and_then_their_directory() {

@@ -20,7 +20,7 @@ const MEMBERS: [&str; 6] = [
 
 /// Generates every member's keys, assembles `genesis.json` in a directory without any private key,
 /// and returns the options with which a member joins.
-fn assemble_genesis(root: &Path, base_port: u16) -> String {
+pub fn assemble_genesis(root: &Path, base_port: u16) -> String {
     let public_directory = root.join("public");
     fs::create_dir(&public_directory).unwrap();
     for member in MEMBERS {
@@ -79,6 +79,19 @@ fn write_no_file_when_init_refuses_an_existing_data_directory() {
     paths.iter().for_each(|path| fs::remove_file(path).unwrap());
     run_command(root, &init).expect_failure("replica-0/data");
     assert_eq!(paths.iter().find(|path| path.exists()), None);
+}
+
+#[test]
+fn repeat_an_init_that_could_not_write_the_genesis_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let root = directory.path();
+    let options = assemble_genesis(root, 7400);
+    let init = format!("replica init replica-0 {options} --accounts-file public/accounts.csv");
+    let genesis_path = root.join("replica-0/genesis.json");
+    fs::create_dir(&genesis_path).unwrap();
+    run_command(root, &init).expect_failure("genesis.json");
+    fs::remove_dir(&genesis_path).unwrap();
+    run_command(root, &init).expect_success();
 }
 
 #[test]

@@ -7,7 +7,7 @@
 **Cause.** Only CSV rows wrote and read the markers of spellings.
 
 **Fix.** Both formats use one implementation and the same markers, for a `TxId` and for a `MsgId` with an `EndToEndId`. A new id with a match is `PDNG AM05`.
-A refused payment leaves no such marker unless it is only too early, so that its correction can settle. While the id index is behind, payments with text ids are only looked up.
+A refused payment leaves no such marker ([at first an early one did](bug-iso-marker-blocks-refused-payment.md)), so that its correction can settle. While the id index is behind, payments with text ids are only looked up.
 
 **Cost.** One more round trip for a document with a payment that has no UETR, and a look-up for each such payment. An id with diacritics adds markers and two round trips.
 In three alternating runs of the dev profile on a loaded machine, the gateway's median for one payment was 10.1, 10.4 and 11.3 ms instead of 5.1, 6.1 and 6.7 ms.

@@ -7,10 +7,8 @@
 use std::collections::{BTreeMap, HashSet};
 
 use encoding_rs::UTF_8;
-use futures_util::future::join_all;
 use heronfield_client::{CallResult, ClientError};
 use heronfield_protocol::operation::MAX_REFERENCE_BYTES;
-use heronfield_protocol::request::MAX_REQUEST_OPERATIONS;
 use heronfield_protocol::{
     AccountId, Amount, Operation, OperationId, ResultCode, TermsDigest, Timestamp,
 };
@@ -22,9 +20,6 @@ use crate::text::{Encoding, list_encodings};
 
 /// Bounds the memory of the look-ups.
 const CHUNK_ID_COUNT: usize = 256;
-/// Fits in one request even with a `RequireIndex` before each look-up.
-const REQUEST_LOOKUP_COUNT: usize = MAX_REQUEST_OPERATIONS / 2 - 8;
-const IN_FLIGHT_REQUEST_COUNT: usize = 8;
 
 /// The encoding of the submitted bytes, and that with which they were decoded.
 type EncodingPair = (&'static Encoding, &'static Encoding);
@@ -224,30 +219,13 @@ pub(crate) async fn look_up_ids(
 ) -> Result<Vec<CallResult>, ClientError> {
     let build_lookup = |(id, created_at)| Operation::GetTransfer { id, created_at };
     let lookups = Vec::from_iter(ids.into_iter().map(build_lookup));
-    execute_unordered(client, &lookups).await
-}
-
-/// Fails at an error other than `too_old`.
-///
-/// Ordered look-ups would have only one request in flight.
-async fn execute_unordered(
-    client: &IndexedClient,
-    operations: &[Operation<'_>],
-) -> Result<Vec<CallResult>, ClientError> {
-    let mut answers = Vec::with_capacity(operations.len());
-    for window in operations.chunks(IN_FLIGHT_REQUEST_COUNT * REQUEST_LOOKUP_COUNT) {
-        let requests = (window.chunks(REQUEST_LOOKUP_COUNT))
-            .map(|request| client.execute_in_order(request, |_| {}));
-        for answer in join_all(requests).await.into_iter().flatten() {
-            match answer {
-                Err(error) if error.get_result_code() != Some(ResultCode::TooOld) => {
-                    return Err(error);
-                }
-                answer => answers.push(answer),
-            }
-        }
-    }
-    Ok(answers)
+    // Concurrent calls would each have their own request window, and together overload a slow link.
+    let answers = client.execute_in_order(&lookups, |_| {}).await;
+    let check_answer = |answer: CallResult| match answer {
+        Err(error) if error.get_result_code() != Some(ResultCode::TooOld) => Err(error),
+        answer => Ok(answer),
+    };
+    answers.into_iter().map(check_answer).collect()
 }
 
 #[cfg(test)]

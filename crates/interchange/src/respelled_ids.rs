@@ -7,6 +7,7 @@
 //! A look-up has the date of its payment. If that date makes it `too_old`, so is the payment under a new id.
 
 use std::collections::{BTreeSet, HashSet};
+use std::ops::Range;
 
 use heronfield_client::ClientError;
 use heronfield_protocol::{
@@ -22,6 +23,8 @@ use crate::identity::{
 };
 use crate::reencoded_ids::look_up_ids;
 
+/// Joins a `MsgId` and an `EndToEndId`. No accepted id has it, and no simplification changes it.
+pub(crate) const ID_SEPARATOR: &str = "\0";
 /// Bounds the memory of the look-ups and markers.
 const CHUNK_LENGTH: usize = 1 << 16;
 
@@ -109,11 +112,12 @@ pub(crate) async fn select_new_payments<P: TextIdPayment>(
     Ok(&indexes - &used_indexes)
 }
 
-/// Returns the indexes of the new `payments` that may repeat another spelling of their ids. Two spellings
-/// among `payments` are two payments.
+/// Returns the indexes in `range` of the new `payments` that may repeat another spelling of their ids. Two
+/// spellings among all `payments` are two payments.
 pub(crate) async fn find_respelled_payments<P: TextIdPayment>(
     client: &IndexedClient,
     payments: &[P],
+    range: Range<usize>,
 ) -> Result<BTreeSet<usize>, ClientError> {
     let own_digests = HashSet::<_>::from_iter(
         (payments.iter())
@@ -128,11 +132,10 @@ pub(crate) async fn find_respelled_payments<P: TextIdPayment>(
         (marker.terms_digest.as_ref())
             .is_some_and(|digest| !own_digests.contains(&digest.to_string()))
     };
-    let all_indexes = 0..payments.len();
     let mut indexes = find_matching_payments(
         client,
         payments,
-        all_indexes.clone(),
+        range.clone(),
         list_marker_ids,
         is_of_other_id,
     )
@@ -150,8 +153,7 @@ pub(crate) async fn find_respelled_payments<P: TextIdPayment>(
                 .is_some_and(|transfer| payment.get_movement() == Some(get_movement(transfer)))
         };
         indexes.extend(
-            find_matching_payments(client, payments, all_indexes, list_ids, has_same_movement)
-                .await?,
+            find_matching_payments(client, payments, range, list_ids, has_same_movement).await?,
         );
     }
     select_new_payments(client, payments, indexes).await

@@ -8,6 +8,8 @@ use std::time::Duration;
 
 use heronfield_client::{Client, Limits, WriteId};
 use heronfield_interchange::execution::execute_in_order;
+use heronfield_interchange::id_index::IndexedClient;
+use heronfield_interchange::transfer_file::TransferFile;
 use heronfield_protocol::{AccountId, Command, Operation};
 
 use self::mock_cluster::{Behavior, MockCluster};
@@ -69,4 +71,26 @@ async fn split_a_request_of_reads_that_is_too_long_for_the_timeout() {
 async fn end_the_call_when_a_short_request_of_reads_times_out() {
     let accounts = read_accounts(Behavior::AnswersUpTo(0), 500, false).await;
     assert!(accounts.is_empty());
+}
+
+/// An abandoned request still occupies the link, so only one may precede each retry.
+#[tokio::test]
+async fn look_up_the_spellings_of_a_file_in_one_request_window() {
+    let cluster = MockCluster::start_replicas([Behavior::AnswersUpTo(100); 7]);
+    let limits = Limits {
+        timeout: Duration::from_secs(3),
+        ..Limits::default()
+    };
+    let client = Client::connect_with_limits(&cluster.config, limits).unwrap();
+    let index_directory = cluster.config.key_file.with_file_name("id-index");
+    let client = IndexedClient::new(client, vec![index_directory], || false);
+    let mut text = String::from("id,created_at,debit_account,credit_account,amount,currency\n");
+    text.extend((0..16_000).map(|index| format!("TX-{index},2026-12-15,1,2,1.00,EUR\n")));
+    let mut file = TransferFile::read_file(text.as_bytes(), Default::default()).unwrap();
+    assert!(file.check_simplified_ids(&client).await.is_err());
+    let request_count = cluster.ignored_queries.lock().unwrap().len();
+    assert!(
+        (1..=3).contains(&request_count),
+        "request_count={request_count}"
+    );
 }

@@ -382,7 +382,9 @@ impl Handler for MockReplica {
         let first_request_at = *self.first_request_at.get_or_insert_with(Instant::now);
         match self.behavior {
             Behavior::ThrottlesFor(duration) if first_request_at.elapsed() > duration => {}
-            Behavior::AnswersUpTo(max_count) if operations.len() > max_count => {}
+            Behavior::AnswersUpTo(max_count) if operations.len() > max_count => {
+                (self.ignored_queries.lock().unwrap()).insert(request.get_digest());
+            }
             Behavior::IgnoresPipelinedRequests
                 if matches!(operations[0], Operation::RequireWrite { .. }) => {}
             Behavior::IgnoresQueries if matches!(operations[0], Operation::Query(_)) => {
@@ -453,7 +455,7 @@ impl Authorizer for MockAuthorizer {
 /// Mock replicas on free loopback ports, and the configuration of one bank.
 pub struct MockCluster {
     pub config: BankConfig,
-    /// The requests that any replica with [`Behavior::IgnoresQueries`] has ignored.
+    /// The requests that any replica with [`Behavior::IgnoresQueries`] or [`Behavior::AnswersUpTo`] has ignored.
     pub ignored_queries: DigestSet,
     _replicas: Vec<(Listener, ThreadGuard)>,
     _directory: TempDir,

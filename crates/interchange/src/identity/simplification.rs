@@ -5,6 +5,7 @@
 use icu_normalizer::{ComposingNormalizerBorrowed, DecomposingNormalizerBorrowed};
 use icu_properties::props::{EnumeratedProperty, Script};
 
+use crate::respelled_ids::ID_SEPARATOR;
 use crate::text::CODE_PAGES;
 
 /// The lower-case Latin letters without a canonical decomposition.
@@ -154,10 +155,10 @@ pub(crate) fn list_simplified_spellings(text: &str) -> Vec<String> {
                 .collect(),
         );
     }
-    // The reader trims ids.
-    spellings
-        .iter_mut()
-        .for_each(|spelling| *spelling = spelling.trim().into());
+    // The reader trims each part of an id.
+    for spelling in &mut spellings {
+        *spelling = Vec::from_iter(spelling.split(ID_SEPARATOR).map(str::trim)).join(ID_SEPARATOR);
+    }
     spellings.retain(|spelling| spelling != text && may_be_simplified(spelling));
     spellings.sort_unstable();
     spellings.dedup();

@@ -13,6 +13,7 @@ use heronfield_protocol::{Command, Operation, OperationId, ResultCode, Timestamp
 use super::decision::{Denial, decide_payment};
 use super::directory::BankDirectory;
 use super::processing::{build_lookup, build_operation};
+use super::respelled_ids::SpellingChecker;
 use super::{Payment, Transaction, TransactionStatus};
 use crate::execution::get_result_code;
 use crate::id_index::IndexedClient;
@@ -24,8 +25,8 @@ const MAX_PASS_DURATION: Duration = Duration::from_secs(4);
 /// A request may time out this long before the wall clock shows its deadline.
 const CLOCK_TOLERANCE: Duration = Duration::from_millis(50);
 
-/// The refusals of the payments that may be settled under another decoding or spelling of their ids, by their
-/// present ids.
+/// The refusals of the payments that may be settled under another decoding or spelling of their ids, or that
+/// were too early to leave markers, by their present ids.
 pub(super) type WithheldPayments = HashMap<OperationId, TransactionStatus>;
 
 /// One transaction as it is decided at the start of a pass.
@@ -45,12 +46,36 @@ type Answers<'a> = (Vec<CallResult>, Vec<Option<Box<Denial<'a>>>>);
 pub(super) async fn execute_transactions<'a>(
     client: &IndexedClient,
     directory: &BankDirectory,
-    withheld: &WithheldPayments,
+    withheld: &mut WithheldPayments,
     transactions: &'a [Transaction],
     report_progress: impl Fn(usize),
 ) -> Answers<'a> {
-    let (mut answers, denials) =
-        execute_passes(client, directory, withheld, transactions, report_progress).await;
+    let mut checker = SpellingChecker::new(directory, transactions);
+    let (mut answers, mut denials) = (Vec::new(), Vec::new());
+    while answers.len() < transactions.len() {
+        let start = answers.len();
+        let interruption = match checker.check_next_part(client, withheld).await {
+            Ok(end) => {
+                let part = &transactions[start..end];
+                let report_part_progress = |count| report_progress(start + count);
+                let (part_answers, part_denials) =
+                    execute_passes(client, directory, withheld, part, report_part_progress).await;
+                answers.extend(part_answers);
+                denials.extend(part_denials);
+                (answers[start..].iter())
+                    .find(|answer| {
+                        matches!(get_result_code(answer), None | Some(ResultCode::Throttled))
+                    })
+                    .cloned()
+            }
+            Err(error) => Some(Err(error)),
+        };
+        // Nothing is executed after a transaction that stays unanswered or throttled.
+        if let Some(answer) = interruption {
+            answers.resize(transactions.len(), answer);
+            denials.resize_with(transactions.len(), || None);
+        }
+    }
     confirm_late_refusals(client, transactions, &mut answers).await;
     (answers, denials)
 }

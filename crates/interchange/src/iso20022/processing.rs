@@ -12,7 +12,6 @@ use super::directory::BankDirectory;
 use super::document::is_word;
 use super::passes::{WithheldPayments, execute_transactions};
 use super::refused_ids::record_refusals;
-use super::respelled_ids::withhold_respelled_payments;
 use super::reused_ids::{record_reused_ids, verify_status_requests};
 use super::{DirectoryCache, Document, IsoError, Payment, Transaction};
 use crate::execution::{
@@ -57,6 +56,10 @@ impl TransactionStatus {
     /// Builds the status of a payment whose id belongs to the other write at `sequence`.
     pub(super) fn from_conflict(sequence: u64) -> Self {
         Self::from_answer(&Ok(Outcome::new(ResultCode::IdConflict, sequence)))
+    }
+
+    pub(super) fn is_too_early(&self) -> bool {
+        self.reason_code == Some("DT01")
     }
 
     pub(super) fn from_answer(answer: &CallResult) -> Self {
@@ -104,12 +107,10 @@ pub async fn process_document(
     check_document(document, Timestamp::read_clock())?;
     let prepare_payments = async {
         let directory = cache.read_directory(client.get_client(), document).await?;
-        let mut withheld = find_reencoded_payments(client, &directory, document).await?;
-        withhold_respelled_payments(client, &directory, &document.transactions, &mut withheld)
-            .await?;
+        let withheld = find_reencoded_payments(client, &directory, document).await?;
         Ok((directory, withheld))
     };
-    let (directory, withheld) = match prepare_payments.await {
+    let (directory, mut withheld) = match prepare_payments.await {
         Ok(result) => result,
         Err(error) => {
             let status = TransactionStatus::from_answer(&Err(error));
@@ -119,7 +120,7 @@ pub async fn process_document(
     let (mut answers, denials) = execute_transactions(
         client,
         &directory,
-        &withheld,
+        &mut withheld,
         &document.transactions,
         report_progress,
     )
@@ -151,7 +152,8 @@ pub async fn process_document(
     );
     for (transaction, status) in document.transactions.iter().zip(&mut statuses) {
         // The payment may be settled, although not under this id.
-        status.is_refused &= !withheld.contains_key(&transaction.id);
+        status.is_refused &=
+            (withheld.get(&transaction.id)).is_none_or(TransactionStatus::is_too_early);
     }
     let unrecorded = record_refusals(client, &document.transactions, &answers, &mut statuses).await;
     record_reused_ids(

@@ -75,6 +75,8 @@ fn check_texts(
     }
     let (separator, field_count) = (last_cell.separator, record.get_field_count());
     let get_text = |index| String::from_utf8_lossy(record.get_field(index));
+    let reference_index = (cells.iter().zip(field_indexes))
+        .find_map(|(cell, &index)| index.filter(|_| cell.column_name == "reference"));
     let is_padded =
         (1..field_count).all(|index| matches!(record.get_field(index), [] | [b' ', ..]));
     for shift in 1..=MAX_SEPARATOR_COUNT.min(field_count - 1 - last_index) {
@@ -97,11 +99,12 @@ fn check_texts(
                 && separator != b'\t'
                 && (second.strip_prefix(' '))
                     .is_some_and(|rest| !rest.is_empty() && rest == rest.trim());
+            let is_free_text = reference_index == Some(index) || other_columns.is_note(index);
             let displaces_amount = separator == b','
                 && later_terms.clone().any(|(cell, amount_index)| {
-                    // A bare number is an unlikely note, but most ids end in a digit.
+                    // A bare number is an unlikely note, but ids and dates end in a digit and have no comma.
                     let may_omit_fields = min_field_count + shift <= field_count
-                        || (term.is_none() && other_columns.is_note(amount_index + shift));
+                        || (is_free_text && other_columns.is_note(amount_index + shift));
                     is_amount_cell(cell)
                         && may_displace_amount(
                             [&first, &second],

@@ -14,12 +14,14 @@ use crate::id_index::IndexedClient;
 use crate::identity::derive_id;
 use crate::reencoded_ids::look_up_ids;
 use crate::respelled_ids::{TextIdPayment, get_movement, select_new_payments};
+use crate::table::is_subject_word;
 use crate::time::format_time;
 
 /// A number that is further from the year of `created_at` is a serial number.
 const MAX_YEAR_DISTANCE: u16 = 2;
 
-/// Returns the year in the id of `row`, if the rest may name a month. An upper-case prefix is a code.
+/// Returns the year in the id of `row`, if the rest may name a month: one word without another known meaning.
+/// An upper-case prefix is a code.
 fn find_id_year(row: &TransferRow) -> Option<i16> {
     let (name, digits) = row.source_id.rsplit_once(['.', '-', '/', ' '])?;
     let year = match digits.len() {
@@ -27,10 +29,12 @@ fn find_id_year(row: &TransferRow) -> Option<i16> {
         4 => digits.parse().ok()?,
         _ => return None,
     };
-    let is_name = !name.contains(char::is_numeric)
+    let is_name = !(name.trim_end_matches('.'))
+        .contains(|next: char| next.is_numeric() || next == ' ' || next.is_ascii_punctuation())
         && name.contains(|next: char| next.is_alphabetic() && !next.is_uppercase());
     let row_year = Offset::UTC.to_datetime(format_time(row.created_at)).year();
-    (is_name && year.abs_diff(row_year) <= MAX_YEAR_DISTANCE).then_some(year)
+    (is_name && year.abs_diff(row_year) <= MAX_YEAR_DISTANCE && !is_subject_word(name))
+        .then_some(year)
 }
 
 /// Lists the texts that a spreadsheet reads as a month of `year`.

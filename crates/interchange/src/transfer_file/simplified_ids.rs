@@ -90,7 +90,7 @@ impl TransferFile {
     }
 
     async fn refuse_respelled_ids(&mut self, client: &IndexedClient) -> Result<(), ClientError> {
-        let indexes = find_respelled_payments(client, &self.rows).await?;
+        let indexes = find_respelled_payments(client, &self.rows, 0..self.rows.len()).await?;
         self.refuse_ids(
             indexes,
             "may repeat a payment whose id differs only in diacritics",

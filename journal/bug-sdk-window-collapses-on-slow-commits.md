@@ -25,4 +25,17 @@ two requests in flight, and more of them time out there: the last two columns.
 **Rerun.** The tester's script, once each with its 20 s timeout: no unanswered call of 140,734 at 1.5 s (76,082 before), and none of 280,793 at 1 s
 (116,737 before). At 1.5 s the p99 is 9.8 s, so some calls would still miss the default timeout of 10 s.
 
-**Test.** `answer_every_call_while_each_commit_takes_seconds`.
+**A regression.** An independent model tester of the fix found that sessions on one saturated link take each other's queues for slow commits. With 20 sessions, 10 Mbit/s
+and 20,000 calls/s for 40 s, which is three times the capacity:
+
+| Version | Unknown outcomes | Saved |
+|---|---|---|
+| Before the fix, three runs | 26,000 to 32,000 | 283,000 to 287,000 |
+| The fix | 123,000 | 257,000 |
+| Sending only batches with twice the latency left, two runs. Not kept | 96,000 and 102,000 | 274,000 and 281,000 |
+| A period of at most three eighths of the call timeout, two runs. Kept | 50,000 and 51,000 | 267,000 and 273,000 |
+
+So part of that cost remains, and under the default timeout the bug stays open for commits of over 3.75 s.
+
+**Tests.** `answer_every_call_while_each_commit_takes_seconds`, `admit_less_than_what_is_answered_in_half_of_the_call_timeout`, and the expected failure
+`answer_every_call_within_the_default_timeout_while_each_commit_takes_4500_ms`.

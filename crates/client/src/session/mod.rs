@@ -107,7 +107,7 @@ impl<Token> Session<Token> {
             queue: Arc::new(Mutex::new(BatchQueue::new(limits))),
             pacer: Pacer::default(),
             in_flight: Vec::new(),
-            window: Window::default(),
+            window: Window::new(limits.timeout),
             retry_timer: RetryTimer::new(limits.timeout),
             unanswered_since: None,
             answered_until: Duration::ZERO,
@@ -212,7 +212,7 @@ impl<Token> Session<Token> {
 
     /// Completes every pending submission with an error.
     pub fn abort_submissions(&mut self) -> Vec<Completion<Token>> {
-        self.window = Window::default();
+        self.window = Window::new(self.timeout);
         let sent = self
             .in_flight
             .drain(..)

@@ -41,19 +41,20 @@ pub(super) struct Window {
     unqueued_latency: Duration,
 }
 
-impl Default for Window {
-    fn default() -> Self {
+impl Window {
+    pub(super) fn new(call_timeout: Duration) -> Self {
+        // Other sessions' queues look like slow commits, so sessions that share a bottleneck raise each other's
+        // targets to this limit. It leaves slack in the half of the timeout that a batch has left when it is sent.
+        let max_target_latency = (call_timeout / 8 * 3).clamp(TARGET_LATENCY, MAX_TARGET_LATENCY);
         Self {
-            deliveries: DeliveryWindow::new(MAX_TARGET_LATENCY),
+            deliveries: DeliveryWindow::new(max_target_latency),
             burst_bytes: MAX_REQUEST_BYTES,
             limit_bytes: MAX_WINDOW_BYTES,
             in_flight_count: 0,
             unqueued_latency: Duration::ZERO,
         }
     }
-}
 
-impl Window {
     /// One request always fits. Small ones are limited to the number of full ones in the largest window.
     pub(super) fn has_room_for(&self, byte_count: usize) -> bool {
         let target_latency =
@@ -106,5 +107,23 @@ impl Window {
         self.limit_bytes = self
             .limit_bytes
             .min(self.deliveries.count_in_flight_bytes() / 2);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn admit_less_than_what_is_answered_in_half_of_the_call_timeout() {
+        let mut window = Window::new(Duration::from_secs(10));
+        for now in (0..20).map(Duration::from_secs) {
+            let was_queued = window.record_send(MAX_OPEN_BYTES);
+            window.record_answer(MAX_OPEN_BYTES, was_queued, Duration::from_secs(5), now);
+        }
+        while window.has_room_for(MAX_OPEN_BYTES) {
+            window.record_send(MAX_OPEN_BYTES);
+        }
+        assert_eq!(window.in_flight_count, 4);
     }
 }

@@ -121,17 +121,34 @@ fn queue_no_calls_after_the_latency_has_risen_to_a_second() {
 
 #[test]
 fn answer_every_call_while_each_commit_takes_seconds() {
-    for latency_ms in [2_000, 2_600, 3_000, 4_000] {
-        let mut cluster = Cluster::new(20 * SECOND);
-        let mut answered_count = cluster.run_load(3 * SECOND, 10);
-        cluster.latency = latency_ms * MILLISECOND;
-        answered_count += cluster.run_load(70 * SECOND, 10);
-        let waiting_time = STEP * (cluster.submission_count as u32 - answered_count as u32);
-        assert!(
-            waiting_time < cluster.latency + SECOND,
-            "latency_ms={latency_ms}, waiting_time={waiting_time:?}"
-        );
+    for (latency_ms, timeout) in [
+        (2_000, 20),
+        (2_600, 20),
+        (3_000, 20),
+        (4_000, 20),
+        (3_000, 10),
+    ] {
+        check_slow_commits(latency_ms, timeout * SECOND);
     }
+}
+
+/// Known issue: the window cannot tell slow commits from other sessions' queues, in which calls would expire.
+#[test]
+#[should_panic(expected = "latency_ms=4500, waiting_time=")]
+fn answer_every_call_within_the_default_timeout_while_each_commit_takes_4500_ms() {
+    check_slow_commits(4_500, Limits::default().timeout);
+}
+
+fn check_slow_commits(latency_ms: u32, timeout: Duration) {
+    let mut cluster = Cluster::new(timeout);
+    let mut answered_count = cluster.run_load(3 * SECOND, 10);
+    cluster.latency = latency_ms * MILLISECOND;
+    answered_count += cluster.run_load(70 * SECOND, 10);
+    let waiting_time = STEP * (cluster.submission_count as u32 - answered_count as u32);
+    assert!(
+        waiting_time < cluster.latency + SECOND,
+        "latency_ms={latency_ms}, waiting_time={waiting_time:?}"
+    );
 }
 
 #[test]

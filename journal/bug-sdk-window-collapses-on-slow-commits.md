@@ -35,7 +35,8 @@ and 20,000 calls/s for 40 s, which is three times the capacity:
 | Sending only batches with twice the latency left, two runs. Not kept | 96,000 and 102,000 | 274,000 and 281,000 |
 | A period of at most three eighths of the call timeout, two runs. Kept | 50,000 and 51,000 | 267,000 and 273,000 |
 
-So part of that cost remains, and under the default timeout the bug stays open for commits of over 3.75 s.
+So part of that cost remains, and under the default timeout the bug stays open for commits of over 3.75 s. At 3 s the model loses about 4.6 s of calls
+in 70 s; that case was written as a passing test, failed, and is an expected failure too.
 
 **Tests.** `answer_every_call_while_each_commit_takes_seconds`, `admit_less_than_what_is_answered_in_half_of_the_call_timeout`, and the expected failure
 `answer_every_call_within_the_default_timeout_while_each_commit_takes_4500_ms`.

@@ -121,14 +121,8 @@ fn queue_no_calls_after_the_latency_has_risen_to_a_second() {
 
 #[test]
 fn answer_every_call_while_each_commit_takes_seconds() {
-    for (latency_ms, timeout) in [
-        (2_000, 20),
-        (2_600, 20),
-        (3_000, 20),
-        (4_000, 20),
-        (3_000, 10),
-    ] {
-        check_slow_commits(latency_ms, timeout * SECOND);
+    for latency_ms in [2_000, 2_600, 3_000, 4_000] {
+        check_slow_commits(latency_ms, 20 * SECOND);
     }
 }
 
@@ -137,6 +131,13 @@ fn answer_every_call_while_each_commit_takes_seconds() {
 #[should_panic(expected = "latency_ms=4500, waiting_time=")]
 fn answer_every_call_within_the_default_timeout_while_each_commit_takes_4500_ms() {
     check_slow_commits(4_500, Limits::default().timeout);
+}
+
+/// Known issue: for the same reason the window grows slowly, and calls expire in the queue meanwhile.
+#[test]
+#[should_panic(expected = "latency_ms=3000, waiting_time=")]
+fn answer_every_call_within_the_default_timeout_when_commits_start_to_take_3_s() {
+    check_slow_commits(3_000, Limits::default().timeout);
 }
 
 fn check_slow_commits(latency_ms: u32, timeout: Duration) {

@@ -144,10 +144,15 @@ pub fn run_replica_init(arguments: &ReplicaInitArguments, output: &Output) -> Re
     verify_settlement_accounts(&genesis, &accounts, None)?;
     let opening_state = build_verified_state(directory, &genesis, accounts, accounts_path)?;
     genesis.write_file(&directory.join(GENESIS_NAME))?;
-    let resolved_config = write_replica_configs(directory, &config, &genesis)?;
-    opening_state.link_into(
-        &initialize_data_directory(&resolved_config, &genesis.build_committee())?.get_state_path(),
-    )?;
+    let data_config = ReplicaConfig {
+        data_directory: data_path,
+        consensus_key_file: directory.join(&config.consensus_key_file),
+        ..config.clone()
+    };
+    let data_directory = initialize_data_directory(&data_config, &genesis.build_committee())?;
+    opening_state.link_into(&data_directory.get_state_path())?;
+    // `replica.toml` prevents a repetition, so it follows the data directory, which may be unwritable.
+    write_replica_configs(directory, &config, &genesis)?;
     output.print_result(
         &json!({ "index": index, "config_file": config_path }),
         format!(

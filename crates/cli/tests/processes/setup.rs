@@ -95,6 +95,18 @@ fn repeat_an_init_that_could_not_write_the_genesis_file() {
 }
 
 #[test]
+fn repeat_an_init_that_could_not_create_the_data_directory() {
+    let directory = tempfile::tempdir().unwrap();
+    let root = directory.path();
+    let options = assemble_genesis(root, 7400);
+    let init = format!("replica init replica-0 {options} --accounts-file public/accounts.csv");
+    std::os::unix::fs::symlink(root.join("volume"), root.join("replica-0/data")).unwrap();
+    run_command(root, &init).expect_failure("replica-0/data");
+    fs::create_dir(root.join("volume")).unwrap();
+    run_command(root, &init).expect_success();
+}
+
+#[test]
 fn write_no_key_when_another_key_of_the_replica_exists() {
     let directory = tempfile::tempdir().unwrap();
     let key_path = directory.path().join("replica/consensus.key");

@@ -51,18 +51,29 @@ pub(super) async fn execute_transactions<'a>(
     report_progress: impl Fn(usize),
 ) -> Answers<'a> {
     let mut checker = SpellingChecker::new(directory, transactions);
-    let (mut answers, mut denials) = (Vec::new(), Vec::new());
-    while answers.len() < transactions.len() {
-        let start = answers.len();
+    let (mut results, mut postponed_indexes) = (Answers::default(), Vec::new());
+    while results.0.len() < transactions.len() {
+        let start = results.0.len();
         let interruption = match checker.check_next_part(client, withheld).await {
             Ok(end) => {
-                let part = &transactions[start..end];
-                let report_part_progress = |count| report_progress(start + count);
-                let (part_answers, part_denials) =
-                    execute_passes(client, directory, withheld, part, report_part_progress).await;
-                answers.extend(part_answers);
-                denials.extend(part_denials);
-                (answers[start..].iter())
+                let answered_count = start - postponed_indexes.len();
+                let passes = Passes {
+                    client,
+                    directory,
+                    withheld,
+                    transactions,
+                    is_last: false,
+                };
+                let report_part_progress = |count| report_progress(answered_count + count);
+                let indexes = Vec::from_iter(start..end);
+                postponed_indexes.extend(
+                    passes
+                        .execute_indexes(&indexes, &mut results, report_part_progress)
+                        .await,
+                );
+                (indexes.into_iter())
+                    .filter(|index| postponed_indexes.binary_search(index).is_err())
+                    .map(|index| &results.0[index])
                     .find(|answer| {
                         matches!(get_result_code(answer), None | Some(ResultCode::Throttled))
                     })
@@ -72,12 +83,27 @@ pub(super) async fn execute_transactions<'a>(
         };
         // Nothing is executed after a transaction that stays unanswered or throttled.
         if let Some(answer) = interruption {
-            answers.resize(transactions.len(), answer);
-            denials.resize_with(transactions.len(), || None);
+            results.0.resize(transactions.len(), answer);
+            results.1.resize_with(transactions.len(), || None);
+            postponed_indexes.clear();
         }
     }
-    confirm_late_refusals(client, transactions, &mut answers).await;
-    (answers, denials)
+    if !postponed_indexes.is_empty() {
+        let answered_count = transactions.len() - postponed_indexes.len();
+        let passes = Passes {
+            client,
+            directory,
+            withheld,
+            transactions,
+            is_last: true,
+        };
+        let report_last_progress = |count| report_progress(answered_count + count);
+        passes
+            .execute_indexes(&postponed_indexes, &mut results, report_last_progress)
+            .await;
+    }
+    confirm_late_refusals(client, transactions, &mut results.0).await;
+    results
 }
 
 /// A request for a payment whose deadline has passed by the bank's clock can execute until the ledger's
@@ -112,69 +138,91 @@ async fn confirm_late_refusals(
     }
 }
 
-async fn execute_passes<'a>(
-    client: &IndexedClient,
-    directory: &BankDirectory,
-    withheld: &WithheldPayments,
+/// The passes over one part of a document, or over the payments that all parts have postponed.
+struct Passes<'a, 'b> {
+    client: &'b IndexedClient,
+    directory: &'b BankDirectory,
+    withheld: &'b WithheldPayments,
     transactions: &'a [Transaction],
-    report_progress: impl Fn(usize),
-) -> Answers<'a> {
-    let (mut answers, mut denials) = (Vec::<CallResult>::new(), Vec::new());
-    let (mut pass_duration, mut progressed_at) = (Duration::ZERO, Instant::now());
-    // It is ahead of the bank's clock if that is behind the ledger's time.
-    let mut expired_deadline = Timestamp(0);
-    loop {
-        let now = Timestamp::read_clock();
-        let steps = (transactions.iter().enumerate())
-            .filter(|&(index, _)| answers.get(index).is_none_or(Result::is_err))
-            .map(|(index, transaction)| decide_step(index, transaction, directory, withheld, now));
-        let mut steps = Vec::from_iter(steps);
-        let answered_count = transactions.len() - steps.len();
-        let min_deadline =
-            (Timestamp::read_clock().max(expired_deadline)).saturating_add(pass_duration);
-        let is_due = |step: &Step| {
-            step.deadline
-                .is_none_or(|deadline| deadline >= min_deadline)
-        };
-        // The postponed payments get their last chance when nothing else is left.
-        let has_postponed =
-            !answers.is_empty() && steps.iter().any(is_due) && !steps.iter().all(is_due);
-        if has_postponed {
-            steps.retain(is_due);
-        }
-        let deadline = steps.iter().filter_map(|step| step.deadline).min();
-        let (operations, decisions): (Vec<_>, Vec<_>) = (steps.into_iter())
-            .map(|step| (step.operation, (step.index, step.denial)))
-            .unzip();
-        let mut new_answers = client
-            .execute_with_deadline(&operations, deadline, |count| {
-                report_progress(answered_count + count)
-            })
-            .await;
-        repeat_reordered_lookups(client, &operations, &mut new_answers).await;
-        let is_complete = new_answers.iter().all(Result::is_ok);
-        if new_answers.iter().any(Result::is_ok) {
-            progressed_at = Instant::now();
-        } else {
-            pass_duration *= 2;
-        }
-        pass_duration = pass_duration.clamp(MIN_PASS_DURATION, MAX_PASS_DURATION);
-        for ((index, denial), answer) in decisions.into_iter().zip(new_answers) {
-            if index < answers.len() {
-                (answers[index], denials[index]) = (answer, denial);
+    /// Whether nothing follows, so that postponed payments get their last chance.
+    is_last: bool,
+}
+
+impl<'a> Passes<'a, '_> {
+    /// Executes the transactions at the ascending `indexes`, and returns the indexes that stay postponed.
+    async fn execute_indexes(
+        &self,
+        indexes: &[usize],
+        (answers, denials): &mut Answers<'a>,
+        report_progress: impl Fn(usize),
+    ) -> Vec<usize> {
+        let &Self {
+            client,
+            directory,
+            withheld,
+            transactions,
+            is_last,
+        } = self;
+        let mut is_first_pass = true;
+        let (mut pass_duration, mut progressed_at) = (Duration::ZERO, Instant::now());
+        // It is ahead of the bank's clock if that is behind the ledger's time.
+        let mut expired_deadline = Timestamp(0);
+        loop {
+            let now = Timestamp::read_clock();
+            let steps = (indexes.iter())
+                .filter(|&&index| answers.get(index).is_none_or(Result::is_err))
+                .map(|&index| decide_step(index, &transactions[index], directory, withheld, now));
+            let mut steps = Vec::from_iter(steps);
+            let answered_count = indexes.len() - steps.len();
+            let min_deadline =
+                (Timestamp::read_clock().max(expired_deadline)).saturating_add(pass_duration);
+            let is_due = |step: &Step| {
+                step.deadline
+                    .is_none_or(|deadline| deadline >= min_deadline)
+            };
+            let can_postpone = !is_first_pass && (!is_last || steps.iter().any(is_due));
+            let postponed_steps = steps.extract_if(.., |step| can_postpone && !is_due(step));
+            let postponed_indexes = Vec::from_iter(postponed_steps.map(|step| step.index));
+            if steps.is_empty() {
+                return postponed_indexes;
+            }
+            is_first_pass = false;
+            let deadline = steps.iter().filter_map(|step| step.deadline).min();
+            let (operations, decisions): (Vec<_>, Vec<_>) = (steps.into_iter())
+                .map(|step| (step.operation, (step.index, step.denial)))
+                .unzip();
+            let mut new_answers = client
+                .execute_with_deadline(&operations, deadline, |count| {
+                    report_progress(answered_count + count)
+                })
+                .await;
+            repeat_reordered_lookups(client, &operations, &mut new_answers).await;
+            let is_complete = new_answers.iter().all(Result::is_ok);
+            if new_answers.iter().any(Result::is_ok) {
+                progressed_at = Instant::now();
             } else {
-                answers.push(answer);
-                denials.push(denial);
+                pass_duration *= 2;
             }
-        }
-        let has_time = progressed_at.elapsed() < client.get_client().get_limits().timeout;
-        match deadline {
-            _ if is_complete && has_postponed => {}
-            Some(deadline) if !is_complete && has_time && has_expired(client, deadline).await => {
-                expired_deadline = expired_deadline.max(deadline);
-                tokio::time::sleep(CLOCK_TOLERANCE).await;
+            pass_duration = pass_duration.clamp(MIN_PASS_DURATION, MAX_PASS_DURATION);
+            for ((index, denial), answer) in decisions.into_iter().zip(new_answers) {
+                if index < answers.len() {
+                    (answers[index], denials[index]) = (answer, denial);
+                } else {
+                    answers.push(answer);
+                    denials.push(denial);
+                }
             }
-            _ => return (answers, denials),
+            let has_time = progressed_at.elapsed() < client.get_client().get_limits().timeout;
+            match deadline {
+                _ if is_complete && !postponed_indexes.is_empty() => {}
+                Some(deadline)
+                    if !is_complete && has_time && has_expired(client, deadline).await =>
+                {
+                    expired_deadline = expired_deadline.max(deadline);
+                    tokio::time::sleep(CLOCK_TOLERANCE).await;
+                }
+                _ => return postponed_indexes,
+            }
         }
     }
 }

@@ -195,6 +195,41 @@ fn settle_the_other_payments_if_only_the_ledger_has_passed_a_deadline() {
     });
 }
 
+/// The first payment is late only by the ledger's time, and the last expires before the bank's clock shows that.
+#[test]
+fn settle_later_parts_of_a_document_before_a_postponed_payment() {
+    const LAST_INDEX: usize = 2100;
+    check_with_ledger_offset(20, |indexed_client| {
+        let now = Timestamp::read_clock();
+        let format_expiry = |delay_s| {
+            let deadline = format_time(now.saturating_add(Duration::from_secs(delay_s)));
+            format!("<XpryDtTm>{deadline}</XpryDtTm>")
+        };
+        let messages = String::from_iter((0..=LAST_INDEX).map(|index| {
+            let expiry = match index {
+                0 => format_expiry(19),
+                LAST_INDEX => format_expiry(37),
+                _ => String::new(),
+            };
+            include_str!("../../../interchange/tests/fixtures/pacs.008.single.xml")
+                .replace("2026-12-01T09:30:00Z", &format_time(now).to_string())
+                .replace("T-1", &format!("T-{index}"))
+                .replace("<MmbId>1", "<MmbId>8")
+                .replace("<NbOfTxs>", &format!("{expiry}<NbOfTxs>"))
+        }));
+        let text = format!("<E>{messages}</E>");
+        let document = read_document(text.as_bytes(), &BusinessTimeZone::UTC)?;
+        let statuses = run_async(async {
+            let cache = DirectoryCache::default();
+            Ok(process_document(indexed_client, &cache, &document, |_| {}).await?)
+        })?;
+        let refusals = (statuses.iter().enumerate())
+            .filter_map(|(index, status)| Some((index, status.reason_code?)));
+        assert_eq!(Vec::from_iter(refusals), [(0, "TM01")]);
+        Ok(())
+    });
+}
+
 /// Runs `scenario` as bank 8, while the ledger's calendar time is 5 s behind that bank's clock.
 fn check_with_slow_ledger(scenario: impl FnOnce(&IndexedClient) -> Result<()>) {
     check_with_ledger_offset(-5, scenario);

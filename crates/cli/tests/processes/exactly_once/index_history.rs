@@ -237,7 +237,9 @@ fn assert_feed_ends(feed: &mut Feed, end_index: u64) {
         let deadline = Instant::now() + TIMEOUT;
         while result.is_ok() && feed.get_cursor() < Some(end_index) {
             assert!(Instant::now() < deadline, "the feed has not advanced");
-            result = block_on(feed.read_page()).map(drop);
+            result = block_on(feed.read_page()).map(|page| {
+                assert!(page.entries.is_empty(), "page={page:?}");
+            });
         }
         !result.is_err_and(QueryError::is_transient)
     });

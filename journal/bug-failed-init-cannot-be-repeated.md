@@ -4,6 +4,7 @@ Session 4. **Found by** an independent model tester of [the fix that caused it](
 
 **Cause.** That fix created the data directory first, so a failed write of `genesis.json` left a directory that the next attempt refused.
 
-**Fix.** The files are written in the earlier order, after a check of the data directory that changes nothing.
+**Fix.** A check of the data directory, which changes nothing, precedes `genesis.json`, the data directory and `replica.toml`. A first version wrote `replica.toml` before the
+data directory, and the next tester showed that an unwritable mount point then prevented the repetition.
 
-**Test.** `repeat_an_init_that_could_not_write_the_genesis_file`.
+**Tests.** `repeat_an_init_that_could_not_write_the_genesis_file` and `repeat_an_init_that_could_not_create_the_data_directory`.

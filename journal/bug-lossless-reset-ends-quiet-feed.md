@@ -7,7 +7,10 @@ Session 4. **Found by** an independent model tester of [the fix that caused it](
 **Cause.** The feed's start was the present block time less the client's elapsed time, and the two need not advance alike.
 
 **Fix.** A feed queries the block time in the background when it starts. Only if that query fails, or is answered after a reset, does the estimate remain.
-By reading, a record of the new history counts as older than the feed if the reset took less time than the dropped history's clock was ahead.
+
+**Still open, and caused by this fix.** A record of the new history counts as older than the feed if the reset ends within the time by which block time was ahead at the feed's start.
+The next tester showed it with 9 s. The fix stays, since five operators need longer than that, whereas the false error needs no fast reset. The expected failure is
+`end_a_feed_without_entries_after_a_lossy_reset_although_block_time_lags`.
 
 **Test.** `continue_a_feed_without_entries_after_a_lossless_reset_although_block_time_lags`. Its first version passed without the fix, because the mock named no reset.
 

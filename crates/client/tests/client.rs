@@ -489,14 +489,32 @@ fn check_feed_start(step_s: u64, query_delay_ms: u64) {
 #[test]
 fn continue_a_feed_without_entries_after_a_lossless_reset_although_block_time_lags() {
     static RESET: std::sync::OnceLock<()> = std::sync::OnceLock::new();
-    let cluster = MockCluster::start_replicas([ResetsWithFrozenTime(&RESET); 7]);
+    read_feed_across_reset(&RESET, false).unwrap();
+}
+
+/// Known issue: the new history's writes are dated no later than the feed's start, as after a fast clock.
+#[test]
+#[should_panic(expected = "the feed has skipped the writes")]
+fn end_a_feed_without_entries_after_a_lossy_reset_although_block_time_lags() {
+    static RESET: std::sync::OnceLock<()> = std::sync::OnceLock::new();
+    let result = read_feed_across_reset(&RESET, true);
+    assert!(result.is_err(), "the feed has skipped the writes");
+    assert!(matches!(result, Err(QueryError::InvalidCursor { .. })));
+}
+
+fn read_feed_across_reset(
+    reset: &'static std::sync::OnceLock<()>,
+    is_lossy: bool,
+) -> Result<(), QueryError> {
+    let cluster = MockCluster::start_replicas([ResetsWithFrozenTime { reset, is_lossy }; 7]);
     let client = Client::connect_bank(&cluster.config).unwrap();
     let mut feed = client.open_feed(Some(30));
     for page_index in 0..5 {
         if page_index == 2 {
-            RESET.set(()).unwrap();
+            reset.set(()).unwrap();
         }
-        let page = block_on(feed.read_page()).unwrap();
+        let page = block_on(feed.read_page())?;
         assert!(page.entries.is_empty() && page.end_index == 30);
     }
+    Ok(())
 }

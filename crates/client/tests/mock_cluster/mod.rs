@@ -78,8 +78,11 @@ pub enum Behavior {
     #[allow(dead_code, reason = "only the tests of ordered execution use it")]
     IgnoresPipelinedRequests,
     /// Has the history of [`answer_archive_query`], with both writes at a block time that never advances.
-    /// A lossless view reset precedes the first subscription after the value is set.
-    ResetsWithFrozenTime(&'static OnceLock<()>),
+    /// A view reset precedes the first subscription after `reset` is set. If `is_lossy`, the writes follow it.
+    ResetsWithFrozenTime {
+        reset: &'static OnceLock<()>,
+        is_lossy: bool,
+    },
     /// What [`Self::ResetsWithFrozenTime`] becomes.
     HasResetWithFrozenTime,
     /// Counts queries and answers none.
@@ -190,20 +193,26 @@ impl MockReplica {
                 return answer_archive_query(select_whole_history(*query), 0);
             }
             (
-                Behavior::ResetsWithFrozenTime(_) | Behavior::HasResetWithFrozenTime,
+                Behavior::ResetsWithFrozenTime { .. } | Behavior::HasResetWithFrozenTime,
                 Operation::Query(query),
             ) => {
-                if let Behavior::ResetsWithFrozenTime(reset) = self.behavior
+                if let Behavior::ResetsWithFrozenTime { reset, .. } = self.behavior
                     && reset.get().is_some()
                     && matches!(query, ActivityQuery::Subscribe { .. })
                 {
                     self.behavior = Behavior::HasResetWithFrozenTime;
                 }
                 let is_after_writes = matches!(query, ActivityQuery::FindRange { from, .. } if *from > Some(Timestamp(30 * DAY_US)));
-                return match is_after_writes {
+                let mut outcome = match is_after_writes {
                     true => answer_archive_query(*query, 0),
                     false => answer_archive_query(select_whole_history(*query), 0),
                 };
+                if let Behavior::ResetsWithFrozenTime { is_lossy: true, .. } = self.behavior
+                    && let Detail::Page(page) = &mut outcome.detail
+                {
+                    page.entries = Default::default();
+                }
+                return outcome;
             }
             (Behavior::HasHorizon(_), Operation::Query(query)) => {
                 return answer_archive_query(*query, 0);

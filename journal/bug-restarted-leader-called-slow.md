@@ -1,0 +1,9 @@
+# A leader that has just restarted is called slow (open)
+
+Session 4. **Found by** seed 120009694, the only failure among the 10,000 from 120000000. It fails with the same trace before this session's changes.
+
+**Showed as.** Of four replicas, one restarts at 10.02 s and leads view 2 from 10.12 s. At 10.25 s two followers suspect it as slow, and view 3 follows. No other check fails.
+
+**Cause.** Not established. By reading, the followers' slow time for that replica may stem from before its restart. There was no time for a fix.
+
+**Test.** `keep_a_leader_that_has_just_restarted`, an expected failure.

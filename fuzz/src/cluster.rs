@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use arbitrary::Arbitrary;
-use heronfield_ordering::OrderingInput;
+use heronfield_consensus_stage::OrderingInput;
 use heronfield_protocol::{
     Block, Digest, Genesis, GenesisReplica, Height, Now, Parameters, PeerMessage, ReplicaIndex,
     SignedStatement, SigningKey, Timestamp,

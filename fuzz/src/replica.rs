@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use heronfield_ordering::{
+use heronfield_consensus_stage::{
     ConsensusConfig, ConsensusSetup, OrderingAction, OrderingInput, OrderingStage, WalCommand,
     WalStage, create_voting_record,
 };

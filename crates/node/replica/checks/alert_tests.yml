@@ -1,0 +1,31 @@
+# Unit tests of the alert rules that compute something, for `promtool test rules`.
+rule_files: [../../../../deploy/alerts.yml]
+tests:
+  - name: f peers down and not fewer put the quorum at risk
+    interval: 1m
+    input_series:
+      - { series: 'heronfield_peer_ready{instance="a",peer="1"}', values: 1+0x10 }
+      - { series: 'heronfield_peer_ready{instance="a",peer="2"}', values: 1+0x10 }
+      - { series: 'heronfield_peer_ready{instance="a",peer="3"}', values: 1+0x4 0+0x5 }
+      - { series: 'heronfield_peer_connected{instance="a",peer="1"}', values: 1+0x10 }
+      - { series: 'heronfield_peer_connected{instance="a",peer="2"}', values: 1+0x10 }
+      - { series: 'heronfield_peer_connected{instance="a",peer="3"}', values: 1+0x10 }
+    alert_rule_test:
+      - { eval_time: 4m, alertname: HeronfieldQuorumAtRisk, exp_alerts: [] }
+      - eval_time: 7m
+        alertname: HeronfieldQuorumAtRisk
+        exp_alerts:
+          - exp_labels: { instance: a, severity: page }
+            exp_annotations: { summary: "One more failure stops commits; do not restart a" }
+  - name: a ready replica whose height stands still
+    interval: 15s
+    input_series:
+      - { series: 'heronfield_committed_height{instance="a"}', values: 0+150x8 1200+0x12 }
+      - { series: 'heronfield_ready{instance="a"}', values: 1+0x21 }
+    alert_rule_test:
+      - { eval_time: 2m, alertname: HeronfieldNoCommits, exp_alerts: [] }
+      - eval_time: 4m
+        alertname: HeronfieldNoCommits
+        exp_alerts:
+          - exp_labels: { instance: a, severity: page }
+            exp_annotations: { summary: "a has committed no block for a minute" }

@@ -1,0 +1,244 @@
+//! `replica.toml`: the local settings of one replica. None of them affects replicated state.
+
+use std::io;
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use heronfield_consensus_stage::ConsensusConfig;
+use heronfield_files::{Access, replace_file};
+use heronfield_protocol::{Genesis, ReplicaIndex, SigningKey};
+use heronfield_transport::MAX_INJECTED_DELAY;
+use serde::{Deserialize, Serialize};
+
+use crate::{StateTuning, WalTuning};
+
+/// The content of `replica.toml`. In the file, relative paths start at the file's directory.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReplicaConfig {
+    /// This replica's index in the genesis file.
+    pub index: ReplicaIndex,
+    /// The genesis file.
+    pub genesis_file: PathBuf,
+    /// The private key that signs votes.
+    pub consensus_key_file: PathBuf,
+    /// The private key that authenticates connections.
+    pub tls_key_file: PathBuf,
+    /// Holds the WAL, the state and the archive.
+    pub data_directory: PathBuf,
+    /// Receives the process id once the data directory is locked.
+    pub pid_file: PathBuf,
+    /// The `host:port` for peers, banks and status queries.
+    pub listen_address: String,
+    /// The `host:port` of the metrics, health and status page. It has no authentication.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub monitoring_address: Option<String>,
+    /// What happens to history that leaves the state.
+    #[serde(default)]
+    pub archive: ArchivePolicy,
+    /// The number of threads that serve banks. The default follows the number of cores.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bank_thread_count: Option<NonZeroUsize>,
+    /// The upper limit of the pause between two reads of a follower's bank connections, which makes
+    /// signature batches larger. The default is 2,000; 0 reads at once. See `journal/decisions/transport.md`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_input_interval_us: Option<u16>,
+    /// How long ordering polls before it sleeps, while commits are fast and frequent. That saves about
+    /// 0.5 ms for up to half a core. The default is 300, or 0 with fewer than 16 cores, where other
+    /// threads need that core; set it there if one is spare. See `journal/decisions/latency.md`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub busy_poll_us: Option<u16>,
+    /// Every replica in index order, this one included.
+    pub replicas: Vec<ReplicaAddress>,
+    /// The limits of the ordering stage.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub consensus: ConsensusConfig,
+    /// The sizes of the WAL.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub wal: WalTuning,
+    /// The rates and sizes of the state stages.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub state: StateTuning,
+    /// The file that [`Self::read_file`] has read, in which a running replica follows `replicas`.
+    #[serde(skip)]
+    pub file_path: Option<PathBuf>,
+}
+
+/// How to reach one replica.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReplicaAddress {
+    /// `host:port`.
+    pub address: String,
+    /// The one-way delay added in both directions, for test networks. The lower index dials, so its
+    /// value applies to the pair.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub injected_delay_us: u64,
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
+/// What happens to history that leaves the state.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ArchivePolicy {
+    /// Move it to the archive directory.
+    #[default]
+    Keep,
+    /// Delete it. For test networks.
+    Discard,
+}
+
+/// Why a configuration cannot be used.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum ConfigError {
+    #[error("replica configuration {}: {cause}", path.display())]
+    File { path: PathBuf, cause: io::Error },
+    #[error(
+        "the configuration lists {actual_count} replicas, but the genesis file has {expected_count}"
+    )]
+    ReplicaCount {
+        actual_count: usize,
+        expected_count: usize,
+    },
+    #[error("index={index} must be below replica_count={replica_count}")]
+    Index {
+        index: ReplicaIndex,
+        replica_count: usize,
+    },
+    #[error("injected_delay_us={0} exceeds the limit of {MAX_INJECTED_DELAY:?}")]
+    InjectedDelay(u64),
+    #[error("key file {} does not hold the key that the genesis file lists for replica {index}", path.display())]
+    KeyMismatch { path: PathBuf, index: ReplicaIndex },
+    #[error(transparent)]
+    KeyFile(io::Error),
+}
+
+/// The private keys of a replica.
+pub struct ReplicaKeys {
+    /// Signs votes.
+    pub consensus_key: SigningKey,
+    /// Authenticates connections.
+    pub tls_key: SigningKey,
+}
+
+impl ReplicaConfig {
+    /// Returns the standard layout, with every file beside `replica.toml`.
+    pub fn new(
+        index: ReplicaIndex,
+        genesis_file: PathBuf,
+        listen_address: String,
+        replicas: Vec<ReplicaAddress>,
+    ) -> Self {
+        Self {
+            index,
+            genesis_file,
+            consensus_key_file: "consensus.key".into(),
+            tls_key_file: "tls.key".into(),
+            data_directory: "data".into(),
+            pid_file: "replica.pid".into(),
+            listen_address,
+            monitoring_address: None,
+            archive: ArchivePolicy::default(),
+            bank_thread_count: None,
+            max_input_interval_us: None,
+            busy_poll_us: None,
+            replicas,
+            consensus: ConsensusConfig::default(),
+            wal: WalTuning::default(),
+            state: StateTuning::default(),
+            file_path: None,
+        }
+    }
+
+    /// Reads the file `path` and resolves its relative paths against the file's directory.
+    pub fn read_file(path: &Path) -> Result<Self, ConfigError> {
+        let mut config: Self = std::fs::read_to_string(path)
+            .and_then(|text| toml::from_str(&text).map_err(io::Error::other))
+            .map_err(|cause| ConfigError::File {
+                path: path.to_owned(),
+                cause,
+            })?;
+        let directory = path.parent().unwrap_or(Path::new(""));
+        for field in [
+            &mut config.genesis_file,
+            &mut config.consensus_key_file,
+            &mut config.tls_key_file,
+            &mut config.data_directory,
+            &mut config.pid_file,
+        ] {
+            *field = directory.join(&field);
+        }
+        config.file_path = Some(path.to_owned());
+        Ok(config)
+    }
+
+    /// Writes the file `path`, with the paths exactly as they are.
+    pub fn write_file(&self, path: &Path) -> Result<(), ConfigError> {
+        toml::to_string(self)
+            .map_err(io::Error::other)
+            .and_then(|text| replace_file(path, Access::Public, text))
+            .map_err(|cause| ConfigError::File {
+                path: path.to_owned(),
+                cause,
+            })
+    }
+
+    /// Checks the configuration against `genesis`, then reads the key files and checks them too.
+    pub fn load_keys(&self, genesis: &Genesis) -> Result<ReplicaKeys, ConfigError> {
+        let (index, replica_count) = (self.index, genesis.replicas.len());
+        if self.replicas.len() != replica_count {
+            return Err(ConfigError::ReplicaCount {
+                actual_count: self.replicas.len(),
+                expected_count: replica_count,
+            });
+        }
+        if let Some(replica) = self
+            .replicas
+            .iter()
+            .find(|replica| replica.get_injected_delay() > MAX_INJECTED_DELAY)
+        {
+            return Err(ConfigError::InjectedDelay(replica.injected_delay_us));
+        }
+        let public_keys = genesis
+            .replicas
+            .get(usize::from(index))
+            .ok_or(ConfigError::Index {
+                index,
+                replica_count,
+            })?;
+        let read_key = |path: &Path, expected_key| {
+            let key = SigningKey::read_file(path).map_err(ConfigError::KeyFile)?;
+            if key.get_public_key() != expected_key {
+                return Err(ConfigError::KeyMismatch {
+                    path: path.to_owned(),
+                    index,
+                });
+            }
+            Ok(key)
+        };
+        Ok(ReplicaKeys {
+            consensus_key: read_key(&self.consensus_key_file, public_keys.consensus_key)?,
+            tls_key: read_key(&self.tls_key_file, public_keys.tls_key)?,
+        })
+    }
+
+    /// Returns whether any entry of `replicas` has an injected delay, which only a test network does.
+    /// The matrix of delays is symmetric, so this holds for every replica to which a link is delayed.
+    pub(crate) fn has_injected_delay(&self) -> bool {
+        self.replicas
+            .iter()
+            .any(|replica| replica.injected_delay_us > 0)
+    }
+}
+
+impl ReplicaAddress {
+    /// Returns the injected one-way delay.
+    pub fn get_injected_delay(&self) -> Duration {
+        Duration::from_micros(self.injected_delay_us)
+    }
+}

@@ -1,0 +1,88 @@
+//! Creates and opens the data directory that a replica's configuration names.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use heronfield_consensus_stage::create_voting_record;
+use heronfield_files::{create_private_directories, restrict_directory, transfer_empty_directory};
+use heronfield_protocol::Committee;
+use heronfield_storage::{DataDirectory, FileSystem, Identity, OsFileSystem};
+
+use crate::{ReplicaConfig, ReplicaError};
+
+/// The longest that a start waits for the archive, which may be a network mount.
+const RESTRICTION_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Creates the data directory of a new replica, with the empty voting record that nothing else
+/// creates. The directory stays locked until the result is dropped.
+pub fn initialize_data_directory(
+    config: &ReplicaConfig,
+    committee: &Committee,
+) -> Result<DataDirectory, ReplicaError> {
+    let (file_system, identity) = (Arc::new(OsFileSystem), build_identity(config, committee));
+    prepare_top_directory(config);
+    let directory =
+        DataDirectory::create_for_replica(&*file_system, &config.data_directory, identity)?;
+
+    create_voting_record(
+        file_system,
+        &directory.get_wal_path(),
+        config.wal.build_config(),
+        committee,
+    )
+    .map_err(ReplicaError::WalCreation)?;
+    Ok(directory)
+}
+
+/// Locks the data directory until the result is dropped. It never creates a voting record.
+pub fn open_data_directory(
+    file_system: &dyn FileSystem,
+    config: &ReplicaConfig,
+    committee: &Committee,
+) -> Result<DataDirectory, ReplicaError> {
+    let identity = build_identity(config, committee);
+    prepare_top_directory(config);
+    let directory = DataDirectory::open_for_replica(file_system, &config.data_directory, identity)?;
+    for path in [directory.get_wal_path(), directory.get_state_path()] {
+        warn_on_error(&path, restrict_directory(&path));
+    }
+    let path = directory.get_archive_path();
+    warn_on_error(&path, restrict_archive(path.clone()));
+    Ok(directory)
+}
+
+/// Makes the archive private. After [`RESTRICTION_TIMEOUT`] that goes on in the background.
+fn restrict_archive(path: PathBuf) -> io::Result<()> {
+    let (sender, receiver) = mpsc::channel();
+    std::thread::Builder::new().spawn(move || sender.send(restrict_directory(&path)))?;
+    (receiver.recv_timeout(RESTRICTION_TIMEOUT)).map_err(|_| io::ErrorKind::TimedOut)?
+}
+
+/// Makes the data directory private. If root creates it, it belongs to the owner of the replica's key.
+fn prepare_top_directory(config: &ReplicaConfig) {
+    let path = &config.data_directory;
+    // The caller's next step reports a directory that cannot be created.
+    if create_private_directories(path).is_ok() {
+        warn_on_error(
+            path,
+            transfer_empty_directory(path, &config.consensus_key_file),
+        );
+        warn_on_error(path, restrict_directory(path));
+    }
+}
+
+/// Only a directory's owner can change its mode, and a replica must also run on another's volume.
+fn warn_on_error(path: &Path, result: io::Result<()>) {
+    if let Err(error) = result {
+        tracing::warn!(%error, path = %path.display(), "cannot make the directory private to the replica's user");
+    }
+}
+
+fn build_identity(config: &ReplicaConfig, committee: &Committee) -> Identity {
+    Identity {
+        cluster_id: committee.get_cluster_id().0.0,
+        replica_index: config.index.0.into(),
+    }
+}

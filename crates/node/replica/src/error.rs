@@ -1,0 +1,47 @@
+//! Why a replica did not start, or stopped.
+
+use std::io;
+use std::path::PathBuf;
+
+use heronfield_consensus_stage::WalStageError;
+use heronfield_protocol::genesis::GenesisError;
+use heronfield_state::StateError;
+use heronfield_storage::{DataDirectoryError, WalError};
+use heronfield_transport::TransportError;
+
+use crate::ConfigError;
+
+/// A fatal error. The process reports it and exits; the failed operation is never retried.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs)]
+pub enum ReplicaError {
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    #[error(transparent)]
+    Genesis(#[from] GenesisError),
+    #[error(transparent)]
+    DataDirectory(#[from] DataDirectoryError),
+    #[error(transparent)]
+    Transport(#[from] TransportError),
+    #[error("the write-ahead log failed: {0}")]
+    Wal(WalStageError),
+    #[error("cannot create the voting record: {0}")]
+    WalCreation(WalError),
+    #[error(
+        "this replica has approved view reset {0}; run `heronfield view-reset apply` before starting it"
+    )]
+    UnappliedReset(u64),
+    #[error("state stage {stage_name} failed: {cause}")]
+    State {
+        stage_name: &'static str,
+        cause: StateError,
+    },
+    #[error("cannot write pid_file={}: {cause}", path.display())]
+    PidFile { path: PathBuf, cause: io::Error },
+    #[error("cannot listen on monitoring_address={address}: {cause}")]
+    Monitoring { address: String, cause: io::Error },
+    #[error("cannot start a thread or install a signal handler: {0}")]
+    System(io::Error),
+    #[error("a thread of the replica panicked")]
+    Panic,
+}

@@ -1,0 +1,121 @@
+//! The input queue of every thread, and the little state that threads share.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use crossbeam_channel::Sender;
+use heronfield_consensus_stage::WalCommand;
+use heronfield_protocol::bank_message::AddressedMessage;
+use heronfield_protocol::{BankId, BankMessage, Committee, Now, PublicKey, ReplicaIndex};
+use heronfield_state::{BankKeys, FeedInput, StageId, StateInput};
+use heronfield_transport::LoopHandle;
+use parking_lot::RwLock;
+
+use super::bank_loop::BankCommand;
+use super::ordering_loop::OrderingCommand;
+use super::transfer_loop::TransferCommand;
+use super::verifier::VerifierQueue;
+use super::worker::WorkerMessage;
+use crate::monitoring::{Metrics, SharedStatus};
+use crate::policy::{self, Charge, KeyDirectory};
+use crate::{ReplicaAddress, ReplicaError, TrafficFilter};
+
+/// The input of a state thread. The charge is released once the input is handled.
+pub(super) type ChargedStateInput = (StateInput, Option<Charge>);
+
+pub(super) struct Router {
+    pub index: ReplicaIndex,
+    pub committee: Committee,
+    /// The TLS keys of all replicas, in index order.
+    pub replica_keys: Vec<PublicKey>,
+    /// The addresses of all replicas, as the configuration file lists them now.
+    pub replica_addresses: Arc<RwLock<Vec<ReplicaAddress>>>,
+    pub bank_keys: RwLock<KeyDirectory>,
+    /// Published by the ordering loop.
+    pub status: Arc<SharedStatus>,
+    pub metrics: Arc<Metrics>,
+    pub traffic_filter: Option<Arc<dyn TrafficFilter>>,
+    /// The zero of [`Now::monotonic`].
+    pub origin: Instant,
+    pub wall_clock: super::WallClock,
+
+    pub ordering_loop: LoopHandle<OrderingCommand>,
+    pub transfer_loop: LoopHandle<TransferCommand>,
+    pub status_loop: LoopHandle<()>,
+    pub archive_loop: LoopHandle<()>,
+    pub bank_loops: Vec<LoopHandle<BankCommand>>,
+    pub wal_queue: Sender<WorkerMessage<WalCommand>>,
+    pub feed_queue: Sender<WorkerMessage<FeedInput>>,
+    pub verifier_queues: Vec<VerifierQueue>,
+    /// Indexed by `StageId`.
+    pub state_queues: Vec<Sender<WorkerMessage<ChargedStateInput>>>,
+    /// Receives `Ok` when the handover is complete, or a fatal error.
+    pub outcome_queue: Sender<Result<(), ReplicaError>>,
+}
+
+// A send fails only when its receiver has stopped, and then the replica is stopping too.
+impl Router {
+    pub fn read_clocks(&self) -> Now {
+        Now {
+            monotonic: self.origin.elapsed(),
+            wall: (self.wall_clock)(),
+        }
+    }
+
+    pub fn find_replica(&self, tls_key: &PublicKey) -> Option<ReplicaIndex> {
+        (0..)
+            .zip(&self.replica_keys)
+            .find(|(_, key)| *key == tls_key)
+            .map(|(index, _)| ReplicaIndex(index))
+    }
+
+    pub fn is_known_key(&self, key: &PublicKey) -> bool {
+        self.find_replica(key).is_some() || self.bank_keys.read().contains_key(key)
+    }
+
+    pub fn get_bank_loop_index(&self, bank_id: BankId) -> usize {
+        policy::get_bank_loop_index(bank_id, self.bank_loops.len())
+    }
+
+    /// Sends each bank loop its share of `messages` as one command.
+    pub fn send_to_banks(&self, messages: Vec<AddressedMessage>) {
+        let mut batches: Vec<_> = self.bank_loops.iter().map(|_| Vec::new()).collect();
+        for message in messages {
+            batches[self.get_bank_loop_index(message.bank_id)].push(message);
+        }
+        for (bank_loop, batch) in self.bank_loops.iter().zip(batches) {
+            if !batch.is_empty() {
+                bank_loop.send_command(BankCommand::Send(batch));
+            }
+        }
+    }
+
+    pub fn broadcast_to_banks(&self, message: &BankMessage) {
+        for bank_loop in &self.bank_loops {
+            bank_loop.send_command(BankCommand::Broadcast(message.clone()));
+        }
+    }
+
+    /// Updates the directory and disconnects the revoked keys.
+    pub fn update_bank_keys(&self, updates: Vec<BankKeys>) {
+        for update in updates {
+            let bank_id = update.bank_id;
+            if self.bank_keys.write().replace_keys(update) {
+                self.bank_loops[self.get_bank_loop_index(bank_id)]
+                    .send_command(BankCommand::CheckKeys(bank_id));
+            }
+        }
+    }
+
+    pub fn send_to_wal(&self, command: WalCommand) {
+        let _ = self.wal_queue.send(WorkerMessage::Input(command));
+    }
+
+    pub fn send_to_state(&self, (stage_id, input): (StageId, StateInput), charge: Option<Charge>) {
+        let _ = self.state_queues[stage_id as usize].send(WorkerMessage::Input((input, charge)));
+    }
+
+    pub fn report_outcome(&self, outcome: Result<(), ReplicaError>) {
+        let _ = self.outcome_queue.try_send(outcome);
+    }
+}

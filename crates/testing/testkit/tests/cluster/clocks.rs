@@ -1,0 +1,264 @@
+//! Wall clocks that step, and what the status says of a replica that does not vote or execute.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use heronfield_client::{BankConfig, Client, Limits, WriteId};
+use heronfield_console::system::run_async;
+use heronfield_interchange::id_index::IndexedClient;
+use heronfield_interchange::iso20022::{
+    BusinessTimeZone, DirectoryCache, process_document, read_document,
+};
+use heronfield_interchange::time::format_time;
+use heronfield_protocol::status::Phase;
+use heronfield_protocol::{
+    AccountId, Amount, Command, Hold, Operation, ResultCode, Timestamp, Transfer,
+};
+use heronfield_testkit::chaos::ChaosCluster;
+
+use crate::harness::{FOLLOWERS, ScenarioSteps, check_scenario};
+
+fn execute_operation(client: &Client, operation: Operation<'_>) -> Result<ResultCode> {
+    run_async(async { Ok(client.execute_operation(operation).await?.result) })
+}
+
+fn step_five_clocks(cluster: &mut ChaosCluster) -> Result<()> {
+    cluster.inject_steps(&["set_clock 86400"], &[0, 1, 2, 3, 4])?;
+    cluster.wait_for_status(0, "the alarm", |status| {
+        status.alarms.contains_key("clock_step")
+    })?;
+    cluster.wait_for_checkpoints(3)?;
+    cluster.restore_replicas()
+}
+
+#[test]
+fn keep_hold_and_resume_after_five_clocks_step_a_day_ahead() {
+    let report = check_scenario("", |cluster, load| {
+        step_five_clocks(cluster)?;
+        // The check of P5 needs more than 5 s without a fault.
+        cluster.wait_until(Duration::from_secs(6), |_| false)?;
+        load.stop_load();
+        cluster.wait_for_condition("the end of the load", |_| load.is_finished())?;
+
+        let config = BankConfig::load_file(cluster.get_directory().get_bank_config_path(8))?;
+        let client = Client::connect_bank(&config)?;
+        let hold = Hold {
+            transfer: Transfer {
+                debit_account: AccountId(8),
+                credit_account: AccountId(16),
+                amount: Amount(1),
+                currency: None,
+                reference: Default::default(),
+            },
+            timeout_us: 3_600_000_000,
+            group_digest: None,
+        };
+        let hold_id = WriteId::generate_unique();
+        let write = hold_id.build_write(Command::CreateHold(Box::new(hold)));
+        assert_eq!(execute_operation(&client, write)?, ResultCode::Ok);
+
+        step_five_clocks(cluster)?;
+        let read = Operation::GetHold(hold_id.id);
+        assert_eq!(execute_operation(&client, read)?, ResultCode::Ok);
+        Ok(())
+    });
+    assert_eq!(report.bench.unanswered, 0);
+}
+
+fn wait_until_not_ready(cluster: &mut ChaosCluster, index: usize, phase: Phase) -> Result<()> {
+    let status = cluster.wait_for_status(index, phase.get_name(), |status| {
+        status.progress.phase == phase
+    })?;
+    assert!(!status.is_ready);
+    Ok(())
+}
+
+#[test]
+fn report_not_ready_while_not_voting_or_not_executing() {
+    check_scenario(
+        "--replica-setting consensus.tail_bytes=100000000",
+        |cluster, _| {
+            for (step, expected_phase) in [
+                ("set_clock 30", Phase::ClockSkewed),
+                ("hold_sync wal", Phase::NotVoting),
+                ("hold_sync state", Phase::NotExecuting),
+            ] {
+                cluster.inject_steps(&[step], &FOLLOWERS[..2])?;
+                for &index in &FOLLOWERS[..2] {
+                    wait_until_not_ready(cluster, index, expected_phase)?;
+                }
+                cluster.restore_replicas()?;
+            }
+            Ok(())
+        },
+    );
+}
+
+/// The ledger's time is 5 s behind the bank's. A request that has expired by the bank's clock, and that was
+/// delayed until after the look-up, must not execute.
+#[test]
+fn execute_no_expired_request_after_a_lookup_has_answered_not_found() {
+    check_with_slow_ledger(|indexed_client| {
+        let client = indexed_client.get_client();
+        for has_index in [false, true] {
+            let (write_id, expires_at) = (WriteId::generate_unique(), Timestamp::read_clock());
+            let look_up_write = || {
+                run_async(async {
+                    let answer = match has_index {
+                        true => {
+                            indexed_client
+                                .execute_operation(write_id.build_lookup())
+                                .await
+                        }
+                        false => client.execute_operation(write_id.build_lookup()).await,
+                    };
+                    Ok(answer?.result)
+                })
+            };
+            assert_eq!(look_up_write()?, ResultCode::NotFound);
+            let write = [write_id.build_write(Command::Marker)];
+            let answers = pollster::block_on(client.execute_submission(&write, Some(expires_at)));
+            assert!(
+                answers[0].is_err(),
+                "has_index={has_index}, answers={answers:?}"
+            );
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn execute_no_request_for_a_payment_after_it_is_refused_as_late() {
+    check_with_slow_ledger(|indexed_client| {
+        let deadline = Timestamp::read_clock();
+        let deadline_text = format_time(deadline).to_string();
+        let (date, time) = deadline_text.split_once('T').unwrap();
+        let request = format!(
+            "<IntrBkSttlmDt>{date}</IntrBkSttlmDt><SttlmTmReq><TillTm>{time}</TillTm></SttlmTmReq><ChrgBr>"
+        );
+        let text = include_str!("../../../../bank/interchange/tests/fixtures/pacs.008.single.xml")
+            .replace("2026-12-01T09:30:00Z", &deadline_text)
+            .replace(
+                "<TxId>T-1</TxId>",
+                "<UETR>3f1c2a9e-7b4d-4e6a-9c1f-5d8e2b7a4c60</UETR>",
+            )
+            .replace("<MmbId>1", "<MmbId>8")
+            .replace("<ChrgBr>", &request);
+        let document = read_document(text.as_bytes(), &BusinessTimeZone::UTC)?;
+        let statuses = run_async(async {
+            let cache = DirectoryCache::default();
+            Ok(process_document(indexed_client, &cache, &document, |_| {}).await?)
+        })?;
+        assert!(statuses[0].is_refused, "statuses={statuses:?}");
+        // It stands for a request that was sent before the deadline and is still in flight.
+        let write = [Operation::build_write(
+            document.transactions[0].id,
+            deadline,
+            Command::Marker,
+        )];
+        let client = indexed_client.get_client().without_id_index();
+        let answers = pollster::block_on(client.execute_submission(&write, Some(deadline)));
+        assert!(answers[0].is_err(), "answers={answers:?}");
+        Ok(())
+    });
+}
+
+/// By the ledger's time the second payment is late, but not by the bank's clock.
+#[test]
+fn settle_the_other_payments_if_only_the_ledger_has_passed_a_deadline() {
+    check_with_ledger_offset(8, |indexed_client| {
+        let now = Timestamp::read_clock();
+        let deadline = format_time(now.saturating_add(Duration::from_secs(4)));
+        let [first, second, third] = ["T-1", "T-2", "T-3"].map(|id| {
+            include_str!("../../../../bank/interchange/tests/fixtures/pacs.008.single.xml")
+                .replace("2026-12-01T09:30:00Z", &format_time(now).to_string())
+                .replace("T-1", id)
+                .replace("<MmbId>1", "<MmbId>8")
+        });
+        let expiry = format!("<XpryDtTm>{deadline}</XpryDtTm><NbOfTxs>");
+        let text = format!(
+            "<E>{first}{}{third}</E>",
+            second.replace("<NbOfTxs>", &expiry)
+        );
+        let document = read_document(text.as_bytes(), &BusinessTimeZone::UTC)?;
+        let statuses = run_async(async {
+            let cache = DirectoryCache::default();
+            Ok(process_document(indexed_client, &cache, &document, |_| {}).await?)
+        })?;
+        let reason_codes = Vec::from_iter(statuses.iter().map(|status| status.reason_code));
+        assert_eq!(
+            reason_codes,
+            [None, Some("TM01"), None],
+            "statuses={statuses:?}"
+        );
+        Ok(())
+    });
+}
+
+/// The first payment is late only by the ledger's time, and the last expires before the bank's clock shows that.
+#[test]
+fn settle_later_parts_of_a_document_before_a_postponed_payment() {
+    const LAST_INDEX: usize = 2100;
+    check_with_ledger_offset(20, |indexed_client| {
+        let now = Timestamp::read_clock();
+        let format_expiry = |delay_s| {
+            let deadline = format_time(now.saturating_add(Duration::from_secs(delay_s)));
+            format!("<XpryDtTm>{deadline}</XpryDtTm>")
+        };
+        let messages = String::from_iter((0..=LAST_INDEX).map(|index| {
+            let expiry = match index {
+                0 => format_expiry(19),
+                LAST_INDEX => format_expiry(37),
+                _ => String::new(),
+            };
+            include_str!("../../../../bank/interchange/tests/fixtures/pacs.008.single.xml")
+                .replace("2026-12-01T09:30:00Z", &format_time(now).to_string())
+                .replace("T-1", &format!("T-{index}"))
+                .replace("<MmbId>1", "<MmbId>8")
+                .replace("<NbOfTxs>", &format!("{expiry}<NbOfTxs>"))
+        }));
+        let text = format!("<E>{messages}</E>");
+        let document = read_document(text.as_bytes(), &BusinessTimeZone::UTC)?;
+        let statuses = run_async(async {
+            let cache = DirectoryCache::default();
+            Ok(process_document(indexed_client, &cache, &document, |_| {}).await?)
+        })?;
+        let refusals = (statuses.iter().enumerate())
+            .filter_map(|(index, status)| Some((index, status.reason_code?)));
+        assert_eq!(Vec::from_iter(refusals), [(0, "TM01")]);
+        Ok(())
+    });
+}
+
+/// Runs `scenario` as bank 8, while the ledger's calendar time is 5 s behind that bank's clock.
+fn check_with_slow_ledger(scenario: impl FnOnce(&IndexedClient) -> Result<()>) {
+    check_with_ledger_offset(-5, scenario);
+}
+
+/// Runs `scenario` as bank 8, while the replicas' clocks are `offset_s` ahead of that bank's clock.
+fn check_with_ledger_offset(offset_s: i32, scenario: impl FnOnce(&IndexedClient) -> Result<()>) {
+    check_scenario("", |cluster, load| {
+        cluster.inject_steps(&[&format!("set_clock {offset_s}")], &[0, 1, 2, 3, 4, 5, 6])?;
+        load.stop_load();
+        cluster.wait_for_condition("the end of the load", |_| load.is_finished())?;
+        // After a backward step, calendar time stands still until the clocks have reached it again.
+        cluster.wait_until(
+            Duration::from_secs(offset_s.min(0).unsigned_abs().into()),
+            |_| false,
+        )?;
+
+        let config = BankConfig::load_file(cluster.get_directory().get_bank_config_path(8))?;
+        let limits = Limits {
+            timeout: Duration::from_secs(30),
+            ..Limits::default()
+        };
+        let client = Client::connect_with_limits(&config, limits)?;
+        let index_directory = tempfile::tempdir()?;
+        scenario(&IndexedClient::new(
+            client,
+            vec![index_directory.path().into()],
+            || false,
+        ))?;
+        cluster.restore_replicas()
+    });
+}

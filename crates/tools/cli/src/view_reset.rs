@@ -1,0 +1,326 @@
+//! `view-reset`: the three offline steps that resume commits after more than f lost voting records.
+
+mod split_state;
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Subcommand};
+use heronfield_consensus_stage::WalStage;
+use heronfield_console::Output;
+use heronfield_console::json_file::{create_json_file, read_json_file};
+use heronfield_console::progress::start_spinner;
+use heronfield_files::{Access, create_file};
+use heronfield_interchange::time::format_time;
+use heronfield_protocol::{Checkpoint, Genesis, ReplicaIndex, SigningKey, Timestamp};
+use heronfield_replica::{ReplicaConfig, open_data_directory};
+use heronfield_state::{StateInventory, withdraw_checkpoint};
+use heronfield_storage::{DataDirectory, FileSystem, OsFileSystem};
+use heronfield_view_reset::{Plan, Report, ResetApproval, StoppedReplica};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use self::split_state::{StatePart, find_complete_state};
+use crate::replica_files::ReplicaFiles;
+
+/// The subcommands of `view-reset`, in the order of the procedure.
+#[derive(Debug, Subcommand)]
+pub enum ViewResetCommand {
+    /// Write what survives on this stopped replica, for the other operators; it holds banks' requests
+    #[command(
+        after_help = "Example:\n  heronfield view-reset report --config replica.toml --output report-2.bin"
+    )]
+    Report {
+        /// The replica's replica.toml
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        /// The file to create
+        #[arg(long = "output", value_name = "FILE")]
+        report_file: PathBuf,
+    },
+    /// Show what a reset from these reports keeps; changes nothing
+    #[command(
+        after_help = "Example:\n  heronfield view-reset plan report-*.bin --config replica.toml"
+    )]
+    Plan(PlanArguments),
+    /// Sign the plan of these reports; the replica cannot start again until a reset is applied
+    #[command(
+        after_help = "Example:\n  heronfield view-reset approve report-*.bin --config replica.toml --output approval-2.json"
+    )]
+    Approve {
+        /// The inputs of the plan.
+        #[command(flatten)]
+        arguments: PlanArguments,
+        /// Approve even though the plan may drop saved transfers
+        #[arg(long)]
+        accept_loss: bool,
+        /// The file to create
+        #[arg(long = "output", value_name = "FILE")]
+        approval_file: PathBuf,
+    },
+    /// Enter the view that 2f+1 approvals open; then start the replica
+    #[command(
+        after_help = "Example:\n  heronfield view-reset apply approval-*.json --config replica.toml"
+    )]
+    Apply {
+        /// The approvals
+        #[arg(value_name = "APPROVAL", required = true)]
+        approval_files: Vec<PathBuf>,
+        /// Apply even though fewer than f+1 replicas with an intact voting record approved a lossless plan
+        #[arg(long)]
+        accept_loss: bool,
+        /// The replica's replica.toml
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
+}
+
+/// The arguments of `view-reset plan`, which `view-reset approve` shares.
+#[derive(Debug, Args)]
+pub struct PlanArguments {
+    /// The report of every replica that has one; all operators must use the same
+    #[arg(value_name = "REPORT", required = true)]
+    report_files: Vec<PathBuf>,
+    /// The replica's replica.toml
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// The number of this reset, if an earlier one was abandoned or is forgotten [default: the next]
+    #[arg(long, value_name = "NUMBER")]
+    reset_number: Option<u32>,
+}
+
+impl ViewResetCommand {
+    /// Runs the subcommand and prints its result to `output`.
+    pub fn run_command(self, output: &Output) -> Result<()> {
+        output.print_fields(&match self {
+            Self::Report {
+                config,
+                report_file,
+            } => write_report(&config, &report_file)?,
+            Self::Plan(arguments) => {
+                let (plan, reports) = arguments.derive_plan()?;
+                describe_plan(&plan, &reports)
+            }
+            Self::Approve {
+                arguments,
+                accept_loss,
+                approval_file,
+            } => approve_plan(&arguments, accept_loss, &approval_file)?,
+            Self::Apply {
+                approval_files,
+                accept_loss,
+                config,
+            } => apply_approvals(&approval_files, accept_loss, &config)?,
+        })
+    }
+}
+
+/// The content of an approval's file.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ApprovalFile {
+    #[serde(flatten)]
+    approval: ResetApproval,
+    /// Whether the approver's state and log do not reach the plan's checkpoint. A replica that has
+    /// not approved may be emptied, so one approver must reach it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    lacks_checkpoint: bool,
+    /// What the approver holds of a state that no single replica has intact.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    state_part: Option<StatePart>,
+}
+
+/// A stopped replica whose data directory stays locked.
+struct LockedReplica {
+    index: ReplicaIndex,
+    replica: StoppedReplica,
+    tls_key: SigningKey,
+    _directory: DataDirectory,
+}
+
+impl LockedReplica {
+    fn open_replica(config_path: &Path) -> Result<Self> {
+        let config = ReplicaConfig::read_file(config_path)?;
+        let genesis = Genesis::read_file(&config.genesis_file)?;
+        let keys = config.load_keys(&genesis)?;
+        let committee = genesis.build_committee();
+        let directory = open_data_directory(&OsFileSystem, &config, &committee)?;
+        let wal = WalStage::open_log(
+            Arc::new(OsFileSystem),
+            &directory.get_wal_path(),
+            config.wal.build_config(),
+            &committee,
+        )?;
+        Ok(Self {
+            index: config.index,
+            replica: StoppedReplica::new(committee, config.index, keys.consensus_key, wal),
+            tls_key: keys.tls_key,
+            _directory: directory,
+        })
+    }
+}
+
+fn write_report(config_path: &Path, report_path: &Path) -> Result<Value> {
+    // Checked first, because a new report makes the earlier one unusable.
+    ensure!(!report_path.exists(), "{} exists", report_path.display());
+    let files = ReplicaFiles::read_config(config_path)?;
+    let locked = LockedReplica::open_replica(config_path)?;
+    let (inventory, loadable) = read_inventory(&files)?;
+    let stored = loadable.and(inventory.get_certificate().cloned());
+    let mut report =
+        (locked.replica).create_report(stored, rand::random(), Timestamp::read_clock())?;
+    report.inventory = inventory;
+    let contents = report.sign_report(&files.committee, &locked.tls_key);
+    create_file(report_path, Access::Private, contents)
+        .with_context(|| format!("cannot create {}", report_path.display()))?;
+    Ok(json!({
+        "index": report.index,
+        "is_record_intact": report.is_record_intact,
+        "checkpoint": report.stored.map(|stored| stored.statement.number),
+        "block_count": report.blocks.len(),
+    }))
+}
+
+/// Returns the intact files, and the stored checkpoint if the replica can load it without a peer.
+fn read_inventory(files: &ReplicaFiles) -> Result<(StateInventory, Option<Checkpoint>)> {
+    let _spinner = start_spinner("Verifying the state");
+    let file_system: Arc<dyn FileSystem> = Arc::new(OsFileSystem);
+    let (genesis, committee, path) = (&files.genesis, &files.committee, files.get_state_path());
+    let inventory = StateInventory::read_directory(&file_system, genesis, committee, &path)
+        .with_context(|| format!("state in {}", files.directory.display()))?;
+    let loadable = (inventory.find_loadable_checkpoint(genesis, committee)).inspect_err(|name| {
+        tracing::warn!(
+            "{} is missing or does not match the certificate; the reset can start from this \
+             replica's state only if another report has that file",
+            path.join(name).display()
+        )
+    });
+    Ok((inventory, loadable.ok().flatten()))
+}
+
+impl PlanArguments {
+    /// Returns the plan and the reports from which it is derived.
+    fn derive_plan(&self) -> Result<(Plan, Vec<Report>)> {
+        let ReplicaFiles {
+            genesis, committee, ..
+        } = ReplicaFiles::read_config(&self.config)?;
+        let read_report = |path| {
+            anyhow::Ok(Report::verify_report(
+                &fs::read(path)?,
+                &genesis,
+                &committee,
+            )?)
+        };
+        let reports = self.report_files.iter().map(|path| {
+            read_report(path).with_context(|| format!("cannot use report {}", path.display()))
+        });
+        let (reports, clock) = (
+            reports.collect::<Result<Vec<_>>>()?,
+            Timestamp::read_clock(),
+        );
+        let plan = Plan::derive_plan(&genesis, &committee, &reports, self.reset_number, clock)?;
+        Ok((plan, reports))
+    }
+}
+
+fn approve_plan(arguments: &PlanArguments, accepts_loss: bool, path: &Path) -> Result<Value> {
+    let (plan, reports) = arguments.derive_plan()?;
+    ensure!(
+        plan.is_lossless || accepts_loss,
+        "the plan {} transfers that were saved after {}: {} reports have an intact voting record; \
+         add more reports, or pass --accept-loss",
+        if plan.dropped_height.is_some() {
+            "drops"
+        } else {
+            "may drop"
+        },
+        format_time(plan.last_timestamp),
+        plan.intact_record_count
+    );
+    let locked = LockedReplica::open_replica(&arguments.config)?;
+    let files = ReplicaFiles::read_config(&arguments.config)?;
+    let (inventory, loadable) = read_inventory(&files)?;
+    let own_report = reports.iter().find(|report| report.index == locked.index);
+    if let Some(report) = own_report {
+        let certificate = loadable.and(inventory.get_certificate());
+        ensure!(
+            report.stored.as_ref().map(|stored| stored.statement)
+                == certificate.map(|stored| stored.statement),
+            "the state of replica {} has changed since its report; all must use a new report of it",
+            locked.index
+        );
+    }
+    let state_part = (plan.split_state.as_ref())
+        .map(|state| StatePart::verify_files(state, &files))
+        .transpose()?;
+    let approval = locked.replica.approve_plan(&plan)?;
+    if loadable.is_none() {
+        // Its checkpoint may be beyond the plan, and recovering replicas would wait for its files.
+        withdraw_checkpoint(&OsFileSystem, &files.get_state_path())?;
+    }
+    let holds_checkpoint = own_report
+        .zip(loadable)
+        .is_some_and(|(report, checkpoint)| {
+            report.has_chain(checkpoint.block, plan.checkpoint.block)
+        });
+    let content = ApprovalFile {
+        approval,
+        lacks_checkpoint: !holds_checkpoint,
+        state_part,
+    };
+    create_json_file(path, Access::Private, &content)?;
+    Ok(describe_plan(&plan, &reports))
+}
+
+fn apply_approvals(paths: &[PathBuf], accepts_loss: bool, config_path: &Path) -> Result<Value> {
+    let files = paths.iter().map(|path| read_json_file(path));
+    let files: Vec<ApprovalFile> = files.collect::<Result<_>>()?;
+    let locked = LockedReplica::open_replica(config_path)?;
+    // Too few approvals have an error of their own.
+    let signers: BTreeSet<_> = files.iter().map(|file| file.approval.signer).collect();
+    let replica_files = ReplicaFiles::read_config(config_path)?;
+    let quorum_size = replica_files.committee.get_quorum_size();
+    let parts = Vec::from_iter(files.iter().filter_map(|file| file.state_part.as_ref()));
+    let has_holder = files.iter().any(|file| !file.lacks_checkpoint);
+    let split_state = match has_holder {
+        true => None,
+        false => find_complete_state(&parts, &replica_files)?,
+    };
+    ensure!(
+        signers.len() < quorum_size || has_holder || split_state.is_some(),
+        "no approver holds the state from which the plan starts, and together they lack a file of it; \
+         add the approval of another of its \
+         checkpoint_holders, or approve a plan without their reports and with a higher --reset-number"
+    );
+    let approvals = files.into_iter().map(|file| file.approval).collect();
+    let view = locked.replica.apply_approvals(approvals, accepts_loss)?;
+    if let Some(state) = split_state {
+        // With the same target and its roots, each replica serves its part while it loads.
+        state.sync_intact_files()?;
+        state.install_checkpoint()?;
+    }
+    Ok(json!({ "view": view }))
+}
+
+fn describe_plan(plan: &Plan, reports: &[Report]) -> Value {
+    let is_holder = |report: &&Report| match &plan.split_state {
+        Some(state) => state.has_part_in(&report.inventory),
+        None => (report.stored.as_ref()).is_some_and(|stored| stored.statement == plan.checkpoint),
+    };
+    let holders = BTreeSet::from_iter(reports.iter().filter(is_holder).map(|report| report.index));
+    json!({
+        "fingerprint": plan.reset_block.digest,
+        "reset_number": plan.reset_block.view.get_reset_number(),
+        "checkpoint": plan.checkpoint.number,
+        "checkpoint_holders": holders,
+        "is_state_split": plan.split_state.is_some(),
+        "last_height": plan.last_block.height,
+        "last_timestamp": format_time(plan.last_timestamp).to_string(),
+        "intact_record_count": plan.intact_record_count,
+        "dropped_height": plan.dropped_height,
+        "is_lossless": plan.is_lossless,
+    })
+}

@@ -1,30 +1,0 @@
-# A transfer does not finish while broadcasts take half of the link
-
-This bug is open.
-
-**Found by** an independent model tester of the cluster under faults.
-
-**How it showed.** With `--retention 40MB`, which discards expired segments, and 95,000 bulk transfers/s, a wiped replica on a link of 40 Mbit/s was still transferring after 130 s. It also raised `clock_offset`, although all replicas shared one clock.
-
-**Cause.** The sockets' byte counts during the transfer showed 20 Mbit/s of banks' broadcasts, about 5 of ordering and 15 of state. The history grew by about 40 Mbit/s (53 bytes per transfer), and the peers deleted it at that rate.
-The formula in the documentation had assumed that a transfer has the link alone, and that records are as large as requests.
-
-**Attempts.** One run of 60 s each on real processes. "Pause" fetches no bodies during any transfer, the first included. "Skip" makes the SDK send nothing for 5 s to a replica that has answered `not_ready`.
-
-| Change | Link, Mbit/s | Result |
-|---|---|---|
-| Pause | 40 | Not finished: the broadcasts still take half of the link |
-| Skip | 40 | Not finished: ordering fetches the same bodies from the peers |
-| Both | 40 | Ready after 25 s, without `clock_offset` |
-| Both | 31 | Not finished: the history grows faster than the whole link |
-| None, with the default `archive = "keep"` (run for longer) | 40 | Ready after 63 s |
-
-**Why neither was kept.** Only both together help, and they only move the limit. The prototype of the skip also withholds requests from a replica that has become ready, or the leader, and from all replicas after a power loss.
-A usable one needs a signal of readiness and a bound of f skipped replicas, and would have to pass the outage scenarios. The pause discards the blocks that a first transfer otherwise keeps.
-
-**Not tried.** Pausing the banks' connections: with many banks, their socket buffers would absorb the load. Keeping discarded segments for a receiver: that is what the archive does.
-
-**The alarm.** A peer's clock is compared with the time at which its heartbeat arrives, so a queue of over 5 s looks like an offset. Hiding the alarm during a transfer would also hide a wrong clock. Session 4 [fixed the alarm](bug-late-heartbeats-raise-clock-alarm.md).
-
-**Tests.** An expected failure: `refill_without_archives_while_broadcasts_take_half_of_the_link`, which models the broadcasts as a slower link.
-The control is `refill_without_archives_over_a_link_without_broadcasts`.

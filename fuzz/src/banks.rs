@@ -49,7 +49,9 @@ impl Banks {
         let (session_id, public_key) = (SessionId(0), self.key.get_public_key());
         let authenticator_count =
             committee.get_replica_count() * usize::from(bank_id.0.is_multiple_of(2));
-        let lifetime = (options.lifetime).map_or(DEFAULT_LIFETIME, |count| TICK * count.into());
+        let lifetime = options
+            .lifetime
+            .map_or(DEFAULT_LIFETIME, |count| TICK * count.into());
         let header = RequestHeader {
             bank_id,
             public_key,

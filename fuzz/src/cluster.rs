@@ -202,7 +202,8 @@ impl Cluster {
             };
             let block = self.executed_blocks.values().find(has_new_request);
             let statuses = Vec::from_iter(
-                (self.replicas.iter())
+                self.replicas
+                    .iter()
                     .map(|replica| replica.stage.get_status(self.now))
                     .filter(|status| !self.faulty_indexes.contains(&status.index.into())),
             );

@@ -106,7 +106,9 @@ impl FaultySender<'_> {
         for (offset, change) in faulty.changes {
             let offset = usize::from(offset) % bytes.len();
             let new_bytes = self.build_replacement(change, bytes[offset])?;
-            (bytes[offset..].iter_mut().zip(new_bytes))
+            bytes[offset..]
+                .iter_mut()
+                .zip(new_bytes)
                 .for_each(|(byte, new_byte)| *byte = new_byte);
         }
         let mut message = PeerMessage::deserialize(&mut &bytes[..]).ok()?;
@@ -175,7 +177,9 @@ impl FaultySender<'_> {
                     |report| report.high_certificate.clone(),
                 );
                 let chain = FastChain {
-                    contents_digests: (ages.into_iter().filter_map(get_block))
+                    contents_digests: ages
+                        .into_iter()
+                        .filter_map(get_block)
                         .map(Block::get_contents_digest)
                         .collect(),
                     leader_signature: report
@@ -224,7 +228,8 @@ impl FaultySender<'_> {
             },
             BuiltMessage::Inventory(height, ages) => PeerMessage::Inventory {
                 received_height: Height(height.into()),
-                short_ids: (list_digests(ages).iter())
+                short_ids: list_digests(ages)
+                    .iter()
                     .map(|digest| u64::from_le_bytes(digest.0.as_chunks().0[0]))
                     .collect(),
             },

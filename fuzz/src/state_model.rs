@@ -19,7 +19,10 @@ pub struct StateModel {
 impl StateModel {
     /// Returns to the stored checkpoint, or else to `opening`.
     pub fn load_state(&mut self, opening: Checkpoint) -> StateEvent {
-        let checkpoint = (self.stored.as_ref()).map_or(opening, |stored| stored.statement);
+        let checkpoint = self
+            .stored
+            .as_ref()
+            .map_or(opening, |stored| stored.statement);
         *self = Self {
             generation: self.generation + 1,
             height: checkpoint.block.height,

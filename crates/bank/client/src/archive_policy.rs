@@ -21,8 +21,10 @@ pub(crate) fn is_archive_discarded(replicas: &[DialOptions]) -> bool {
     };
     let targets = replicas.iter().map(build_target).collect();
     let answers = query_each(targets, &[0], STATUS_TIMEOUT).unwrap_or_default();
-    let statuses =
-        (answers.iter().flatten()).flat_map(|answer| decode_value::<ReplicaStatus>(answer));
+    let statuses = answers
+        .iter()
+        .flatten()
+        .flat_map(|answer| decode_value::<ReplicaStatus>(answer));
     3 * statuses
         .filter(|status| status.is_archive_discarded)
         .count()

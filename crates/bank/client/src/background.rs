@@ -9,7 +9,10 @@ use futures_executor::ThreadPool;
 
 static EXECUTOR: LazyLock<ThreadPool> = LazyLock::new(|| {
     let mut builder = ThreadPool::builder();
-    (builder.pool_size(4).name_prefix("client-task-").create())
+    builder
+        .pool_size(4)
+        .name_prefix("client-task-")
+        .create()
         .expect("cannot start the SDK's background threads")
 });
 

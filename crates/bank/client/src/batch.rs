@@ -34,7 +34,8 @@ fn list_submissions(operations: &[Operation<'_>], units: &[Range<usize>]) -> Vec
     let is_single = |unit: &Range<usize>| {
         unit.len() == 1 && !matches!(operations[unit.start], Operation::Query(_))
     };
-    (units.chunk_by(|first, second| is_single(first) && is_single(second)))
+    units
+        .chunk_by(|first, second| is_single(first) && is_single(second))
         .flat_map(|run| run.chunks(CHUNK_OPERATION_COUNT))
         .map(|chunk| Vec::from_iter(chunk.iter().cloned().flatten()))
         .collect()
@@ -53,7 +54,9 @@ fn needs_retry(result: &CallResult) -> bool {
 /// Returns whether `operation` is a look-up and `result` is `not_found`.
 pub fn is_absent_write(operation: &Operation<'_>, result: &CallResult) -> bool {
     matches!(operation, Operation::GetTransfer { .. })
-        && (result.as_ref()).is_ok_and(|outcome| outcome.result == ResultCode::NotFound)
+        && result
+            .as_ref()
+            .is_ok_and(|outcome| outcome.result == ResultCode::NotFound)
 }
 
 /// If `operation` is a `RequireWrite` and `result` is `not_found`, returns the look-up that tells an unused
@@ -88,7 +91,9 @@ impl Client {
         let (client, started_at) = (self.with_shared_timeout(), Timestamp::read_clock());
         let mut results = client.execute_with_retries(operations).await;
         let indexes = Vec::from_iter(
-            (list_units(operations).into_iter().map(|unit| unit.start))
+            list_units(operations)
+                .into_iter()
+                .map(|unit| unit.start)
                 .filter(|&index| is_absent_write(&operations[index], &results[index])),
         );
         if indexes.is_empty() {
@@ -131,7 +136,8 @@ impl Client {
                 &operations[index],
                 &results[index],
             )?];
-            (client.needs_id_index(&lookup))
+            client
+                .needs_id_index(&lookup)
                 .then(|| (index, client.execute_submission(&lookup, None)))
         }));
         loop {
@@ -143,8 +149,9 @@ impl Client {
             let new_results = client.execute_units(operations, &units).await;
             for (index, result) in units.iter().cloned().flatten().zip(new_results) {
                 // A retry without a reply adds nothing to the ledger's last answer.
-                let has_reply =
-                    (result.as_ref()).is_err_and(|error| error.get_result_code().is_some());
+                let has_reply = result
+                    .as_ref()
+                    .is_err_and(|error| error.get_result_code().is_some());
                 if result.is_ok() || has_reply && results[index].is_err() {
                     results[index] = result;
                 }

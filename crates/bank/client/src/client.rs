@@ -152,7 +152,8 @@ impl Client {
     }
 
     fn get_start_time(&self) -> Duration {
-        (self.started_at).unwrap_or_else(|| self.state.pool.read_clock())
+        self.started_at
+            .unwrap_or_else(|| self.state.pool.read_clock())
     }
 
     /// Like [`Self::submit_with_deadline`], with a future instead of a callback.
@@ -281,7 +282,10 @@ impl Client {
     }
 
     pub(crate) fn record_query_reset_number(&self, reset_number: u64) {
-        (self.state.shared.query_reset_number).fetch_max(reset_number, Ordering::Relaxed);
+        self.state
+            .shared
+            .query_reset_number
+            .fetch_max(reset_number, Ordering::Relaxed);
     }
 
     /// Returns the highest sequence of any outcome so far, as `(reset_number, sequence)`.

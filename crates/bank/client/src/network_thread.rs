@@ -120,8 +120,11 @@ impl NetworkThread {
         let session = &mut client.session;
         let now = Now::read_clocks(self.origin);
         let get_id = |replica| client.connection_ids[usize::from(replica)];
-        let count_bytes =
-            |replica| (connections.count_undelivered_bytes(get_id(replica))).unwrap_or(0);
+        let count_bytes = |replica| {
+            connections
+                .count_undelivered_bytes(get_id(replica))
+                .unwrap_or(0)
+        };
         for replica in session
             .discard_backlog(count_bytes, now.monotonic)
             .list_replicas()
@@ -155,7 +158,10 @@ impl NetworkThread {
                 Action::Complete(completion) => {
                     self.base_latency = client.session.get_base_latency();
                     let reset_number = completion.reset_number;
-                    (client.shared.reset_number).store(reset_number, Ordering::Relaxed);
+                    client
+                        .shared
+                        .reset_number
+                        .store(reset_number, Ordering::Relaxed);
                     completion.deliver_results(|callback, results| {
                         let sequences = results.iter().flatten().map(|outcome| outcome.sequence);
                         if let Some(sequence) = sequences.max() {

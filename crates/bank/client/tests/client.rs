@@ -226,7 +226,10 @@ fn read_a_gap_although_the_client_reconnects_before_each_page() {
         .open_feed(Some(4));
     let (sender, receiver) = mpsc::channel();
     std::thread::spawn(move || sender.send(block_on(feed.read_page())));
-    let page = (receiver.recv_timeout(Duration::from_secs(60)).unwrap()).unwrap();
+    let page = receiver
+        .recv_timeout(Duration::from_secs(60))
+        .unwrap()
+        .unwrap();
     assert_eq!((page.start_index, page.end_index), (4, 10));
 }
 

@@ -170,7 +170,9 @@ pub(crate) async fn run_operations(
         // No request can be ordered after one without a marker.
         while in_flight.len() < window.request_count
             && sent_count < operations.len()
-            && (in_flight.back()).is_none_or(|batch| batch.marker_id.is_some())
+            && in_flight
+                .back()
+                .is_none_or(|batch| batch.marker_id.is_some())
         {
             let required_id = in_flight.back().and_then(|batch| batch.marker_id);
             let unsent = &operations[sent_count..];
@@ -198,7 +200,9 @@ pub(crate) async fn run_operations(
             Some(ResultCode::NotFound) => has_dependents(&operations[answers.len() + offset..]),
             Some(result) => result == ResultCode::IndexBehind && can_use_new_ids,
         };
-        let answered_count = (batch_answers.iter().enumerate())
+        let answered_count = batch_answers
+            .iter()
+            .enumerate()
             .position(is_interruption)
             .unwrap_or(batch_answers.len());
         if answered_count > 0 {

@@ -57,7 +57,9 @@ impl IndexedClient {
     }
 
     pub(crate) fn get_index(&self) -> &IdIndex {
-        (self.client.get_id_index()).expect("the constructor has set the index")
+        self.client
+            .get_id_index()
+            .expect("the constructor has set the index")
     }
 
     /// Like [`Client::execute_operation`]. The timeout starts again after a wait for the index.
@@ -120,9 +122,8 @@ impl IndexedClient {
 
     /// Handles `index_behind` for a request that stated `end_index`. Returns whether to send it again.
     pub(crate) async fn advance_index(&self, end_index: u64) -> bool {
-        (self
-            .get_index()
-            .advance_index(end_index, self.update_timeout))
-        .await
+        self.get_index()
+            .advance_index(end_index, self.update_timeout)
+            .await
     }
 }

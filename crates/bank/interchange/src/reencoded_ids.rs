@@ -51,16 +51,21 @@ impl TextId<'_> {
         encoding: &'static Encoding,
     ) -> BTreeMap<OperationId, (String, Vec<EncodingPair>)> {
         // The reader trims the bytes that are white space in `encoding`, such as the last of `à` in UTF-8.
-        let spaces = [&b"\xa0"[..], b"\x85"]
-            .into_iter()
-            .filter(|bytes| (encoding.decode_without_bom_handling(bytes).0.trim()).is_empty());
+        let spaces = [&b"\xa0"[..], b"\x85"].into_iter().filter(|bytes| {
+            encoding
+                .decode_without_bom_handling(bytes)
+                .0
+                .trim()
+                .is_empty()
+        });
         let paddings = spaces.flat_map(|space| [[&b""[..], space], [space, b""]]);
         let paddings = Vec::from_iter([[&b""[..]; 2]].into_iter().chain(paddings));
         let mut spellings = BTreeMap::<_, (_, Vec<_>)>::new();
         let mut add_spelling = |message_id: &str, text: &str, pair| {
             let id = self.derive_spelled_id(message_id.trim(), text.trim());
-            let (_, pairs) =
-                (spellings.entry(id)).or_insert_with(|| (text.trim().into(), Vec::new()));
+            let (_, pairs) = spellings
+                .entry(id)
+                .or_insert_with(|| (text.trim().into(), Vec::new()));
             pairs.push(pair);
         };
         for source in [encoding]
@@ -118,11 +123,13 @@ impl TextId<'_> {
     /// `encoding` is that of the file.
     fn is_executed_as(&self, answer: &CallResult, pair: EncodingPair, encoding: &Encoding) -> bool {
         get_stored_write(answer).is_some_and(|write| {
-            let has_same_digest = (self.compute_digest(pair).zip(write.terms_digest.as_ref()))
+            let has_same_digest = self
+                .compute_digest(pair)
+                .zip(write.terms_digest.as_ref())
                 .is_none_or(|(expected, stored)| stored.has_same_terms(&expected));
             let has_same_date = write.created_at == self.created_at;
             has_same_digest
-                && (write.transfer.as_ref()).map_or(has_same_date, |transfer| {
+                && write.transfer.as_ref().map_or(has_same_date, |transfer| {
                     let accounts = (transfer.debit_account, transfer.credit_account);
                     self.accounts.is_none_or(|expected| expected == accounts)
                         && self
@@ -200,7 +207,9 @@ pub(crate) async fn find_reencoded_ids(
             let other_ids = ids.filter(|(id, _)| !file_ids.contains(id));
             spellings.extend(other_ids.map(|(id, spelling)| (payment, id, spelling)));
         }
-        let ids = (spellings.iter()).map(|&(payment, id, _)| (id, payment.created_at));
+        let ids = spellings
+            .iter()
+            .map(|&(payment, id, _)| (id, payment.created_at));
         let answers = look_up_ids(client, Vec::from_iter(ids)).await?;
         for ((payment, _, (text, pairs)), answer) in spellings.into_iter().zip(&answers) {
             let is_match = |&pair: &EncodingPair| payment.is_executed_as(answer, pair, encoding);
@@ -276,8 +285,11 @@ mod tests {
             ("Łódź-1", "??d?-1"),
         ] {
             let pairs = find_pairs(text, spelling);
-            let is_match =
-                |stored| (pairs.iter()).any(|&pair| is_decoded_as("Аренда 5", stored, pair, UTF_8));
+            let is_match = |stored| {
+                pairs
+                    .iter()
+                    .any(|&pair| is_decoded_as("Аренда 5", stored, pair, UTF_8))
+            };
             assert!(is_match("?????? 5"), "spelling={spelling}");
             assert!(!is_match("?????? 6"), "spelling={spelling}");
         }

@@ -120,7 +120,8 @@ pub(crate) async fn find_respelled_payments<P: TextIdPayment>(
     range: Range<usize>,
 ) -> Result<BTreeSet<usize>, ClientError> {
     let own_digests = HashSet::<_>::from_iter(
-        (payments.iter())
+        payments
+            .iter()
             .filter(|payment| !payment.get_id_text().is_ascii())
             .map(|payment| hash_id_text(payment).to_string()),
     );
@@ -129,7 +130,9 @@ pub(crate) async fn find_respelled_payments<P: TextIdPayment>(
         Vec::from_iter(spellings.filter_map(|spelling| derive_marker_id(payment, &spelling)))
     };
     let is_of_other_id = |_: &P, marker: &StoredWrite| {
-        (marker.terms_digest.as_ref())
+        marker
+            .terms_digest
+            .as_ref()
             .is_some_and(|digest| !own_digests.contains(&digest.to_string()))
     };
     let mut indexes = find_matching_payments(
@@ -149,7 +152,9 @@ pub(crate) async fn find_respelled_payments<P: TextIdPayment>(
             Vec::from_iter(ids.filter(|id| !own_ids.contains(id)))
         };
         let has_same_movement = |payment: &P, write: &StoredWrite| {
-            (write.transfer.as_ref())
+            write
+                .transfer
+                .as_ref()
                 .is_some_and(|transfer| payment.get_movement() == Some(get_movement(transfer)))
         };
         indexes.extend(
@@ -167,8 +172,11 @@ pub(crate) async fn write_spelling_markers(
     payments: &[impl TextIdPayment],
     min_created_at: Timestamp,
 ) -> Result<(), ClientError> {
-    let non_ascii_payments =
-        Vec::from_iter((payments.iter()).filter(|payment| !payment.get_id_text().is_ascii()));
+    let non_ascii_payments = Vec::from_iter(
+        payments
+            .iter()
+            .filter(|payment| !payment.get_id_text().is_ascii()),
+    );
     for chunk in non_ascii_payments.chunks(CHUNK_LENGTH) {
         let mut markers = Vec::new();
         for &payment in chunk {

@@ -128,10 +128,13 @@ pub(crate) fn normalize_digits(text: &str) -> Cow<'_, str> {
             .rev()
             .take_while(is_digit)
             .count();
-        (digit_count.checked_sub(1))
+        digit_count
+            .checked_sub(1)
             .map_or(character, |value| char::from(b'0' + (value % 10) as u8))
     };
-    let characters = (text.chars()).filter(|&next| next.is_whitespace() || !is_invisible(next));
+    let characters = text
+        .chars()
+        .filter(|&next| next.is_whitespace() || !is_invisible(next));
     let normalizer = ComposingNormalizerBorrowed::new_nfkc();
     Cow::Owned(
         normalizer

@@ -119,7 +119,8 @@ pub(crate) fn parse_civil_time(
 
 /// Returns a value that displays `timestamp` as RFC 3339 in UTC. Years past 9999 saturate.
 pub fn format_time(timestamp: Timestamp) -> jiff::Timestamp {
-    (i64::try_from(timestamp.0).ok())
+    i64::try_from(timestamp.0)
+        .ok()
         .and_then(|microseconds| jiff::Timestamp::from_microsecond(microseconds).ok())
         .unwrap_or(jiff::Timestamp::MAX)
 }
@@ -191,7 +192,8 @@ fn parse_offset(text: &str) -> Result<Option<Offset>, TimeError> {
     {
         return Ok(Some(Offset::UTC));
     }
-    (OFFSET_FORMATS.iter())
+    OFFSET_FORMATS
+        .iter()
         .find_map(|format| strtime::parse(format, text).ok()?.offset())
         .map(Some)
         .ok_or(TimeError::Malformed)

@@ -150,7 +150,8 @@ impl BlockClock {
     }
 
     fn count_clocks_near_median(&self, now: Now) -> usize {
-        (self.reports.values())
+        self.reports
+            .values()
             .filter(|[wall, _]| !self.is_far_from_median(wall.read_time(now.monotonic), now))
             .count()
     }
@@ -171,7 +172,8 @@ impl BlockClock {
         now: Now,
     ) -> Timestamp {
         let quorum_time = self.quorum_settled.read_time(now.monotonic);
-        (self.settled.read_time(now.monotonic))
+        self.settled
+            .read_time(now.monotonic)
             .max(quorum_time)
             .min(self.get_calendar_time(now))
             .min(quorum_time.saturating_add(MAX_CLOCK_SKEW))
@@ -195,7 +197,9 @@ impl BlockClock {
         if !is_unchanged && !is_within_skew(block.calendar_time, nearest_time) {
             return Err(InvalidBlock::ClockSkew(block.calendar_time));
         }
-        let max_timestamp = (self.build_report(now).settled)
+        let max_timestamp = self
+            .build_report(now)
+            .settled
             .saturating_add(MAX_CLOCK_SKEW)
             .max(self.slew_limit.read_time(get_slewed_monotonic(now)))
             .max(get_min_timestamp(parent.timestamp));

@@ -88,7 +88,10 @@ impl Node {
     pub(crate) fn select_missing(&self, fetched: Vec<Request>) -> Vec<Request> {
         let mut fetched = index_by_digest(fetched);
         let mut byte_count = self.count_collected_bytes();
-        (self.block.request_digests.iter().enumerate())
+        self.block
+            .request_digests
+            .iter()
+            .enumerate()
             .filter(|&(index, _)| self.get_request(index).is_none())
             .filter_map(|(_, digest)| fetched.remove(digest))
             .take_while(|request| {

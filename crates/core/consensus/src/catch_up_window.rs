@@ -58,10 +58,9 @@ impl CatchUpWindow {
         let samples = self.min_round_trip.into_iter().chain([round_trip]);
         self.min_round_trip = samples.filter(|sample| !sample.is_zero()).min();
         let target_delay = QUEUEING_MARGIN + 2 * self.min_round_trip.unwrap_or_default();
-        (self
-            .deliveries
-            .count_free_bytes(MIN_WINDOW_BYTES, target_delay))
-        .min(MAX_WINDOW_BYTES)
+        self.deliveries
+            .count_free_bytes(MIN_WINDOW_BYTES, target_delay)
+            .min(MAX_WINDOW_BYTES)
     }
 }
 

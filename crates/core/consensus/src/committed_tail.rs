@@ -140,7 +140,9 @@ impl CommittedTail {
         if let Some(newest) = blocks.next_back() {
             assert_eq!(newest.get_ref(), self.tip, "the tail does not end at tip");
             assert!(
-                (blocks.next_back()).is_none_or(|parent| newest.is_child_of(&parent.get_ref())),
+                blocks
+                    .next_back()
+                    .is_none_or(|parent| newest.is_child_of(&parent.get_ref())),
                 "tip {:?} does not extend the tail",
                 self.tip
             );

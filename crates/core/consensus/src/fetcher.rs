@@ -91,7 +91,9 @@ impl Fetch {
     /// Returns whether the last attempt goes on, because its answer may still be on its way.
     fn extend_attempt(&mut self, peers: &Peers, link: LinkState, now: Duration) -> bool {
         let delivery_time = compute_transfer_time(link.delivered_bytes - self.start_bytes);
-        let expires_at = (self.expires_at).min(self.timeout_at + SILENCE_TIMEOUT + delivery_time);
+        let expires_at = self
+            .expires_at
+            .min(self.timeout_at + SILENCE_TIMEOUT + delivery_time);
         let may_be_queued = now < expires_at
             && self.servers.iter().any(|&server| {
                 peers[server].is_live(now) && !peers[server].has_answered_until(self.sent_at)

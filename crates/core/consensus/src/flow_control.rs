@@ -68,8 +68,9 @@ impl FlowControl {
         // A commit takes two votes, each of which may wait for a sync in progress and then for its own.
         // The factor of two lets the window double in each round.
         let execution_delay = 2 * (self.get_uplink_delay() + 4 * self.sync_time);
-        let bank_weight =
-            (self.execution_window).count_free_bytes(MAX_BLOCK_BYTES, execution_delay);
+        let bank_weight = self
+            .execution_window
+            .count_free_bytes(MAX_BLOCK_BYTES, execution_delay);
         let follower_count = 3 * committee.get_fault_limit();
         let uplink = &self.uplink_window;
         let relay_bytes = uplink.count_free_bytes(MAX_BLOCK_BYTES, self.get_uplink_delay());
@@ -78,8 +79,10 @@ impl FlowControl {
         // An honest follower announces its window, and beyond it about the sum of all windows per second.
         let lane_fraction = (1.0 / follower_count as f64 + execution_delay.as_secs_f64()).min(1.0);
         let max_lane_weight = (lane_fraction * TOTAL_LANE_WEIGHT as f64) as usize;
-        let full_lanes =
-            (self.lane_weights.iter()).filter(|&(_, &weight)| weight > max_lane_weight);
+        let full_lanes = self
+            .lane_weights
+            .iter()
+            .filter(|&(_, &weight)| weight > max_lane_weight);
         Credit {
             can_serve_lanes: true,
             full_lanes: full_lanes.map(|(&follower, _)| follower).collect(),
@@ -102,19 +105,23 @@ impl FlowControl {
     ) -> Duration {
         let blocks = &self.unexecuted;
         let index = blocks.partition_point(|block| block.height <= committed_height);
-        let span = (blocks.get(index).zip(blocks.back()))
+        let span = blocks
+            .get(index)
+            .zip(blocks.back())
             .map_or(Duration::ZERO, |(first, last)| {
                 last.proposed_at - first.proposed_at
             });
         let free_count = (config.window_block_count as usize).saturating_sub(blocks.len() - index);
         let interval = span * committee.get_quorum_size() as u32 / 2 / free_count.max(1) as u32;
         let min_interval = Duration::from_micros(config.min_block_interval_us);
-        (self.last_partial_batch_at).map_or(Duration::ZERO, |at| at + interval.max(min_interval))
+        self.last_partial_batch_at
+            .map_or(Duration::ZERO, |at| at + interval.max(min_interval))
     }
 
     /// Returns when a block is due even if it is empty.
     pub(crate) fn get_idle_block_time(&self) -> Duration {
-        (self.last_proposal_at).map_or(Duration::ZERO, |at| at + IDLE_BLOCK_INTERVAL)
+        self.last_proposal_at
+            .map_or(Duration::ZERO, |at| at + IDLE_BLOCK_INTERVAL)
     }
 
     pub(crate) fn get_time_since_proposal(&self, now: Duration) -> Duration {
@@ -195,7 +202,9 @@ impl FlowControl {
                     .iter()
                     .map(|block| block.bank_weight)
                     .sum::<usize>(),
-                (self.unexecuted.iter().chain(&self.executed))
+                self.unexecuted
+                    .iter()
+                    .chain(&self.executed)
                     .flat_map(|block| block.lane_weights.values())
                     .sum(),
             ],

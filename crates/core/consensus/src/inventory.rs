@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use hashbrown::HashSet;
 use heronfield_protocol::request::MAX_DIRECT_PAYLOAD_BYTES;
-use heronfield_protocol::{Digest, Height, ReplicaIndex, ReplicaSet, Request};
+use heronfield_protocol::{Digest, Height, ReplicaIndex, ReplicaMask, Request};
 
 /// The most requests in one report. The leader remembers between one and two times as many.
 pub(crate) const MAX_REPORTED_COUNT: usize = 50_000;
@@ -60,7 +60,7 @@ impl Inventory {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Relay {
     /// The followers to which the body goes ahead of the proposal.
-    pub(crate) receivers: ReplicaSet,
+    pub(crate) receivers: ReplicaMask,
     /// Counts those, and the followers that are only presumed to have it and so may fetch it.
     pub(crate) copy_count: usize,
     /// Whether a quorum needs one of these copies.

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use heronfield_protocol::{Height, PeerMessage, ReplicaIndex, ReplicaSet, Request, Timestamp};
+use heronfield_protocol::{Height, PeerMessage, ReplicaIndex, ReplicaMask, Request, Timestamp};
 
 use crate::lane_window::{LaneWindow, compute_lane_weight};
 use crate::peers::{Peer, Peers};
@@ -26,8 +26,8 @@ struct Announcement {
     height: Height,
     committed_until: Timestamp,
     announced_at: Duration,
-    served_peers: ReplicaSet,
-    acknowledging_peers: ReplicaSet,
+    served_peers: ReplicaMask,
+    acknowledging_peers: ReplicaMask,
     /// Since when the leader must order it, on the monitor's clock.
     due_since: Option<Duration>,
     /// When it or its requests were last sent, on the monotonic clock.
@@ -98,10 +98,13 @@ impl Lane {
         self.unsettled = announcements.into();
         self.clear_announcements();
         for announcement in &mut kept {
-            (self.window).release_weight(std::mem::take(&mut announcement.weight));
-            (announcement.requests).drain(..std::mem::take(&mut announcement.settled_count));
+            self.window
+                .release_weight(std::mem::take(&mut announcement.weight));
+            announcement
+                .requests
+                .drain(..std::mem::take(&mut announcement.settled_count));
             (announcement.number, announcement.served_peers) =
-                (self.next_number, ReplicaSet::default());
+                (self.next_number, ReplicaMask::default());
             self.next_number += 1;
         }
         self.unsettled = kept;
@@ -127,8 +130,8 @@ impl Lane {
             height,
             committed_until,
             announced_at: now,
-            served_peers: ReplicaSet::default(),
-            acknowledging_peers: ReplicaSet::default(),
+            served_peers: ReplicaMask::default(),
+            acknowledging_peers: ReplicaMask::default(),
             due_since: None,
             sent_at: now,
         };

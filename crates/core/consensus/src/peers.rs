@@ -203,7 +203,8 @@ impl Peers {
         committee: &Committee,
         now: Duration,
     ) -> Inventories<'_> {
-        let followers = (self.list_live(now))
+        let followers = self
+            .list_live(now)
             .filter(|(_, peer)| peer.report.is_none_or(|report| report.is_ready))
             .map(|(index, peer)| (index, &peer.inventory));
         Inventories {

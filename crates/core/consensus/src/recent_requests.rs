@@ -44,20 +44,29 @@ impl RecentRequests {
         }
         for request in full.requests.iter() {
             let generations = &mut self.0[usize::from(request.get_header().route.is_direct())];
-            (generations.current).insert(get_prefix(&request.get_digest()), timestamp);
+            generations
+                .current
+                .insert(get_prefix(&request.get_digest()), timestamp);
         }
     }
 
     pub(crate) fn has_request(&self, digest: &Digest) -> bool {
         let prefix = get_prefix(digest);
-        let mut maps = (self.0.iter()).flat_map(|maps| [&maps.current, &maps.previous]);
+        let mut maps = self
+            .0
+            .iter()
+            .flat_map(|maps| [&maps.current, &maps.previous]);
         maps.any(|map| map.contains_key(&prefix))
     }
 
     /// Forgets `digest` if the timestamp of its block is at most `max_timestamp`.
     pub(crate) fn forget_commit(&mut self, digest: &Digest, max_timestamp: Timestamp) {
         let prefix = get_prefix(digest);
-        for map in (self.0.iter_mut()).flat_map(|maps| [&mut maps.current, &mut maps.previous]) {
+        for map in self
+            .0
+            .iter_mut()
+            .flat_map(|maps| [&mut maps.current, &mut maps.previous])
+        {
             if map
                 .get(&prefix)
                 .is_some_and(|&timestamp| timestamp <= max_timestamp)

@@ -42,11 +42,17 @@ impl ReportedBlocks {
     /// Forgets the blocks and requests of the signer of `report` that the report does not name.
     pub(crate) fn retain_reported(&mut self, report: &ChainReport) {
         let (signer, high_block) = (report.report.signer, report.report.statement.high_block);
-        let digests =
-            Vec::from_iter((report.chain.list_blocks(high_block)).map(|block| block.digest));
+        let digests = Vec::from_iter(
+            report
+                .chain
+                .list_blocks(high_block)
+                .map(|block| block.digest),
+        );
         let should_keep = |peer, digest: &Digest| peer != signer || digests.contains(digest);
-        (self.blocks).retain(|digest, (_, supplier)| should_keep(*supplier, digest));
-        (self.request_times).retain(|(peer, digest), _| should_keep(*peer, digest));
+        self.blocks
+            .retain(|digest, (_, supplier)| should_keep(*supplier, digest));
+        self.request_times
+            .retain(|(peer, digest), _| should_keep(*peer, digest));
     }
 
     /// Returns those of `missing` that are to be requested now. A request is repeated only once it is

@@ -39,15 +39,21 @@ impl StartBuilder {
         spare_count: usize,
     ) -> Result<ViewStart, MissingBlocks> {
         let quorum_size = committee.get_quorum_size();
-        let high_certificate = (self.high_certificate.as_deref())
+        let high_certificate = self
+            .high_certificate
+            .as_deref()
             .filter(|_| self.reports.len() >= quorum_size)
             .ok_or_else(Vec::new)?;
         let highest = high_certificate.statement.0;
         let list_uncommitted = |report: &ChainReport| {
-            (report.list_supported(highest).into_iter()).filter(|block| block.height > tip_height)
+            report
+                .list_supported(highest)
+                .into_iter()
+                .filter(|block| block.height > tip_height)
         };
         let find_block = |block: &BlockRef| {
-            (fetched.get_block(&block.digest))
+            fetched
+                .get_block(&block.digest)
                 .or_else(|| tree.get_node(&get_key(block))?.get_full_block())
         };
         let (mut missing, mut reports, mut oversized) = (Vec::new(), Vec::new(), Vec::new());
@@ -83,7 +89,9 @@ impl StartBuilder {
         ) else {
             return Err(missing);
         };
-        let mut kept = (start.reports.iter())
+        let mut kept = start
+            .reports
+            .iter()
             .map(|report| Vec::from_iter(list_uncommitted(report)))
             .find(|chain| chain.contains(&parent))
             .unwrap_or_default();
@@ -109,7 +117,10 @@ impl StartBuilder {
             self.is_previous_leader_faulty = true;
             return Err(missing);
         }
-        for full in (kept.iter()).filter_map(|block| fetched.remove_block(&block.digest)) {
+        for full in kept
+            .iter()
+            .filter_map(|block| fetched.remove_block(&block.digest))
+        {
             tree.replace_requests(full);
         }
         Ok(start)

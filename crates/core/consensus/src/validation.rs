@@ -77,7 +77,9 @@ pub fn check_calendar_order(
     let is_valid = find_min_calendar_time(parent).is_none_or(|min_time| {
         block.calendar_time >= min_time || min_time.duration_since(clock) > 2 * MAX_CLOCK_SKEW
     });
-    (is_valid.then_some(())).ok_or(InvalidBlock::CalendarOrder(block.calendar_time))
+    is_valid
+        .then_some(())
+        .ok_or(InvalidBlock::CalendarOrder(block.calendar_time))
 }
 
 /// Returns whether `block` may have fast votes. A later view may have to keep such a block whatever the

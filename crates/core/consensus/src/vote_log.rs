@@ -68,7 +68,8 @@ impl<S: Statement> VoteLog<S> {
     }
 
     fn list_votes(&self, statement: S) -> impl Iterator<Item = &Vote<S>> {
-        (self.votes_by_signer.iter())
+        self.votes_by_signer
+            .iter()
             .filter_map(move |votes| votes.get(find_statement(votes, &statement)?))
     }
 
@@ -108,13 +109,16 @@ impl<S: Statement> VoteLog<S> {
         let mut offenders = Vec::new();
         loop {
             let verified_count = self.list_verified(statement).count();
-            let mut batch: Vec<_> = (self.votes_by_signer.iter_mut())
+            let mut batch: Vec<_> = self
+                .votes_by_signer
+                .iter_mut()
                 .filter_map(|votes| votes.get_mut(find_statement(votes, &statement)?))
                 .filter(|vote| !vote.is_verified())
                 .take(signature_count.saturating_sub(verified_count))
                 .collect();
             Vote::verify_batch(&mut batch, &self.committee);
-            let invalid_votes: Vec<Signed<S>> = (batch.into_iter())
+            let invalid_votes: Vec<Signed<S>> = batch
+                .into_iter()
                 .filter_map(|vote| (!vote.is_verified()).then_some(**vote))
                 .collect();
             if invalid_votes.is_empty() {

@@ -91,7 +91,9 @@ impl WalQueue {
 
     /// Like [`Self::get_sync_time`], without the effect of earlier syncs.
     pub(crate) fn get_last_sync_time(&self, now: Duration) -> Duration {
-        (self.last_sync_time.min(self.sync_time)).max(self.get_sync_age(now))
+        self.last_sync_time
+            .min(self.sync_time)
+            .max(self.get_sync_age(now))
     }
 
     /// Panics unless `unsynced_bytes` covers the blocks of the next append.

@@ -219,20 +219,20 @@ fn measure_rebuild(
     history: MemoryHistory,
     record_count: u64,
 ) {
-    let pieces: Vec<(u64, Vec<u8>)> = (history
+    let pieces: Vec<(u64, Vec<u8>)> = history
         .blocks
-        .chunks((parameters.segment_record_count / BLOCK_SIZE) as usize))
-    .map(|blocks| {
-        (
-            blocks[0].0,
-            blocks
-                .iter()
-                .map(|block| &block.1[..])
-                .collect::<Vec<_>>()
-                .concat(),
-        )
-    })
-    .collect();
+        .chunks((parameters.segment_record_count / BLOCK_SIZE) as usize)
+        .map(|blocks| {
+            (
+                blocks[0].0,
+                blocks
+                    .iter()
+                    .map(|block| &block.1[..])
+                    .collect::<Vec<_>>()
+                    .concat(),
+            )
+        })
+        .collect();
     measure_activity_index(&pieces[0].1, parameters.segment_record_count);
     let pool = rayon::ThreadPoolBuilder::new().num_threads(options.thread_count);
     let (pool, start) = (pool.build().unwrap(), Instant::now());

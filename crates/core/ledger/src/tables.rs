@@ -145,7 +145,9 @@ impl Tables {
 
     /// Returns every account and its bank, in the order of opening.
     pub fn iterate_accounts(&self) -> impl Iterator<Item = (BankId, AccountState)> {
-        (self.accounts.iterate_rows()).map(|(_, row)| (BankId(row.bank_id), row.build_state()))
+        self.accounts
+            .iterate_rows()
+            .map(|(_, row)| (BankId(row.bank_id), row.build_state()))
     }
 
     /// Adds up the rows of each currency, for an audit.
@@ -188,7 +190,9 @@ impl Tables {
     }
 
     pub(crate) fn find_issuance(&self, currency: Currency) -> Option<(u32, &IssuanceRow)> {
-        (self.issuance.iterate_rows()).find(|(_, row)| row.currency == currency.to_bytes())
+        self.issuance
+            .iterate_rows()
+            .find(|(_, row)| row.currency == currency.to_bytes())
     }
 
     #[inline]

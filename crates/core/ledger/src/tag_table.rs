@@ -58,7 +58,12 @@ impl<const BUCKET_SIZE: usize> Bucket<BUCKET_SIZE> {
                 .simd_eq(u32x4::splat(tag))
                 .to_bitmask()
         };
-        (self.tags.as_chunks().0.iter().rev()).fold(0, |mask, tags| mask << 4 | match_lanes(tags))
+        self.tags
+            .as_chunks()
+            .0
+            .iter()
+            .rev()
+            .fold(0, |mask, tags| mask << 4 | match_lanes(tags))
     }
 
     #[inline]
@@ -142,18 +147,21 @@ where
         };
         let max_bucket_count = (MAX_SLOT_COUNT / shard_count) as usize / BUCKET_SIZE;
         let arrays = Array::create_arrays(shard_count as usize, max_bucket_count);
-        (arrays.into_iter().zip(INITIAL_FILLS.cycle())).map(move |(buckets, initial_fill)| {
-            let mut shard = Self {
-                buckets,
-                free_count: 0,
-                max_spare_count: (MAX_SPARE_COUNT / shard_count) as u32,
-                max_reserve_count: max_reserve_count as u32,
-                initial_fill,
-                rebuild_count: 0,
-            };
-            shard.reset_capacity((entry_count / shard_count) as usize, 0);
-            shard
-        })
+        arrays
+            .into_iter()
+            .zip(INITIAL_FILLS.cycle())
+            .map(move |(buckets, initial_fill)| {
+                let mut shard = Self {
+                    buckets,
+                    free_count: 0,
+                    max_spare_count: (MAX_SPARE_COUNT / shard_count) as u32,
+                    max_reserve_count: max_reserve_count as u32,
+                    initial_fill,
+                    rebuild_count: 0,
+                };
+                shard.reset_capacity((entry_count / shard_count) as usize, 0);
+                shard
+            })
     }
 
     /// Empties the shard and sizes it for `entry_count` entries and `spare_count` further ones.

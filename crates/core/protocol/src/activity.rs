@@ -12,7 +12,7 @@ use crate::compact::{
     take_bytes,
 };
 use crate::record::MAX_RECORD_BYTES;
-use crate::{AccountId, AccountState, Amount, Record, ReplicaSet, Timestamp};
+use crate::{AccountId, AccountState, Amount, Record, ReplicaMask, Timestamp};
 
 /// The most entries in a page that is read. A page of a subscription is limited only in bytes.
 pub const MAX_PAGE_ENTRIES: u32 = 4000;
@@ -60,7 +60,7 @@ pub enum ActivityQuery {
         duration_us: u64,
         /// The replicas that send the same pages in batches, at most [`HEARTBEAT_INTERVAL_US`] late.
         /// The last page of a batch is not delayed. The other replicas send each page immediately.
-        standby_replicas: ReplicaSet,
+        standby_replicas: ReplicaMask,
     },
     /// Gets the [`Receipt`](crate::Receipt) of a record that the bank may see; otherwise `not_found`.
     ///

@@ -65,8 +65,12 @@ impl DeliveryWindow {
     /// does not change with time alone.
     pub fn count_free_bytes(&self, min_bytes: usize, target_delay: Duration) -> usize {
         let end = self.deliveries.back().map_or(Duration::ZERO, |last| last.0);
-        let index = (self.deliveries).partition_point(|&(time, _)| time + target_delay < end);
-        let recent_bytes = (self.deliveries.get(index))
+        let index = self
+            .deliveries
+            .partition_point(|&(time, _)| time + target_delay < end);
+        let recent_bytes = self
+            .deliveries
+            .get(index)
             .map_or(0, |(_, earlier_bytes)| self.delivered_bytes - earlier_bytes);
         (min_bytes + recent_bytes as usize).saturating_sub(self.count_in_flight_bytes())
     }

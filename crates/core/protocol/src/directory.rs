@@ -55,7 +55,10 @@ impl FromStr for Bic {
             ""
         };
         let bytes = (text.to_ascii_uppercase() + branch).into_bytes().try_into();
-        (bytes.ok().and_then(Self::from_bytes)).ok_or_else(|| BicError(text.into()))
+        bytes
+            .ok()
+            .and_then(Self::from_bytes)
+            .ok_or_else(|| BicError(text.into()))
     }
 }
 

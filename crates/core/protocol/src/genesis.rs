@@ -85,7 +85,8 @@ pub struct Genesis {
 
 /// Writes nothing for `None`, so that a version 1 file keeps its fingerprint.
 fn serialize_if_present(text: &Option<String>, writer: &mut impl io::Write) -> io::Result<()> {
-    (text.iter()).try_for_each(|text| BorshSerialize::serialize(text, writer))
+    text.iter()
+        .try_for_each(|text| BorshSerialize::serialize(text, writer))
 }
 
 /// Why a genesis file cannot be used.
@@ -238,7 +239,9 @@ impl Genesis {
                 if key.has_small_order() {
                     return Err(GenesisError::WeakKey(key));
                 }
-                (keys.insert(key).then_some(())).ok_or(GenesisError::DuplicateKey(key))
+                keys.insert(key)
+                    .then_some(())
+                    .ok_or(GenesisError::DuplicateKey(key))
             })
     }
 

@@ -28,7 +28,7 @@ pub mod parameters;
 pub mod peer_message;
 pub mod receipt;
 pub mod record;
-mod replica_set;
+mod replica_mask;
 pub mod request;
 pub mod route;
 pub mod state_summary;
@@ -66,7 +66,7 @@ pub use receipt::{Receipt, ReceiptError};
 pub use record::{
     Event, Movement, Posting, Record, RecordedWrite, ReleaseReason, RepeatEvent, WriteEvent,
 };
-pub use replica_set::ReplicaSet;
+pub use replica_mask::ReplicaMask;
 pub use request::{AuthenticatedRequest, InlineRequests, Request, RequestHeader, VerifiedRequest};
 pub use route::Route;
 pub use state_summary::{ImageRef, StateSummary};

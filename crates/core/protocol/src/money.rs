@@ -52,7 +52,10 @@ impl Currency {
     /// Returns the currency with the code `bytes`, if they are capital ASCII letters.
     #[inline]
     pub fn from_bytes(bytes: [u8; 3]) -> Option<Self> {
-        (bytes.iter().all(u8::is_ascii_uppercase)).then_some(Self(bytes))
+        bytes
+            .iter()
+            .all(u8::is_ascii_uppercase)
+            .then_some(Self(bytes))
     }
 
     /// Returns the three letters.
@@ -155,10 +158,14 @@ impl Amount {
             return Err(MoneyError::Precision { text, currency });
         }
         let sign = if text.starts_with('-') { -1 } else { 1 };
-        (whole.bytes().chain(fraction.bytes()))
+        whole
+            .bytes()
+            .chain(fraction.bytes())
             .chain(std::iter::repeat_n(b'0', decimal_places - fraction.len()))
             .try_fold(0_i64, |value, digit| {
-                (value.checked_mul(10)?).checked_add(sign * i64::from(digit - b'0'))
+                value
+                    .checked_mul(10)?
+                    .checked_add(sign * i64::from(digit - b'0'))
             })
             .map(Self)
             .ok_or_else(|| MoneyError::Range(text.to_owned()))

@@ -187,16 +187,19 @@ pub struct LatestCertificates {
 impl LatestCertificates {
     /// Drops each certificate whose block does not satisfy `should_keep`.
     pub fn retain_blocks(&mut self, should_keep: impl Fn(&BlockRef) -> bool) {
-        (self.commit).take_if(|commit| !should_keep(&commit.statement.0));
-        (self.fast).take_if(|fast| !should_keep(&fast.statement.0));
-        (self.stable).take_if(|stable| !should_keep(&stable.statement.block));
+        self.commit
+            .take_if(|commit| !should_keep(&commit.statement.0));
+        self.fast.take_if(|fast| !should_keep(&fast.statement.0));
+        self.stable
+            .take_if(|stable| !should_keep(&stable.statement.block));
     }
 
     fn list_votes(&self) -> impl Iterator<Item = SignedStatement> {
         let commits = self.commit.iter().flat_map(Certificate::list_votes);
         let checkpoints = self.stable.iter().flat_map(Certificate::list_votes);
         let fast_votes = self.fast.iter().flat_map(Certificate::list_votes);
-        (commits.map(Into::into))
+        commits
+            .map(Into::into)
             .chain(fast_votes.map(Into::into))
             .chain(checkpoints.map(Into::into))
     }

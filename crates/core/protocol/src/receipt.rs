@@ -74,7 +74,10 @@ impl Receipt {
         };
         if self.record_index >= summary.record_count
             || self.path.siblings.len() != compute_height(segment_size) + upper_height
-            || (self.path).compute_ancestor(hash_leaf(&self.record), self.record_index) != root
+            || self
+                .path
+                .compute_ancestor(hash_leaf(&self.record), self.record_index)
+                != root
         {
             return Err(ReceiptError::Path(self.record_index));
         }

@@ -117,20 +117,28 @@ impl ArchiveStatus {
 
     /// Returns whether segment `number` is a gap.
     pub fn is_missing(&self, number: u64) -> bool {
-        (self.missing_segments.iter()).any(|range| range.contains(&number))
+        self.missing_segments
+            .iter()
+            .any(|range| range.contains(&number))
     }
 
     /// Returns whether segment `number` is stored and not known to be damaged.
     pub fn has_segment(&self, number: u64) -> bool {
         number < self.segment_count
-            && (self.stored_segments.iter()).any(|range| range.contains(&number))
+            && self
+                .stored_segments
+                .iter()
+                .any(|range| range.contains(&number))
             && !self.is_missing(number)
     }
 
     /// Returns whether segment `number` is stored and known to be intact.
     pub fn has_verified_segment(&self, number: u64) -> bool {
         self.has_segment(number)
-            && (self.verified_segments.iter()).any(|range| range.contains(&number))
+            && self
+                .verified_segments
+                .iter()
+                .any(|range| range.contains(&number))
     }
 }
 

@@ -45,7 +45,10 @@ impl FastChain {
     /// Returns those of [`Self::list_blocks`] that descend from `ancestor`, if that is among them.
     pub fn list_descendants(&self, high_block: BlockRef, ancestor: BlockRef) -> Vec<BlockRef> {
         let blocks = self.list_blocks(high_block);
-        (blocks.skip_while(|block| *block != ancestor).skip(1)).collect()
+        blocks
+            .skip_while(|block| *block != ancestor)
+            .skip(1)
+            .collect()
     }
 
     /// Checks the length, and that the leader has signed the last block unless it is the chain's `owner`.
@@ -88,13 +91,15 @@ pub struct ChainReport {
 impl ChainReport {
     /// Returns the blocks that the report supports, given the highest certified block.
     pub fn list_supported(&self, highest: BlockRef) -> Vec<BlockRef> {
-        (self.chain).list_descendants(self.report.statement.high_block, highest)
+        self.chain
+            .list_descendants(self.report.statement.high_block, highest)
     }
 
     /// Verifies the chain, but not the signature of the report.
     fn verify_chain(&self, committee: &Committee) -> Result<(), CertificateError> {
         let (statement, signer) = (self.report.statement, self.report.signer);
-        (self.chain).verify_signature(statement.high_block, signer, committee)?;
+        self.chain
+            .verify_signature(statement.high_block, signer, committee)?;
         let is_named =
             self.chain.get_last_block(statement.high_block).digest == statement.last_digest;
         is_named
@@ -118,7 +123,10 @@ impl ReportMessage {
         let report = self.chain_report.report;
         check_high_certificate(&report.statement, &self.high_certificate)?;
         self.chain_report.verify_chain(committee)?;
-        (report.verify_signature(committee).then_some(())).ok_or(CertificateError::Signature)
+        report
+            .verify_signature(committee)
+            .then_some(())
+            .ok_or(CertificateError::Signature)
     }
 }
 
@@ -163,7 +171,8 @@ impl ViewStart {
             committee.get_fault_limit(),
         );
         let chains = Vec::from_iter(
-            (self.reports.iter())
+            self.reports
+                .iter()
                 .map(|report| (report.report.signer, report.list_supported(highest))),
         );
         let longest = chains
@@ -177,7 +186,7 @@ impl ViewStart {
         }
         let find_highest = |min_count: usize, excluded: Option<ReplicaIndex>| {
             let is_supported = |&(index, block): &(usize, &BlockRef)| {
-                let supporters = (chains.iter()).filter(|(signer, chain)| {
+                let supporters = chains.iter().filter(|(signer, chain)| {
                     Some(*signer) != excluded && chain.get(index) == Some(block)
                 });
                 supporters.count() >= min_count
@@ -185,7 +194,9 @@ impl ViewStart {
             let blocks = chains
                 .iter()
                 .flat_map(|(_, chain)| chain.iter().enumerate());
-            (blocks.filter(is_supported).max_by_key(|&(index, _)| index))
+            blocks
+                .filter(is_supported)
+                .max_by_key(|&(index, _)| index)
                 .map_or(highest, |(_, block)| *block)
         };
         let min_count = fault_limit + usize::from(is_forked);

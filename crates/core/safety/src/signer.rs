@@ -136,13 +136,24 @@ impl Signer {
             let reset_number = record.get_view().get_reset_number();
             let is_current = |block: BlockRef| block.view.get_reset_number() >= reset_number;
             let statements = [
-                (record.last_prepare.filter(|vote| is_current(vote.0))).map(Withheld::Prepare),
-                (record.last_commit.filter(|vote| is_current(vote.0))).map(Withheld::Commit),
-                (record.last_fast_vote.filter(|vote| is_current(vote.0))).map(Withheld::FastVote),
+                record
+                    .last_prepare
+                    .filter(|vote| is_current(vote.0))
+                    .map(Withheld::Prepare),
+                record
+                    .last_commit
+                    .filter(|vote| is_current(vote.0))
+                    .map(Withheld::Commit),
+                record
+                    .last_fast_vote
+                    .filter(|vote| is_current(vote.0))
+                    .map(Withheld::FastVote),
                 record.last_suspect.map(Withheld::Suspect),
                 self.build_report(),
                 self.build_timeout(),
-                (record.last_checkpoint.filter(|vote| is_current(vote.block)))
+                record
+                    .last_checkpoint
+                    .filter(|vote| is_current(vote.block))
                     .map(Withheld::Checkpoint),
             ];
             self.withheld.extend(statements.into_iter().flatten());

@@ -38,7 +38,9 @@ implement_proof!(
 
 impl<S: Statement> Proof for Signed<S> {
     fn verify_proof(&self, committee: &Committee) -> Result<(), CertificateError> {
-        (self.verify_signature(committee).then_some(())).ok_or(CertificateError::Signature)
+        self.verify_signature(committee)
+            .then_some(())
+            .ok_or(CertificateError::Signature)
     }
 }
 
@@ -65,7 +67,8 @@ impl<S: Statement> Verified<Certificate<S>> {
     where
         S: 'a,
     {
-        let signatures: BTreeMap<_, _> = (votes.into_iter())
+        let signatures: BTreeMap<_, _> = votes
+            .into_iter()
             .filter(|vote| vote.is_verified() && vote.statement == statement)
             .map(|vote| (vote.signer, vote.signature))
             .collect();

@@ -27,7 +27,8 @@ impl<S: Statement> Vote<S> {
 
     /// Verifies `votes` as one batch, and marks the valid ones.
     pub fn verify_batch(votes: &mut [&mut Self], committee: &Committee) {
-        let (claims, votes): (Vec<_>, Vec<_>) = (votes.iter_mut())
+        let (claims, votes): (Vec<_>, Vec<_>) = votes
+            .iter_mut()
             .filter_map(|vote| Some((vote.get_claim(committee)?, vote)))
             .unzip();
         for (vote, is_valid) in votes.into_iter().zip(verify_each(&claims)) {

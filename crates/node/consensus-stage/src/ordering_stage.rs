@@ -225,7 +225,11 @@ impl OrderingStage {
         self.consensus.complete_handshake(fence);
         // A state that was ready has met the requirement of an earlier handshake and has executed
         // every block since. The next certificate that it can match may need this replica's votes.
-        if !(self.feed.as_ref()).is_some_and(ExecutionFeed::may_skip_roots) {
+        if !self
+            .feed
+            .as_ref()
+            .is_some_and(ExecutionFeed::may_skip_roots)
+        {
             let stable = self.consensus.get_stable_certificate();
             self.required_position =
                 stable.map_or((0, 0), |stable| stable.statement.get_position());
@@ -310,7 +314,8 @@ impl OrderingStage {
             && self.announced_position < Some(stable.statement.get_position())
         {
             self.announced_position = Some(stable.statement.get_position());
-            (self.sync_stall).record_stable_checkpoint(stable.statement.number, now.monotonic);
+            self.sync_stall
+                .record_stable_checkpoint(stable.statement.number, now.monotonic);
             actions.push(OrderingAction::State(StateCommand::Stable(stable.clone())));
         }
         let mut fed_height = Height(0);
@@ -350,11 +355,14 @@ impl OrderingStage {
         let Some(feed) = self.feed.as_ref().filter(|_| self.handshake.is_complete()) else {
             return;
         };
-        let lag =
-            (self.consensus.get_commit_target_height()).count_since(feed.get_executed_height());
+        let lag = self
+            .consensus
+            .get_commit_target_height()
+            .count_since(feed.get_executed_height());
         let is_catching_up = lag > self.config.window_block_count
             && (!self.is_ready || self.consensus.find_impairment(now) == Some(Phase::CatchingUp));
-        (self.catch_up).record_lag(is_catching_up.then_some(lag), now.monotonic);
+        self.catch_up
+            .record_lag(is_catching_up.then_some(lag), now.monotonic);
     }
 
     fn update_readiness(&mut self, now: Now) {

@@ -122,7 +122,10 @@ fn get_position(block: BlockRef) -> ChainPosition {
 }
 
 fn get_max_position(entry: &LogEntry) -> ChainPosition {
-    let positions = (entry.blocks.iter()).map(|full| get_position(full.block.get_ref()));
+    let positions = entry
+        .blocks
+        .iter()
+        .map(|full| get_position(full.block.get_ref()));
     positions.max().unwrap_or_default()
 }
 

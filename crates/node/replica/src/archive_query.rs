@@ -98,7 +98,9 @@ impl PeerArchive {
         &self,
         request: ArchiveRequest,
     ) -> Result<T, ArchiveQueryError> {
-        let answer = (self.0).send_question(encode_value(&request), ANSWER_TIMEOUT)?;
+        let answer = self
+            .0
+            .send_question(encode_value(&request), ANSWER_TIMEOUT)?;
         Ok(decode_value(&answer)?)
     }
 }

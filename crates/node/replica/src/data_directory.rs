@@ -57,7 +57,9 @@ pub fn open_data_directory(
 fn restrict_archive(path: PathBuf) -> io::Result<()> {
     let (sender, receiver) = mpsc::channel();
     std::thread::Builder::new().spawn(move || sender.send(restrict_directory(&path)))?;
-    (receiver.recv_timeout(RESTRICTION_TIMEOUT)).map_err(|_| io::ErrorKind::TimedOut)?
+    receiver
+        .recv_timeout(RESTRICTION_TIMEOUT)
+        .map_err(|_| io::ErrorKind::TimedOut)?
 }
 
 /// Makes the data directory private. If root creates it, it belongs to the owner of the replica's key.

@@ -74,7 +74,9 @@ impl ArchiveInventory {
         Ok(Self {
             state_directory,
             expired_count,
-            archived: (archive_files.iter().filter_map(get_expired_number))
+            archived: archive_files
+                .iter()
+                .filter_map(get_expired_number)
                 .map(build_unit_range)
                 .collect(),
             expiring: state_files.iter().filter_map(get_expired_number).collect(),
@@ -109,7 +111,9 @@ impl ArchiveInventory {
     /// Returns the expired segments that have no file and were not pruned.
     pub fn find_gaps(&self) -> RangeSet<u64> {
         let mut gaps = self.find_absent_segments();
-        (self.pruned.iter()).for_each(|range| gaps.remove(range.clone()));
+        self.pruned
+            .iter()
+            .for_each(|range| gaps.remove(range.clone()));
         gaps
     }
 

@@ -109,7 +109,8 @@ pub fn read_certificate_file(
     opening: &Checkpoint,
 ) -> Result<Option<CertifiedState>, StateError> {
     let verify_claim = |claim: ClaimedState| {
-        (claim.verify_certificate(committee, opening))
+        claim
+            .verify_certificate(committee, opening)
             .ok_or_else(|| StateError::ForeignState(path.to_owned()))
     };
     ClaimedState::read_file(directory, path.to_owned())?
@@ -120,12 +121,16 @@ pub fn read_certificate_file(
 /// Returns the path that the checkpoint file has after a transfer has removed files of its state.
 /// No start loads it, but it still authenticates the archive.
 pub fn get_expired_checkpoint_path(state_path: &Path) -> PathBuf {
-    (state_path.join(StateFile::Checkpoint.get_name())).with_added_extension("expired")
+    state_path
+        .join(StateFile::Checkpoint.get_name())
+        .with_added_extension("expired")
 }
 
 /// Returns the path that the checkpoint file has after a view reset has given up its state.
 pub fn get_withdrawn_checkpoint_path(state_path: &Path) -> PathBuf {
-    (state_path.join(StateFile::Checkpoint.get_name())).with_added_extension("withdrawn")
+    state_path
+        .join(StateFile::Checkpoint.get_name())
+        .with_added_extension("withdrawn")
 }
 
 /// Removes the file at [`get_expired_checkpoint_path`] durably, if there is one.

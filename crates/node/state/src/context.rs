@@ -123,7 +123,10 @@ impl Context {
 
     /// Prepares the archive's directory, if there is one and its file system is available.
     pub fn prepare_archive(&self) -> Result<(), IoError> {
-        let result = (self.archive.as_ref()).map_or(Ok(()), Directory::prepare_directory);
+        let result = self
+            .archive
+            .as_ref()
+            .map_or(Ok(()), Directory::prepare_directory);
         self.tolerate_archive_removal(result).map(drop)
     }
 
@@ -137,7 +140,8 @@ impl Context {
     pub fn restore_certified(&self, state: Option<Arc<CertifiedState>>) {
         *self.certified.write() = state.filter(|state| {
             let count = self.geometry.get_segment_number(state.summary.record_count);
-            (self.history.get_sealed_roots(0..count as usize))
+            self.history
+                .get_sealed_roots(0..count as usize)
                 .is_some_and(|roots| compute_root(&roots) == state.summary.sealed_root)
         });
         let sealed_count = self.get_certified_segment_count();
@@ -145,7 +149,9 @@ impl Context {
             .remove_segments(|number| number >= sealed_count);
         self.history.set_sealed_roots(sealed_count as usize, &[]);
         *self.sealed_tree.write() = Arc::default();
-        (self.verified_archive_lengths.write()).retain(|&number, _| number < sealed_count);
+        self.verified_archive_lengths
+            .write()
+            .retain(|&number, _| number < sealed_count);
     }
 
     /// Returns the number of sealed segments in the newest certified state.
@@ -185,7 +191,9 @@ impl Context {
         let root = match record_count {
             0 => return None,
             count if count < self.geometry.get_segment_size() => summary.open_root,
-            _ => (self.history).get_sealed_roots(number as usize..number as usize + 1)?[0],
+            _ => self
+                .history
+                .get_sealed_roots(number as usize..number as usize + 1)?[0],
         };
         Some(SegmentTarget {
             number,

@@ -105,7 +105,9 @@ impl StateFile {
 
 /// Returns the version in the name of a segment or image. Derived files are rebuilt, not refused.
 fn parse_format_version(name: &str) -> Option<u32> {
-    let suffix = (name.strip_prefix("segment-")).or_else(|| name.strip_prefix("image-"))?;
+    let suffix = name
+        .strip_prefix("segment-")
+        .or_else(|| name.strip_prefix("image-"))?;
     suffix.split_once(".v")?.1.parse().ok()
 }
 
@@ -268,7 +270,9 @@ impl Directory {
         let sectors_length = buffer.len() - buffer.len() % SECTOR_SIZE;
         let (sectors, rest) = buffer.split_at_mut(sectors_length);
         let piece_size = self.io_size as usize;
-        for (piece, offset) in (sectors.chunks_mut(piece_size)).zip((offset..).step_by(piece_size))
+        for (piece, offset) in sectors
+            .chunks_mut(piece_size)
+            .zip((offset..).step_by(piece_size))
         {
             let _permit = IoPermit::acquire_bytes(piece.len());
             file.read_bulk_at(offset, piece)?;
@@ -335,8 +339,14 @@ impl Directory {
 
     /// Returns whether `file` can be hard-linked into `destination`, and leaves no link there.
     pub fn can_link_file(&self, file: StateFile, destination: &Self) -> Result<bool, IoError> {
-        let link_path = (destination.path.join("link-probe")).with_extension(TEMPORARY_EXTENSION);
-        match (self.file_system).create_hard_link(&self.get_path(file), &link_path) {
+        let link_path = destination
+            .path
+            .join("link-probe")
+            .with_extension(TEMPORARY_EXTENSION);
+        match self
+            .file_system
+            .create_hard_link(&self.get_path(file), &link_path)
+        {
             Err(error) if error.cause.kind() == ErrorKind::CrossesDevices => Ok(false),
             // An earlier probe has succeeded and was interrupted.
             Err(error) if error.cause.kind() != ErrorKind::AlreadyExists => Err(error),

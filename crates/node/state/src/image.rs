@@ -156,7 +156,11 @@ pub fn import_tables(
         let (next_batch, result) = run_both(
             is_parallel,
             || indexes.map(read_chunk).collect::<Option<_>>(),
-            || (batch.iter()).try_for_each(|(index, bytes)| importer.add_chunk(*index, bytes)),
+            || {
+                batch
+                    .iter()
+                    .try_for_each(|(index, bytes)| importer.add_chunk(*index, bytes))
+            },
         );
         batch = result.ok().and(next_batch)?;
     }
@@ -242,7 +246,9 @@ impl NewImage {
         let manifest = snapshot.get_manifest();
         let image = ImageRef {
             record_count: manifest.get_record_count(),
-            tables_root: (manifest.compute_root()).expect("a snapshot's manifest is consistent"),
+            tables_root: manifest
+                .compute_root()
+                .expect("a snapshot's manifest is consistent"),
         };
         Self { image, snapshot }
     }

@@ -200,7 +200,8 @@ impl StoredState {
 
     /// Returns the number of the oldest segment in the state. All earlier ones belong in an archive.
     pub fn get_first_stored_segment(&self) -> u64 {
-        (self.geometry).get_segment_number(self.get_summary().get_first_stored_index())
+        self.geometry
+            .get_segment_number(self.get_summary().get_first_stored_index())
     }
 
     /// Returns the number of segments that belong in an archive: all sealed ones of a removed state.
@@ -226,7 +227,9 @@ impl StoredState {
 
     /// Returns the number of segments, the open one included unless it is empty.
     fn get_segment_count(&self) -> u64 {
-        (self.get_summary().record_count).div_ceil(self.geometry.get_segment_size())
+        self.get_summary()
+            .record_count
+            .div_ceil(self.geometry.get_segment_size())
     }
 
     fn get_segment_target(&self, number: u64) -> SegmentTarget {
@@ -235,7 +238,10 @@ impl StoredState {
         SegmentTarget {
             number,
             record_count: indexes.end - indexes.start,
-            root: *(self.sealed_roots.get(number as usize)).unwrap_or(&summary.open_root),
+            root: *self
+                .sealed_roots
+                .get(number as usize)
+                .unwrap_or(&summary.open_root),
         }
     }
 

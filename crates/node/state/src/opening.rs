@@ -167,7 +167,8 @@ impl OpeningWriter {
         let first_retained_index = self.executor.get_tables().get_first_retained_index();
         let end_index = first_retained_index.min(self.writer.get_record_count());
         while self.first_segment < self.geometry.get_segment_number(end_index) {
-            (self.directory).remove_file(StateFile::Segment(self.first_segment))?;
+            self.directory
+                .remove_file(StateFile::Segment(self.first_segment))?;
             let span = Span::from_segment(0, self.first_segment);
             self.directory.remove_file(StateFile::Index(span))?;
             self.first_segment += 1;

@@ -69,12 +69,17 @@ impl Resources {
     /// Makes `state` the one that the next start loads. Its segments and an image must be synced.
     fn store_state(&mut self, state: &CertifiedState) -> Result<(), IoError> {
         let context = &self.context;
-        let sealed_count = (context.geometry).get_segment_number(state.summary.record_count);
+        let sealed_count = context
+            .geometry
+            .get_segment_number(state.summary.record_count);
         let get_roots = |start| {
-            let roots = (context.history).get_sealed_roots(start..sealed_count as usize);
+            let roots = context
+                .history
+                .get_sealed_roots(start..sealed_count as usize);
             roots.expect("certified states only move forward")
         };
-        (self.checkpoint_writer).write_state(&context.directory, &state.to_claim(), get_roots)?;
+        self.checkpoint_writer
+            .write_state(&context.directory, &state.to_claim(), get_roots)?;
         self.stored_summary = Some(state.summary);
         self.synced_segment_count = sealed_count;
         Ok(())
@@ -82,7 +87,7 @@ impl Resources {
 
     /// Returns whether the state that the checkpoint file names needs `file`.
     fn is_stored_file(&self, file: StateFile) -> bool {
-        (self.stored_summary)
+        self.stored_summary
             .is_some_and(|summary| !expiry::is_expired(&self.context, &summary, file))
     }
 

@@ -14,7 +14,9 @@ pub(crate) fn list_request_contents(committed: &CommittedBlock) -> Vec<RequestCo
             header,
             digest: request.get_digest(),
             payload: request.get_payload(),
-            should_reply: (committed.replier).is_some_and(|index| header.route.has_replier(index)),
+            should_reply: committed
+                .replier
+                .is_some_and(|index| header.route.has_replier(index)),
         }
     }))
 }
@@ -66,7 +68,9 @@ impl FeedStage {
 
     /// Returns the pages to send after the block of `input`.
     pub fn publish_block(&mut self, input: FeedInput) -> Vec<AddressedMessage> {
-        let pages = (self.0).publish_block(input.block, &input.records, input.replier);
+        let pages = self
+            .0
+            .publish_block(input.block, &input.records, input.replier);
         build_messages(pages, input.view)
     }
 }

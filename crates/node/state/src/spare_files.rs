@@ -49,7 +49,8 @@ impl SpareFiles {
         let spare_path = self.paths.lock().pop();
         if let Some(spare_path) = spare_path {
             let (file_system, path) = (&directory.file_system, directory.get_path(file));
-            let result = (file_system.rename_file(&spare_path, &path))
+            let result = file_system
+                .rename_file(&spare_path, &path)
                 .and_then(|()| file_system.open_file(&path, OpenMode::ReadWrite));
             // Another link belongs to a backup or another replica. A file may also be read-only.
             if let Ok(handle) = result

@@ -17,7 +17,8 @@ impl FastVotes {
     pub fn collect_chains(committee: &Committee, reports: &[Report], certified: BlockRef) -> Self {
         let (mut follower_chains, mut leader_chain) = (Vec::new(), Vec::new());
         for report in reports.iter().filter(|report| report.is_record_intact) {
-            let chain = (report.fast_chain)
+            let chain = report
+                .fast_chain
                 .list_descendants(report.high_certificate.statement.0, certified);
             match report.index == committee.get_leader(certified.view) {
                 true => leader_chain = chain,
@@ -41,7 +42,8 @@ impl FastVotes {
     ) -> BlockRef {
         loop {
             let index = block.height.count_since(self.certified.height) as usize;
-            let children = (self.list_chains())
+            let children = self
+                .list_chains()
                 .filter(|chain| block == self.certified || chain.contains(&block))
                 .filter_map(|chain| chain.get(index));
             match children.max_by_key(|child| (self.count_supporters(child), child.digest)) {
@@ -58,7 +60,7 @@ impl FastVotes {
         let is_forked = longest
             .is_some_and(|longest| self.list_chains().any(|chain| !longest.starts_with(chain)));
         let max_denial_count = self.fault_limit + usize::from(!is_forked);
-        (self.list_chains().flatten()).filter(move |block| {
+        self.list_chains().flatten().filter(move |block| {
             self.follower_chains.len() - self.count_supporters(block) <= max_denial_count
         })
     }

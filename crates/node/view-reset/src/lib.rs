@@ -94,7 +94,8 @@ impl StoppedReplica {
         created_at: Timestamp,
     ) -> Result<Report, ResetError> {
         let append = self.build_empty_entry();
-        (self.signer).record_report(nonce, self.wal.build_append(&append))?;
+        self.signer
+            .record_report(nonce, self.wal.build_append(&append))?;
         let record = self.signer.get_record();
         let stored_height = stored.as_ref().map(|stored| stored.statement.block.height);
         let mut blocks = self.entry.blocks;
@@ -116,12 +117,16 @@ impl StoppedReplica {
 
     /// Logs the blocks of `plan` and approves it. The replica can then never vote in an earlier view.
     pub fn approve_plan(mut self, plan: &Plan) -> Result<ResetApproval, ResetError> {
-        let nonce = (plan.report_nonces.get(&self.index))
+        let nonce = plan
+            .report_nonces
+            .get(&self.index)
             .ok_or(ResetError::MissingOwnReport(self.index))?;
         let logged_blocks = self.entry.blocks.iter();
         let logged: HashSet<_> = logged_blocks.map(|full| full.block.get_digest()).collect();
         let mut append = plan.entry.clone();
-        (append.blocks).retain(|full| !logged.contains(&full.block.get_digest()));
+        append
+            .blocks
+            .retain(|full| !logged.contains(&full.block.get_digest()));
         let log = self.wal.build_append(&append);
         Ok(self
             .signer
@@ -137,7 +142,8 @@ impl StoppedReplica {
         approvals: Vec<ResetApproval>,
         accepts_loss: bool,
     ) -> Result<View, ResetError> {
-        let confirmers: HashSet<_> = (approvals.iter())
+        let confirmers: HashSet<_> = approvals
+            .iter()
             .filter(|approval| approval.confirms_lossless_plan(&self.committee))
             .map(|approval| approval.signer)
             .collect();
@@ -152,7 +158,8 @@ impl StoppedReplica {
         let proof = ResetApproval::build_view_proof(block, &approvals);
         let proof = Verified::new(proof, &self.committee)?;
         let append = self.build_empty_entry();
-        (self.signer).apply_reset(&proof, self.wal.build_append(&append))?;
+        self.signer
+            .apply_reset(&proof, self.wal.build_append(&append))?;
         Ok(proof.get_opened_view())
     }
 

@@ -85,8 +85,9 @@ impl Plan {
             )
         };
         let stored = reports.iter().filter_map(|report| report.stored.as_ref());
-        let intact_checkpoint =
-            (stored.map(|stored| stored.statement)).max_by_key(Statement::get_position);
+        let intact_checkpoint = stored
+            .map(|stored| stored.statement)
+            .max_by_key(Statement::get_position);
         let intact_plan = derive_from(intact_checkpoint);
         let inventories = Vec::from_iter(reports.iter().map(|report| &report.inventory));
         let get_position = |checkpoint: Option<Checkpoint>| checkpoint.map(|c| c.get_position());
@@ -118,7 +119,9 @@ impl Plan {
         let checkpoint = checkpoint.ok_or(PlanError::NoState)?;
         let locks = Vec::from_iter(reports.iter().flat_map(list_locks));
         let view_proofs = reports.iter().flat_map(|report| &report.view_proof);
-        let last_view = (locks.iter().map(|block| block.view))
+        let last_view = locks
+            .iter()
+            .map(|block| block.view)
             .chain(view_proofs.map(|proof| proof.get_opened_view()))
             .fold(View(0), View::max);
         let reset_view = choose_reset_view(last_view, reset_number)?;
@@ -138,11 +141,11 @@ impl Plan {
         });
         let valid_blocks = tree.list_valid_descendants(attested, last_view, clock);
         let voted = fast_votes.follow_branch(attested, |block, _| valid_blocks.contains(block));
-        let last_block = (tree
+        let last_block = tree
             .list_valid_descendants(voted, last_view, clock)
-            .into_iter())
-        .max_by_key(|block| (block.get_slot(), block.digest))
-        .unwrap_or(voted);
+            .into_iter()
+            .max_by_key(|block| (block.get_slot(), block.digest))
+            .unwrap_or(voted);
 
         let last_context = tree.get_context(&last_block.digest);
         let reset = build_reset_block(reset_view, last_block, &last_context);
@@ -151,11 +154,15 @@ impl Plan {
             *block == checkpoint.block || blocks.iter().any(|full| full.block.get_ref() == *block)
         };
         let certificates = select_certificates(reports, is_kept);
-        let dropped_height = (reports.iter().flat_map(list_committed_blocks))
+        let dropped_height = reports
+            .iter()
+            .flat_map(list_committed_blocks)
             .filter(|block| block.get_slot() > checkpoint.block.get_slot() && !is_kept(block))
             .map(|block| block.height)
             .max();
-        let last_timestamp = (reports.iter().flat_map(list_committed_blocks))
+        let last_timestamp = reports
+            .iter()
+            .flat_map(list_committed_blocks)
             .filter(is_kept)
             .map(|block| tree.get_context(&block.digest).timestamp)
             .fold(checkpoint.timestamp, Timestamp::max);
@@ -227,7 +234,8 @@ fn check_report_times(
 
 fn choose_reset_view(last_view: View, reset_number: Option<u32>) -> Result<View, PlanError> {
     let last_number = last_view.get_reset_number();
-    (reset_number.or_else(|| u32::try_from(last_number + 1).ok()))
+    reset_number
+        .or_else(|| u32::try_from(last_number + 1).ok())
         .map(View::for_reset)
         .filter(|view| *view > last_view)
         .ok_or(PlanError::ResetNumber(last_number))
@@ -252,7 +260,8 @@ fn list_locks(report: &Report) -> impl Iterator<Item = BlockRef> {
         .view_proof
         .iter()
         .map(|proof| &proof.high_certificate);
-    (certificates.chain([&report.high_certificate]))
+    certificates
+        .chain([&report.high_certificate])
         .map(|certificate| certificate.statement.0)
         .chain(list_committed_blocks(report))
 }
@@ -279,14 +288,18 @@ fn select_certificates(
         .flat_map(|report| &report.certificates.commit);
     let stable = reports.iter().flat_map(Report::list_stable_certificates);
     LatestCertificates {
-        commit: (commits.filter(|commit| is_kept(&commit.statement.0)))
+        commit: commits
+            .filter(|commit| is_kept(&commit.statement.0))
             .max_by_key(|commit| commit.statement.0.height)
             .cloned(),
-        fast: (reports.iter().flat_map(|report| &report.certificates.fast))
+        fast: reports
+            .iter()
+            .flat_map(|report| &report.certificates.fast)
             .filter(|fast| is_kept(&fast.statement.0))
             .max_by_key(|fast| fast.statement.0.height)
             .cloned(),
-        stable: (stable.filter(|stable| is_kept(&stable.statement.block)))
+        stable: stable
+            .filter(|stable| is_kept(&stable.statement.block))
             .max_by_key(|stable| stable.statement.number)
             .cloned(),
     }

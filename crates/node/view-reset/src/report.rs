@@ -68,7 +68,9 @@ impl Report {
 
     /// Returns whether the logged blocks lead from `start` to `end`, or the two are the same block.
     pub fn has_chain(&self, start: BlockRef, end: BlockRef) -> bool {
-        let parents: HashMap<_, _> = (self.blocks.iter())
+        let parents: HashMap<_, _> = self
+            .blocks
+            .iter()
             .map(|full| (full.block.get_digest(), full.block.parent_digest))
             .collect();
         std::iter::successors(Some(end.digest), |digest| parents.get(digest).copied())
@@ -81,7 +83,8 @@ impl Report {
         genesis: &Genesis,
         committee: &Committee,
     ) -> Result<Self, ReportError> {
-        let (version, body) = (contents.strip_prefix(DOMAIN.as_bytes()))
+        let (version, body) = contents
+            .strip_prefix(DOMAIN.as_bytes())
             .and_then(<[u8]>::split_first_chunk)
             .ok_or(ReportError::Malformed)?;
         let version = u32::from_le_bytes(*version);
@@ -105,22 +108,32 @@ impl Report {
 
     /// Returns the certificates of checkpoints.
     pub(crate) fn list_stable_certificates(&self) -> impl Iterator<Item = &StableCertificate> {
-        (self.stored.iter().chain(&self.certificates.stable))
+        self.stored
+            .iter()
+            .chain(&self.certificates.stable)
             .chain(self.inventory.get_certificate())
     }
 
     fn verify_certificates(&self, committee: &Committee) -> Result<(), CertificateError> {
         self.high_certificate.verify_or_genesis(committee)?;
-        (self.view_proof.iter()).try_for_each(|proof| proof.verify_signatures(committee))?;
-        (self.certificates.commit.iter())
+        self.view_proof
+            .iter()
+            .try_for_each(|proof| proof.verify_signatures(committee))?;
+        self.certificates
+            .commit
+            .iter()
             .try_for_each(|commit| commit.verify_signatures(committee))?;
-        (self.certificates.fast.iter()).try_for_each(|fast| fast.verify_signatures(committee))?;
-        (self.fast_chain).verify_signature(
+        self.certificates
+            .fast
+            .iter()
+            .try_for_each(|fast| fast.verify_signatures(committee))?;
+        self.fast_chain.verify_signature(
             self.high_certificate.statement.0,
             self.index,
             committee,
         )?;
-        (self.list_stable_certificates()).try_for_each(|stable| stable.verify_signatures(committee))
+        self.list_stable_certificates()
+            .try_for_each(|stable| stable.verify_signatures(committee))
     }
 
     fn build_message(&self, committee: &Committee) -> Message {

@@ -29,7 +29,8 @@ impl<'a> ReportedTree<'a> {
         reports: &'a [Report],
     ) -> Self {
         let mut blocks = reports.iter().flat_map(|report| &report.blocks);
-        let checkpoint_context = (blocks.find(|full| full.block.get_ref() == checkpoint.block))
+        let checkpoint_context = blocks
+            .find(|full| full.block.get_ref() == checkpoint.block)
             .map_or(build_checkpoint_context(checkpoint.timestamp), |full| {
                 full.block.get_context()
             });
@@ -100,7 +101,10 @@ impl<'a> ReportedTree<'a> {
                 && block.rules >= parent.rules
                 && block.timestamp.duration_since(max_timestamp) <= MAX_CLOCK_SKEW
                 && block.calendar_time.duration_since(max_calendar_time) <= MAX_CLOCK_SKEW
-                && (parent.timestamp.min(clock)).duration_since(block.calendar_time)
+                && parent
+                    .timestamp
+                    .min(clock)
+                    .duration_since(block.calendar_time)
                     <= MAX_CLOCK_SKEW
                 && check_calendar_order(block, &parent, clock).is_ok()
                 && self.has_valid_signatures(full)

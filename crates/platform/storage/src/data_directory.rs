@@ -172,7 +172,10 @@ impl DataDirectory {
     ) -> Result<bool, IoError> {
         // The marker is written before the version is raised, so it is read second.
         Ok(has_version_1(file_system, path)?
-            || (file_system.list_directory(path)?.iter()).any(|name| name == UPGRADE_MARKER_NAME))
+            || file_system
+                .list_directory(path)?
+                .iter()
+                .any(|name| name == UPGRADE_MARKER_NAME))
     }
 
     /// Notes that the data directory `path` has a list of its pruned segments, which version 1 lacks.

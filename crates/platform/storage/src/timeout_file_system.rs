@@ -48,7 +48,8 @@ impl TimeoutFileSystem {
             return call(&*self.inner, path);
         }
         let inner = Arc::clone(&self.inner);
-        (self.pool).run_call(operation, path, move |path| call(&*inner, path))
+        self.pool
+            .run_call(operation, path, move |path| call(&*inner, path))
     }
 }
 
@@ -134,7 +135,8 @@ impl TimeoutFile {
         call: impl FnOnce(&dyn File) -> Result<T, IoError> + Send + 'static,
     ) -> Result<T, IoError> {
         let inner = self.inner.clone().expect("the file is open");
-        (self.pool).run_call(operation, &self.path, move |_| call(&*inner))
+        self.pool
+            .run_call(operation, &self.path, move |_| call(&*inner))
     }
 
     fn read_copy(

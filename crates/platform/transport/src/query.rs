@@ -38,8 +38,9 @@ pub fn query_each(
     query_loop.handle.send_command(question.to_vec());
     let mut answers = BTreeMap::new();
     while answers.len() < target_count
-        && let Ok((index, answer)) =
-            (query_loop.answers).recv_timeout(deadline.saturating_duration_since(Instant::now()))
+        && let Ok((index, answer)) = query_loop
+            .answers
+            .recv_timeout(deadline.saturating_duration_since(Instant::now()))
     {
         answers.entry(index).or_insert(answer);
     }
@@ -83,7 +84,10 @@ impl QueryLoop {
         let event_loop = EventLoop::new(&Dialer::start_threads(1)?)?;
         let handler = QueryHandler {
             targets: Vec::from_iter(
-                (targets.into_iter().zip(0..)).map(|(options, tag)| DialOptions { tag, ..options }),
+                targets
+                    .into_iter()
+                    .zip(0..)
+                    .map(|(options, tag)| DialOptions { tag, ..options }),
             ),
             first_asked_at: None,
             is_answer_due: BTreeMap::new(),

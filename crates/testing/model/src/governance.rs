@@ -115,11 +115,10 @@ impl Books {
     }
 
     fn get_member_mut(&mut self, bank_id: BankId) -> Verdict<&mut Bank> {
-        (self
-            .banks
+        self.banks
             .get_mut(&bank_id)
-            .filter(|_| bank_id != BankId::OPERATORS))
-        .ok_or(UnknownBank)
+            .filter(|_| bank_id != BankId::OPERATORS)
+            .ok_or(UnknownBank)
     }
 
     fn get_governed_account(
@@ -147,7 +146,8 @@ impl Books {
                 .get_own_account(entry.bank_id, account_id)
                 .or(Err(UnknownAccount))?;
             require_condition(!account.is_closed, AccountClosed)?;
-            (self.get_bank_mut(entry.bank_id).settlement_accounts)
+            self.get_bank_mut(entry.bank_id)
+                .settlement_accounts
                 .insert(account.currency, account_id);
         }
         Ok(())

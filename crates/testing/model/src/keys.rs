@@ -84,7 +84,9 @@ impl Books {
                 .iter()
                 .any(|key| key.public_key == public_key && !key.is_ended)
         };
-        let (&bank_id, _) = (self.banks.iter())
+        let (&bank_id, _) = self
+            .banks
+            .iter()
             .find(|(id, bank)| **id != BankId::OPERATORS && has_key(bank))
             .ok_or(UnknownKey)?;
         self.revoke_first_ended_keys(bank_id);

@@ -36,9 +36,11 @@ impl Movements {
         let movements = self.0.get(&id).map_or(&[][..], Vec::as_slice);
         let find_index = |time| movements.partition_point(|movement| movement.0 < time);
         let compute_balance = |index: usize| {
-            (movements[index..].iter()).fold(account.balance.0, |balance, movement| {
-                balance.wrapping_sub(movement.1)
-            })
+            movements[index..]
+                .iter()
+                .fold(account.balance.0, |balance, movement| {
+                    balance.wrapping_sub(movement.1)
+                })
         };
         let end = to.map_or(movements.len(), find_index);
         require_equal(&actual.closing_balance.0, &compute_balance(end))?;
@@ -107,7 +109,9 @@ impl Model {
         query: ActivityQuery,
         actual: &Outcome,
     ) -> Result<(), String> {
-        let account = (query.get_account_id()).map(|id| self.books.get_own_account(bank_id, id));
+        let account = query
+            .get_account_id()
+            .map(|id| self.books.get_own_account(bank_id, id));
         let account = match account.transpose() {
             Ok(account) => account,
             Err(result) => return require_equal(actual, &Outcome::new(result, self.sequence)),
@@ -123,10 +127,10 @@ impl Model {
             (ActivityQuery::FindRange { .. }, _, Detail::Range(range)) => {
                 require_equal(&range.account, &account)
             }
-            (ActivityQuery::ReadWrites { .. }, _, Detail::Page(page)) => {
-                (page.entries.iterate_records())
-                    .try_for_each(|(_, record)| require_equal(&record.get_sender(), &Some(bank_id)))
-            }
+            (ActivityQuery::ReadWrites { .. }, _, Detail::Page(page)) => page
+                .entries
+                .iterate_records()
+                .try_for_each(|(_, record)| require_equal(&record.get_sender(), &Some(bank_id))),
             (_, None, Detail::Page(page)) => {
                 let is_visible = page
                     .entries

@@ -70,7 +70,9 @@ impl Model {
             write.is_some() || !self.is_unindexed,
             ResultCode::IndexBehind,
         )?;
-        let is_new = (self.horizons.get(&bank_id))
+        let is_new = self
+            .horizons
+            .get(&bank_id)
             .is_none_or(|&horizon| created_at > Some(horizon))
             && (self.books.rules == RulesVersion::V1
                 || created_at.is_none_or(|time| time >= self.get_min_created_at()));
@@ -89,8 +91,10 @@ impl Model {
     pub(crate) fn execute_write(&mut self, header: &RequestHeader, write: &Write<'_>) -> Outcome {
         let mut created_at = write.created_at;
         if matches!(write.command, Command::Govern(_)) && self.books.rules >= RulesVersion::V3 {
-            let id_time =
-                (write.id.get_created_at()).filter(|&time| time >= self.get_min_created_at());
+            let id_time = write
+                .id
+                .get_created_at()
+                .filter(|&time| time >= self.get_min_created_at());
             created_at = created_at.min(id_time.unwrap_or(created_at));
         }
         let verdict = match self.find_write(header.bank_id, write.id, Some(created_at)) {
@@ -113,7 +117,9 @@ impl Model {
                 self.books
                     .check_approvals(self.cluster_id, write, governance)?;
             }
-            (self.writes.entry(key)).and_modify(|first| first.max_created_at = created_at);
+            self.writes
+                .entry(key)
+                .and_modify(|first| first.max_created_at = created_at);
         }
         let first = self.require_outcome(&self.writes[&key])?;
         let mut outcome = Outcome::new(first.result, first.sequence);

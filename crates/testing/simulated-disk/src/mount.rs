@@ -173,7 +173,8 @@ impl FileSystem for Mount {
     fn create_hard_link(&self, source: &Path, destination: &Path) -> Result<(), IoError> {
         self.change_disk(IoOperation::CreateHardLink, destination, |state| {
             let [source_volume, destination_volume] = [source, destination].map(|path| {
-                (path.parent()).filter(|&parent| state.reported_free_space.contains_key(parent))
+                path.parent()
+                    .filter(|&parent| state.reported_free_space.contains_key(parent))
             });
             if source_volume != destination_volume {
                 return Err(ErrorKind::CrossesDevices.into());

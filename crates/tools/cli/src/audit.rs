@@ -94,7 +94,9 @@ pub fn run_audit(arguments: &AuditArguments, output: &Output) -> Result<()> {
         restrict_store(path);
     }
     restrict_backup(&files);
-    let mut opening_tables = (arguments.accounts_file.as_ref())
+    let mut opening_tables = arguments
+        .accounts_file
+        .as_ref()
         .map(|path| {
             build_opening_tables(
                 &files.genesis,

@@ -79,12 +79,14 @@ fn create_backup(replica: &ReplicaFiles, backup: &ReplicaFiles) -> Result<Checkp
         directory.display()
     );
     ensure_separate_backup(backup, replica)?;
-    let _lock = (OsFileSystem.lock_file(&directory.join(LOCK_NAME))).with_context(|| {
-        format!(
-            "another process may be writing the backup {}",
-            directory.display()
-        )
-    })?;
+    let _lock = OsFileSystem
+        .lock_file(&directory.join(LOCK_NAME))
+        .with_context(|| {
+            format!(
+                "another process may be writing the backup {}",
+                directory.display()
+            )
+        })?;
     restrict_backup(backup);
     copy_state(replica, |state, report_progress| {
         state.write_backup(&backup.get_state_path(), report_progress)
@@ -112,7 +114,9 @@ fn ensure_separate_backup(backup: &ReplicaFiles, replica: &ReplicaFiles) -> Resu
         ensure_outside(&path, &replica.get_state_path())?;
         let archive_path = replica.get_archive_path();
         // The backup responds, so it is not inside an archive that does not.
-        let probe = (replica.build_timeout_file_system()).get_free_space(&archive_path);
+        let probe = replica
+            .build_timeout_file_system()
+            .get_free_space(&archive_path);
         if !probe.is_err_and(|error| error.is_unreachable()) {
             ensure_outside(&path, &archive_path)?;
         }

@@ -61,12 +61,13 @@ pub fn run_gateway(arguments: GatewayArguments, output: &Output) -> Result<()> {
     let token =
         load_token(&token_file).with_context(|| format!("token file {}", token_file.display()))?;
     let tls_files =
-        (arguments.tls_certificate.zip(arguments.tls_key)).map(|(certificate_file, key_file)| {
-            TlsFiles {
+        arguments
+            .tls_certificate
+            .zip(arguments.tls_key)
+            .map(|(certificate_file, key_file)| TlsFiles {
                 certificate_file,
                 key_file,
-            }
-        });
+            });
     build_runtime(arguments.thread_count)?.block_on(async {
         let shutdown = watch_termination_signals()?;
         let server =

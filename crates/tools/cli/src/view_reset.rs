@@ -171,7 +171,9 @@ fn write_report(config_path: &Path, report_path: &Path) -> Result<Value> {
     let (inventory, loadable) = read_inventory(&files)?;
     let stored = loadable.and(inventory.get_certificate().cloned());
     let mut report =
-        (locked.replica).create_report(stored, rand::random(), Timestamp::read_clock())?;
+        locked
+            .replica
+            .create_report(stored, rand::random(), Timestamp::read_clock())?;
     report.inventory = inventory;
     let contents = report.sign_report(&files.committee, &locked.tls_key);
     create_file(report_path, Access::Private, contents)
@@ -191,13 +193,15 @@ fn read_inventory(files: &ReplicaFiles) -> Result<(StateInventory, Option<Checkp
     let (genesis, committee, path) = (&files.genesis, &files.committee, files.get_state_path());
     let inventory = StateInventory::read_directory(&file_system, genesis, committee, &path)
         .with_context(|| format!("state in {}", files.directory.display()))?;
-    let loadable = (inventory.find_loadable_checkpoint(genesis, committee)).inspect_err(|name| {
-        tracing::warn!(
-            "{} is missing or does not match the certificate; the reset can start from this \
+    let loadable = inventory
+        .find_loadable_checkpoint(genesis, committee)
+        .inspect_err(|name| {
+            tracing::warn!(
+                "{} is missing or does not match the certificate; the reset can start from this \
              replica's state only if another report has that file",
-            path.join(name).display()
-        )
-    });
+                path.join(name).display()
+            )
+        });
     Ok((inventory, loadable.ok().flatten()))
 }
 
@@ -253,7 +257,9 @@ fn approve_plan(arguments: &PlanArguments, accepts_loss: bool, path: &Path) -> R
             locked.index
         );
     }
-    let state_part = (plan.split_state.as_ref())
+    let state_part = plan
+        .split_state
+        .as_ref()
         .map(|state| StatePart::verify_files(state, &files))
         .transpose()?;
     let approval = locked.replica.approve_plan(&plan)?;
@@ -308,7 +314,10 @@ fn apply_approvals(paths: &[PathBuf], accepts_loss: bool, config_path: &Path) ->
 fn describe_plan(plan: &Plan, reports: &[Report]) -> Value {
     let is_holder = |report: &&Report| match &plan.split_state {
         Some(state) => state.has_part_in(&report.inventory),
-        None => (report.stored.as_ref()).is_some_and(|stored| stored.statement == plan.checkpoint),
+        None => report
+            .stored
+            .as_ref()
+            .is_some_and(|stored| stored.statement == plan.checkpoint),
     };
     let holders = BTreeSet::from_iter(reports.iter().filter(is_holder).map(|report| report.index));
     json!({

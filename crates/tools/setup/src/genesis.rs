@@ -150,12 +150,12 @@ pub(super) fn assign_settlement_accounts(
         ..
     } in accounts
     {
-        let index = (banks
+        let index = banks
             .binary_search_by_key(&bank_id, |bank| bank.bank_id)
-            .ok())
-        .with_context(|| {
-            format!("account {account_id} belongs to bank_id {bank_id}, which is not a member")
-        })?;
+            .ok()
+            .with_context(|| {
+                format!("account {account_id} belongs to bank_id {bank_id}, which is not a member")
+            })?;
         let lowest_id = banks[index]
             .settlement_accounts
             .entry(currency)

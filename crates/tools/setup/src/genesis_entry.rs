@@ -20,7 +20,9 @@ use crate::keys::{
 /// Returns the index of the replica in `genesis` that has all three keys in `directory`.
 pub(super) fn verify_replica_entry(directory: &Path, genesis: &Genesis) -> Result<usize> {
     let public_key = read_public_key(directory, CONSENSUS_KEY_NAME)?;
-    let index = (genesis.replicas.iter())
+    let index = genesis
+        .replicas
+        .iter()
         .position(|replica| replica.consensus_key == public_key)
         .with_context(|| {
             format!("the genesis file has no replica with consensus key {public_key}")
@@ -58,8 +60,15 @@ pub(super) fn verify_bank_entry(
     let public_key = read_public_key(directory, BANK_KEY_NAME)?;
     let descriptor = read_bank_descriptor(directory)?;
     let own_ids = [requested_id, descriptor.as_ref().map(|bank| bank.bank_id)];
-    let Some(entry) = (genesis.banks.iter()).find(|bank| bank.public_key == public_key) else {
-        let entry = (genesis.banks.iter()).find(|bank| own_ids.contains(&Some(bank.bank_id)));
+    let Some(entry) = genesis
+        .banks
+        .iter()
+        .find(|bank| bank.public_key == public_key)
+    else {
+        let entry = genesis
+            .banks
+            .iter()
+            .find(|bank| own_ids.contains(&Some(bank.bank_id)));
         if let Some(entry) = entry.filter(|_| !is_key_rotated) {
             bail!(
                 "the genesis file gives bank {} the public_key {}, but this bank's is {public_key}; \
@@ -113,7 +122,8 @@ pub(super) fn verify_settlement_accounts(
     descriptor: Option<&GenesisBank>,
 ) -> Result<()> {
     let mut expected_banks = Vec::from_iter(genesis.banks.iter().map(|bank| {
-        (descriptor.filter(|own| own.bank_id == bank.bank_id))
+        descriptor
+            .filter(|own| own.bank_id == bank.bank_id)
             .unwrap_or(bank)
             .clone()
     }));

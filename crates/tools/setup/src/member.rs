@@ -192,7 +192,10 @@ fn verify_default_accounts(
     let Some(descriptor) = read_bank_descriptor(directory)? else {
         return Ok(());
     };
-    let Some(entry) = (genesis.banks.iter()).find(|bank| bank.public_key == descriptor.public_key)
+    let Some(entry) = genesis
+        .banks
+        .iter()
+        .find(|bank| bank.public_key == descriptor.public_key)
     else {
         return Ok(());
     };
@@ -250,7 +253,7 @@ pub fn write_replica_configs(
     config: &ReplicaConfig,
     genesis: &Genesis,
 ) -> Result<ReplicaConfig> {
-    let endpoints = (config.replicas.iter()).map(|replica| ReplicaEndpoint {
+    let endpoints = config.replicas.iter().map(|replica| ReplicaEndpoint {
         address: replica.address.clone(),
         delay_us: replica.injected_delay_us,
     });

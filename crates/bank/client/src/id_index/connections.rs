@@ -103,7 +103,7 @@ impl Connections {
         read: impl Fn(&Connection, Coverage) -> Result<T, IndexError>,
     ) -> Result<T, IndexError> {
         let idle_reader = self.readers.iter().find(|reader| reader.is_idle());
-        let reader = (idle_reader.or(self.readers.first())).unwrap_or(&self.writer);
+        let reader = idle_reader.or(self.readers.first()).unwrap_or(&self.writer);
         reader.run_access(|reader| {
             // `Connection::transaction` would compile both statements for every request.
             reader.prepare_cached("BEGIN")?.execute([])?;
@@ -195,11 +195,16 @@ fn ignore_missing_file(result: io::Result<()>) -> io::Result<()> {
 
 /// Removes the database `path` with its log.
 pub(super) fn remove_files(path: &Path) -> io::Result<()> {
-    (list_files(path).iter()).try_for_each(|path| ignore_missing_file(fs::remove_file(path)))
+    list_files(path)
+        .iter()
+        .try_for_each(|path| ignore_missing_file(fs::remove_file(path)))
 }
 
 /// Renames the database `path` with its log. The database is last, so an interrupted call can be repeated.
 pub(super) fn rename_files(path: &Path, new_path: &Path) -> io::Result<()> {
-    (list_files(path).into_iter().zip(list_files(new_path)).rev())
+    list_files(path)
+        .into_iter()
+        .zip(list_files(new_path))
+        .rev()
         .try_for_each(|(path, new_path)| ignore_missing_file(fs::rename(path, new_path)))
 }

@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 
 /// Returns the candidates in order of preference, since the directory of `sibling_file` may be read-only.
 pub fn list_default_directories(sibling_file: &Path) -> Vec<PathBuf> {
-    let cache_directory = (env::var_os("XDG_CACHE_HOME").map(PathBuf::from))
+    let cache_directory = env::var_os("XDG_CACHE_HOME")
+        .map(PathBuf::from)
         .or_else(|| Some(env::home_dir()?.join(".cache")));
     let user_id = rustix::process::geteuid().as_raw();
     // The index is opened on first use, when the working directory may be another.

@@ -137,7 +137,8 @@ impl GuardedSubmission {
                 }
                 _ if redated_indexes.is_empty() => return results,
                 _ => {
-                    return (self.run_step(self.record_later_dates(&redated_indexes, results)))
+                    return self
+                        .run_step(self.record_later_dates(&redated_indexes, results))
                         .await;
                 }
             }
@@ -212,7 +213,9 @@ impl GuardedSubmission {
 
     /// Returns whether to try again with an index that reaches beyond `end_index`.
     async fn advance_index(&self, end_index: u64) -> bool {
-        let update = (self.index).advance_index(end_index, self.client.get_remaining_time());
+        let update = self
+            .index
+            .advance_index(end_index, self.client.get_remaining_time());
         let has_advanced = update.await;
         let has_time = !self.client.get_remaining_time().is_zero();
         if !has_time {
@@ -230,9 +233,13 @@ impl GuardedSubmission {
 
     /// Counts `byte_count` towards the limit of the queue while `step` runs.
     async fn count_as_waiting<T>(&self, byte_count: usize, step: impl Future<Output = T>) -> T {
-        (self.index.waiting_bytes).fetch_add(byte_count, Ordering::Relaxed);
+        self.index
+            .waiting_bytes
+            .fetch_add(byte_count, Ordering::Relaxed);
         let output = step.await;
-        (self.index.waiting_bytes).fetch_sub(byte_count, Ordering::Relaxed);
+        self.index
+            .waiting_bytes
+            .fetch_sub(byte_count, Ordering::Relaxed);
         output
     }
 
@@ -293,7 +300,8 @@ impl GuardedSubmission {
                     id: write.id,
                     dependent_count: 1,
                 };
-                let answers = (self.client)
+                let answers = self
+                    .client
                     .execute_submission(&[requirement, operation.clone()], self.deadline);
                 repeats.push(async move {
                     let mut answers = answers.await;

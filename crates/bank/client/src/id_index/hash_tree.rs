@@ -140,7 +140,8 @@ impl Position {
     fn read_node(self, connection: &Connection, link: Link) -> Result<Node, IndexError> {
         let is_branch = link.is_branch();
         let (table, key) = self.locate_row(is_branch);
-        let row = (table.find_row(connection, key)?)
+        let row = table
+            .find_row(connection, key)?
             .filter(|row| row.key == key && Link::new(row.checksum, is_branch) == link);
         let node = row.and_then(|row| match is_branch {
             true => decode_numbers(&row.value).next().map(Node::Branch),

@@ -75,8 +75,12 @@ fn write_version_1_index(index: &IdIndex) {
     let path = path.with_extension("").with_extension("v1.sqlite");
     let connection = rusqlite::Connection::open(&path).unwrap();
     tables::create_tables(&connection, path.file_name().unwrap().as_encoded_bytes()).unwrap();
-    (COVERAGE.write_row(&connection, 0, &encode_numbers(&[0, 28, 0, 0]))).unwrap();
-    (BUCKETS.write_row(&connection, 0, &encode_numbers(&[0, rows::KEY_END]))).unwrap();
+    COVERAGE
+        .write_row(&connection, 0, &encode_numbers(&[0, 28, 0, 0]))
+        .unwrap();
+    BUCKETS
+        .write_row(&connection, 0, &encode_numbers(&[0, rows::KEY_END]))
+        .unwrap();
 }
 
 #[test]

@@ -165,7 +165,10 @@ struct UpdateState {
 impl UpdateState {
     /// Reads the history up to the block time `to`, or else all of it. Returns whether it succeeded.
     async fn update_index(&mut self, to: Option<Timestamp>) -> bool {
-        if (self.failed_at).is_none_or(|time| time.elapsed() >= MIN_UPDATE_INTERVAL) {
+        if self
+            .failed_at
+            .is_none_or(|time| time.elapsed() >= MIN_UPDATE_INTERVAL)
+        {
             // The box keeps this state out of every future that waits for the lock.
             let result = Box::pin(self.updater.read_history(to)).await;
             self.failed_at = result.err().map(|error| {

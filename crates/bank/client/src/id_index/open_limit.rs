@@ -30,7 +30,10 @@ impl OpenPermit {
         let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let max_count = (descriptor_limit / DESCRIPTOR_LIMIT_PER_INDEX).max(2);
         let increment = |count| (count < max_count).then_some(count + 1);
-        while (OPEN_COUNT.fetch_update(Ordering::Relaxed, Ordering::Relaxed, increment)).is_err() {
+        while OPEN_COUNT
+            .fetch_update(Ordering::Relaxed, Ordering::Relaxed, increment)
+            .is_err()
+        {
             if take_idle_connections().is_none() {
                 std::thread::sleep(POLL_INTERVAL);
             }

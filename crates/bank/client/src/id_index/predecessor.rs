@@ -65,7 +65,8 @@ impl Predecessor {
                 return Ok((coverage.start..coverage.end, Format::Version2(coverage)));
             }
             let row = COVERAGE.find_row(connection, 0)?.unwrap_or_default();
-            let [start, end] = (decode_numbers(&row.value).next())
+            let [start, end] = decode_numbers(&row.value)
+                .next()
                 .ok_or(IndexError::Damaged("the coverage is missing"))?;
             let last_row = WRITES.find_row(connection, KEY_END - 1)?;
             let last_entry = last_row.map(IndexEntry::from_row).transpose()?;
@@ -108,11 +109,13 @@ impl Predecessor {
             match self.format {
                 // The first pair of a bucket is its range of hashes.
                 Format::Version1(_) => BUCKETS.visit_rows(connection, 0, |row| {
-                    (decode_numbers(&row.value).skip(1)).for_each(&mut toggle_slot);
+                    decode_numbers(&row.value)
+                        .skip(1)
+                        .for_each(&mut toggle_slot);
                     Ok(true)
                 }),
                 Format::Version2(coverage) => {
-                    (coverage.root).visit_slots(connection, &mut toggle_slot)
+                    coverage.root.visit_slots(connection, &mut toggle_slot)
                 }
             }?;
             WRITES.visit_rows(connection, record_indexes.start, |row| {

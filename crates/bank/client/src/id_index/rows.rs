@@ -52,7 +52,8 @@ pub(super) struct Row {
 impl Row {
     fn verify_checksum((key, mut value): (i64, Vec<u8>)) -> Result<Self, IndexError> {
         let key = key.cast_unsigned();
-        let (content, checksum) = (value.split_last_chunk())
+        let (content, checksum) = value
+            .split_last_chunk()
             .map(|(content, checksum)| (content, u64::from_le_bytes(*checksum)))
             .filter(|(content, checksum)| *checksum == compute_checksum(key, content))
             .ok_or(IndexError::Damaged("a row has a wrong checksum"))?;
@@ -72,7 +73,8 @@ impl Table {
         connection: &Connection,
         max_key: u64,
     ) -> Result<Option<Row>, IndexError> {
-        let row = (connection.prepare_cached(self.select)?)
+        let row = connection
+            .prepare_cached(self.select)?
             .query_row([max_key.cast_signed()], |row| row.try_into())
             .optional()?;
         row.map(Row::verify_checksum).transpose()
@@ -103,7 +105,9 @@ impl Table {
     ) -> Result<u64, IndexError> {
         let checksum = compute_checksum(key, value);
         let value = [value, &checksum.to_le_bytes()].concat();
-        (connection.prepare_cached(self.replace)?).execute((key.cast_signed(), value))?;
+        connection
+            .prepare_cached(self.replace)?
+            .execute((key.cast_signed(), value))?;
         Ok(checksum)
     }
 }

@@ -52,19 +52,27 @@ impl Store {
 
     /// Returns the coverage that the last read saw, without I/O.
     pub fn get_last_coverage(&self) -> Coverage {
-        (self.database.lock().as_ref())
+        self.database
+            .lock()
+            .as_ref()
             .map_or_else(Coverage::default, |database| *database.last_coverage.lock())
     }
 
     /// Returns whether the open database was compared with the history within `max_age`, without I/O.
     pub fn is_verified(&self, max_age: Duration) -> bool {
-        let verified_at =
-            (self.database.lock().as_ref()).and_then(|database| *database.verified_at.lock());
+        let verified_at = self
+            .database
+            .lock()
+            .as_ref()
+            .and_then(|database| *database.verified_at.lock());
         verified_at.is_some_and(|time| time.elapsed().is_ok_and(|age| age < max_age))
     }
 
     pub fn is_in_memory(&self) -> bool {
-        (self.database.lock().as_ref()).is_some_and(|database| database.inode.is_none())
+        self.database
+            .lock()
+            .as_ref()
+            .is_some_and(|database| database.inode.is_none())
     }
 
     /// Returns where this user may have other indexes of the bank, the most reliable first.
@@ -74,10 +82,14 @@ impl Store {
             (0..=MAX_FALLBACK_COUNT).map(move |number| self.locate_file(directory, number))
         };
         let mut paths = Vec::from_iter(
-            (self.directories.iter().flat_map(|path| list_paths(path)))
+            self.directories
+                .iter()
+                .flat_map(|path| list_paths(path))
                 .filter(|path| is_directory_trusted(path, user_id).unwrap_or(false)),
         );
-        let older_paths = (paths.iter().map(|path| locate_version_1(path)))
+        let older_paths = paths
+            .iter()
+            .map(|path| locate_version_1(path))
             .chain(paths.iter().map(|path| locate_retired(path)));
         paths.extend(Vec::from_iter(older_paths));
         paths.retain(|path| *path != database.path);
@@ -189,7 +201,9 @@ impl Store {
     fn locate_file(&self, directory: &Path, fallback_number: u64) -> PathBuf {
         match fallback_number {
             0 => directory.join(&self.file_name),
-            number => (directory.join(format!("fallback-{number}"))).join(&self.file_name),
+            number => directory
+                .join(format!("fallback-{number}"))
+                .join(&self.file_name),
         }
     }
 
@@ -239,7 +253,9 @@ impl Store {
         change: impl FnOnce(&Path) -> io::Result<()>,
     ) -> Result<(), IndexError> {
         let _guard = self.file_lock.lock();
-        (self.database.lock()).take_if(|current| Arc::ptr_eq(current, database));
+        self.database
+            .lock()
+            .take_if(|current| Arc::ptr_eq(current, database));
         Ok(database.change_files(change)?)
     }
 
@@ -386,7 +402,8 @@ mod tests {
             assert!(database.path.starts_with(directory));
             // SQLite reports this limit as it does a full volume.
             let connections = database.get_connections().unwrap();
-            (connections.writer)
+            connections
+                .writer
                 .run_access(|writer| Ok(writer.execute_batch("PRAGMA max_page_count = 1")?))
                 .unwrap();
         };

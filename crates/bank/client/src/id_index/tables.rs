@@ -127,7 +127,8 @@ pub(super) fn read_coverage(connection: &Connection) -> Result<Coverage, IndexEr
         max_id_time,
         root,
         unconfirmed_end,
-    ] = (decode_numbers(&row.value).next())
+    ] = decode_numbers(&row.value)
+        .next()
         .ok_or(IndexError::Damaged("the coverage is missing"))?;
     Ok(Coverage {
         start,
@@ -180,12 +181,12 @@ pub(super) fn find_entry(
     // An id whose write was dropped may have been used again.
     slots.sort_by_key(|slot| slot[1] < coverage.unconfirmed_end);
     for slot in slots.into_iter().filter(|slot| slot[1] >= coverage.start) {
-        let entry = (WRITES
+        let entry = WRITES
             .find_row(connection, slot[1])?
             .map(IndexEntry::from_row)
-            .transpose()?)
-        .filter(|entry| entry.compute_slot() == slot)
-        .ok_or(IndexError::Damaged("a write is missing"))?;
+            .transpose()?
+            .filter(|entry| entry.compute_slot() == slot)
+            .ok_or(IndexError::Damaged("a write is missing"))?;
         if entry.decode_write().write.id == id {
             let is_confirmed = entry.record_index >= coverage.unconfirmed_end;
             return Ok(Some(IndexEntry {
@@ -231,13 +232,19 @@ pub(super) fn apply_update(connection: &mut Connection, update: &Update) -> Resu
     coverage.unconfirmed_end = coverage.unconfirmed_end.max(update.unconfirmed_end);
     coverage.start = coverage.start.max(update.first_kept_index);
     let mut slots = Vec::new();
-    for entry in (update.entries.iter()).filter(|entry| entry.record_index >= coverage.end) {
+    for entry in update
+        .entries
+        .iter()
+        .filter(|entry| entry.record_index >= coverage.end)
+    {
         WRITES.write_row(&transaction, entry.record_index, &entry.encoded_write)?;
         let id_time = entry.decode_write().write.id.get_created_at();
         coverage.max_id_time = coverage.max_id_time.max(id_time.unwrap_or_default());
         slots.push(entry.compute_slot());
     }
-    coverage.root = (coverage.root).insert_slots(&transaction, &mut slots, coverage.start)?;
+    coverage.root = coverage
+        .root
+        .insert_slots(&transaction, &mut slots, coverage.start)?;
     transaction.execute(
         "DELETE FROM writes WHERE key IN (SELECT key FROM writes WHERE key < ? ORDER BY key LIMIT ?)",
         [coverage.start.cast_signed(), (slots.len() + MAX_EXTRA_DELETION_COUNT) as i64],

@@ -85,7 +85,8 @@ fn share_private_files_between_stores() {
     assert_eq!(append_entries(&first, 3000..4000, 0), 5000);
     assert_eq!(append_entries(&first, 5001..6000, 0), 5000);
     assert_eq!(verify_entries(&first, 0, 6000), 5000);
-    let modes = (fs::read_dir(&directory).unwrap())
+    let modes = fs::read_dir(&directory)
+        .unwrap()
         .map(|entry| entry.unwrap().metadata().unwrap().permissions().mode() & 0o777);
     assert_eq!(Vec::from_iter(modes), [0o600; 3]);
 }

@@ -140,7 +140,9 @@ impl Updater {
     /// Decides what to prune, when that is due.
     async fn select_kept_records(&mut self, range: &HistoryRange) -> Result<(), QueryError> {
         let max_kept_index = range.start_index.saturating_sub(KEPT_RECORD_COUNT);
-        let is_due = (self.maintained_at).is_none_or(|time| time.elapsed() >= MAINTENANCE_INTERVAL);
+        let is_due = self
+            .maintained_at
+            .is_none_or(|time| time.elapsed() >= MAINTENANCE_INTERVAL);
         if is_due || self.first_kept_index > max_kept_index {
             self.first_kept_index = match max_kept_index {
                 0 => 0,
@@ -171,7 +173,10 @@ impl Updater {
             }
         };
         let can_skip = next_index > lacking_index;
-        if !(source.as_ref()).is_some_and(|source| source.can_supply(lacking_index, can_skip)) {
+        if !source
+            .as_ref()
+            .is_some_and(|source| source.can_supply(lacking_index, can_skip))
+        {
             *source = self.find_source(lacking_index, can_skip, range).await?;
         }
         if let Some(source) = source {
@@ -187,7 +192,9 @@ impl Updater {
                 Format::Version2(coverage) => coverage.omitted_at.is_some(),
             } || is_archive_discarded
                 && source.unconfirmed_end > lacking_index;
-            (cursor.copy_predecessor(source, end_index.min(range.end_index))).await?;
+            cursor
+                .copy_predecessor(source, end_index.min(range.end_index))
+                .await?;
             return Ok(0..0);
         }
         if is_archive_discarded {
@@ -397,8 +404,10 @@ impl Cursor {
         let predecessor = &source.predecessor;
         let end_index = end_index.min(predecessor.record_indexes.end);
         if source.unconfirmed_end > self.end_index {
-            self.unconfirmed_end =
-                (source.unconfirmed_end.min(end_index)).max(self.unconfirmed_end);
+            self.unconfirmed_end = source
+                .unconfirmed_end
+                .min(end_index)
+                .max(self.unconfirmed_end);
         }
         while self.end_index < end_index {
             let (source, start_index) = (predecessor.clone(), self.end_index);
@@ -427,8 +436,11 @@ async fn read_entries(reader: &mut PageReader) -> (Vec<IndexEntry>, Result<bool,
 }
 
 fn list_entries(page: &Page) -> impl Iterator<Item = IndexEntry> {
-    (page.entries.iterate_records()).filter_map(|(record_index, record)| {
-        let first = record.into_recorded_write(record_index)?;
-        (first.write.command != Command::Tombstone).then(|| IndexEntry::new(record_index, &first))
-    })
+    page.entries
+        .iterate_records()
+        .filter_map(|(record_index, record)| {
+            let first = record.into_recorded_write(record_index)?;
+            (first.write.command != Command::Tombstone)
+                .then(|| IndexEntry::new(record_index, &first))
+        })
 }

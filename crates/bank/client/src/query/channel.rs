@@ -127,7 +127,8 @@ impl QueryReceiver {
             let is_final_timer = *timer_deadline == deadline;
             if let Either::Left((event, _)) = select(self.events.next(), timer).await {
                 let event = event?;
-                (self.buffered_bytes).fetch_sub(event.get_memory_bytes(), Ordering::Relaxed);
+                self.buffered_bytes
+                    .fetch_sub(event.get_memory_bytes(), Ordering::Relaxed);
                 if let QueryEvent::Agreed { reset_number, .. } = event {
                     self.client.record_query_reset_number(reset_number);
                 }

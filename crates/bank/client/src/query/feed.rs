@@ -14,7 +14,7 @@ use futures_channel::oneshot;
 use futures_util::future::{Either, FutureExt, Shared, select};
 use heronfield_protocol::activity::Page;
 use heronfield_protocol::{
-    ActivityQuery, Compact, Detail, Event, ReleaseReason, ReplicaSet, ResultCode, Timestamp,
+    ActivityQuery, Compact, Detail, Event, ReleaseReason, ReplicaMask, ResultCode, Timestamp,
 };
 
 use super::channel::{QueryEvent, QueryReceiver};
@@ -32,7 +32,7 @@ const MAX_BLOCK_TIME_STEP: Duration = Duration::from_secs(20);
 /// How closely [`FeedStart::find_early_cursor`] finds the time of a record.
 const START_RESOLUTION: Duration = Duration::from_secs(1);
 
-pub(super) fn build_subscription(standby_replicas: ReplicaSet) -> ActivityQuery {
+pub(super) fn build_subscription(standby_replicas: ReplicaMask) -> ActivityQuery {
     ActivityQuery::Subscribe {
         // Pages of a busy bank are this far apart, which bounds the messages that its feed costs.
         interval_us: 10_000,
@@ -185,7 +185,9 @@ impl FeedStart {
         };
         // The step doubles until it has passed a record, and then halves.
         while end_index > 0 && period.end.duration_since(period.start) > START_RESOLUTION {
-            let step = (block_time.duration_since(period.end).max(START_RESOLUTION))
+            let step = block_time
+                .duration_since(period.end)
+                .max(START_RESOLUTION)
                 .min(period.end.duration_since(period.start) / 2);
             let time = period.end.saturating_sub(step);
             match find_index(time).await? < end_index {
@@ -347,7 +349,7 @@ impl Feed {
 /// Removes the entries up to the last record of the write with `known_sequence`. An expiry has the
 /// sequence of the write before it, however much later it happens.
 fn skip_known_writes(mut page: Page, known_sequence: u64) -> Page {
-    let known_records = (page.entries.iterate_records()).take_while(|(_, record)| {
+    let known_records = page.entries.iterate_records().take_while(|(_, record)| {
         let is_expiry = matches!(
             record.event,
             Event::KeyExpired(_)

@@ -128,8 +128,11 @@ async fn compare_page(
             current_page = next_page;
         }
     }
-    let expected =
-        (page.entries.iterate_records().last()).filter(|(index, _)| *index >= start_index);
+    let expected = page
+        .entries
+        .iterate_records()
+        .last()
+        .filter(|(index, _)| *index >= start_index);
     match current_page.entries.iterate_records().last() == expected {
         true => Ok(()),
         false => mismatch,

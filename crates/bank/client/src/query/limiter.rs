@@ -25,10 +25,16 @@ pub(crate) struct QueryLimiter {
 impl QueryLimiter {
     /// Waits, in order of arrival, until `query` may be sent.
     pub(super) async fn acquire_permit(&self, query: ActivityQuery) -> OwnedSemaphorePermit {
-        let semaphore = (self.semaphores.lock().entry(discriminant(&query)))
+        let semaphore = self
+            .semaphores
+            .lock()
+            .entry(discriminant(&query))
             .or_insert_with(|| Arc::new(Semaphore::new(MAX_QUERIES_PER_KIND)))
             .clone();
-        (semaphore.acquire_owned().await).expect("the semaphore is never closed")
+        semaphore
+            .acquire_owned()
+            .await
+            .expect("the semaphore is never closed")
     }
 
     /// Returns a token to hold during a round of a page reader.

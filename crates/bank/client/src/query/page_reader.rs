@@ -226,7 +226,7 @@ impl PageBuffer {
     /// Returns the lowest spans that no buffered page covers, always including the first.
     fn list_missing_spans(&self) -> Vec<Range<u64>> {
         let Range { start, end } = self.remaining_indexes;
-        let full_length = (self.indexes_per_entry).map_or(u64::MAX, |ratio| {
+        let full_length = self.indexes_per_entry.map_or(u64::MAX, |ratio| {
             (ratio * f64::from(self.page_entry_count) * 0.8) as u64
         });
         let span_length = self.max_span_length.min(full_length);

@@ -18,7 +18,7 @@ impl Client {
         let client = self.with_shared_timeout();
         let reset_number = client.read_reset_number().await?;
         let is_current = |receipt: &Receipt| {
-            (receipt.certificate.statement.block.view).get_reset_number() >= reset_number
+            receipt.certificate.statement.block.view.get_reset_number() >= reset_number
         };
         let verify_payload = |payload: &[u8]| {
             decode_detail(payload)

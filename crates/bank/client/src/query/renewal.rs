@@ -49,7 +49,8 @@ impl QueryReceiver {
         let mut timer = self.get_client().get_subscription_timer().lock();
         let now = Instant::now();
         if now >= timer.get_deadline(last_event_at) {
-            (self.get_client()).send_query_command(QueryCommand::Subscribe);
+            self.get_client()
+                .send_query_command(QueryCommand::Subscribe);
             let interval = RENEWAL_INTERVAL.mul_f64(rand::random_range(0.5..1.0));
             timer.schedule = Some((now, now + interval));
         }

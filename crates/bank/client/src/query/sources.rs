@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use heronfield_protocol::{ReplicaIndex, ReplicaSet};
+use heronfield_protocol::{ReplicaIndex, ReplicaMask};
 
 /// A standby replaces an active replica if that saves a page this much on average.
 const MIN_GAIN: Duration = Duration::from_millis(10);
@@ -75,9 +75,11 @@ impl FeedSources {
         }
     }
 
-    pub(super) fn get_standby_replicas(&self) -> ReplicaSet {
+    pub(super) fn get_standby_replicas(&self) -> ReplicaMask {
         let sources = (0..).map(ReplicaIndex).zip(&self.sources);
-        (sources.filter_map(|(replica, source)| (!source.is_active).then_some(replica))).collect()
+        sources
+            .filter_map(|(replica, source)| (!source.is_active).then_some(replica))
+            .collect()
     }
 
     pub(super) fn set_connected(&mut self, replica: ReplicaIndex, is_connected: bool) {
@@ -87,9 +89,13 @@ impl FeedSources {
     /// Returns whether the selection has changed.
     pub(super) fn replace_disconnected(&mut self, now: Duration) -> bool {
         let mut has_changed = false;
-        while let Some(old_index) =
-            (self.sources.iter()).position(|source| source.is_active && !source.is_connected)
-            && let Some(&new_index) = (self.preference.iter())
+        while let Some(old_index) = self
+            .sources
+            .iter()
+            .position(|source| source.is_active && !source.is_connected)
+            && let Some(&new_index) = self
+                .preference
+                .iter()
                 .filter(|&&index| {
                     !self.sources[index].is_active && self.sources[index].is_connected
                 })
@@ -111,7 +117,7 @@ impl FeedSources {
     pub(super) fn record_copy(
         &mut self,
         replica: ReplicaIndex,
-        earlier_senders: ReplicaSet,
+        earlier_senders: ReplicaMask,
         first_copy_at: Duration,
         now: Duration,
     ) -> bool {
@@ -129,14 +135,16 @@ impl FeedSources {
 
     fn record_quorum(
         &mut self,
-        earlier_senders: ReplicaSet,
+        earlier_senders: ReplicaMask,
         first_copy_at: Duration,
         now: Duration,
     ) {
         if now >= self.next_decay_at {
             self.next_decay_at = now + HALF_LIFE;
             self.page_count /= 2;
-            (self.sources.iter_mut()).for_each(|source| source.total_lag /= 2);
+            self.sources
+                .iter_mut()
+                .for_each(|source| source.total_lag /= 2);
         }
         self.page_count += 1;
         for (replica, source) in (0..).map(ReplicaIndex).zip(&mut self.sources) {
@@ -162,7 +170,10 @@ impl FeedSources {
             self.replace_source(substitute_index, index, now);
             return true;
         }
-        let (slowest_index, slowest) = (self.sources.iter_mut().enumerate())
+        let (slowest_index, slowest) = self
+            .sources
+            .iter_mut()
+            .enumerate()
             .max_by_key(|(_, source)| source.total_lag)
             .expect("a cluster has replicas");
         let mean_lag = slowest.total_lag / self.page_count.max(1);
@@ -221,7 +232,7 @@ mod tests {
         let (mut pages, mut max_wait_ms) = ([None; 10], 0);
         for (time_ms, index, page_index) in copies {
             let (first_ms, senders) =
-                pages[page_index].get_or_insert((time_ms, ReplicaSet::default()));
+                pages[page_index].get_or_insert((time_ms, ReplicaMask::default()));
             let [first_copy_at, now] = [*first_ms, time_ms].map(Duration::from_millis);
             sources.record_copy(ReplicaIndex(index as u16), *senders, first_copy_at, now);
             senders.insert_replica(ReplicaIndex(index as u16));
@@ -258,7 +269,7 @@ mod tests {
             sources.set_connected(replica, true);
             // A forged page has no earlier copy, and so no lag.
             renewal_count +=
-                u32::from(sources.record_copy(replica, ReplicaSet::default(), now, now));
+                u32::from(sources.record_copy(replica, ReplicaMask::default(), now, now));
         }
         assert!(renewal_count <= 6, "renewal_count={renewal_count}");
         assert_eq!(list_active(&sources), [0, 1, 4]);

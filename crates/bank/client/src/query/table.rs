@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use heronfield_protocol::outcome::peek_page_bounds;
 use heronfield_protocol::{
-    ActivityQuery, Committee, Digest, ReplicaIndex, ReplicaSet, Reply, Request,
+    ActivityQuery, Committee, Digest, ReplicaIndex, ReplicaMask, Reply, Request,
 };
 use rand::seq::SliceRandom;
 
@@ -42,9 +42,9 @@ pub(crate) enum QueryCommand {
 
 struct Attempt {
     request: Request,
-    answering_replicas: ReplicaSet,
+    answering_replicas: ReplicaMask,
     /// The replicas that were not ready for the request, and have not been sent it again.
-    refusing_replicas: ReplicaSet,
+    refusing_replicas: ReplicaMask,
     /// The bounds of the subscription's newest page that has a quorum.
     agreed_bounds: Option<(u64, u64)>,
 }
@@ -64,19 +64,21 @@ struct Entry {
     attempts: VecDeque<Attempt>,
     tally: Tally,
     /// The replicas that have answered `too_old` to any attempt.
-    lacking_replicas: ReplicaSet,
+    lacking_replicas: ReplicaMask,
 }
 
 impl Entry {
     fn send_event(&self, event: &QueryEvent) {
-        (self.senders.values()).for_each(|sender| sender.send_event(event.clone()));
+        self.senders
+            .values()
+            .for_each(|sender| sender.send_event(event.clone()));
     }
 
     fn add_attempt(&mut self, request: Request) -> Request {
         self.attempts.push_front(Attempt {
             request: request.clone(),
-            answering_replicas: ReplicaSet::default(),
-            refusing_replicas: ReplicaSet::default(),
+            answering_replicas: ReplicaMask::default(),
+            refusing_replicas: ReplicaMask::default(),
             agreed_bounds: None,
         });
         let is_unexpired_subscription = |attempt: &&Attempt| {
@@ -142,7 +144,7 @@ impl QueryTable {
                         senders: HashMap::from([(query_id, sender)]),
                         attempts: VecDeque::new(),
                         tally: Tally::new(&self.committee),
-                        lacking_replicas: ReplicaSet::default(),
+                        lacking_replicas: ReplicaMask::default(),
                     }),
                 }
                 None
@@ -202,7 +204,8 @@ impl QueryTable {
     }
 
     fn find_newest_attempt(&mut self, digest: Digest) -> Option<&mut Attempt> {
-        (self.entries.iter_mut())
+        self.entries
+            .iter_mut()
             .filter_map(|entry| entry.attempts.front_mut())
             .find(|attempt| attempt.request.get_digest() == digest)
     }
@@ -252,7 +255,9 @@ impl QueryTable {
                 return true;
             }
             let reset_number = reply.view.get_reset_number();
-            let status = (entry.tally).add_reply(replica, reset_number, &reply.payload, now);
+            let status = entry
+                .tally
+                .add_reply(replica, reset_number, &reply.payload, now);
             if bounds.is_some() {
                 entry.tally.evict_digests_before(status.digest);
             }
@@ -260,7 +265,7 @@ impl QueryTable {
                 attempt.agreed_bounds = bounds;
             }
             self.has_new_sources |= entry.is_feed
-                && (self.sources).record_copy(
+                && self.sources.record_copy(
                     replica,
                     status.earlier_senders,
                     status.first_copy_at,
@@ -301,7 +306,7 @@ mod tests {
             senders: HashMap::new(),
             attempts: VecDeque::new(),
             tally: Tally::new(&table.committee),
-            lacking_replicas: ReplicaSet::default(),
+            lacking_replicas: ReplicaMask::default(),
         });
         table
     }

@@ -7,7 +7,7 @@ use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
-use heronfield_protocol::{Committee, Digest, ReplicaIndex, ReplicaSet};
+use heronfield_protocol::{Committee, Digest, ReplicaIndex, ReplicaMask};
 
 /// How many pages a replica may be ahead of the quorum and still count towards it.
 const MAX_PAYLOADS_PER_REPLICA: usize = 128;
@@ -19,9 +19,9 @@ type ReplyDigest = (u64, Digest);
 struct Votes {
     first_copy_at: Option<Duration>,
     /// The replicas that have the digest among their recent ones.
-    senders: ReplicaSet,
+    senders: ReplicaMask,
     /// The replicas that have sent the payload in the current round.
-    round_senders: ReplicaSet,
+    round_senders: ReplicaMask,
 }
 
 /// The state of a payload after one more reply.
@@ -29,7 +29,7 @@ pub(super) struct PayloadStatus {
     pub digest: ReplyDigest,
     /// Whether this reply was the f+1-th.
     pub is_agreed: bool,
-    pub earlier_senders: ReplicaSet,
+    pub earlier_senders: ReplicaMask,
     pub first_copy_at: Duration,
 }
 
@@ -76,7 +76,7 @@ impl Tally {
         }
         let round = &mut votes.round_senders;
         if round.contains_replica(replica) && round.count_replicas() >= quorum_size {
-            *round = ReplicaSet::default();
+            *round = ReplicaMask::default();
         }
         PayloadStatus {
             digest,

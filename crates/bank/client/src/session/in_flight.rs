@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use heronfield_protocol::request::REQUEST_OVERHEAD_BYTES;
 use heronfield_protocol::{
-    Digest, Now, RefusalReason, ReplicaIndex, ReplicaSet, Request, Route, Timestamp,
+    Digest, Now, RefusalReason, ReplicaIndex, ReplicaMask, Request, Route, Timestamp,
 };
 
 use super::Action;
@@ -23,7 +23,7 @@ pub(super) struct Attempt {
     /// Whether the request is direct and was never overdue, so that followers need no copy.
     pub is_for_leader: bool,
     /// The replicas to which the request was sent on their current connection.
-    receivers: ReplicaSet,
+    receivers: ReplicaMask,
     pub signed_at: Duration,
     /// The retry timeout at that time. A broadcast that waited for a view change inflates later ones.
     timeout: Duration,
@@ -31,7 +31,7 @@ pub(super) struct Attempt {
     queued_at: Duration,
     /// The replicas that have replied, or that may have executed the request while disconnected. A
     /// replica replies only once.
-    finished_replicas: ReplicaSet,
+    finished_replicas: ReplicaMask,
     /// Whether the request may execute, or have executed, without a reply quorum.
     may_lack_replies: bool,
     /// The replicas that have refused the request since it was last sent to them.
@@ -43,11 +43,11 @@ impl Attempt {
         Self {
             is_for_leader: request.get_header().route.is_direct(),
             request,
-            receivers: ReplicaSet::default(),
+            receivers: ReplicaMask::default(),
             signed_at: now,
             timeout,
             queued_at: now,
-            finished_replicas: ReplicaSet::default(),
+            finished_replicas: ReplicaMask::default(),
             may_lack_replies: false,
             refusals: Vec::new(),
         }

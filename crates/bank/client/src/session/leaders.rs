@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use heronfield_protocol::{Committee, ReplicaIndex, ReplicaSet, View};
+use heronfield_protocol::{Committee, ReplicaIndex, ReplicaMask, View};
 
 /// How long direct requests go to a successor whose view has not begun. A failed leader is replaced sooner.
 const SUCCESSOR_TIMEOUT: Duration = Duration::from_millis(300);
@@ -13,7 +13,7 @@ const SUCCESSOR_TIMEOUT: Duration = Duration::from_millis(300);
 #[derive(Debug)]
 pub(super) struct LeaderTracker {
     committee: Committee,
-    connected: ReplicaSet,
+    connected: ReplicaMask,
     /// The highest view that each replica has reported, by replica index.
     views: Vec<View>,
     /// The highest view that f+1 replicas have reported.
@@ -26,7 +26,7 @@ pub(super) struct LeaderTracker {
 impl LeaderTracker {
     pub(super) fn new(committee: Committee) -> Self {
         Self {
-            connected: ReplicaSet::default(),
+            connected: ReplicaMask::default(),
             views: vec![View::default(); committee.get_replica_count()],
             confirmed_view: View::default(),
             leader: None,
@@ -39,7 +39,7 @@ impl LeaderTracker {
         &self.committee
     }
 
-    pub(super) fn get_connected(&self) -> ReplicaSet {
+    pub(super) fn get_connected(&self) -> ReplicaMask {
         self.connected
     }
 
@@ -99,7 +99,7 @@ impl LeaderTracker {
     }
 
     /// Returns the receivers of a direct request: that leader, and any that claims a later view.
-    pub(super) fn find_direct_receivers(&self) -> ReplicaSet {
+    pub(super) fn find_direct_receivers(&self) -> ReplicaMask {
         let claimants = self.connected.list_replicas().filter(|&replica| {
             let view = self.views[usize::from(replica)];
             view > self.confirmed_view && self.committee.get_leader(view) == replica

@@ -29,7 +29,7 @@ use std::time::Duration;
 
 use heronfield_protocol::authenticator::{SessionCredential, SessionKey};
 use heronfield_protocol::{
-    BankId, BankMessage, Digest, Now, PublicKey, RefusalReason, ReplicaIndex, ReplicaSet, Reply,
+    BankId, BankMessage, Digest, Now, PublicKey, RefusalReason, ReplicaIndex, ReplicaMask, Reply,
     Request, RequestHeader, Route, SessionId, SigningKey, Timestamp, View,
 };
 use parking_lot::Mutex;
@@ -174,30 +174,41 @@ impl<Token> Session<Token> {
         &mut self,
         count_undelivered_bytes: impl Fn(ReplicaIndex) -> usize,
         now: Duration,
-    ) -> ReplicaSet {
+    ) -> ReplicaMask {
         let has_timed_out = |batch: &InFlightBatch<Token>| {
             batch.deadline <= now && now - batch.get_first_signing_time() >= self.timeout / 2
         };
         if !self.in_flight.iter().any(has_timed_out) {
-            return ReplicaSet::default();
+            return ReplicaMask::default();
         }
-        let in_flight_bytes: usize =
-            (self.in_flight.iter().map(InFlightBatch::get_request_bytes)).sum();
+        let in_flight_bytes: usize = self
+            .in_flight
+            .iter()
+            .map(InFlightBatch::get_request_bytes)
+            .sum();
         let min_bytes = MAX_OPEN_BYTES.max(in_flight_bytes / 2);
-        let replicas: ReplicaSet = (self.leaders.get_connected().list_replicas())
+        let replicas: ReplicaMask = self
+            .leaders
+            .get_connected()
+            .list_replicas()
             .filter(|&replica| count_undelivered_bytes(replica) >= min_bytes)
             .collect();
         // Faulty replicas may simply not read.
         if replicas.count_replicas() <= self.get_fault_limit() {
-            return ReplicaSet::default();
+            return ReplicaMask::default();
         }
-        (self.in_flight.iter_mut()).for_each(|batch| batch.deadline = now);
+        self.in_flight
+            .iter_mut()
+            .for_each(|batch| batch.deadline = now);
         replicas
     }
 
     /// Returns the monotonic time of the next [`Input::Tick`], which may be in the past.
     pub fn get_next_deadline(&self) -> Option<Duration> {
-        let timers = (self.in_flight.iter()).map(|batch| batch.deadline.min(batch.retry_at));
+        let timers = self
+            .in_flight
+            .iter()
+            .map(|batch| batch.deadline.min(batch.retry_at));
         timers.chain(self.get_queue_deadline()).min()
     }
 
@@ -382,7 +393,9 @@ impl<Token> Session<Token> {
         self.window
             .record_answer(batch.get_request_bytes(), batch.was_queued, age, now);
         actions.push(Action::Complete(Completion {
-            repeated_request: (batch.may_have_repeated()).then(|| batch.attempt.request.clone()),
+            repeated_request: batch
+                .may_have_repeated()
+                .then(|| batch.attempt.request.clone()),
             submissions: batch.submissions,
             reset_number: answer.0,
             result: Ok(answer.1),
@@ -463,7 +476,8 @@ impl<Token> Session<Token> {
 
     /// Returns for how long requests have been sent and none has been answered.
     fn get_silence(&self) -> Duration {
-        (self.unanswered_since).map_or(Duration::ZERO, |since| self.last_input_at - since)
+        self.unanswered_since
+            .map_or(Duration::ZERO, |since| self.last_input_at - since)
     }
 
     /// Returns the index of the next batch in `queue` and when it is due, or `None` if it must wait
@@ -488,7 +502,9 @@ impl<Token> Session<Token> {
 
     fn pop_due_batch(&self, now: Duration) -> Option<Batch<Token>> {
         let mut queue = self.queue.lock();
-        let (index, _) = (self.find_next_batch(&queue)).filter(|&(_, due_at)| due_at <= now)?;
+        let (index, _) = self
+            .find_next_batch(&queue)
+            .filter(|&(_, due_at)| due_at <= now)?;
         queue.remove_batch(index)
     }
 

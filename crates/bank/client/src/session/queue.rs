@@ -79,7 +79,9 @@ impl<Token> BatchQueue<Token> {
             ));
         }
         let operation_count = operations.len();
-        let index = (self.batches).partition_point(|batch| batch.opened_at <= started_at);
+        let index = self
+            .batches
+            .partition_point(|batch| batch.opened_at <= started_at);
         if let Some(batch) = self.batches.range_mut(..index).next_back() {
             let start = batch.payload.as_bytes().len();
             if can_share_request
@@ -139,7 +141,9 @@ impl<Token> BatchQueue<Token> {
     /// Returns the oldest batch that was opened at `min_opened_at` or later, or else the newest one,
     /// with its index.
     pub(super) fn find_batch(&self, min_opened_at: Duration) -> Option<(usize, &Batch<Token>)> {
-        let index = (self.batches).partition_point(|batch| batch.opened_at < min_opened_at);
+        let index = self
+            .batches
+            .partition_point(|batch| batch.opened_at < min_opened_at);
         let index = index.min(self.batches.len().checked_sub(1)?);
         Some((index, &self.batches[index]))
     }

@@ -5,7 +5,7 @@
 //! The replies must also name the same view reset, which is that of the block that executed the batch.
 
 use bytes::Bytes;
-use heronfield_protocol::{ReplicaIndex, ReplicaSet};
+use heronfield_protocol::{ReplicaIndex, ReplicaMask};
 
 /// A replica's oldest payload is forgotten beyond this count, which bounds what a faulty one costs.
 const MAX_PAYLOADS_PER_REPLICA: usize = 3;
@@ -45,7 +45,7 @@ impl ReplyQuorum {
         self.0.iter().all(|(_, answer)| *answer == self.0[0].1)
     }
 
-    pub(super) fn find_senders(&self, answer: &Answer) -> ReplicaSet {
+    pub(super) fn find_senders(&self, answer: &Answer) -> ReplicaMask {
         let matching = self.0.iter().filter(move |(_, known)| known == answer);
         matching.map(|&(sender, _)| sender).collect()
     }

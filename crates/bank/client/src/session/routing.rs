@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use heronfield_protocol::request::MAX_DIRECT_PAYLOAD_BYTES;
-use heronfield_protocol::{ReplicaIndex, ReplicaSet, Route};
+use heronfield_protocol::{ReplicaIndex, ReplicaMask, Route};
 
 use super::leaders::LeaderTracker;
 use super::pacer::SAMPLE_WEIGHT;
@@ -22,7 +22,7 @@ const FULL_QUORUM_DURATION: Duration = Duration::from_secs(600);
 #[derive(Debug)]
 pub(super) struct Router {
     /// `None` after a failure, until a broadcast is answered.
-    repliers: Option<ReplicaSet>,
+    repliers: Option<ReplicaMask>,
     full_quorum_until: Duration,
     /// Counts requests from a random start, which spreads all sessions' broadcasts and spare repliers.
     rotation: u64,
@@ -47,7 +47,7 @@ impl Router {
     /// slow, the cause may be the bank's own link, which direct requests relieve.
     pub(super) fn record_broadcast(
         &mut self,
-        repliers: ReplicaSet,
+        repliers: ReplicaMask,
         latency: Duration,
         leaders: &LeaderTracker,
         now: Duration,
@@ -87,7 +87,7 @@ impl Router {
     }
 
     /// Adds a connected follower to `repliers`, if there is another.
-    fn add_spare_replier(&self, mut repliers: ReplicaSet, leaders: &LeaderTracker) -> ReplicaSet {
+    fn add_spare_replier(&self, mut repliers: ReplicaMask, leaders: &LeaderTracker) -> ReplicaMask {
         let others =
             leaders.get_connected() - repliers - leaders.get_leader().into_iter().collect();
         if let Some(index) = self.rotation.checked_rem(others.count_replicas() as u64)
@@ -113,7 +113,8 @@ impl Router {
         self.rotation = self.rotation.wrapping_add(1);
         let is_allowed = backlog_bytes <= MAX_DIRECT_PAYLOAD_BYTES
             && !self.rotation.is_multiple_of(PROBE_REQUEST_COUNT);
-        (self.repliers.filter(|_| is_allowed))
+        self.repliers
+            .filter(|_| is_allowed)
             .map(|repliers| Route::build_direct(repliers.list_replicas(), replica_count))
             .filter(|route| route.is_direct())
             .unwrap_or(Route::BROADCAST)

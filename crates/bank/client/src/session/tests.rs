@@ -540,7 +540,10 @@ fn sign_again_when_more_than_f_replicas_refuse_the_expiry() {
 fn send_other_calls_after_the_replicas_refuse_a_call_past_its_deadline() {
     let mut harness = Harness::connect_session(Limits::default());
     let max_expires_at = Some(Timestamp(0).saturating_add(8 * SECOND));
-    (harness.session.share_queue().lock())
+    harness
+        .session
+        .share_queue()
+        .lock()
         .push_submission(&[7_u64], true, max_expires_at, 7, harness.time)
         .unwrap();
     harness.advance_time(Duration::ZERO);

@@ -178,7 +178,9 @@ impl MockReplica {
             ) => {
                 if let ActivityQuery::FindRange { from, .. } = query {
                     if is_written_first.get().is_none()
-                        && (self.first_request_at).is_none_or(|time| time.elapsed() < query_delay)
+                        && self
+                            .first_request_at
+                            .is_none_or(|time| time.elapsed() < query_delay)
                     {
                         return Outcome::new(ResultCode::Throttled, 0);
                     }
@@ -392,19 +394,27 @@ impl Handler for MockReplica {
         match self.behavior {
             Behavior::ThrottlesFor(duration) if first_request_at.elapsed() > duration => {}
             Behavior::AnswersUpTo(max_count) if operations.len() > max_count => {
-                (self.ignored_queries.lock().unwrap()).insert(request.get_digest());
+                self.ignored_queries
+                    .lock()
+                    .unwrap()
+                    .insert(request.get_digest());
             }
             Behavior::IgnoresPipelinedRequests
                 if matches!(operations[0], Operation::RequireWrite { .. }) => {}
             Behavior::IgnoresQueries if matches!(operations[0], Operation::Query(_)) => {
-                (self.ignored_queries.lock().unwrap()).insert(request.get_digest());
+                self.ignored_queries
+                    .lock()
+                    .unwrap()
+                    .insert(request.get_digest());
             }
             Behavior::SendsPagesSlowly(record_duration) => {
                 let Detail::Page(page) = &outcomes[0].detail else {
                     panic!("operations={operations:?}")
                 };
-                let start =
-                    (self.delayed_replies.back()).map_or_else(Instant::now, |reply| reply.0);
+                let start = self
+                    .delayed_replies
+                    .back()
+                    .map_or_else(Instant::now, |reply| reply.0);
                 let duration = record_duration * (page.end_index - page.start_index) as u32;
                 self.delayed_replies
                     .push_back((start + duration, id, reply));

@@ -135,7 +135,9 @@ pub(super) async fn admit_request(
     let mut request = Request::from_parts(parts, Body::from(contents));
     DefaultBodyLimit::disable().apply(&mut request);
     let Ok(response) = router.clone().call(request).await;
-    Ok((convert_to_problem(response).await).map(|body| guard.track_body(body)))
+    Ok(convert_to_problem(response)
+        .await
+        .map(|body| guard.track_body(body)))
 }
 
 #[cfg(test)]
@@ -158,7 +160,8 @@ mod tests {
             };
             let mut requests = Vec::from_iter((0..4).map(start_request));
             let mut context = Context::from_waker(Waker::noop());
-            (requests.iter_mut())
+            requests
+                .iter_mut()
                 .map(|request| request.as_mut().poll(&mut context))
                 .filter(Poll::is_pending)
                 .count()

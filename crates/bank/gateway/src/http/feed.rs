@@ -82,7 +82,9 @@ async fn read_events(feed: &mut Feed) -> Result<Vec<Event>, QueryError> {
 }
 
 fn list_events(page: &Page) -> Vec<Event> {
-    let mut events: Vec<_> = (page.entries.iterate_records())
+    let mut events: Vec<_> = page
+        .entries
+        .iterate_records()
         .filter_map(|(index, record)| {
             Some(build_event(
                 Event::default().id((index + 1).to_string()),

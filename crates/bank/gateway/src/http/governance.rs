@@ -69,9 +69,15 @@ pub(super) async fn submit_proposal(
         );
         return Err(Problem::from_field("approvals", reason));
     }
-    let proposal = (request.proposal.content.parse_proposal())
+    let proposal = request
+        .proposal
+        .content
+        .parse_proposal()
         .map_err(|error| Problem::from_field("proposal", error))?;
-    let named_approvals = (request.approvals.iter().enumerate())
+    let named_approvals = request
+        .approvals
+        .iter()
+        .enumerate()
         .map(|(index, file)| (format!("approvals[{index}]"), file.content));
     let write = build_approved_write(&proposal, named_approvals, client.get_genesis())
         .map_err(|error| Problem::new(StatusCode::UNPROCESSABLE_ENTITY, "not_approved", error))?;

@@ -48,7 +48,9 @@ pub(super) fn parse_group<'a>(
         Ok(heronfield_protocol::GroupLeg {
             debit_account: leg.debit_account.0,
             credit_account: leg.credit_account.0,
-            amount: (leg.amount.to_amount(&leg.currency))
+            amount: leg
+                .amount
+                .to_amount(&leg.currency)
                 .map_err(|error| error.into_element_problem(list_name, index))?,
             currency: leg.currency.0,
             hold_id: leg.hold_id.as_ref().map(|id| id.0),

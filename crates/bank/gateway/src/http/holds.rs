@@ -54,7 +54,9 @@ pub(super) async fn create_hold(
         return Err(Problem::from_field("timeout_seconds", reason));
     }
     let transfer = request.transfer.parse_transfer()?;
-    let group_digest = (request.group_legs.as_deref())
+    let group_digest = request
+        .group_legs
+        .as_deref()
         .map(|legs| compute_consent(legs, write_id.id, &transfer))
         .transpose()?;
     let hold = heronfield_protocol::Hold {
@@ -196,15 +198,18 @@ pub(super) async fn post_hold(
     };
     let posting = HoldPosting {
         hold_id,
-        amount: (request.amount.map(|amount| amount.to_amount(currency))).transpose()?,
+        amount: request
+            .amount
+            .map(|amount| amount.to_amount(currency))
+            .transpose()?,
         currency: currency.0,
         reference,
     };
     // A wrong currency must not use up the id. The ledger checks a hold that is not open yet.
-    match (gateway
+    match gateway
         .client
         .execute_operation(Operation::GetHold(hold_id))
-        .await)
+        .await
         .map(|outcome| outcome.detail)
     {
         Ok(Detail::Hold(hold)) if hold.currency != posting.currency => {
@@ -218,7 +223,8 @@ pub(super) async fn post_hold(
     }
     // The record has no currency, so the digest makes it a term.
     let digest = TermsDigest::hash_fields(&[&posting.currency.to_string()]);
-    let operation = (write_id.build_write(Command::PostHoldInCurrency(Box::new(posting))))
+    let operation = write_id
+        .build_write(Command::PostHoldInCurrency(Box::new(posting)))
         .with_terms_digest(Some(digest));
     build_response(
         write_id,

@@ -31,7 +31,10 @@ pub(super) fn estimate_transaction_bytes(body: &[u8]) -> u32 {
         window = (window << 8 | u64::from(byte)) & 0xff_ffff_ffff;
         tag_count += u32::from(window == NAME_SUFFIX);
     }
-    (tag_count.div_ceil(2).saturating_mul(TRANSACTION_BYTES)).min(MAX_RESERVED_BYTES)
+    tag_count
+        .div_ceil(2)
+        .saturating_mul(TRANSACTION_BYTES)
+        .min(MAX_RESERVED_BYTES)
 }
 
 impl From<IsoError> for Problem {

@@ -18,8 +18,10 @@ pub(super) struct ArrayProperties(BTreeSet<String>);
 
 impl ArrayProperties {
     pub(super) fn new(document: &OpenApi) -> Self {
-        let schemas =
-            (document.components.iter()).flat_map(|components| components.schemas.values());
+        let schemas = document
+            .components
+            .iter()
+            .flat_map(|components| components.schemas.values());
         let objects = schemas.filter_map(|schema| match schema {
             RefOr::T(Schema::Object(object)) => Some(object),
             _ => None,

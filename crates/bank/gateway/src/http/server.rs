@@ -129,11 +129,15 @@ impl Server {
             .handle(handle.clone())
             .first_request_timeout(FIRST_REQUEST_TIMEOUT)
             .acceptor(IdleAcceptor(idle_timeout));
-        (server.http_builder().http1())
+        server
+            .http_builder()
+            .http1()
             .timer(TokioTimer::new())
             .header_read_timeout(HEADER_TIMEOUT)
             .max_buf_size(MAX_HEADER_BYTES);
-        (server.http_builder().http2())
+        server
+            .http_builder()
+            .http2()
             .max_concurrent_streams(MAX_CONCURRENT_STREAMS)
             .max_send_buf_size(MAX_UNSENT_BYTES);
         let (stop_sender, is_stopping) = watch::channel(false);

@@ -110,7 +110,10 @@ pub(super) async fn create_transfer_batch(
         .indexed_client
         .execute_in_order(&operations, |_| {})
         .await;
-    let results = (request.transfers.iter().zip(&answers))
+    let results = request
+        .transfers
+        .iter()
+        .zip(&answers)
         .map(|(request, answer)| WriteResult::from_answer(request.id.0, answer));
     Ok(Json(BatchResult {
         results: results.collect(),

@@ -86,7 +86,9 @@ impl<'a> PendingBatch<'a> {
         }
         let mut search = None;
         if let Some(index) = index {
-            let result = (index.get_index()).search_index(operations, client.get_remaining_time());
+            let result = index
+                .get_index()
+                .search_index(operations, client.get_remaining_time());
             let entries = &mut search.insert(result.await).entries;
             if entries.iter().any(Option::is_some) {
                 entries.truncate(measure_prefix(operations, |index| {
@@ -129,7 +131,9 @@ impl<'a> PendingBatch<'a> {
         }
         // The caller's operations include no `RequireIndex`.
         let mut is_reported = Vec::from_iter(
-            (request.iter()).map(|operation| !matches!(operation, Operation::RequireIndex { .. })),
+            request
+                .iter()
+                .map(|operation| !matches!(operation, Operation::RequireIndex { .. })),
         );
         if let Some(id) = required_id {
             is_reported.insert(0, false);
@@ -172,7 +176,10 @@ impl<'a> PendingBatch<'a> {
         answers.retain(|_| is_reported.next() == Some(&true));
         answers.truncate(self.operations.len());
         if let Some((index, search)) = self.index.zip(self.search)
-            && (search.entries.iter().zip(&answers))
+            && search
+                .entries
+                .iter()
+                .zip(&answers)
                 .any(|(entry, answer)| entry.is_some() && is_expired(answer))
         {
             let entries = index

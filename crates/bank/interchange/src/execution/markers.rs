@@ -44,7 +44,9 @@ struct RetryMargins {
 impl RetryMargins {
     /// Returns `None` after the last retry.
     fn get_margin(&self) -> Option<Duration> {
-        (RETRY_MARGINS_S.get(self.failure_count)).map(|&seconds| Duration::from_secs(seconds))
+        RETRY_MARGINS_S
+            .get(self.failure_count)
+            .map(|&seconds| Duration::from_secs(seconds))
     }
 
     fn record_retry(&mut self, answers: &[CallResult]) {
@@ -65,7 +67,8 @@ pub(crate) async fn write_markers(
         Operation::build_write(*id, created_at, Command::Marker).with_terms_digest(digest.clone())
     };
     // In a look-up, the date 0 means that the date is unknown.
-    let mut created_at = (min_payment_date.min(Timestamp::read_clock()))
+    let mut created_at = min_payment_date
+        .min(Timestamp::read_clock())
         .saturating_sub(DATE_OFFSET)
         .max(Timestamp(1));
     let writes = Vec::from_iter(markers.iter().map(|marker| build_write(marker, created_at)));
@@ -82,8 +85,9 @@ pub(crate) async fn write_markers(
             Ok(date) if date == created_at => break,
             Ok(date) => {
                 created_at = date.saturating_add(margin).min(Timestamp::read_clock());
-                let writes =
-                    (indexes.iter()).map(|&index| build_write(&markers[index], created_at));
+                let writes = indexes
+                    .iter()
+                    .map(|&index| build_write(&markers[index], created_at));
                 let writes = Vec::from_iter(writes);
                 client.execute_in_order(&writes, |_| {}).await
             }

@@ -44,7 +44,10 @@ fn is_supported_letter(character: char) -> bool {
 fn decompose_letter(letter: char) -> char {
     let mut parts =
         DecomposingNormalizerBorrowed::new_nfd().normalize_iter(std::iter::once(letter));
-    (parts.next().filter(|&base| is_supported_letter(base))).unwrap_or(letter)
+    parts
+        .next()
+        .filter(|&base| is_supported_letter(base))
+        .unwrap_or(letter)
 }
 
 /// Looks `letter` up in `replacements` in lower case. `Ü` becomes `UE` if `is_upper_case`, and else `Ue`.
@@ -53,7 +56,9 @@ fn find_replacement(
     replacements: &[(char, &str)],
     is_upper_case: bool,
 ) -> Option<String> {
-    let (_, text) = (replacements.iter()).find(|(key, _)| letter.to_lowercase().eq([*key]))?;
+    let (_, text) = replacements
+        .iter()
+        .find(|(key, _)| letter.to_lowercase().eq([*key]))?;
     let upper_case_length = match letter.is_uppercase() {
         true if is_upper_case => text.len(),
         is_capital => usize::from(is_capital),

@@ -169,7 +169,9 @@ fn find_confusable(text: &str) -> Option<char> {
         Script::Katakana,
         Script::Hangul,
     ];
-    let is_cjk = (text.chars()).any(|letter| cjk_scripts.contains(&Script::for_char(letter)));
+    let is_cjk = text
+        .chars()
+        .any(|letter| cjk_scripts.contains(&Script::for_char(letter)));
     text.chars().find(|&character| match character {
         HEBREW_MAQAF => false,
         // CJK punctuation and full-width forms.
@@ -187,7 +189,9 @@ fn resembles_ascii(character: char) -> bool {
         || Dash::for_char(character)
         || QuotationMark::for_char(character)
         || matches!(character, '\u{2044}' | '\u{2215}')
-        || (normalizer.normalize_iter(std::iter::once(character))).all(|mapped| mapped.is_ascii())
+        || normalizer
+            .normalize_iter(std::iter::once(character))
+            .all(|mapped| mapped.is_ascii())
 }
 
 fn has_mixed_scripts(word: &str) -> bool {

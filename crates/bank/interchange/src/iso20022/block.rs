@@ -30,7 +30,8 @@ pub(super) struct Block {
 impl Block {
     /// Returns the path and value of each leaf, in document order.
     pub(super) fn list_leaves(&self) -> impl Iterator<Item = (&str, &str)> {
-        (self.leaves.iter())
+        self.leaves
+            .iter()
             .map(|(path, value)| (&self.text[path.clone()], &self.text[value.clone()]))
     }
 
@@ -42,7 +43,8 @@ impl Block {
     ) -> impl Iterator<Item = &'a str> {
         let length = parent.len() + usize::from(!parent.is_empty()) + child.len();
         let is_match = move |path: &str| path.starts_with(parent) && path.ends_with(child);
-        (self.leaves.iter())
+        self.leaves
+            .iter()
             .filter(move |(path, _)| path.len() == length && is_match(&self.text[path.clone()]))
             .map(|(_, value)| &self.text[value.clone()])
     }
@@ -52,7 +54,7 @@ impl Block {
         &'a self,
         parent: &str,
     ) -> impl Iterator<Item = (&'a str, &'a str)> {
-        (self.list_leaves()).filter_map(move |(path, value)| {
+        self.list_leaves().filter_map(move |(path, value)| {
             Some((path.strip_prefix(parent)?.strip_prefix('/')?, value))
         })
     }
@@ -107,8 +109,10 @@ impl Block {
             ));
         }
         let has_misplaced_currency = tag.currency.is_some() && !matches!(content, Content::Money);
-        let attribute =
-            (tag.unknown_attribute.as_deref()).or(has_misplaced_currency.then_some("Ccy"));
+        let attribute = tag
+            .unknown_attribute
+            .as_deref()
+            .or(has_misplaced_currency.then_some("Ccy"));
         if let Some(name) = attribute.filter(|_| !is_informational) {
             self.record_violation(format_args!(
                 "has the unsupported attribute {}",

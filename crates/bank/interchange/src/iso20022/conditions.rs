@@ -64,7 +64,8 @@ pub(super) fn read_message_conditions(
     header: Fields,
     message_name: &str,
 ) -> Result<Vec<Condition>, IsoError> {
-    let reason = (outer_headers.iter())
+    let reason = outer_headers
+        .iter()
         .find_map(|block| find_unsupported_header(block, message_name))
         .or_else(|| find_unsupported_element(header.block));
     let mut conditions = Vec::from_iter(reason.map(Condition::from));
@@ -92,8 +93,9 @@ pub(super) fn read_payment_conditions(
         .or_else(|| find_contradiction(fields.block, header.block));
     conditions.extend(reason.map(Condition::from));
     let time_zone = fields.time_zone;
-    let settlement_date =
-        (fields.find_time("IntrBkSttlmDt")?).or(header.find_time("IntrBkSttlmDt")?);
+    let settlement_date = fields
+        .find_time("IntrBkSttlmDt")?
+        .or(header.find_time("IntrBkSttlmDt")?);
     if let Some(date) = settlement_date {
         conditions.push(Condition::NotBefore(
             "IntrBkSttlmDt",
@@ -130,15 +132,18 @@ fn read_time_request(
     let time_zone = fields.time_zone;
     let start_time = fields.find_time_of_day("SttlmTmReq/FrTm")?;
     let mut starts = start_time.map(|time| {
-        (time_zone.list_readings(time, day)).map(|reading| time_zone.resolve_latest(reading))
+        time_zone
+            .list_readings(time, day)
+            .map(|reading| time_zone.resolve_latest(reading))
     });
     let (mut deadlines, mut is_literal) = (Vec::new(), false);
     for (path, names) in DEADLINE_ELEMENTS {
         let Some(time) = fields.find_time_of_day(path)? else {
             continue;
         };
-        let [within_day, literal] =
-            (time_zone.list_readings(time, day)).map(|reading| time_zone.resolve_earliest(reading));
+        let [within_day, literal] = time_zone
+            .list_readings(time, day)
+            .map(|reading| time_zone.resolve_earliest(reading));
         let day_start = match day {
             Day::Stated(date) => time_zone.resolve_earliest(date),
             // `Z` says nothing about the sender's day.
@@ -152,7 +157,9 @@ fn read_time_request(
     }
     if is_literal {
         let all_readings = deadlines.iter_mut().map(|(_, readings)| readings);
-        (all_readings.chain(&mut starts)).for_each(|readings| readings[0] = readings[1]);
+        all_readings
+            .chain(&mut starts)
+            .for_each(|readings| readings[0] = readings[1]);
     }
     if let Some([first, second]) = starts {
         let name = START_NAMES[usize::from(first != second)];
@@ -234,7 +241,10 @@ fn find_unsupported_element(block: &Block) -> Option<String> {
         };
         Some(format!("{path:.200} {} {predicate}", Quoted(value)))
     };
-    (block.violation.clone()).or_else(|| block.list_leaves().find_map(describe_leaf))
+    block
+        .violation
+        .clone()
+        .or_else(|| block.list_leaves().find_map(describe_leaf))
 }
 
 pub(super) fn is_advice(code: &str) -> bool {

@@ -96,7 +96,9 @@ fn check_conditions(payment: &Payment, now: Timestamp) -> Result<(), Transaction
 }
 
 fn has_other_bic(agent: &Agent, entry: &DirectoryEntry) -> bool {
-    (agent.bic.zip(entry.bic))
+    agent
+        .bic
+        .zip(entry.bic)
         .is_some_and(|(stated, listed)| stated.to_institution() != listed.to_institution())
 }
 
@@ -139,7 +141,8 @@ impl<'a> Resolver<'a, '_> {
     }
 
     fn find_owner(&self, account_id: AccountId) -> Option<&DirectoryEntry> {
-        (self.directory).find_entry(BankName::Account(account_id), self.payment.currency)
+        self.directory
+            .find_entry(BankName::Account(account_id), self.payment.currency)
     }
 
     /// Returns whether `agent` may be the member `owner`. An unlisted BIC may belong to a member that
@@ -180,9 +183,9 @@ impl<'a> Resolver<'a, '_> {
         // The ledger checks the owner of a debited ledger account.
         let is_own_bank = match (self.find_member(agent), ledger_account) {
             (Some(entry), _) => entry.bank_id == own_bank_id,
-            (None, Some(account_id)) => {
-                (self.find_owner(*account_id)).is_none_or(|owner| self.may_be_member(agent, owner))
-            }
+            (None, Some(account_id)) => self
+                .find_owner(*account_id)
+                .is_none_or(|owner| self.may_be_member(agent, owner)),
             (None, None) => false,
         };
         if is_own_bank && !self.has_contradiction(agent) {
@@ -205,7 +208,7 @@ impl<'a> Resolver<'a, '_> {
         })?;
         let is_other_agent = |other: &Agent| {
             !self.may_be_member(other, owner)
-                || (agent.bic.zip(other.bic)).is_some_and(|(first, second)| {
+                || agent.bic.zip(other.bic).is_some_and(|(first, second)| {
                     first.to_institution() != second.to_institution()
                 })
         };

@@ -89,7 +89,9 @@ pub fn read_document(
         return Err(IsoError::NoMessage);
     }
     // Unlike a refusal of the document, that of a payment reports an earlier settlement.
-    let condition = (reader.describe_trailing_term().map(Condition::from))
+    let condition = reader
+        .describe_trailing_term()
+        .map(Condition::from)
         .or(processing_time.map(|time| Condition::NotBefore("BizPrcgDt", time)));
     if let Some(condition) = condition {
         for transaction in &mut document.transactions {
@@ -157,7 +159,7 @@ pub(super) fn is_word(text: &str) -> bool {
 
 impl References {
     pub(super) fn derive_id(&self) -> Option<OperationId> {
-        (self.uetr)
+        self.uetr
             .or_else(|| self.transaction_id.as_deref().map(derive_id))
             .or_else(|| {
                 Some(derive_end_to_end_id(

@@ -157,7 +157,9 @@ impl<R: BufRead> MessageReader<R> {
             return Ok(false);
         }
         // Only `GrpHdr`, which is the first block, does not repeat.
-        let content = (children.iter().find(|child| child.0 == reader.tag.name))
+        let content = children
+            .iter()
+            .find(|child| child.0 == reader.tag.name)
             .map(|child| child.1)
             .filter(|content| self.namespace.is_none() || matches!(content, Content::Repeated(_)))
             .ok_or_else(|| {
@@ -183,7 +185,7 @@ impl<R: BufRead> MessageReader<R> {
         }
         if let Some(attribute) = &tag.unknown_attribute {
             let (name, attribute) = (&tag.name, Quoted(attribute));
-            return Err((self.reader).create_error(format_args!(
+            return Err(self.reader.create_error(format_args!(
                 "{name} has the unsupported attribute {attribute}"
             )));
         }
@@ -192,7 +194,9 @@ impl<R: BufRead> MessageReader<R> {
         self.previous_message = Some(PreviousMessage {
             shared_depth: self.reader.depth,
             application_header_depth: self.application_header.get_pending_depth(),
-            header_term_depth: (self.header_terms.iter())
+            header_term_depth: self
+                .header_terms
+                .iter()
                 .filter_map(ScopedHeader::get_pending_depth)
                 .max(),
         });
@@ -203,10 +207,12 @@ impl<R: BufRead> MessageReader<R> {
             .iter()
             .filter(|term| term.is_awaiting_message);
         let new_depth = new_terms.map(|term| term.depth).min().unwrap_or(usize::MAX);
-        (self.header_terms).retain_mut(|term| {
+        self.header_terms.retain_mut(|term| {
             std::mem::take(&mut term.is_awaiting_message) || term.depth < new_depth
         });
-        Ok((self.reader.list_namespaces())
+        Ok(self
+            .reader
+            .list_namespaces()
             .filter_map(|namespace| namespace.strip_prefix(NAMESPACE_PREFIX))
             .find(|name| name.starts_with(message_type) && name.len() == default_name.len())
             .unwrap_or(default_name)
@@ -220,7 +226,10 @@ impl<R: BufRead> MessageReader<R> {
             return;
         };
         self.ambiguous_headers.clear();
-        let terms = (self.header_terms.iter()).map(|term| (term, previous.header_term_depth));
+        let terms = self
+            .header_terms
+            .iter()
+            .map(|term| (term, previous.header_term_depth));
         let headers = [(&self.application_header, previous.application_header_depth)];
         for (header, earlier_header_depth) in headers.into_iter().chain(terms) {
             if !header.is_awaiting_message {
@@ -272,7 +281,7 @@ impl<R: BufRead> MessageReader<R> {
             "CpyDplct" | "Rltd" | "SplmtryData" | "SttlmInf" | "SttlmTmReq" | "IntrBkSttlmDt"
         );
         match is_instruction || is_message_part(name) {
-            true => Err((self.reader).create_error(format_args!(
+            true => Err(self.reader.create_error(format_args!(
                 "element {name} is outside a supported message"
             ))),
             false => Ok(()),
@@ -283,12 +292,10 @@ impl<R: BufRead> MessageReader<R> {
     /// bulk file, `TstCode` is `P` for production and `T` for a test.
     fn check_test_code(&self, leaf_name: Option<&str>) -> Result<(), IsoError> {
         match (leaf_name, self.reader.text.trim()) {
-            (Some("TstCode"), code) if code != "P" => {
-                Err((self.reader).create_error(format_args!(
-                    "TstCode {} does not mark a production file; expected P",
-                    Quoted(code)
-                )))
-            }
+            (Some("TstCode"), code) if code != "P" => Err(self.reader.create_error(format_args!(
+                "TstCode {} does not mark a production file; expected P",
+                Quoted(code)
+            ))),
             _ => Ok(()),
         }
     }
@@ -308,16 +315,22 @@ impl<R: BufRead> MessageReader<R> {
             _ if text.contains("</") => "is escaped XML, which is not supported",
             _ => return Ok(()),
         };
-        Err((self.reader).create_error(format_args!("the text {} {reason}", Quoted(text))))
+        Err(self
+            .reader
+            .create_error(format_args!("the text {} {reason}", Quoted(text))))
     }
 
     fn read_application_header(&mut self) -> Result<(), IsoError> {
         self.check_header_has_message(&self.application_header)?;
         let header = &mut self.application_header;
-        (header.block).read_content(&mut self.reader, APPLICATION_HEADER, None)?;
+        header
+            .block
+            .read_content(&mut self.reader, APPLICATION_HEADER, None)?;
         (header.depth, header.is_awaiting_message) = (self.reader.depth, true);
-        header.previous_depth =
-            (self.previous_message.as_ref()).map(|message| message.shared_depth);
+        header.previous_depth = self
+            .previous_message
+            .as_ref()
+            .map(|message| message.shared_depth);
         Ok(())
     }
 
@@ -335,7 +348,10 @@ impl<R: BufRead> MessageReader<R> {
         if self.misplaced_header.is_some() {
             return self.misplaced_header.clone();
         }
-        let term = (self.header_terms.iter()).find(|term| term.is_awaiting_message)?;
+        let term = self
+            .header_terms
+            .iter()
+            .find(|term| term.is_awaiting_message)?;
         let (name, _) = term.block.list_leaves().next()?;
         Some(format!(
             "the header element {name} is not followed by its message"
@@ -344,7 +360,7 @@ impl<R: BufRead> MessageReader<R> {
 
     fn add_header_term(&mut self, block: Block) -> Result<(), IsoError> {
         if self.header_terms.len() == MAX_HEADER_TERM_COUNT {
-            return Err((self.reader).create_error(format_args!(
+            return Err(self.reader.create_error(format_args!(
                 "the envelope has more than {MAX_HEADER_TERM_COUNT} elements of an application header"
             )));
         }
@@ -352,14 +368,17 @@ impl<R: BufRead> MessageReader<R> {
             block,
             depth: self.reader.depth,
             is_awaiting_message: true,
-            previous_depth: (self.previous_message.as_ref()).map(|message| message.shared_depth),
+            previous_depth: self
+                .previous_message
+                .as_ref()
+                .map(|message| message.shared_depth),
         });
         Ok(())
     }
 
     fn check_header_has_message(&self, header: &ScopedHeader) -> Result<(), IsoError> {
         match header.is_awaiting_message {
-            true => Err((self.reader).create_error(format_args!(
+            true => Err(self.reader.create_error(format_args!(
                 "the {} is not followed by its message",
                 header.block.name
             ))),
@@ -381,7 +400,10 @@ pub(super) fn find_header_term<'a>(name: &'a str, value: &str) -> Option<&'a str
     let is_service = ["svc", "service", "type", "tp"]
         .iter()
         .any(|term| name.contains(term))
-        || (value.rsplit('.').next()).is_some_and(|version| version.parse::<u8>().is_ok());
+        || value
+            .rsplit('.')
+            .next()
+            .is_some_and(|version| version.parse::<u8>().is_ok());
     (is_service && !value.contains(char::is_whitespace) && value.split('.').any(is_advice))
         .then_some("BizSvc")
 }
@@ -392,5 +414,7 @@ pub(super) fn get_message_type(message_name: &str) -> &str {
 }
 
 fn is_supported_message(message_name: &str) -> bool {
-    (MESSAGE_ROOTS.iter()).any(|root| get_message_type(root.1) == get_message_type(message_name))
+    MESSAGE_ROOTS
+        .iter()
+        .any(|root| get_message_type(root.1) == get_message_type(message_name))
 }

@@ -77,7 +77,9 @@ impl<'a> Fields<'a> {
     }
 
     pub(super) fn find_creation_time(self, path: &str) -> Result<Option<Timestamp>, IsoError> {
-        Ok((self.find_time(path)?).map(|time| self.time_zone.resolve_creation_time(time)))
+        Ok(self
+            .find_time(path)?
+            .map(|time| self.time_zone.resolve_creation_time(time)))
     }
 
     pub(super) fn find_time_of_day(self, path: &str) -> Result<Option<TimeOfDay>, IsoError> {

@@ -73,7 +73,11 @@ pub(super) fn add_fingerprint(
     fingerprint: Fingerprint,
 ) -> TermsDigest {
     let fingerprints = [source.get_fingerprints(), &[fingerprint]].concat();
-    digest.with_fingerprints((fingerprints.try_into()).expect("a payment has at most 20 elements"))
+    digest.with_fingerprints(
+        fingerprints
+            .try_into()
+            .expect("a payment has at most 20 elements"),
+    )
 }
 
 fn find_instructed_amount(block: &Block, path: &str) -> Option<Element<'static>> {
@@ -87,7 +91,8 @@ fn find_instructed_amount(block: &Block, path: &str) -> Option<Element<'static>>
 /// Hashes the descendants of the element `name`, which is at `path`.
 fn hash_composite<'a>(block: &Block, path: &str, name: &'a str) -> Option<Element<'a>> {
     let mut leaves = Vec::from_iter(
-        (block.list_descendants(path))
+        block
+            .list_descendants(path)
             .filter(|(path, _)| !is_master_data(path))
             .map(normalize_leaf)
             // Only a pacs.028 wraps a party in this choice.
@@ -117,8 +122,10 @@ pub(super) fn hash_references(references: &References) -> impl Iterator<Item = E
         ("OrgnlEndToEndId", &references.end_to_end_id),
         ("OrgnlTxId", &references.transaction_id),
     ];
-    (message.into_iter()).chain(
-        (identifiers.into_iter()).filter_map(|(name, text)| Some(hash_text(name, text.as_ref()?))),
+    message.into_iter().chain(
+        identifiers
+            .into_iter()
+            .filter_map(|(name, text)| Some(hash_text(name, text.as_ref()?))),
     )
 }
 
@@ -134,7 +141,10 @@ pub(super) fn hash_payment(
     let values = [
         date.map(hash_settlement_date),
         find_instructed_amount(block, "InstdAmt"),
-        (block.list_values("PmtId", "ClrSysRef").next()).map(|text| hash_text("ClrSysRef", text)),
+        block
+            .list_values("PmtId", "ClrSysRef")
+            .next()
+            .map(|text| hash_text("ClrSysRef", text)),
     ];
     let composites = COMPOSITE_ELEMENTS.map(|name| hash_composite(block, name, name));
     let elements =
@@ -148,7 +158,8 @@ pub(super) fn hash_payment(
 /// gets a fingerprint too, so that it is never confirmed.
 pub(super) fn hash_status_request(block: &Block) -> impl Iterator<Item = Element<'_>> {
     let find_text = |path: &str| block.list_values("", path).next();
-    let names = (block.list_descendants("OrgnlTxRef"))
+    let names = block
+        .list_descendants("OrgnlTxRef")
         .filter_map(|(path, _)| path.split('/').next())
         .filter(|name| !SKIPPED_ELEMENTS.contains(name));
     let hash_child = move |name| {
@@ -163,10 +174,10 @@ pub(super) fn hash_status_request(block: &Block) -> impl Iterator<Item = Element
         };
         element.or_else(|| Some(hash_element(name, &[])))
     };
-    (BTreeSet::from_iter(names)
+    BTreeSet::from_iter(names)
         .into_iter()
-        .filter_map(hash_child))
-    .chain(find_text("ClrSysRef").map(|text| hash_text("ClrSysRef", text)))
+        .filter_map(hash_child)
+        .chain(find_text("ClrSysRef").map(|text| hash_text("ClrSysRef", text)))
 }
 
 /// Hashes what is true of the settled `write`, whether or not its message stated it.
@@ -180,7 +191,10 @@ pub(super) fn hash_settlement(write: &StoredWrite) -> impl Iterator<Item = Finge
         hash_text("ClrSysRef", &write.sequence.to_string()),
         hash_settlement_date(&format_time(write.timestamp).to_string()),
     ];
-    (elements.into_iter().chain(amount)).map(|(_, fingerprint)| fingerprint)
+    elements
+        .into_iter()
+        .chain(amount)
+        .map(|(_, fingerprint)| fingerprint)
 }
 
 #[cfg(test)]

@@ -53,7 +53,8 @@ pub struct Party {
 impl Party {
     /// Returns the directory keys that are needed to resolve and check this side.
     pub(super) fn list_names(&self) -> impl Iterator<Item = BankName> {
-        (self.agent.list_names())
+        self.agent
+            .list_names()
             .chain(
                 self.servicing_agent
                     .iter()
@@ -79,7 +80,10 @@ impl Agent {
     /// Returns the directory keys in order of precedence.
     pub(super) fn list_names(&self) -> impl Iterator<Item = BankName> + use<> {
         let bank_id = self.member_id.or(self.routing_number);
-        (self.bic.map(BankName::Bic).into_iter()).chain(bank_id.map(BankName::Id))
+        self.bic
+            .map(BankName::Bic)
+            .into_iter()
+            .chain(bank_id.map(BankName::Id))
     }
 }
 
@@ -93,7 +97,9 @@ impl PartyElements {
         conditions: &mut Vec<Condition>,
     ) -> Result<Party, IsoError> {
         let ledger_account = self.read_ledger_account(fields, currency, conditions)?;
-        let (source, name) = (self.agents.iter())
+        let (source, name) = self
+            .agents
+            .iter()
             .flat_map(|&name| [(fields, name), (header, name)])
             .find(|(source, name)| source.block.has_descendant(name))
             .unwrap_or((fields, self.agents[0]));
@@ -107,8 +113,10 @@ impl PartyElements {
         );
         let mut servicing_agent = None;
         if let Some(account_id) = ledger_account {
-            let intermediary =
-                (self.intermediaries.iter()).find(|name| fields.block.has_descendant(name));
+            let intermediary = self
+                .intermediaries
+                .iter()
+                .find(|name| fields.block.has_descendant(name));
             conditions.extend(intermediary.map(|name| {
                 format!("crediting ledger account {account_id} would bypass {name}").into()
             }));
@@ -196,7 +204,9 @@ pub(super) fn find_foreign_member_id(
 
 /// Returns whether the element `name` has a financial institution other than `NOTPROVIDED`.
 fn names_institution(fields: Fields, name: &str) -> bool {
-    (fields.block.list_descendants(name))
+    fields
+        .block
+        .list_descendants(name)
         .any(|(path, value)| path.starts_with("FinInstnId/") && !is_placeholder(value))
 }
 
@@ -205,7 +215,8 @@ fn read_agent(fields: Fields, name: &str) -> Result<(Agent, Option<String>), Iso
     let current_bic = fields.find_child(name, "FinInstnId/BICFI")?;
     let legacy_bic = fields.find_child(name, "FinInstnId/BIC")?;
     let bic = current_bic.or(legacy_bic);
-    let system = (fields.find_child(name, "FinInstnId/ClrSysMmbId/ClrSysId/Cd")?)
+    let system = fields
+        .find_child(name, "FinInstnId/ClrSysMmbId/ClrSysId/Cd")?
         .or(fields.find_child(name, "FinInstnId/ClrSysMmbId/ClrSysId/Prtry")?);
     let is_system = |code| system.is_some_and(|system| system.eq_ignore_ascii_case(code));
     let number = fields.find_child(name, "FinInstnId/ClrSysMmbId/MmbId")?;

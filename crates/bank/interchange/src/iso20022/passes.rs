@@ -71,7 +71,8 @@ pub(super) async fn execute_transactions<'a>(
                         .execute_indexes(&indexes, &mut results, report_part_progress)
                         .await,
                 );
-                (indexes.into_iter())
+                indexes
+                    .into_iter()
                     .filter(|index| postponed_indexes.binary_search(index).is_err())
                     .map(|index| &results.0[index])
                     .find(|answer| {
@@ -169,13 +170,15 @@ impl<'a> Passes<'a, '_> {
         let mut expired_deadline = Timestamp(0);
         loop {
             let now = Timestamp::read_clock();
-            let steps = (indexes.iter())
+            let steps = indexes
+                .iter()
                 .filter(|&&index| answers.get(index).is_none_or(Result::is_err))
                 .map(|&index| decide_step(index, &transactions[index], directory, withheld, now));
             let mut steps = Vec::from_iter(steps);
             let answered_count = indexes.len() - steps.len();
-            let min_deadline =
-                (Timestamp::read_clock().max(expired_deadline)).saturating_add(pass_duration);
+            let min_deadline = Timestamp::read_clock()
+                .max(expired_deadline)
+                .saturating_add(pass_duration);
             let is_due = |step: &Step| {
                 step.deadline
                     .is_none_or(|deadline| deadline >= min_deadline)
@@ -188,7 +191,8 @@ impl<'a> Passes<'a, '_> {
             }
             is_first_pass = false;
             let deadline = steps.iter().filter_map(|step| step.deadline).min();
-            let (operations, decisions): (Vec<_>, Vec<_>) = (steps.into_iter())
+            let (operations, decisions): (Vec<_>, Vec<_>) = steps
+                .into_iter()
                 .map(|step| (step.operation, (step.index, step.denial)))
                 .unzip();
             let mut new_answers = client
@@ -243,7 +247,9 @@ async fn repeat_reordered_lookups(
     operations: &[Operation<'_>],
     answers: &mut [CallResult],
 ) {
-    let (lookups, reordered_answers): (Vec<_>, Vec<_>) = (operations.iter().zip(answers))
+    let (lookups, reordered_answers): (Vec<_>, Vec<_>) = operations
+        .iter()
+        .zip(answers)
         .filter(|(_, answer)| **answer == Err(OutcomeUnknown::ReorderedRead.into()))
         .map(|(lookup, answer)| (lookup.clone(), answer))
         .unzip();

@@ -135,7 +135,7 @@ fn parse_payment(
     conditions.extend(references.find_ambiguous_id().map(Condition::from));
     let end_to_end_id = references.end_to_end_id.as_deref();
     let is_transformed = fields.block.has_transformed_text;
-    let has_non_ascii_id = (references.get_id_texts()).is_some_and(|(message_id, text)| {
+    let has_non_ascii_id = references.get_id_texts().is_some_and(|(message_id, text)| {
         is_transformed || !text.is_ascii() || !message_id.is_none_or(str::is_ascii)
     });
     let digest_fields = list_digest_fields(fields.block, end_to_end_id);

@@ -127,7 +127,7 @@ pub async fn process_document(
     .await;
     look_up_conflicts(client, &document.transactions, &mut answers).await;
     let mut statuses = Vec::from_iter(
-        (document.transactions.iter().zip(&answers).zip(denials)).map(
+        document.transactions.iter().zip(&answers).zip(denials).map(
             |((transaction, answer), denial)| match (denial, transaction.get_payment()) {
                 (_, Some(payment))
                     if is_reencoded_payment(
@@ -152,8 +152,9 @@ pub async fn process_document(
     );
     for (transaction, status) in document.transactions.iter().zip(&mut statuses) {
         // The payment may be settled, although not under this id.
-        status.is_refused &=
-            (withheld.get(&transaction.id)).is_none_or(TransactionStatus::is_too_early);
+        status.is_refused &= withheld
+            .get(&transaction.id)
+            .is_none_or(TransactionStatus::is_too_early);
     }
     let unrecorded = record_refusals(client, &document.transactions, &answers, &mut statuses).await;
     record_reused_ids(
@@ -176,7 +177,9 @@ async fn withhold_ambiguous_repeats(
     transactions: &[Transaction],
     statuses: &mut [TransactionStatus],
 ) {
-    let (repeats, lookups): (Vec<_>, Vec<_>) = (transactions.iter().zip(statuses))
+    let (repeats, lookups): (Vec<_>, Vec<_>) = transactions
+        .iter()
+        .zip(statuses)
         .filter(|(transaction, status)| {
             status.status == WriteStatus::Applied
                 && status.repeat_of.is_some()
@@ -187,13 +190,21 @@ async fn withhold_ambiguous_repeats(
     let answers = client.execute_in_order(&lookups, |_| {}).await;
     for ((transaction, status), answer) in repeats.into_iter().zip(&answers) {
         let digest = get_stored_write(answer).and_then(|write| write.terms_digest.as_ref());
-        let has_message_id = (transaction.references.message.as_deref())
+        let has_message_id = transaction
+            .references
+            .message
+            .as_deref()
             .is_some_and(|message| !is_word(&message.id));
         let has_same_message = has_message_id
-            && (digest.zip(transaction.get_payment())).is_some_and(|(digest, payment)| {
-                (payment.terms_digest.get_fingerprints().iter())
-                    .all(|fingerprint| digest.get_fingerprints().contains(fingerprint))
-            });
+            && digest
+                .zip(transaction.get_payment())
+                .is_some_and(|(digest, payment)| {
+                    payment
+                        .terms_digest
+                        .get_fingerprints()
+                        .iter()
+                        .all(|fingerprint| digest.get_fingerprints().contains(fingerprint))
+                });
         if !has_same_message {
             *status = TransactionStatus {
                 status: WriteStatus::Unknown,
@@ -211,29 +222,35 @@ async fn find_reencoded_payments(
     document: &Document,
 ) -> Result<WithheldPayments, ClientError> {
     let (transactions, now) = (&document.transactions, Timestamp::read_clock());
-    let payments = (transactions.iter().enumerate()).filter_map(|(index, transaction)| {
-        let (message_id, text) = transaction.references.get_id_texts()?;
-        let payment = (transaction.get_payment()).filter(|payment| payment.has_non_ascii_id)?;
-        let transfer =
-            decide_payment(payment, directory, now).map_or_else(|denial| denial.transfer, Some);
-        Some(TextId {
-            index,
-            message_id,
-            text,
-            created_at: transaction.created_at,
-            accounts: transfer.map(|transfer| (transfer.debit_account, transfer.credit_account)),
-            amount: Some(payment.amount),
-            reference: payment.reference.as_str(),
-            digest_fields: payment.digest_fields.as_deref(),
-        })
-    });
+    let payments = transactions
+        .iter()
+        .enumerate()
+        .filter_map(|(index, transaction)| {
+            let (message_id, text) = transaction.references.get_id_texts()?;
+            let payment = transaction
+                .get_payment()
+                .filter(|payment| payment.has_non_ascii_id)?;
+            let transfer =
+                decide_payment(payment, directory, now).map_or_else(|denial| denial.transfer, Some);
+            Some(TextId {
+                index,
+                message_id,
+                text,
+                created_at: transaction.created_at,
+                accounts: transfer
+                    .map(|transfer| (transfer.debit_account, transfer.credit_account)),
+                amount: Some(payment.amount),
+                reference: payment.reference.as_str(),
+                digest_fields: payment.digest_fields.as_deref(),
+            })
+        });
     let (payments, file_ids) = (
         Vec::from_iter(payments),
         Vec::from_iter(transactions.iter().map(|transaction| transaction.id)),
     );
     let spellings =
         find_reencoded_ids(client, document.encoding, payments, file_ids.into_iter()).await?;
-    Ok(WithheldPayments::from_iter((spellings.into_iter()).map(
+    Ok(WithheldPayments::from_iter(spellings.into_iter().map(
         |(index, (text, encoding))| {
             let (text, name) = (Quoted(&text), encoding.name());
             let reason = format!("equal terms were executed as {text} under {name}");
@@ -276,7 +293,9 @@ fn get_candidate_transfer<'a>(
     write: &'a StoredWrite,
     payment: &Payment,
 ) -> Option<&'a Transfer<'a>> {
-    let has_same_digest = (write.terms_digest.as_ref())
+    let has_same_digest = write
+        .terms_digest
+        .as_ref()
         .is_none_or(|digest| digest.has_same_terms(&payment.terms_digest));
     write.transfer.as_ref().filter(|_| has_same_digest)
 }
@@ -293,7 +312,10 @@ fn build_denied_status(
     let stored_transfer = write.and_then(|write| get_candidate_transfer(write, payment));
     let is_other_message = |write: &&StoredWrite| {
         write.created_at != transaction.created_at
-            || (write.terms_digest.as_ref()).is_some_and(|digest| *digest != payment.terms_digest)
+            || write
+                .terms_digest
+                .as_ref()
+                .is_some_and(|digest| *digest != payment.terms_digest)
     };
     // Under a placeholder, equal terms in another message may be another payment.
     let may_be_other_payment =
@@ -331,7 +353,9 @@ async fn look_up_conflicts(
     transactions: &[Transaction],
     answers: &mut [CallResult],
 ) {
-    let (conflicts, lookups): (Vec<_>, Vec<_>) = (answers.iter_mut().zip(transactions))
+    let (conflicts, lookups): (Vec<_>, Vec<_>) = answers
+        .iter_mut()
+        .zip(transactions)
         .filter(|(answer, _)| get_result_code(answer) == Some(ResultCode::IdConflict))
         .map(|(answer, transaction)| (answer, build_lookup(transaction)))
         .unzip();
@@ -368,8 +392,14 @@ pub(super) fn build_status(answer: CallResult, payment: Option<&Payment>) -> Tra
 
 /// Returns whether some state of the directory resolves `payment` to `transfer`.
 fn can_resolve_to(payment: &Payment, transfer: &Transfer<'_>) -> bool {
-    (payment.payer.ledger_account).is_none_or(|id| id == transfer.debit_account)
-        && (payment.payee.ledger_account).is_none_or(|id| id == transfer.credit_account)
+    payment
+        .payer
+        .ledger_account
+        .is_none_or(|id| id == transfer.debit_account)
+        && payment
+            .payee
+            .ledger_account
+            .is_none_or(|id| id == transfer.credit_account)
         && (payment.amount, Some(payment.currency)) == (transfer.amount, transfer.currency)
         && payment.reference == transfer.reference
 }
@@ -384,7 +414,9 @@ fn check_document(document: &Document, now: Timestamp) -> Result<(), IsoError> {
     if !document.inconsistencies.is_empty() {
         return Err(IsoError::Inconsistent(document.inconsistencies.join("; ")));
     }
-    (document.transactions.iter())
+    document
+        .transactions
+        .iter()
         .try_for_each(|transaction| check_not_in_future(transaction.created_at, now))
         .map_err(|error| IsoError::Inconsistent(format!("GrpHdr, element CreDtTm: {error}")))
 }

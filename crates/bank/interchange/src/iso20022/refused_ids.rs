@@ -42,8 +42,13 @@ fn build_marker(id: OperationId, payment: &Payment) -> Marker {
 
 /// Returns the earliest date of a payment among `transactions`.
 pub(super) fn find_min_payment_date(transactions: &[Transaction]) -> Timestamp {
-    let payments = (transactions.iter()).filter(|transaction| transaction.get_payment().is_some());
-    (payments.map(|payment| payment.created_at).min()).unwrap_or_default()
+    let payments = transactions
+        .iter()
+        .filter(|transaction| transaction.get_payment().is_some());
+    payments
+        .map(|payment| payment.created_at)
+        .min()
+        .unwrap_or_default()
 }
 
 /// Writes the markers of the refused payments whose look-ups in `answers` found nothing. Returns the
@@ -56,7 +61,7 @@ pub(super) async fn record_refusals(
     statuses: &mut [TransactionStatus],
 ) -> Vec<usize> {
     // A UETR names one payment, and a placeholder never settles.
-    let mut refusals = Vec::from_iter((transactions.iter().enumerate()).filter_map(
+    let mut refusals = Vec::from_iter(transactions.iter().enumerate().filter_map(
         |(index, transaction)| {
             let references = &transaction.references;
             let needs_marker = statuses[index].is_refused
@@ -98,12 +103,21 @@ pub(super) fn matches_other_refusal(
     let Some(refused) = &marker.terms_digest else {
         return false;
     };
-    let settled = (write.terms_digest.as_ref().zip(write.transfer.as_ref())).and_then(
-        |(digest, transfer)| Some(hash_terms(digest, transfer.amount, transfer.currency?)),
-    );
-    let has_amount =
-        |(amount, currency)| (refused.get_fingerprints()).contains(&hash_amount(amount, currency));
+    let settled = write
+        .terms_digest
+        .as_ref()
+        .zip(write.transfer.as_ref())
+        .and_then(|(digest, transfer)| {
+            Some(hash_terms(digest, transfer.amount, transfer.currency?))
+        });
+    let has_amount = |(amount, currency)| {
+        refused
+            .get_fingerprints()
+            .contains(&hash_amount(amount, currency))
+    };
     settled.is_none_or(|settled| !settled.has_same_terms(refused))
         && terms.amount.is_none_or(has_amount)
-        && (terms.find_unconfirmed_element(&request.references, write, marker)).is_none()
+        && terms
+            .find_unconfirmed_element(&request.references, write, marker)
+            .is_none()
 }

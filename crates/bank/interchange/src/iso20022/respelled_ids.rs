@@ -91,9 +91,12 @@ pub(super) struct SpellingChecker {
 impl SpellingChecker {
     pub(super) fn new(directory: &BankDirectory, transactions: &[Transaction]) -> Self {
         let now = Timestamp::read_clock();
-        let candidates = (transactions.iter().enumerate()).filter_map(|(index, transaction)| {
-            Candidate::from_transaction(index, transaction, directory, now)
-        });
+        let candidates = transactions
+            .iter()
+            .enumerate()
+            .filter_map(|(index, transaction)| {
+                Candidate::from_transaction(index, transaction, directory, now)
+            });
         Self {
             candidates: candidates.collect(),
             checked_count: 0,
@@ -115,13 +118,16 @@ impl SpellingChecker {
         let check_candidates = async {
             for index in find_respelled_payments(client, candidates, start..end).await? {
                 let reason = "may repeat a payment whose id differs only in diacritics; a new payment needs another id";
-                (withheld.entry(candidates[index].id))
+                withheld
+                    .entry(candidates[index].id)
                     .or_insert_with(|| refuse_payment("AM05", reason));
             }
             let mut accepted = Vec::new();
             for candidate in &candidates[start..end] {
                 if let Some(status) = candidate.early_refusal.as_deref() {
-                    (withheld.entry(candidate.id)).or_insert_with(|| status.clone());
+                    withheld
+                        .entry(candidate.id)
+                        .or_insert_with(|| status.clone());
                 } else if candidate.may_be_sent && !withheld.contains_key(&candidate.id) {
                     accepted.push(candidate.clone());
                 }
@@ -135,13 +141,16 @@ impl SpellingChecker {
                     ..TransactionStatus::from_answer(&Err(error))
                 };
                 for candidate in &candidates[start..] {
-                    (withheld.entry(candidate.id)).or_insert_with(|| status.clone());
+                    withheld
+                        .entry(candidate.id)
+                        .or_insert_with(|| status.clone());
                 }
                 candidates.len()
             }
             result => result.map(|()| end)?,
         };
-        Ok((candidates.get(self.checked_count))
+        Ok(candidates
+            .get(self.checked_count)
             .map_or(self.transaction_count, |next| next.transaction_index))
     }
 }

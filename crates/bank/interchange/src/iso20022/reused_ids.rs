@@ -98,7 +98,10 @@ pub(super) async fn record_reused_ids(
             repeat_ids.insert(derive_repeat_id(transaction));
         }
     }
-    if (statuses.iter()).all(|status| status.status != WriteStatus::Unknown) {
+    if statuses
+        .iter()
+        .all(|status| status.status != WriteStatus::Unknown)
+    {
         markers.extend(repeat_ids.into_iter().map(build_marker));
     }
     let marker_answers = write_markers(client, &markers, find_min_payment_date(transactions)).await;
@@ -162,7 +165,8 @@ async fn verify_chunk(
                     (0..SLOT_COUNT).map(|index| derive_refusal_id(transaction.id, index));
                 let created_at = Timestamp(u64::MAX);
                 lookups.extend(
-                    (ids.into_iter().chain(refusal_ids))
+                    ids.into_iter()
+                        .chain(refusal_ids)
                         .map(|id| Operation::GetTransfer { id, created_at }),
                 );
                 requests.push((transaction, terms, write, status));
@@ -194,10 +198,14 @@ fn verify_settlement(
     let truncated_time = write.created_at.0 - write.created_at.0 % MICROSECONDS_PER_SECOND;
     let is_other_date =
         |time: Timestamp| ![0, write.created_at.0, truncated_time].contains(&time.0);
-    let stored = (write.terms_digest.as_ref()).map_or(&[][..], TermsDigest::get_fingerprints);
+    let stored = write
+        .terms_digest
+        .as_ref()
+        .map_or(&[][..], TermsDigest::get_fingerprints);
     let has_other_date = is_other_date(request.created_at)
         || terms.messages.as_ref().is_some_and(|messages| {
-            (messages.iter())
+            messages
+                .iter()
                 .filter(|(fingerprint, _)| stored.is_empty() || stored.contains(fingerprint))
                 .all(|&(_, created_at)| created_at.is_some_and(is_other_date))
         });
@@ -217,7 +225,9 @@ fn verify_settlement(
         *status = TransactionStatus::from_answer(failure);
         return;
     }
-    let may_be_refused = (refusal_markers.iter().filter_map(get_stored_write))
+    let may_be_refused = refusal_markers
+        .iter()
+        .filter_map(get_stored_write)
         .any(|marker| matches_other_refusal(request, terms, write, marker));
     // Earlier releases took each further payment under a placeholder for a repeat.
     let may_be_dropped = request.references.find_placeholder().is_some()

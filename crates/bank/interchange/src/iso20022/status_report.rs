@@ -104,7 +104,9 @@ fn write_status(writer: &mut XmlWriter<impl Write>, status: &TransactionStatus) 
         );
         writer.write_value("StsRsnInf/AddtlInf", note)?;
     }
-    (status.sequence).map_or(Ok(()), |sequence| writer.write_value("ClrSysRef", sequence))
+    status
+        .sequence
+        .map_or(Ok(()), |sequence| writer.write_value("ClrSysRef", sequence))
 }
 
 /// Reads a report of [`write_status_report`]. Passes the id of each transaction to `visit`,

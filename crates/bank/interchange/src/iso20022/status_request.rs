@@ -66,7 +66,8 @@ pub(super) fn read_status_requests(
                 "expected OrgnlUETR, OrgnlTxId, or OrgnlMsgId with OrgnlEndToEndId",
             )
         })?;
-        (document.transactions)
+        document
+            .transactions
             .push(references.into_transaction(id, Instruction::StatusRequest(terms)));
     }
     Ok(())
@@ -76,7 +77,11 @@ fn parse_original_message(
     fields: Fields,
     prefix: &str,
 ) -> Result<Option<Arc<MessageIdentity>>, IsoError> {
-    if !(fields.block.list_leaves()).any(|(path, _)| path.starts_with(prefix)) {
+    if !fields
+        .block
+        .list_leaves()
+        .any(|(path, _)| path.starts_with(prefix))
+    {
         return Ok(None);
     }
     let id_path = format!("{prefix}OrgnlMsgId");

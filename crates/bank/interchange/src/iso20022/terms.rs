@@ -36,7 +36,8 @@ const DIGEST_ELEMENTS: [&str; 14] = [
 
 /// A sender's master data can change between two renderings of one payment.
 pub(super) fn is_master_data(path: &str) -> bool {
-    (path.split('/')).any(|name| matches!(name, "PstlAdr" | "CtctDtls" | "CtryOfRes"))
+    path.split('/')
+        .any(|name| matches!(name, "PstlAdr" | "CtctDtls" | "CtryOfRes"))
 }
 
 fn list_digest_leaves(block: &Block) -> impl Iterator<Item = (&str, &str)> {
@@ -125,7 +126,10 @@ impl OriginalTerms {
             amount == transfer.amount && transfer.currency.is_none_or(|other| other == currency)
         };
         let has_prefix = |prefix: &Reference| {
-            (transfer.reference.as_str().strip_prefix(prefix.as_str()))
+            transfer
+                .reference
+                .as_str()
+                .strip_prefix(prefix.as_str())
                 .is_some_and(|suffix| suffix.is_empty() || suffix.starts_with(' '))
         };
         self.amount.is_none_or(has_amount) && self.reference_prefix.as_ref().is_none_or(has_prefix)
@@ -145,7 +149,9 @@ impl OriginalTerms {
         let is_identified = stored.is_empty()
             && (references.uetr.is_some()
                 || references.end_to_end_id.is_some()
-                || (references.message.as_ref())
+                || references
+                    .message
+                    .as_ref()
                     .is_none_or(|message| message.created_at.is_some()));
         let known = Vec::from_iter(hash_settlement(write).chain(stored.iter().copied()));
         let is_unknown = |fingerprint| !known.contains(&fingerprint);
@@ -153,11 +159,17 @@ impl OriginalTerms {
             hash_references(references).find(|element| !is_identified && is_unknown(element.1));
         // Nothing else shows where the `EndToEndId` in such a reference ends, unless the id is its hash.
         let has_hashed_id = references.uetr.is_none() && references.transaction_id.is_none();
-        let is_whole_reference = (write.transfer.as_ref().zip(self.reference_prefix.as_ref()))
+        let is_whole_reference = write
+            .transfer
+            .as_ref()
+            .zip(self.reference_prefix.as_ref())
             .is_some_and(|(transfer, prefix)| transfer.reference == *prefix);
         if stored.is_empty()
             && !(has_hashed_id || is_whole_reference)
-            && (references.end_to_end_id.as_ref()).is_some_and(|id| id.contains(' '))
+            && references
+                .end_to_end_id
+                .as_ref()
+                .is_some_and(|id| id.contains(' '))
         {
             return Some("OrgnlEndToEndId");
         }
@@ -169,11 +181,17 @@ impl OriginalTerms {
             }
             _ => stored.contains(&fingerprint),
         };
-        if (self.messages.as_ref()).is_some_and(|messages| !messages.iter().any(is_message)) {
+        if self
+            .messages
+            .as_ref()
+            .is_some_and(|messages| !messages.iter().any(is_message))
+        {
             return Some("OrgnlGrpInf");
         }
         let element = self.elements.iter().find(|element| is_unknown(element.1));
-        (identifier.map(|(name, _)| name)).or(element.map(|(name, _)| &**name))
+        identifier
+            .map(|(name, _)| name)
+            .or(element.map(|(name, _)| &**name))
     }
 }
 

@@ -216,7 +216,8 @@ fn never_reject_an_unknown_outcome() {
     let indeterminate = ResultCode::ALL
         .iter()
         .filter(|result| result.is_indeterminate());
-    let answers = (indeterminate.map(|&result| Err(OutcomeUnknown::Indeterminate(result).into())))
+    let answers = indeterminate
+        .map(|&result| Err(OutcomeUnknown::Indeterminate(result).into()))
         .chain([
             Err(NotSent::Closed.into()),
             Ok(Outcome::new(ResultCode::NotFound, 3)),

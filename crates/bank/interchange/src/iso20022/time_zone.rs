@@ -72,7 +72,9 @@ impl BusinessTimeZone {
                 expected: name.into(),
             });
         }
-        let time_zone = (TimeZoneDatabase::bundled().get(name).ok())
+        let time_zone = TimeZoneDatabase::bundled()
+            .get(name)
+            .ok()
             .filter(|time_zone| !time_zone.is_unknown())
             .ok_or_else(|| TimeZoneError::Unknown(name.into()))?;
         Ok(Self {

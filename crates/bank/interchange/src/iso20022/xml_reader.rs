@@ -77,7 +77,10 @@ impl<R: BufRead> XmlReader<R> {
 
     /// Returns the namespaces that are in scope.
     pub(super) fn list_namespaces(&self) -> impl Iterator<Item = &str> {
-        (self.reader.resolver().bindings()).map(|(_, namespace)| namespace.into_inner())
+        self.reader
+            .resolver()
+            .bindings()
+            .map(|(_, namespace)| namespace.into_inner())
     }
 
     pub(super) fn read_token(&mut self) -> Result<Token, IsoError> {
@@ -106,7 +109,8 @@ impl<R: BufRead> XmlReader<R> {
             )),
             Ok(Event::Start(tag)) => {
                 self.depth += 1;
-                (self.tag.copy_tag(&tag, self.reader.resolver()))
+                self.tag
+                    .copy_tag(&tag, self.reader.resolver())
                     .map_err(|error| format!("element {}: {error}", Quoted(&self.tag.name)))?;
                 Ok(Some(Token::Start))
             }
@@ -166,7 +170,7 @@ impl StartTag {
                 (name, local_name) => {
                     self.unknown_attribute = Some(name.to_owned());
                     let term = find_header_term(local_name, value.trim());
-                    (self.header_attributes)
+                    self.header_attributes
                         .extend(term.map(|term| (term.into(), value.trim().into())));
                 }
             }

@@ -65,7 +65,9 @@ impl<W: Write> XmlWriter<W> {
     ) -> io::Result<()> {
         let is_representable =
             |character: char| character >= ' ' && !matches!(character, '\u{fffe}' | '\u{ffff}');
-        let text: String = (text.chars().take(max_length))
+        let text: String = text
+            .chars()
+            .take(max_length)
             .map(|character| {
                 if is_representable(character) {
                     character

@@ -124,7 +124,8 @@ impl<'a> Cell<'a> {
 
     /// Parses an ISO 4217 code in either letter case.
     pub fn parse_currency(self) -> Result<Currency, TableError> {
-        (self.require_text()?.parse())
+        self.require_text()?
+            .parse()
             .map_err(|_| self.create_error("is not an ISO 4217 currency code such as EUR"))
     }
 
@@ -181,7 +182,8 @@ impl<'a> Cell<'a> {
         labels: CurrencyLabels,
         decimal_places: usize,
     ) -> Result<Cow<'a, str>, TableError> {
-        let (is_negative, text) = (labels.extract_magnitude(self.require_text()?))
+        let (is_negative, text) = labels
+            .extract_magnitude(self.require_text()?)
             .map_err(|error| self.create_error(error))?;
         self.check_complete(|whole_text| {
             !self.is_unterminated

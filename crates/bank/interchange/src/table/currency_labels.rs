@@ -53,7 +53,9 @@ pub(super) fn find_amount_label(amount: &str) -> Option<(&str, &'static [Currenc
         prefix.trim_end_matches('.'),
         if is_letter { "" } else { suffix },
     ];
-    (labels.into_iter()).find_map(|label| Some((label, find_label_currencies(label)?)))
+    labels
+        .into_iter()
+        .find_map(|label| Some((label, find_label_currencies(label)?)))
 }
 
 /// The labels that an amount in a currency may carry. An unknown currency has none.
@@ -101,8 +103,9 @@ impl CurrencyLabels {
     }
 
     pub(super) fn list_labels(self) -> impl Iterator<Item = String> {
-        let entry =
-            (self.0).and_then(|currency| iso_currency::Currency::from_code(currency.as_str()));
+        let entry = self
+            .0
+            .and_then(|currency| iso_currency::Currency::from_code(currency.as_str()));
         let code = self.0.map(|currency| currency.to_string());
         code.into_iter()
             .chain(entry.map(|entry| entry.symbol().symbol))

@@ -67,7 +67,9 @@ impl CurrencyMention {
     pub(super) fn parse_token(tokens: &[Token], index: usize) -> Option<Self> {
         let token = tokens[index];
         let follows_preposition = |distance| {
-            (index.checked_sub(distance)).is_some_and(|index| is_preposition(tokens[index].text))
+            index
+                .checked_sub(distance)
+                .is_some_and(|index| is_preposition(tokens[index].text))
         };
         let is_sign = token.text.starts_with(is_currency_sign);
         let is_unit = is_sign
@@ -98,7 +100,7 @@ impl CurrencyMention {
         };
         // A name such as `Li Yuan` is capitalized and has no country.
         let mut is_currency_word = token.text.starts_with(char::is_lowercase)
-            && (tokens.get(index + 1)).is_none_or(|next| next.gap != " ");
+            && tokens.get(index + 1).is_none_or(|next| next.gap != " ");
         if let Some(qualifier) = index.checked_sub(1).map(|index| tokens[index].text) {
             is_currency_word |= is_listed(CURRENCY_NAMES, &qualifier.to_lowercase());
             // As in `US$`, `R$` and `Swiss francs`.
@@ -138,7 +140,8 @@ pub(super) fn is_preposition(word: &str) -> bool {
 }
 
 fn find_word_currencies(word: &str) -> Option<Vec<Currency>> {
-    let (name, _) = (CURRENCY_WORDS.iter())
+    let (name, _) = CURRENCY_WORDS
+        .iter()
         .find(|(_, spellings)| spellings.split(' ').any(|spelling| spelling == word))?;
     Some(select_currencies(|entry| {
         entry.name().to_lowercase().contains(name)
@@ -146,7 +149,8 @@ fn find_word_currencies(word: &str) -> Option<Vec<Currency>> {
 }
 
 fn select_currencies(is_selected: impl Fn(iso_currency::Currency) -> bool) -> Vec<Currency> {
-    (list_currencies().filter(|&(_, entry)| is_selected(entry)))
+    list_currencies()
+        .filter(|&(_, entry)| is_selected(entry))
         .map(|(currency, _)| currency)
         .collect()
 }

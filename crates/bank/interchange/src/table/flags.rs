@@ -90,7 +90,10 @@ pub(super) fn is_date_instruction(text: &str) -> bool {
 
 /// Returns whether the lower-case `word` can make a date that of a payment, as `execute` and `due` do.
 pub(crate) fn is_scheduling_word(word: &str) -> bool {
-    (PAYMENT_DATE_TERMS[..3].iter().chain([&EXECUTION_VERBS])).any(|terms| is_listed(terms, word))
+    PAYMENT_DATE_TERMS[..3]
+        .iter()
+        .chain([&EXECUTION_VERBS])
+        .any(|terms| is_listed(terms, word))
 }
 
 /// Returns whether a date after the lower-case `word` is a day, as after `on` and `until`.
@@ -135,7 +138,8 @@ pub(super) fn find_scheduling_clause(text: &str) -> Option<&str> {
 pub(super) fn has_status_clause(text: &str, is_name: bool) -> bool {
     let is_name = is_name && !text.contains(['(', '[']);
     let clauses = text.split(['(', ')', '[', ']', ',', ';', ':', '/', '*', '!', '\u{2013}']);
-    (clauses.flat_map(|clause| clause.split(" - ")))
+    clauses
+        .flat_map(|clause| clause.split(" - "))
         .any(|clause| has_status_part(clause, &PART_SEPARATORS, is_name))
 }
 
@@ -207,7 +211,10 @@ fn is_harmless_restriction(text: &str) -> bool {
     let is_payment_verb =
         |word| is_listed(EXECUTION_VERBS, word) || is_listed(PROHIBITIONS, &format!("donot{word}"));
     // As in `edit this file or pay it`.
-    if (tokens.windows(2)).any(|pair| is_conjunction(&pair[0]) && is_payment_verb(pair[1].text)) {
+    if tokens
+        .windows(2)
+        .any(|pair| is_conjunction(&pair[0]) && is_payment_verb(pair[1].text))
+    {
         return false;
     }
     for (index, pair) in tokens.windows(2).enumerate() {
@@ -218,7 +225,9 @@ fn is_harmless_restriction(text: &str) -> bool {
         }
     }
     tokens.first().is_some_and(|token| !is_conjunction(token))
-        && (tokens.iter().take(item_count))
+        && tokens
+            .iter()
+            .take(item_count)
             .all(|token| is_conjunction(token) || is_listed(HARMLESS_ACTIONS, token.text))
 }
 
@@ -232,7 +241,7 @@ pub(super) fn is_status_title(title: &str, words: &Words) -> bool {
     let lower_case_title = title.to_lowercase();
     let title_words = Vec::from_iter(lower_case_title.split_whitespace());
     let is_negation = |word: &&str| is_listed(NEGATIONS, word.trim_start_matches(['(', '[', '*']));
-    let is_negated = (title_words.split(is_negation).skip(1)).any(|rest| {
+    let is_negated = title_words.split(is_negation).skip(1).any(|rest| {
         !is_harmless_restriction(&rest[..rest.len().min(MAX_NEGATED_WORD_COUNT)].join(" "))
     });
     has_status_clause(title, false)

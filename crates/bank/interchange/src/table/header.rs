@@ -108,7 +108,9 @@ impl<const N: usize> Header<N> {
         }
         for (column, field_index) in columns.iter().zip(&mut header.field_indexes) {
             if field_index.is_none() {
-                *field_index = (header.names.iter())
+                *field_index = header
+                    .names
+                    .iter()
                     .position(|name| Words::split_text(name).extends_column_name(column));
                 let extended_column = field_index.map(|index| (column.name, index));
                 header.extended_column = header.extended_column.or(extended_column);
@@ -129,7 +131,9 @@ impl<const N: usize> Header<N> {
     }
 
     fn list_missing_columns(&self, columns: &[Column; N]) -> impl Iterator<Item = &'static str> {
-        (columns.iter().zip(self.field_indexes))
+        columns
+            .iter()
+            .zip(self.field_indexes)
             .filter(|(column, field_index)| column.is_required && field_index.is_none())
             .map(|(column, _)| column.name)
     }
@@ -137,7 +141,11 @@ impl<const N: usize> Header<N> {
     /// Adds the field that resembles the column, such as `amount (cents)`.
     fn describe_missing_column(&self, column_name: &str) -> String {
         let term = column_name.replace('_', "");
-        match (self.names.iter()).find(|name| Words::split_text(name).contains_term(&term)) {
+        match self
+            .names
+            .iter()
+            .find(|name| Words::split_text(name).contains_term(&term))
+        {
             Some(name) => format!("{column_name} ({} is not supported)", Quoted(name)),
             None => column_name.to_owned(),
         }

@@ -26,7 +26,9 @@ impl IgnoredText {
         Self {
             separator: header.separator,
             header_row_number: header.row_number,
-            required_indexes: (columns.iter().zip(header.field_indexes))
+            required_indexes: columns
+                .iter()
+                .zip(header.field_indexes)
                 .filter_map(|(column, field_index)| field_index.filter(|_| column.is_required))
                 .collect(),
             has_dated_rows: columns.iter().any(|column| column.name == "created_at"),
@@ -38,7 +40,10 @@ impl IgnoredText {
         &self,
         record: &RecordReader<impl BufRead>,
     ) -> Result<(), TableError> {
-        let values = (self.required_indexes.iter()).map(|&index| record.get_field(index));
+        let values = self
+            .required_indexes
+            .iter()
+            .map(|&index| record.get_field(index));
         if values.clone().all(|value| !value.is_empty()) && has_numbers_of_row(values) {
             return Err(TableError::DataAboveHeader {
                 row_number: record.get_row_number(),

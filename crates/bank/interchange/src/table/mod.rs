@@ -159,13 +159,16 @@ impl<R: Read, const N: usize> TableReader<R, N> {
         let text = BufReader::with_capacity(READ_BUFFER_BYTES, Cursor::new(prefix).chain(decoder));
         let mut records = RecordReader::new(text, header.separator);
         let ignored_text = IgnoredText::new(&header, &columns);
-        let date_finder = (columns.iter().any(|column| column.name == "amount"))
+        let date_finder = columns
+            .iter()
+            .any(|column| column.name == "amount")
             .then(|| FutureDateFinder::new(Timestamp::read_clock(), options.date_order));
         let (mut titles, mut check) = (Titles::new(date_finder), Ok(()));
         while records.get_row_number() < header.row_number && records.read_record()? {
             check = check.and(ignored_text.check_quoted_values(&records));
             if records.get_row_number() < header.row_number {
-                check = (check.and(ignored_text.check_title_row(&records)))
+                check = check
+                    .and(ignored_text.check_title_row(&records))
                     .and(titles.read_title(&records, &columns));
             }
         }
@@ -179,7 +182,9 @@ impl<R: Read, const N: usize> TableReader<R, N> {
             other_columns: OtherColumns::new(&header, &columns, date_finder),
             split_text_checker: SplitTextChecker::default(),
             columns,
-            header_currency: (header.units.iter())
+            header_currency: header
+                .units
+                .iter()
                 .find_map(|unit| vocabulary::find_unit_currency(unit)),
             header,
             ignored_text,
@@ -198,12 +203,15 @@ impl<R: Read, const N: usize> TableReader<R, N> {
 
     /// Returns whether the currency is read from a column such as `Ccy`, which release 0.1 ignored.
     pub(crate) fn has_currency_synonym(&self) -> bool {
-        (self.columns.iter().zip(self.header.field_indexes)).any(|(column, index)| {
-            column.name == "currency"
-                && index.is_some_and(|index| {
-                    !self.header.names[index].eq_ignore_ascii_case(column.name)
-                })
-        })
+        self.columns
+            .iter()
+            .zip(self.header.field_indexes)
+            .any(|(column, index)| {
+                column.name == "currency"
+                    && index.is_some_and(|index| {
+                        !self.header.names[index].eq_ignore_ascii_case(column.name)
+                    })
+            })
     }
 
     /// Returns the cells of the next non-empty row in the order of the requested columns, or
@@ -258,7 +266,9 @@ impl<R: Read, const N: usize> TableReader<R, N> {
             }
         }
         let misquoted_indexes = self.records.list_misquoted_fields(self.header.separator);
-        let misquoted = (cells.iter().zip(self.header.field_indexes))
+        let misquoted = cells
+            .iter()
+            .zip(self.header.field_indexes)
             .find(|(_, index)| index.is_some_and(|index| misquoted_indexes.contains(&index)));
         let check = check.and(misquoted.map_or(Ok(()), |(cell, _)| {
             Err(cell.create_error(

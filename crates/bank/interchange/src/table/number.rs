@@ -49,7 +49,8 @@ const GROUP_SEPARATORS: [char; 6] = [' ', '\u{a0}', '\u{202f}', '\u{2009}', '\''
 
 /// Splits off a sign written as `+1`, `-1`, `−1`, `1-` or `(1)`. Returns whether it is negative.
 pub(super) fn split_sign(text: &str) -> (bool, &str) {
-    let magnitude = (text.strip_prefix(['-', '\u{2212}']))
+    let magnitude = text
+        .strip_prefix(['-', '\u{2212}'])
         .or_else(|| text.strip_suffix('-'))
         .or_else(|| text.strip_prefix('(')?.strip_suffix(')'));
     match magnitude {
@@ -118,7 +119,8 @@ fn remove_group_separators(integer: &str) -> Result<String, NumberError> {
     if is_digits(integer) {
         return Ok(integer.to_owned());
     }
-    let separator = (integer.chars())
+    let separator = integer
+        .chars()
         .find(|character| matches!(character, '.' | ',') || GROUP_SEPARATORS.contains(character))
         .ok_or(NumberError::Malformed)?;
     let groups: Vec<&str> = integer.split(separator).collect();

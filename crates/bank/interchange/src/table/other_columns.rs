@@ -52,8 +52,10 @@ impl OtherColumns {
         date_finder: Option<FutureDateFinder>,
     ) -> Self {
         let is_requested = |index| header.field_indexes.contains(&Some(index));
-        let has_address =
-            (header.names.iter()).any(|name| Words::split_text(name).is_address_part());
+        let has_address = header
+            .names
+            .iter()
+            .any(|name| Words::split_text(name).is_address_part());
         let build_column = |(field_index, name): (usize, &String)| {
             let words = Words::split_text(name);
             let (kind, is_listed) = match name.trim() {
@@ -91,10 +93,9 @@ impl OtherColumns {
 
     /// Returns whether the field at `field_index` belongs to an ignored column of free text.
     pub(super) fn is_note(&self, field_index: usize) -> bool {
-        (self
-            .0
-            .binary_search_by_key(&field_index, |column| column.field_index))
-        .is_ok_and(|index| self.0[index].kind == ColumnKind::Note)
+        self.0
+            .binary_search_by_key(&field_index, |column| column.field_index)
+            .is_ok_and(|index| self.0[index].kind == ColumnKind::Note)
     }
 
     /// Checks the values of a data row, which states `currency`.
@@ -155,7 +156,8 @@ impl OtherColumn {
 
     fn may_state_date(&self, value: &str) -> bool {
         let has_future_date = |context| {
-            (self.date_finder).is_some_and(|finder| finder.contains_future_date(value, context))
+            self.date_finder
+                .is_some_and(|finder| finder.contains_future_date(value, context))
         };
         match self.kind {
             ColumnKind::Period => !is_period_text(value) && has_future_date(DateContext::Value),
@@ -174,7 +176,7 @@ impl OtherColumn {
             }
             ColumnKind::Note | ColumnKind::Name => {
                 let is_future_instruction = |text| {
-                    (self.date_finder)
+                    self.date_finder
                         .is_some_and(|finder| finder.contains_future_date(text, DateContext::Note))
                         && is_date_instruction(text)
                 };
@@ -256,9 +258,12 @@ fn is_iban(value: &str) -> bool {
     };
     let text = value.replace(' ', "");
     let (prefix, account) = text.split_at(4);
-    let remainder = (account.chars().chain(prefix.chars())).try_fold(0, |remainder, next| {
-        let digit = next.to_digit(36)?;
-        Some((remainder * if digit < 10 { 10 } else { 100 } + digit) % 97)
-    });
+    let remainder = account
+        .chars()
+        .chain(prefix.chars())
+        .try_fold(0, |remainder, next| {
+            let digit = next.to_digit(36)?;
+            Some((remainder * if digit < 10 { 10 } else { 100 } + digit) % 97)
+        });
     (15..=34).contains(&text.len()) && !text.starts_with("RF") && remainder == Some(1)
 }

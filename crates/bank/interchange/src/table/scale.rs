@@ -69,7 +69,8 @@ fn is_unknown_qualifier(tokens: &[Token], index: usize) -> bool {
         return false;
     }
     let is_phrase_boundary = |index| {
-        (tokens.get(index))
+        tokens
+            .get(index)
             .is_none_or(|token: &Token| token.gap.contains(['(', ')', '[', ']', ',', ':']))
     };
     let starts_phrase =
@@ -117,8 +118,9 @@ fn is_factor(tokens: &[Token], index: usize, has_total: bool) -> bool {
     if previous.is_some_and(|previous| previous.is_number() && tokens[index].gap != " ") {
         return false;
     }
-    let groups =
-        (tokens[index..].windows(2)).take_while(|pair| continues_number(&pair[0], &pair[1]));
+    let groups = tokens[index..]
+        .windows(2)
+        .take_while(|pair| continues_number(&pair[0], &pair[1]));
     let number = &tokens[index..=index + groups.count()];
     let digits = String::from_iter(number.iter().map(|token| token.text));
     let is_power = digits.len() >= 3

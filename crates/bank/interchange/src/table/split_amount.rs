@@ -26,8 +26,10 @@ pub(super) fn check_amounts(
     field_indexes: &[Option<usize>],
     currency: Option<Currency>,
 ) -> Result<(), TableError> {
-    let fields =
-        (cells.iter().zip(field_indexes)).filter_map(|(cell, &index)| Some((cell, index?)));
+    let fields = cells
+        .iter()
+        .zip(field_indexes)
+        .filter_map(|(cell, &index)| Some((cell, index?)));
     for (cell, index) in fields.clone() {
         let is_amount = AMOUNT_COLUMNS.contains(&cell.column_name);
         if cell.separator != b',' || !(is_amount || cell.column_name.ends_with("_account")) {
@@ -106,7 +108,8 @@ fn has_amount_shape(cell: &Cell, text: &str, currency: Option<Currency>) -> bool
     let last_part = &number[last_comma_index..];
     let decimal_places = currency.map_or(MAX_DECIMAL_PLACES, Currency::get_decimal_places);
     let is_number = match normalize_decimal(number, cell.options.decimal_separator) {
-        Ok(decimal) => (remove_trailing_zeros(&decimal).split_once('.'))
+        Ok(decimal) => remove_trailing_zeros(&decimal)
+            .split_once('.')
             .is_none_or(|(_, fraction)| fraction.len() <= decimal_places || is_unrounded(fraction)),
         Err(error) => matches!(error, NumberError::Ambiguous(_)),
     };

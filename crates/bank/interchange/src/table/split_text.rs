@@ -62,7 +62,9 @@ fn check_texts(
     other_columns: &OtherColumns,
     min_field_count: usize,
 ) -> Result<(), TableError> {
-    let terms = (cells.iter().zip(field_indexes))
+    let terms = cells
+        .iter()
+        .zip(field_indexes)
         .filter_map(|(cell, &index)| Some((cell, index?)))
         .filter(|&(cell, index)| {
             cell.column_name != "reference" && !record.get_field(index).trim_ascii().is_empty()
@@ -75,13 +77,16 @@ fn check_texts(
     }
     let (separator, field_count) = (last_cell.separator, record.get_field_count());
     let get_text = |index| String::from_utf8_lossy(record.get_field(index));
-    let reference_index = (cells.iter().zip(field_indexes))
+    let reference_index = cells
+        .iter()
+        .zip(field_indexes)
         .find_map(|(cell, &index)| index.filter(|_| cell.column_name == "reference"));
     let is_padded =
         (1..field_count).all(|index| matches!(record.get_field(index), [] | [b' ', ..]));
     for shift in 1..=MAX_SEPARATOR_COUNT.min(field_count - 1 - last_index) {
         // Each column after the text must still have a valid value.
-        let min_index = (terms.clone())
+        let min_index = terms
+            .clone()
             .filter(|&(cell, index)| !is_valid_value(cell, get_text(index + shift).trim()))
             .map(|(_, index)| index)
             .max();
@@ -97,7 +102,8 @@ fn check_texts(
             let (first, second) = (get_text(index), get_text(index + 1));
             let is_punctuation = !is_padded
                 && separator != b'\t'
-                && (second.strip_prefix(' '))
+                && second
+                    .strip_prefix(' ')
                     .is_some_and(|rest| !rest.is_empty() && rest == rest.trim());
             let is_free_text = reference_index == Some(index) || other_columns.is_note(index);
             let displaces_amount = separator == b','

@@ -284,7 +284,9 @@ fn refuse_text_whose_separator_may_shift_later_columns() {
         "reference;amount;note=Rent; 2027;12,50",
     ] {
         let result = read_payment_table(case).map_err(|error| error.to_string());
-        let is_refused = (result.as_ref()).is_err_and(|text| text.contains("quote the text"));
+        let is_refused = result
+            .as_ref()
+            .is_err_and(|text| text.contains("quote the text"));
         assert!(is_refused, "case={case:?} result={result:?}");
     }
 }

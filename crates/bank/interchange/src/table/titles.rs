@@ -76,7 +76,8 @@ impl Titles {
         }
         let row_number = record.get_row_number();
         let fields = record.iterate_fields().filter(|field| !field.is_empty());
-        let cells: Vec<_> = (fields.map(|field| decode_ignored_value(field, row_number)))
+        let cells: Vec<_> = fields
+            .map(|field| decode_ignored_value(field, row_number))
             .collect::<Result<_, _>>()?;
         let title = cells.join(", ");
         let labels = list_labeled_values(&cells);
@@ -131,7 +132,8 @@ impl Titles {
         };
         let is_period = !labels.is_empty() && labels.iter().all(is_period) && has_colon;
         let is_unknown = !has_colon && is_phrase(&title) && !has_subject(&title);
-        let topic = (self.find_text_topic(&title, has_currency, is_period))
+        let topic = self
+            .find_text_topic(&title, has_currency, is_period)
             .or_else(|| labels.iter().find_map(find_label_topic))
             .or(is_unknown.then_some(UNKNOWN_TOPIC));
         topic.map_or(Ok(()), |topic| {
@@ -154,7 +156,7 @@ impl Titles {
         let joined_title = title.replace(", 000", ",000");
         let tokens = Vec::from_iter(split_tokens(&joined_title));
         let has_payments = self.date_finder.is_some();
-        let has_future_date = (self.date_finder).is_some_and(|finder| {
+        let has_future_date = self.date_finder.is_some_and(|finder| {
             !is_period && finder.contains_future_date(title, DateContext::Title)
         });
         if states_scale(&tokens, &words) || (!has_currency && words.contains_any(UNIT_PREFIXES)) {
@@ -172,8 +174,10 @@ impl Titles {
 
     /// Refuses the `currency` in `cell` if the titles state only other currencies as the unit.
     pub(super) fn check_currency(&self, cell: Cell, currency: Currency) -> Result<(), TableError> {
-        let is_named =
-            (self.currencies.iter()).any(|mention| mention.currencies.contains(&currency));
+        let is_named = self
+            .currencies
+            .iter()
+            .any(|mention| mention.currencies.contains(&currency));
         match self.currencies.iter().find(|mention| mention.is_unit) {
             Some(unit) if !is_named => Err(cell.create_error(format_args!(
                 "contradicts the title, which names {}",
@@ -204,7 +208,7 @@ pub(crate) fn has_subject(text: &str) -> bool {
     let (words, tokens) = (Words::split_text(text), Vec::from_iter(split_tokens(text)));
     words.contains_any(SUBJECT_TERMS)
         || has_descriptive_word(&words)
-        || (tokens.iter().enumerate()).any(|(index, token)| {
+        || tokens.iter().enumerate().any(|(index, token)| {
             is_month_word(token.text)
                 || matches!(token.text.parse(), Ok(2000..2100))
                 || CurrencyMention::parse_token(&tokens, index).is_some()

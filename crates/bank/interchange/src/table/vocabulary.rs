@@ -154,10 +154,15 @@ pub(super) struct TermSet {
 
 impl TermSet {
     pub(super) fn new(lists: &[&'static str]) -> Self {
-        let terms = (lists.iter().flat_map(|list| list.split_whitespace()))
+        let terms = lists
+            .iter()
+            .flat_map(|list| list.split_whitespace())
             .map(|term| term.trim_start_matches('*'));
         Self {
-            stems: (terms.clone().filter_map(|term| term.strip_suffix('*'))).collect(),
+            stems: terms
+                .clone()
+                .filter_map(|term| term.strip_suffix('*'))
+                .collect(),
             terms: terms.collect(),
         }
     }
@@ -256,7 +261,9 @@ impl<'a> Words<'a> {
     }
 
     fn has_descriptive_suffix(&self) -> bool {
-        (DESCRIPTIVE_SUFFIXES.split_whitespace()).any(|suffix| self.joined.ends_with(suffix))
+        DESCRIPTIVE_SUFFIXES
+            .split_whitespace()
+            .any(|suffix| self.joined.ends_with(suffix))
     }
 
     /// Describes what the value after this label in a title may state. Only the last word counts, since
@@ -334,19 +341,26 @@ impl<'a> Words<'a> {
     }
 
     pub(super) fn contains_any(&self, terms: &str) -> bool {
-        (terms.split_whitespace()).any(|term| self.contains_term(term))
+        terms
+            .split_whitespace()
+            .any(|term| self.contains_term(term))
     }
 
     pub(super) fn ends_with_any(&self, terms: &str) -> bool {
-        (terms.split_whitespace()).any(|term| self.find_term(term).any(|(_, is_end)| is_end))
+        terms
+            .split_whitespace()
+            .any(|term| self.find_term(term).any(|(_, is_end)| is_end))
     }
 
     pub(super) fn starts_with_any(&self, terms: &str) -> bool {
-        (terms.split_whitespace()).any(|term| self.find_term(term).any(|(is_start, _)| is_start))
+        terms
+            .split_whitespace()
+            .any(|term| self.find_term(term).any(|(is_start, _)| is_start))
     }
 
     pub(super) fn is_compound(&self, [first_terms, second_terms]: [&str; 2]) -> bool {
-        (first_terms.split_whitespace())
+        first_terms
+            .split_whitespace()
             .filter_map(|first| self.joined.strip_prefix(first))
             .any(|rest| second_terms.split_whitespace().any(|second| second == rest))
     }
@@ -357,8 +371,11 @@ impl<'a> Words<'a> {
 }
 
 fn find_topic(columns: &[Column], is_match: impl Fn(&Topic) -> bool) -> Option<&'static str> {
-    let is_in_scope =
-        |topic: &&Topic| (columns.iter()).any(|column| topic.scope.contains(&column.name));
+    let is_in_scope = |topic: &&Topic| {
+        columns
+            .iter()
+            .any(|column| topic.scope.contains(&column.name))
+    };
     let topic = TOPICS
         .iter()
         .filter(is_in_scope)
@@ -368,7 +385,9 @@ fn find_topic(columns: &[Column], is_match: impl Fn(&Topic) -> bool) -> Option<&
 
 /// Returns whether a table with `columns` holds amounts of money.
 pub(super) fn has_amounts(columns: &[Column]) -> bool {
-    (columns.iter()).any(|column| AMOUNT_COLUMNS.contains(&column.name))
+    columns
+        .iter()
+        .any(|column| AMOUNT_COLUMNS.contains(&column.name))
 }
 
 /// Returns the currency that the unit in a column name identifies. Most symbols identify none.

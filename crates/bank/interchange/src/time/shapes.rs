@@ -139,7 +139,9 @@ impl FutureDateFinder {
             return true;
         }
         let is_rescheduled = LazyCell::new(|| {
-            (tokens.iter()).any(|token| is_listed(RESCHEDULING_WORDS, &token.text.to_lowercase()))
+            tokens
+                .iter()
+                .any(|token| is_listed(RESCHEDULING_WORDS, &token.text.to_lowercase()))
         });
         let (mut index, mut period_end_limit) = (0, 0);
         let (mut start_index, mut start_dates) = (0, Vec::new());
@@ -169,7 +171,8 @@ impl FutureDateFinder {
             }
             (start_index, start_dates) = (index, dates);
             index += length;
-            let has_conjunction = (tokens.get(index))
+            let has_conjunction = tokens
+                .get(index)
                 .is_some_and(|token| is_listed(RANGE_CONJUNCTIONS, token.text) && token.gap == " ");
             period_end_limit = index + 1 + usize::from(has_conjunction);
         }
@@ -231,8 +234,9 @@ impl FutureDateFinder {
         // A range of days with a four-digit year is read as its first day.
         let is_range = starts_with_day_range(&tokens[index..]);
         let year_offset = if is_range { 3 } else { 2 };
-        let year =
-            (tokens.get(index + year_offset)).filter(|year| !is_range || year.text.len() == 4);
+        let year = tokens
+            .get(index + year_offset)
+            .filter(|year| !is_range || year.text.len() == 4);
         if let Some(&year) = year {
             let range_start = [tokens[index], tokens[index + 1], year];
             let date_tokens = if is_range {
@@ -271,7 +275,10 @@ impl FutureDateFinder {
 
     /// Recognizes a month of this or the previous year that has begun, as spreadsheets write it: `Jan-27`.
     fn is_started_month(&self, month: Token, year: Token) -> bool {
-        let age = (year.text.parse()).map(|year: i16| self.max_date.year() % 100 - year);
+        let age = year
+            .text
+            .parse()
+            .map(|year: i16| self.max_date.year() % 100 - year);
         !month.is_number()
             && matches!(year.gap, "-" | ".-")
             && parse_month(month.text).is_some_and(|month| {
@@ -289,7 +296,7 @@ impl FutureDateFinder {
         if is_day_prefix(&label) || has_scheduling_word(tokens, index) {
             return false;
         }
-        let is_near = (days.iter()).any(|day| {
+        let is_near = days.iter().any(|day| {
             day.duration_until(self.max_date).as_hours().abs() <= 24 * MAX_NEAR_DAY_COUNT
         });
         let month = parse_month(tokens[index].text);
@@ -310,7 +317,8 @@ impl FutureDateFinder {
         };
         let is_numeric = [first, second, third].iter().all(|token| token.is_number());
         let has_long_year = first.text.len() == 4 && first.is_number() || third.text.len() == 4;
-        let continues = (rest.first())
+        let continues = rest
+            .first()
             .is_some_and(|next| next.is_number() && matches!(next.gap, "-" | "." | "/" | ":"));
         let has_date_gaps =
             !is_numeric || (second.gap == third.gap && (second.gap != " " || has_long_year));
@@ -415,7 +423,9 @@ impl FutureDateFinder {
                 dates
             }
             5 if is_named => Vec::from_iter(
-                (SERIAL_NUMBER_EPOCH.checked_add(jiff::Span::new().days(number))).ok(),
+                SERIAL_NUMBER_EPOCH
+                    .checked_add(jiff::Span::new().days(number))
+                    .ok(),
             ),
             length @ (10 | 13) if is_named => {
                 let seconds = if length == 13 { number / 1000 } else { number };
@@ -468,7 +478,9 @@ pub(crate) fn is_spreadsheet_date(text: &str) -> bool {
         }
         [_, _, _, time @ ..] if time.is_empty() || is_time_of_day(time) => {
             let finder = FutureDateFinder::new(Timestamp(0), None);
-            !(finder.read_full_date(&tokens[..3], 2000, DateContext::Value)).is_empty()
+            !finder
+                .read_full_date(&tokens[..3], 2000, DateContext::Value)
+                .is_empty()
                 || is_time_of_day(&tokens)
         }
         _ => is_time_of_day(&tokens),
@@ -478,7 +490,7 @@ pub(crate) fn is_spreadsheet_date(text: &str) -> bool {
 /// Returns whether `text` names dates or months and nothing else, as `January to March 2027` does.
 pub(crate) fn is_period_text(text: &str) -> bool {
     let tokens = split_date_tokens(text);
-    (tokens.iter().enumerate()).all(|(index, token)| {
+    tokens.iter().enumerate().all(|(index, token)| {
         token.is_number()
             || parse_month(token.text).is_some()
             || (index + 1 < tokens.len() && (token.text.len() == 1 || is_conjunction(token.text)))
@@ -499,7 +511,11 @@ pub(crate) fn is_month_word(word: &str) -> bool {
 
 /// Returns the lower-case word that labels the date at `index`, as in `Payroll for Jan-27` and `Jan-27 payroll`.
 fn find_label(tokens: &[Token], index: usize) -> String {
-    let mut words = (tokens[..index].iter().rev().take(2)).map(|token| token.text.to_lowercase());
+    let mut words = tokens[..index]
+        .iter()
+        .rev()
+        .take(2)
+        .map(|token| token.text.to_lowercase());
     let next_word = || {
         tokens[index..]
             .iter()
@@ -520,7 +536,9 @@ fn has_scheduling_word(tokens: &[Token], index: usize) -> bool {
     (index.saturating_sub(MAX_WORD_DISTANCE)..end_index).any(|index| {
         let word = tokens[index].text.to_lowercase();
         let is_pay_run = word == "pay"
-            && (tokens.get(index + 1)).is_some_and(|next| next.text.eq_ignore_ascii_case("run"));
+            && tokens
+                .get(index + 1)
+                .is_some_and(|next| next.text.eq_ignore_ascii_case("run"));
         is_scheduling_word(&word) && !is_subject_word(&word) && !is_pay_run
     })
 }
@@ -582,7 +600,10 @@ fn is_period_range(
 
 /// Returns whether the label of the date at `index` says when to pay, as `Execute on` and `Release date` do.
 fn has_scheduling_label(tokens: &[Token], index: usize) -> bool {
-    let mut words = (tokens[..index].iter().rev().take(MAX_WORD_DISTANCE))
+    let mut words = tokens[..index]
+        .iter()
+        .rev()
+        .take(MAX_WORD_DISTANCE)
         .map(|token| token.text.to_lowercase());
     let label = words.find(|word| !is_day_prefix(word) && !is_listed("for datum", word));
     label.is_some_and(|label| {
@@ -603,7 +624,9 @@ fn starts_with_day_range(tokens: &[Token]) -> bool {
 }
 
 fn are_ascending_days(start: &Token, end: &Token) -> bool {
-    (parse_day(start.text).zip(parse_day(end.text))).is_some_and(|(start, end)| start < end)
+    parse_day(start.text)
+        .zip(parse_day(end.text))
+        .is_some_and(|(start, end)| start < end)
 }
 
 /// Recognizes the end of a period in `1.-31. Januar` and `period ending 31 January`.
@@ -680,7 +703,9 @@ fn is_conjunction(word: &str) -> bool {
 }
 
 fn parse_day(text: &str) -> Option<i8> {
-    (text.parse().ok()).filter(|day| text.len() <= 2 && (1..=31).contains(day))
+    text.parse()
+        .ok()
+        .filter(|day| text.len() <= 2 && (1..=31).contains(day))
 }
 
 fn parse_month(text: &str) -> Option<i8> {

@@ -15,7 +15,9 @@ pub(super) fn combine_mentions(mentions: &[CurrencyMention]) -> TitleCurrency {
         return Ok(None);
     };
     for mention in mentions {
-        (combined.currencies).retain(|currency| mention.currencies.contains(currency));
+        combined
+            .currencies
+            .retain(|currency| mention.currencies.contains(currency));
         if combined.currencies.is_empty() {
             return Err(format!("{} and {}", combined.label, mention.label));
         }
@@ -44,7 +46,7 @@ impl RowAmount {
             let minor_units = amount.parse_amount(currency)?;
             (Self::Resolved(minor_units, currency), minor_units.0 > 0)
         } else {
-            let title_currency = (title_currency.clone()).map_err(|labels| {
+            let title_currency = title_currency.clone().map_err(|labels| {
                 currency.create_bare_error(format!(
                     "a value is required, because the title names both {labels}"
                 ))
@@ -114,7 +116,8 @@ impl UnresolvedAmount {
             }
         }
         self.check_decimal_places(&[currency])?;
-        if (self.max_decimal_places)
+        if self
+            .max_decimal_places
             .is_some_and(|count| currency.get_decimal_places() > count.into())
         {
             return Err(format!("{:?} {TRUNCATION_REASON}", self.decimal));

@@ -130,7 +130,10 @@ impl TransferFile {
         client: &IndexedClient,
         encoding: Option<&'static Encoding>,
     ) -> Result<(), ClientError> {
-        let rows = (self.non_ascii_id_indexes.iter()).map(|&index| (index, &self.rows[index]));
+        let rows = self
+            .non_ascii_id_indexes
+            .iter()
+            .map(|&index| (index, &self.rows[index]));
         let payments = Vec::from_iter(rows.map(|(index, row)| TextId {
             index,
             message_id: None,

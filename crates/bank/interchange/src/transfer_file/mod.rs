@@ -255,7 +255,9 @@ impl TransferFile {
 /// `#17` is an ordinary id among others of that form, and a disabled row among ids such as `18`.
 fn find_commented_row(rows: &[TransferRow]) -> Option<&TransferRow> {
     let has_marker = |row: &TransferRow| row.source_id.starts_with('#');
-    (rows.iter().find(|row| has_marker(row))).filter(|_| !rows.iter().all(has_marker))
+    rows.iter()
+        .find(|row| has_marker(row))
+        .filter(|_| !rows.iter().all(has_marker))
 }
 
 fn parse_row(cells: [Cell; 7], title_currency: &TitleCurrency) -> Result<TransferRow, TableError> {

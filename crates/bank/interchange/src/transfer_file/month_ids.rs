@@ -29,7 +29,8 @@ fn find_id_year(row: &TransferRow) -> Option<i16> {
         4 => digits.parse().ok()?,
         _ => return None,
     };
-    let is_name = !(name.trim_end_matches('.'))
+    let is_name = !name
+        .trim_end_matches('.')
         .contains(|next: char| next.is_numeric() || next == ' ' || next.is_ascii_punctuation())
         && name.contains(|next: char| next.is_alphabetic() && !next.is_uppercase());
     let row_year = Offset::UTC.to_datetime(format_time(row.created_at)).year();
@@ -54,8 +55,10 @@ pub(super) async fn find_renamed_months(
     client: &IndexedClient,
     rows: &[TransferRow],
 ) -> Result<BTreeSet<usize>, ClientError> {
-    let candidates =
-        (rows.iter().enumerate()).filter_map(|(index, row)| Some((find_id_year(row)?, index)));
+    let candidates = rows
+        .iter()
+        .enumerate()
+        .filter_map(|(index, row)| Some((find_id_year(row)?, index)));
     let candidates = Vec::from_iter(candidates);
     let mut months = BTreeMap::new();
     // A used id is found under any date.
@@ -70,15 +73,20 @@ pub(super) async fn find_renamed_months(
     }
     let ids = Vec::from_iter(months.iter().map(|(&id, &(_, date))| (id, date)));
     let answers = look_up_ids(client, ids).await?;
-    let executed = (months.values().zip(&answers)).filter_map(|(&(year, _), answer)| {
-        Some((
-            year,
-            get_movement(get_stored_write(answer)?.transfer.as_ref()?),
-        ))
-    });
+    let executed = months
+        .values()
+        .zip(&answers)
+        .filter_map(|(&(year, _), answer)| {
+            Some((
+                year,
+                get_movement(get_stored_write(answer)?.transfer.as_ref()?),
+            ))
+        });
     let executed = HashSet::<_>::from_iter(executed);
     let indexes = candidates.into_iter().filter_map(|(year, index)| {
-        (executed.contains(&(year, rows[index].get_movement()?))).then_some(index)
+        executed
+            .contains(&(year, rows[index].get_movement()?))
+            .then_some(index)
     });
     select_new_payments(client, rows, indexes.collect()).await
 }

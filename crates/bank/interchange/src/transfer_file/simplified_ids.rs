@@ -76,7 +76,10 @@ impl TransferFile {
             created_at: row.created_at,
         }));
         let answers = client.execute_in_order(&lookups, |_| {}).await;
-        let known_rows = (self.rows.iter().zip(&answers))
+        let known_rows = self
+            .rows
+            .iter()
+            .zip(&answers)
             .filter_map(|(row, answer)| get_stored_write(answer).map(|_| row.clone()));
         let known_rows = Vec::from_iter(known_rows);
         let mut outcomes = submit_rows(client, &known_rows, report_progress)
@@ -115,7 +118,12 @@ impl TransferFile {
     }
 
     async fn write_row_markers(&self, client: &IndexedClient) -> Result<(), ClientError> {
-        let min_created_at = (self.rows.iter().map(|row| row.created_at).min()).unwrap_or_default();
+        let min_created_at = self
+            .rows
+            .iter()
+            .map(|row| row.created_at)
+            .min()
+            .unwrap_or_default();
         write_spelling_markers(client, &self.rows, min_created_at).await
     }
 }

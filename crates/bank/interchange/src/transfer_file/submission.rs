@@ -40,7 +40,10 @@ impl TransferFile {
         }
         let now = Timestamp::read_clock();
         for (index, row) in self.rows.iter_mut().enumerate() {
-            let pair = (row.amount.get_currency()).zip(currencies.get(&row.debit_account));
+            let pair = row
+                .amount
+                .get_currency()
+                .zip(currencies.get(&row.debit_account));
             if self.has_currency_synonym && pair.is_some_and(|(stated, &actual)| stated != actual) {
                 self.foreign_currency_indexes.push(index);
             }
@@ -148,7 +151,12 @@ pub fn write_results(
 /// Reads a file of [`write_results`]. Passes the id of each row to `visit`, and whether its status is final.
 pub fn read_results(input: &mut dyn BufRead, visit: &mut dyn FnMut(&str, bool)) -> io::Result<()> {
     let mut reader = csv::Reader::from_reader(input);
-    if !(reader.headers()?.iter().take(4)).eq(["row", "source_id", "id", "status"]) {
+    if !reader
+        .headers()?
+        .iter()
+        .take(4)
+        .eq(["row", "source_id", "id", "status"])
+    {
         return Err(io::Error::other("the header is not that of a result file"));
     }
     for record in reader.records() {

@@ -82,7 +82,7 @@ impl TestReplica {
             timestamp: self.committed_timestamp,
             ..block.get_context()
         };
-        (self.clock).check_uncertified(&block, &parent, now) == Ok(true)
+        self.clock.check_uncertified(&block, &parent, now) == Ok(true)
             && self.clock.check_fresh(&block, now).is_ok()
     }
 
@@ -90,7 +90,9 @@ impl TestReplica {
     fn commit_block(&mut self, second_count: i64) {
         self.advance_time(second_count, self.wall_offset);
         let (elapsed, now) = (SECOND * second_count as u32, self.read_clocks());
-        let timestamp = (self.clock).choose_timestamp(self.committed_timestamp, elapsed, now);
+        let timestamp = self
+            .clock
+            .choose_timestamp(self.committed_timestamp, elapsed, now);
         assert!(self.accepts_timestamp(timestamp), "now={now:?}");
         self.committed_timestamp = timestamp;
     }

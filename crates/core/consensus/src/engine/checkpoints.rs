@@ -35,7 +35,7 @@ impl Consensus {
                 .is_ok()
             && self.checkpoints.is_new(&vote.statement)
         {
-            (self.checkpoints.votes).update_quorums(vote.statement);
+            self.checkpoints.votes.update_quorums(vote.statement);
         }
     }
 
@@ -86,7 +86,9 @@ impl Consensus {
             );
             let is_excluded = peer.is_live(now.monotonic)
                 && peer.report.is_some_and(|report| report.is_ready)
-                && (self.unready_times.get(&replica))
+                && self
+                    .unready_times
+                    .get(&replica)
                     .is_none_or(|&at| now.monotonic > at + first_vote_time)
                 && is_old(prepare.map(|vote| vote.statement.0.height));
             !is_excluded && is_old(checkpoint.map(|vote| vote.statement.block.height))

@@ -108,7 +108,9 @@ impl Consensus {
     /// first, the peers could evict the old ones faster than they are fetched.
     pub fn is_far_behind(&self) -> bool {
         self.get_stable_checkpoint().is_some_and(|stable| {
-            let lag = (stable.timestamp).duration_since(self.tail.get_tip_timestamp());
+            let lag = stable
+                .timestamp
+                .duration_since(self.tail.get_tip_timestamp());
             self.is_behind() && lag > MAX_JOINING_LAG + 4 * self.round_trip
         })
     }
@@ -122,9 +124,13 @@ impl Consensus {
     }
 
     pub(super) fn is_catching_up(&self, now: Now) -> bool {
-        let missing_count = (self.commit_target.height).count_since(self.tail.get_tip().height);
+        let missing_count = self
+            .commit_target
+            .height
+            .count_since(self.tail.get_tip().height);
         missing_count > MAX_WINDOWS_BEHIND * self.config.window_block_count
-            || (self.behind_since)
+            || self
+                .behind_since
                 .is_some_and(|since| now.monotonic > since + MAX_TIME_BEHIND + 2 * self.round_trip)
     }
 
@@ -202,7 +208,9 @@ impl Consensus {
             self.stalled_since = None;
         }
         self.skip_unavailable_blocks(now);
-        self.behind_since = (self.is_behind()).then(|| self.behind_since.unwrap_or(now.monotonic));
+        self.behind_since = self
+            .is_behind()
+            .then(|| self.behind_since.unwrap_or(now.monotonic));
         self.settle_lane();
     }
 
@@ -238,7 +246,10 @@ impl Consensus {
             return;
         };
         let stalled_since = *self.stalled_since.get_or_insert(now.monotonic);
-        let reports = (self.peers.list_live(now.monotonic)).filter_map(|(_, peer)| peer.report);
+        let reports = self
+            .peers
+            .list_live(now.monotonic)
+            .filter_map(|(_, peer)| peer.report);
         let (mut pruned_count, mut holder_count) = (0, 0);
         for report in reports {
             if report.tail_start > next_height {

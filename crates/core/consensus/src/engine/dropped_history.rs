@@ -46,7 +46,8 @@ impl Consensus {
     /// Derives the [`ResetChain`] from the view proof and `logged_blocks`.
     pub(super) fn derive_reset_chain(&mut self, logged_blocks: &HashMap<Digest, FullBlock>) {
         let proof = self.get_record().get_view_proof();
-        let anchor = (proof.map(|proof| proof.high_certificate.statement.0))
+        let anchor = proof
+            .map(|proof| proof.high_certificate.statement.0)
             .filter(|anchor| anchor.view.get_reset_number() > 0);
         self.reset_chain = anchor.map(|anchor| {
             let find_parent = |digest| Some(get_parent_key(&logged_blocks.get(&digest)?.block));
@@ -65,7 +66,9 @@ impl Consensus {
         let Some(chain) = &mut self.reset_chain else {
             return;
         };
-        let mut key = (chain.ancestors.first_key_value())
+        let mut key = chain
+            .ancestors
+            .first_key_value()
             .map_or(get_key(&chain.anchor), |(&height, &digest)| {
                 (height, digest)
             });
@@ -90,7 +93,8 @@ impl Consensus {
         (self.commit_certificate, self.fast_certificate) = (None, None);
         self.checkpoints.clear_stable_certificate();
         self.commit_target = self.committee.get_genesis_block();
-        (self.tail).reset_to_tip(self.commit_target, self.genesis_timestamp);
+        self.tail
+            .reset_to_tip(self.commit_target, self.genesis_timestamp);
         self.tree = BlockTree::default();
         self.fetcher = Default::default();
         self.pool.clear_requests();

@@ -36,9 +36,12 @@ impl Consensus {
         chain.reverse();
         chain.first().filter(|first| first.is_child_of(&parent))?;
         let parent_context = self.find_header(parent.digest)?.get_context();
-        (chain.iter().take(block_count)).try_fold(parent_context, |context, block| {
-            has_steady_times(block, &context).then(|| block.get_context())
-        })?;
+        chain
+            .iter()
+            .take(block_count)
+            .try_fold(parent_context, |context, block| {
+                has_steady_times(block, &context).then(|| block.get_context())
+            })?;
         let last_block = chain.get(block_count - 1)?.get_ref();
         if self.count_fast_chain_bytes(&last_block)? > MAX_FAST_CHAIN_BYTES as u64 {
             return None;

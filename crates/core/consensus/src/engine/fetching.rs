@@ -33,8 +33,12 @@ impl Consensus {
         }
         let (view, proposer) = (node.block.view, self.committee.get_leader(node.block.view));
         let is_decided = self.tree.is_decided(&key);
-        let undecided =
-            (self.fetcher.bodies.keys().rev()).take_while(|key| !self.tree.is_decided(key));
+        let undecided = self
+            .fetcher
+            .bodies
+            .keys()
+            .rev()
+            .take_while(|key| !self.tree.is_decided(key));
         // A block below all others is the one that a vote waits for.
         if !is_decided
             && undecided.clone().nth(UNDECIDED_FETCH_COUNT - 1).is_some()
@@ -64,7 +68,8 @@ impl Consensus {
     pub(super) fn request_ancestors(&mut self, purpose: HeaderPurpose, key: BlockKey, now: Now) {
         let min_height = self.tail.get_tip().height.get_next();
         let holders = self.list_start_holders(key, now);
-        (self.fetcher).request_headers(purpose, key, min_height, holders);
+        self.fetcher
+            .request_headers(purpose, key, min_height, holders);
     }
 
     /// Returns whether this replica's vote or proposal may be needed for the first commit of its view.
@@ -76,7 +81,10 @@ impl Consensus {
     /// proposed, and otherwise f+1 signers of the high certificate. One of those is honest, so faulty ones
     /// cannot delay the view, whichever heights they choose.
     fn list_start_holders(&self, key: BlockKey, now: Now) -> Vec<ReplicaIndex> {
-        let proof = (self.get_record().get_view_proof()).filter(|_| self.is_starting_view());
+        let proof = self
+            .get_record()
+            .get_view_proof()
+            .filter(|_| self.is_starting_view());
         let certificate = match (&self.view.start, proof) {
             (_, None) => return Vec::new(),
             (Some(_), _) if !self.is_leader() => return vec![self.get_leader()],
@@ -86,7 +94,11 @@ impl Consensus {
         let signers = certificate.signatures.iter().map(|&(signer, _)| signer);
         let mut holders =
             Vec::from_iter(signers.filter(|&signer| self.peers[signer].is_live(now.monotonic)));
-        let offset = (key.0.0.wrapping_add(self.index.0.into())).checked_rem(holders.len() as u64);
+        let offset = key
+            .0
+            .0
+            .wrapping_add(self.index.0.into())
+            .checked_rem(holders.len() as u64);
         holders.rotate_left(offset.unwrap_or_default() as usize);
         holders.truncate(self.committee.get_fault_limit() + 1);
         holders
@@ -94,7 +106,10 @@ impl Consensus {
 
     /// Fetches the chain of the high certificate that has opened the view, before a proposal needs it.
     fn request_certified_chain(&mut self, now: Now) -> Option<()> {
-        let proof = (self.get_record().get_view_proof()).filter(|_| self.is_starting_view())?;
+        let proof = self
+            .get_record()
+            .get_view_proof()
+            .filter(|_| self.is_starting_view())?;
         let (mut key, mut path) = (get_key(&proof.high_certificate.statement.0), Vec::new());
         while key.0 > self.tail.get_tip().height && self.find_accepted_position(&key).is_none() {
             let Some(node) = self.tree.get_mut(&key) else {
@@ -115,7 +130,11 @@ impl Consensus {
     pub(super) fn is_fetching_undecided(&self) -> bool {
         self.view.is_awaiting_reported_blocks
             || self.fetcher.headers.contains_key(&HeaderPurpose::Voting)
-            || (self.fetcher.bodies.keys().next_back())
+            || self
+                .fetcher
+                .bodies
+                .keys()
+                .next_back()
                 .is_some_and(|key| !self.tree.is_decided(key))
     }
 
@@ -169,9 +188,14 @@ impl Consensus {
         for key in decided.into_iter().chain(proposed) {
             self.request_bodies(key, now);
         }
-        let nodes = (self.fetcher.bodies.keys()).filter_map(|key| self.tree.get_node(key));
-        let in_flight_bytes =
-            (nodes.map(|node| self.fetcher.window.estimate_weight(&node.block))).sum();
+        let nodes = self
+            .fetcher
+            .bodies
+            .keys()
+            .filter_map(|key| self.tree.get_node(key));
+        let in_flight_bytes = nodes
+            .map(|node| self.fetcher.window.estimate_weight(&node.block))
+            .sum();
         let link = LinkState {
             round_trip: self.round_trip,
             in_flight_bytes,
@@ -209,16 +233,12 @@ impl Consensus {
         });
         if let Some((oldest, newest)) = self.tree.get_unlinked_range() {
             let min_height = self.tree.find_gap_start(oldest.0);
-            (self.fetcher).request_headers(
-                HeaderPurpose::OldestGap,
-                oldest,
-                min_height,
-                Vec::new(),
-            );
+            self.fetcher
+                .request_headers(HeaderPurpose::OldestGap, oldest, min_height, Vec::new());
             if newest != oldest {
                 let height = Height(newest.0.0.saturating_sub(MAX_GAP_DISTANCE));
                 let min_height = self.tree.find_gap_start(height).max(oldest.0.get_next());
-                (self.fetcher).request_headers(
+                self.fetcher.request_headers(
                     HeaderPurpose::NewestGap,
                     newest,
                     min_height,
@@ -228,7 +248,9 @@ impl Consensus {
         }
         for header in self.fetcher.headers.values_mut() {
             let (height, digest) = header.key;
-            for &peer in (header.fetch).start_attempt(height, &mut self.peers, link, now.monotonic)
+            for &peer in header
+                .fetch
+                .start_attempt(height, &mut self.peers, link, now.monotonic)
             {
                 let min_height = header.min_height.max(next_height);
                 self.outbox
@@ -299,7 +321,10 @@ impl Consensus {
         if !is_certified {
             let job_count =
                 self.start_verification(sender, &std::mem::take(&mut requests), Some(key));
-            (self.fetcher.bodies.entry(key)).and_modify(|fetch| fetch.job_count += job_count);
+            self.fetcher
+                .bodies
+                .entry(key)
+                .and_modify(|fetch| fetch.job_count += job_count);
         }
         self.add_bodies(sender, key, requests, now);
     }
@@ -313,7 +338,9 @@ impl Consensus {
         now: Now,
     ) {
         // The fetch may have been cancelled and started again meanwhile.
-        (self.fetcher.bodies.entry(key))
+        self.fetcher
+            .bodies
+            .entry(key)
             .and_modify(|fetch| fetch.job_count = fetch.job_count.saturating_sub(1));
         self.add_bodies(sender, key, requests, now);
     }
@@ -329,8 +356,11 @@ impl Consensus {
             return;
         };
         node.add_requests(requests);
-        let is_answer_processed =
-            (self.fetcher.bodies.get(&key)).is_some_and(|fetch| fetch.job_count == 0);
+        let is_answer_processed = self
+            .fetcher
+            .bodies
+            .get(&key)
+            .is_some_and(|fetch| fetch.job_count == 0);
         if node.complete_from_pool(&mut self.pool).is_none() && is_answer_processed {
             self.peers[sender].avoid_as_source(now.monotonic);
         }

@@ -84,7 +84,9 @@ impl Consensus {
         let sent_at = Duration::from_micros(sent_at_us).min(now.monotonic);
         let sample = now.monotonic - sent_at;
         self.peers[sender].echoed_at = sent_at;
-        (self.peers[sender].joining_window).record_echo(sent_at, now.monotonic);
+        self.peers[sender]
+            .joining_window
+            .record_echo(sent_at, now.monotonic);
         self.peers[sender].record_round_trip(sample);
         tracing::trace!(%sender, ?sample, "measured a round trip");
     }
@@ -123,7 +125,9 @@ impl Consensus {
         {
             self.adopt_commit_certificate(commit, now);
         }
-        if let Some(fast) = (certificates.fast).filter(|fast| self.is_new_commit(&fast.statement.0))
+        if let Some(fast) = certificates
+            .fast
+            .filter(|fast| self.is_new_commit(&fast.statement.0))
             && let Some(fast) = self.verify_from(sender, fast, now)
         {
             self.adopt_fast_certificate(fast, now);

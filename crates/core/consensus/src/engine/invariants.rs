@@ -25,7 +25,9 @@ impl Consensus {
             tip.height <= target.height,
             "{tip:?} is above commit_target {target:?}"
         );
-        let certified_height = (self.get_certified_commit_height().into_iter())
+        let certified_height = self
+            .get_certified_commit_height()
+            .into_iter()
             .fold(self.get_stable_height(), Ord::max);
         assert_eq!(
             target.height, certified_height,

@@ -94,7 +94,8 @@ impl Consensus {
         };
         let timeout = REPEAT_MARGIN + 3 * self.vote_delay;
         for (receiver, message) in
-            (self.lane).repeat_overdue(leader, &self.peers, is_waiting, timeout, now.monotonic)
+            self.lane
+                .repeat_overdue(leader, &self.peers, is_waiting, timeout, now.monotonic)
         {
             if let PeerMessage::Announcement { digests, .. } = &message
                 && self.peers[self.index].charge_lane_items(2 * digests.len(), now.monotonic)

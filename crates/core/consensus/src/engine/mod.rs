@@ -493,7 +493,7 @@ impl Consensus {
         self.cast_fast_votes(now);
         self.checkpoints.sign_checkpoint(&mut self.signer);
         self.scan_pool(now);
-        (self.outbox.refusals).append(&mut self.pool.expiry_refusals);
+        self.outbox.refusals.append(&mut self.pool.expiry_refusals);
         self.run_fetches(now);
         self.send_periodic_messages(now);
     }
@@ -547,7 +547,9 @@ impl Consensus {
             (self.vote_lag.is_lagging(), Phase::NotVoting),
             (self.execution_lag.is_lagging(), Phase::NotExecuting),
         ];
-        (conditions.into_iter()).find_map(|(is_present, phase)| is_present.then_some(phase))
+        conditions
+            .into_iter()
+            .find_map(|(is_present, phase)| is_present.then_some(phase))
     }
 
     /// Returns the current view.

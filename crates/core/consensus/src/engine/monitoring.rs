@@ -25,7 +25,8 @@ impl Consensus {
             self.monitor.restart_timers();
         }
         let observation = self.build_observation(now);
-        let complaint = (self.monitor)
+        let complaint = self
+            .monitor
             .find_complaint(&observation, self.committee.get_fault_limit())
             .filter(|_| self.is_participating() && !self.is_leader())
             .filter(|&(complaint, _)| {
@@ -50,7 +51,8 @@ impl Consensus {
             .chain(own)
             .any(|complaint| complaint < Complaint::Faulty)
         {
-            (self.peers[self.index].view_change_budget)
+            self.peers[self.index]
+                .view_change_budget
                 .charge_cost(VIEW_CHANGE_COST, now.monotonic);
         }
     }
@@ -80,11 +82,15 @@ impl Consensus {
         // A suspect lasts for the whole view, so unrelated delays of single links would add up.
         let (complaint, reason) = self.view.complaint?;
         let count_complaints = |min_complaint| {
-            let reports = (self.peers.list_live(now.monotonic)).filter_map(|(_, peer)| peer.report);
+            let reports = self
+                .peers
+                .list_live(now.monotonic)
+                .filter_map(|(_, peer)| peer.report);
             let complaints = reports
                 .filter(|report| report.view == self.get_view())
                 .filter_map(|report| report.complaint);
-            (complaints.chain([complaint]))
+            complaints
+                .chain([complaint])
                 .filter(|&complaint| complaint >= min_complaint)
                 .count()
         };
@@ -140,7 +146,8 @@ impl Consensus {
         });
         let is_fetching = |peer: &Peer| peer.report.is_some_and(|report| report.is_fetching);
         let voters = Vec::from_iter(
-            (voters.map(|(index, peer)| (index, is_fetching(peer))))
+            voters
+                .map(|(index, peer)| (index, is_fetching(peer)))
                 .chain([(self.index, self.is_fetching_undecided())]),
         );
         let voter_count = voters.len() - 1;
@@ -151,7 +158,9 @@ impl Consensus {
         // They save half a round trip, and may wait for one more sync.
         self.can_commit_fast = voter_count + 1 >= FastVote::get_quorum_size(&self.committee)
             && self.round_trip / 2 >= self.vote_delay.saturating_sub(self.round_trip);
-        let reference = (self.peers).select_delay(fault_limit + 1, now, |peer| peer.round_trip);
+        let reference = self
+            .peers
+            .select_delay(fault_limit + 1, now, |peer| peer.round_trip);
         let max_round_trip = reference + SLOW_MARGIN.max(reference / 4);
         // A proposal waits for no sync, but long ones fill the leader's queues.
         let is_slow = |peer: &Peer| {
@@ -181,7 +190,9 @@ impl Consensus {
             is_lane_full: self.lane.window.is_full(),
             round_trip: self.round_trip,
             vote_delay,
-            slow_round_trips: (self.peers.list_live(now))
+            slow_round_trips: self
+                .peers
+                .list_live(now)
                 .map(|(index, peer)| (index, is_slow(peer)))
                 .collect(),
             bank_count: self.session_keys.count_banks(),

@@ -64,7 +64,9 @@ impl Consensus {
             return None;
         }
         let header_bytes = count_header_bytes(&block) * 3 * self.committee.get_fault_limit();
-        (self.view.flow_control).record_proposal(block.height, &batch, header_bytes, now.monotonic);
+        self.view
+            .flow_control
+            .record_proposal(block.height, &batch, header_bytes, now.monotonic);
         self.send_inline_bodies(&batch, now);
         self.send_proposal(block.clone());
         let key = get_key(&block.get_ref());
@@ -109,7 +111,7 @@ impl Consensus {
             self.clock.choose_calendar_time(&parent.context, now),
             self.max_request_lifetime,
         );
-        let inventories = (self.peers).collect_inventories(committee, now.monotonic);
+        let inventories = self.peers.collect_inventories(committee, now.monotonic);
         let report_timeout = flow_control.get_uplink_delay();
         let rules = BatchRules {
             is_valid: &|request| is_valid_at(request, calendar_time, lifetime),
@@ -132,11 +134,14 @@ impl Consensus {
         short_ids: &[u64],
         now: Now,
     ) {
-        (self.peers[sender].inventory).record_report(received_height, short_ids);
+        self.peers[sender]
+            .inventory
+            .record_report(received_height, short_ids);
         let inventories = self
             .peers
             .collect_inventories(&self.committee, now.monotonic);
-        (self.view.flow_control)
+        self.view
+            .flow_control
             .record_reception(inventories.compute_received_height(), now.monotonic);
     }
 
@@ -195,11 +200,10 @@ impl Consensus {
                 peer.is_live(now.monotonic) && peer.report.is_some_and(|report| report.is_joining);
             let requests = if is_joining
                 && peer.can_be_served(now.monotonic)
-                && (peer.joining_window).reserve_bytes(
-                    batch.byte_count,
-                    target_delay,
-                    now.monotonic,
-                ) {
+                && peer
+                    .joining_window
+                    .reserve_bytes(batch.byte_count, target_delay, now.monotonic)
+            {
                 peer.charge_served_bytes(batch.byte_count, now.monotonic);
                 batch.requests.clone()
             } else {

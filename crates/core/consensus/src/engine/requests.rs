@@ -50,14 +50,18 @@ impl Consensus {
         if !self.is_participating() {
             if self.has_valid_authenticator_count(&request) {
                 // A replica that lacks more than a tail skips those blocks.
-                (self.pool.refused).insert_request(&request, self.config.tail_bytes, now.monotonic);
+                self.pool
+                    .refused
+                    .insert_request(&request, self.config.tail_bytes, now.monotonic);
             }
             return Err((request.into_request(), RefusalReason::NotReady));
         }
         if !self.has_valid_authenticator_count(&request) {
             return Err((request.into_request(), RefusalReason::Unauthorized));
         }
-        let calendar_time = (self.clock).choose_calendar_time(&self.tail.get_tip_context(), now);
+        let calendar_time = self
+            .clock
+            .choose_calendar_time(&self.tail.get_tip_context(), now);
         if !is_valid_at(&request, calendar_time, self.max_request_lifetime) {
             return Err((request.into_request(), RefusalReason::InvalidExpiry));
         }
@@ -158,7 +162,8 @@ impl Consensus {
             requests.map(Request::get_memory_bytes).sum::<usize>();
         // Only a block's proposer has verified every signature. Its other voters may have checked MACs.
         let must_be_valid = block_key.is_none_or(|key| {
-            (self.tree.get_node(&key))
+            self.tree
+                .get_node(&key)
                 .is_some_and(|node| self.committee.get_leader(node.block.view) == sender)
         });
         if must_be_valid && !invalid.is_empty() {
@@ -206,7 +211,9 @@ impl Consensus {
         self.pool
             .drop_stale(self.tail.get_calendar_time().min(now.wall), now.monotonic);
         if self.is_participating() {
-            (self.pool.refused).drop_before(now.monotonic.saturating_sub(REFUSED_REQUEST_LIFETIME));
+            self.pool
+                .refused
+                .drop_before(now.monotonic.saturating_sub(REFUSED_REQUEST_LIFETIME));
         }
         self.announce_overdue_requests(now);
     }

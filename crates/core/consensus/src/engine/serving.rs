@@ -71,7 +71,10 @@ impl Consensus {
             .cloned()
             .collect();
         self.peers[peer].charge_served_bytes(byte_count + indexes.len(), now.monotonic);
-        if (self.peers[peer].report).is_some_and(|report| report.is_ready) {
+        if self.peers[peer]
+            .report
+            .is_some_and(|report| report.is_ready)
+        {
             self.peers[peer].inventory.record_fetch(now.monotonic);
         }
         let response = PeerMessage::Bodies {

@@ -26,7 +26,7 @@ impl Consensus {
             return;
         }
         let (view, tip_height) = (self.get_view(), self.tail.get_tip().height);
-        let reports = (self.unverified_reports).extract_if(.., |_, message| {
+        let reports = self.unverified_reports.extract_if(.., |_, message| {
             message.chain_report.report.statement.view.get_next() == view
         });
         for (sender, message) in Vec::from_iter(reports) {
@@ -148,7 +148,10 @@ impl Consensus {
         requests: Vec<Request>,
         now: Now,
     ) {
-        if !(self.reported_blocks).finish_request(sender, block.get_digest()) {
+        if !self
+            .reported_blocks
+            .finish_request(sender, block.get_digest())
+        {
             return;
         }
         let proposer = self.committee.get_leader(block.view);

@@ -97,8 +97,9 @@ impl Consensus {
         if !can_vote && !self.get_record().is_awaiting_certificate() {
             return self.prepares.retain_highest_quorum();
         }
-        while let Some(prepare) =
-            (self.prepares).pop_lowest_quorum_if(|prepare| prepare.0.view <= view)
+        while let Some(prepare) = self
+            .prepares
+            .pop_lowest_quorum_if(|prepare| prepare.0.view <= view)
         {
             let slot = prepare.0.get_slot();
             let prepared = self.view.prepared.as_ref();
@@ -158,7 +159,9 @@ impl Consensus {
             return false;
         }
         let verdict = match self.accept_chain(key, now) {
-            Acceptance::Accepted(_) => (self.tree.get_node(&key))
+            Acceptance::Accepted(_) => self
+                .tree
+                .get_node(&key)
                 .map_or(Ok(()), |node| self.clock.check_fresh(&node.block, now)),
             Acceptance::Pending => return false,
             Acceptance::Invalid(error) => Err(error),
@@ -177,7 +180,8 @@ impl Consensus {
             last_vote.map(|block| (block.digest, Anchor::LastVote)),
             prepared.map(|proof| (proof.statement.0.digest, Anchor::Prepared(proof))),
             committed.map(|proof| (proof.statement.0.digest, Anchor::Committed(proof))),
-            (self.fast_certificate.as_ref())
+            self.fast_certificate
+                .as_ref()
                 .map(|proof| (proof.statement.0.digest, Anchor::FastCommitted(proof))),
         ];
         let view = self.get_view();
@@ -221,8 +225,11 @@ impl Consensus {
                 return Acceptance::Invalid(InvalidBlock::Parent);
             }
             is_certified |= self.is_certified(&key);
-            is_reported |=
-                (self.view.start.iter()).any(|(_, blocks)| get_key(&blocks.parent) == key);
+            is_reported |= self
+                .view
+                .start
+                .iter()
+                .any(|(_, blocks)| get_key(&blocks.parent) == key);
             let Some(node) = self.tree.get_mut(&key) else {
                 self.request_ancestors(HeaderPurpose::Voting, key, now);
                 return Acceptance::Pending;
@@ -280,7 +287,10 @@ impl Consensus {
             if full.block.rules != RulesVersion::CURRENT {
                 return Err(InvalidBlock::Rules(full.block.rules));
             }
-            if !(self.clock).check_uncertified(&full.block, &parent.context, now)? {
+            if !self
+                .clock
+                .check_uncertified(&full.block, &parent.context, now)?
+            {
                 return Ok(None);
             }
             let limit = match (

@@ -168,7 +168,9 @@ impl LeaderMonitor {
     /// a backlog, and at least `window_size` per deadline.
     pub(crate) fn compute_lane_rate(&self, window_size: usize, vote_delay: Duration) -> f64 {
         let deadline = LANE_MARGIN + COMMIT_VOTE_COUNT * vote_delay;
-        (self.slowness.steady_load).max(window_size as f64 / deadline.as_secs_f64())
+        self.slowness
+            .steady_load
+            .max(window_size as f64 / deadline.as_secs_f64())
     }
 
     /// Records that no block names an overdue request of `bank_id`, which has connected.
@@ -217,7 +219,9 @@ impl LeaderMonitor {
         let commit_delay = COMMIT_VOTE_COUNT * observation.vote_delay
             + self.fetch_allowance.compute_extension(fault_limit);
         // An announcement from an earlier view is due once this view's leader can propose.
-        let due_since = (observation.due_since.zip(self.first_commit_at))
+        let due_since = observation
+            .due_since
+            .zip(self.first_commit_at)
             .map(|(since, at)| since.max(at.saturating_sub(2 * observation.vote_delay)));
         let [commit_excess, lane_excess] = [Some(self.progress_at), due_since].map(|since| {
             self.time
@@ -233,7 +237,9 @@ impl LeaderMonitor {
         }
         let is_backed_off = self.is_backed_off(fault_limit);
         let factor = if is_backed_off { BACK_OFF_FACTOR } else { 1 };
-        let delays_banks = (self.slowness).update_delayed_banks(observation.bank_count, self.time);
+        let delays_banks = self
+            .slowness
+            .update_delayed_banks(observation.bank_count, self.time);
         for &(peer, is_slow) in &observation.slow_round_trips {
             let is_leader = peer == self.slowness.leader;
             // While nothing commits, requests wait whichever replica is the cause. The progress timeout

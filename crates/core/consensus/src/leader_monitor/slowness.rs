@@ -71,7 +71,9 @@ impl SlownessDetector {
     }
 
     fn limit_slow_time(&mut self, max_time: Duration) {
-        (self.slow_times.entry(self.leader)).and_modify(|time| *time = max_time.min(*time));
+        self.slow_times
+            .entry(self.leader)
+            .and_modify(|time| *time = max_time.min(*time));
         self.delayed_banks.clear();
         self.unconfirmed_time = Duration::ZERO;
     }
@@ -87,14 +89,16 @@ impl SlownessDetector {
     /// Returns whether over a third of `bank_count` banks have recently been delayed. As for replicas, a third
     /// are assumed not to collude.
     pub(super) fn update_delayed_banks(&mut self, bank_count: usize, time: Duration) -> bool {
-        (self.delayed_banks).retain(|_, delayed_at| time < *delayed_at + SLOW_DURATION / 2);
+        self.delayed_banks
+            .retain(|_, delayed_at| time < *delayed_at + SLOW_DURATION / 2);
         let Some(index) = self.delayed_banks.len().checked_sub(bank_count / 3 + 1) else {
             return false;
         };
         let mut times = Vec::from_iter(self.delayed_banks.values().copied());
         let delayed_at = *times.select_nth_unstable(index).1;
         let previous = std::mem::replace(&mut self.banks_delayed_at, delayed_at);
-        (self.fast_times.entry(self.leader))
+        self.fast_times
+            .entry(self.leader)
             .and_modify(|fast_time| *fast_time = (*fast_time).min(time - delayed_at));
         let confirmed_time = delayed_at.saturating_sub(previous);
         self.unconfirmed_time = self.unconfirmed_time.saturating_sub(confirmed_time);
@@ -105,7 +109,8 @@ impl SlownessDetector {
     pub(super) fn record_unconfirmed_sample(&mut self, elapsed: Duration) {
         let fast_time = self.fast_times.get(&self.leader).copied();
         self.record_sample(self.leader, true, elapsed);
-        (self.fast_times).insert(self.leader, fast_time.unwrap_or_default() + elapsed);
+        self.fast_times
+            .insert(self.leader, fast_time.unwrap_or_default() + elapsed);
         self.unconfirmed_time += elapsed;
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use heronfield_protocol::block::{MAX_BLOCK_BYTES, MAX_BLOCK_OPERATIONS};
 use heronfield_protocol::request::REQUEST_OVERHEAD_BYTES;
-use heronfield_protocol::{ReplicaIndex, ReplicaSet, Request, View};
+use heronfield_protocol::{ReplicaIndex, ReplicaMask, Request, View};
 
 use super::{Class, Entry, RequestPool, Source, compute_weight};
 use crate::inventory::Relay;
@@ -16,7 +16,7 @@ use crate::lane_window::{LaneWindow, compute_lane_weight};
 pub(crate) struct Credit {
     pub(crate) can_serve_lanes: bool,
     /// The followers whose lanes wait nevertheless.
-    pub(crate) full_lanes: ReplicaSet,
+    pub(crate) full_lanes: ReplicaMask,
     pub(crate) can_serve_banks: bool,
     /// Once [`Batch::relay_bytes`] reaches this, the block takes only requests that a quorum has.
     pub(crate) relay_bytes: usize,
@@ -46,7 +46,7 @@ pub(crate) struct BatchRules<'a> {
 pub(crate) struct Batch {
     pub(crate) requests: Vec<Request>,
     /// The followers to which each request is sent ahead of the proposal.
-    receivers: Vec<ReplicaSet>,
+    receivers: Vec<ReplicaMask>,
     operation_count: usize,
     pub(crate) byte_count: usize,
     /// The size of all copies that [`Relay::copy_count`] counts.
@@ -59,7 +59,10 @@ pub(crate) struct Batch {
 
 impl Batch {
     pub(crate) fn list_relayed_requests(&self, receiver: ReplicaIndex) -> Vec<Request> {
-        let relayed = (self.requests.iter().zip(&self.receivers))
+        let relayed = self
+            .requests
+            .iter()
+            .zip(&self.receivers)
             .filter(|(_, receivers)| receivers.contains_replica(receiver));
         relayed.map(|(request, _)| request.clone()).collect()
     }
@@ -107,7 +110,10 @@ impl RequestPool {
         let half_relay_bytes = rules.credit.relay_bytes.div_ceil(2);
         self.fill_batch(&mut batch, Class::Lanes, half_relay_bytes, view, rules);
         // Banks get their half even if one large announced request has exceeded the whole credit.
-        let max_relay_bytes = (rules.credit.relay_bytes).max(batch.relay_bytes + half_relay_bytes);
+        let max_relay_bytes = rules
+            .credit
+            .relay_bytes
+            .max(batch.relay_bytes + half_relay_bytes);
         self.fill_batch(&mut batch, Class::Banks, max_relay_bytes, view, rules);
         batch
     }

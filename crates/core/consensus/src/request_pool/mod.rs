@@ -92,7 +92,7 @@ impl Entry {
 
     /// Without a refusal, the bank would wait as if the request were still queued.
     fn build_expiry_refusal(&self) -> Option<AddressedMessage> {
-        (self.is_from_bank)
+        self.is_from_bank
             .then(|| AddressedMessage::build_refusal(&self.request, RefusalReason::InvalidExpiry))
     }
 }
@@ -188,7 +188,9 @@ impl RequestPool {
         self.has_urgent_report = false;
         let count = self.unreported.len().min(MAX_REPORTED_COUNT);
         let is_waiting = |digest: &Digest| {
-            (self.entries.get(digest)).is_some_and(|entry| entry.proposed_in != Some(view))
+            self.entries
+                .get(digest)
+                .is_some_and(|entry| entry.proposed_in != Some(view))
         };
         let digests = self.unreported.drain(..count).filter(is_waiting);
         digests.map(|digest| get_short_id(&digest)).collect()
@@ -257,7 +259,10 @@ impl RequestPool {
             return Ok(());
         }
         let queue = self.queues.entry(source).or_default();
-        let free_bytes = (self.capacity_bytes.saturating_mul(4)).saturating_sub(self.memory_bytes);
+        let free_bytes = self
+            .capacity_bytes
+            .saturating_mul(4)
+            .saturating_sub(self.memory_bytes);
         let limit = match source {
             Source::Peer(_) => PEER_QUEUE_BYTES,
             Source::Bank(_) if free_bytes == 0 => GUARANTEED_BANK_BYTES,
@@ -319,7 +324,9 @@ impl RequestPool {
     }
 
     pub(crate) fn is_proposed_in(&self, digest: &Digest, view: View) -> bool {
-        (self.entries.get(digest)).is_some_and(|entry| entry.proposed_in == Some(view))
+        self.entries
+            .get(digest)
+            .is_some_and(|entry| entry.proposed_in == Some(view))
     }
 
     /// Returns whether the request has waited since `time`. A copy that arrived after its commit has not.
@@ -338,7 +345,9 @@ impl RequestPool {
         let source = Source::Bank(entry.request.get_header().bank_id);
         if let Some(queue) = self.queues.get_mut(&source) {
             while queue.items.front().is_some_and(|item| {
-                (self.entries.get(&item.digest)).is_none_or(|entry| !entry.matches_source(source))
+                self.entries
+                    .get(&item.digest)
+                    .is_none_or(|entry| !entry.matches_source(source))
             }) {
                 queue.pop_front();
             }

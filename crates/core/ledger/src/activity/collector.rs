@@ -69,7 +69,10 @@ impl ActivityCollector {
         let pack_mention = |id: BankId| u64::from(id.0) << 32 | u64::from(run_number);
         let mut parties = record.list_parties();
         // The first party of a write, if it has any, is its sender.
-        let sender = (parties.next().or_else(|| record.get_sender())).map(pack_mention);
+        let sender = parties
+            .next()
+            .or_else(|| record.get_sender())
+            .map(pack_mention);
         if sender.is_some() && sender != self.last_sender {
             self.banks.extend(sender);
             self.last_sender = sender;
@@ -97,7 +100,12 @@ impl ActivityCollector {
             true => unpack_banks(&self.banks)
                 .filter(is_match)
                 .for_each(add_mention),
-            false => (self.accounts.iter().copied().filter(is_match)).for_each(add_mention),
+            false => self
+                .accounts
+                .iter()
+                .copied()
+                .filter(is_match)
+                .for_each(add_mention),
         }
         activity
     }

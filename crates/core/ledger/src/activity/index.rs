@@ -288,7 +288,9 @@ impl<'a, S: IndexSource> IndexCursor<'a, S> {
 
     /// Returns the entry of `key`, which is empty if the span does not mention it.
     pub fn find_activity(mut self, key: Key) -> Option<Activity> {
-        let block_count = (self.get_fences()).partition_point(|fence| decode_fence(fence).0 <= key);
+        let block_count = self
+            .get_fences()
+            .partition_point(|fence| decode_fence(fence).0 <= key);
         self.next_block_index = block_count.saturating_sub(1);
         while self.read_entry()? && self.key <= key {
             if self.key == key {
@@ -318,7 +320,7 @@ impl<'a, S: IndexSource> IndexCursor<'a, S> {
         }
         let input = &mut &self.block[self.offset_in_block..];
         self.key.id = self.key.id.wrapping_add(u64::decode_from(input).ok()?);
-        (self.activity)
+        self.activity
             .decode_entry(self.salt.span.level, self.key.is_bank, input)
             .ok()?;
         self.offset_in_block = self.block.len() - input.len();

@@ -220,17 +220,20 @@ fn find_matches<S: PageSource>(
     subject: Subject,
     indexes: Range<u64>,
 ) -> Result<Vec<Match>, PageError<S::Error>> {
-    let bytes = (source
+    let bytes = source
         .read_records(indexes.clone())
-        .map_err(PageError::Read)?)
-    .ok_or(PageError::Missing(indexes.start))?;
+        .map_err(PageError::Read)?
+        .ok_or(PageError::Missing(indexes.start))?;
     let (mut input, mut matches) = (&bytes[..], Vec::new());
     for record_index in indexes {
         let encoded = take_record(&mut input)?;
         let record = Record::decode_exact(encoded)?;
         if let Some(change) = subject.match_record(&record) {
             matches.push((record_index, change.0, Some(bytes.slice_ref(encoded))));
-        } else if (subject.get_bank_id()).is_some_and(|bank_id| record.is_visible_to(bank_id)) {
+        } else if subject
+            .get_bank_id()
+            .is_some_and(|bank_id| record.is_visible_to(bank_id))
+        {
             matches.push((record_index, 0, None));
         }
     }

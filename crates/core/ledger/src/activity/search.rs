@@ -52,7 +52,10 @@ impl Search {
             |index| Span::from_segment(Span::MAX_LEVEL, index / self.segment_record_count);
         let numbers = (start < end).then(|| find_root(start).number..=find_root(end - 1).number);
         let level = Span::MAX_LEVEL;
-        (numbers.into_iter().flatten()).map(move |number| Candidate::Span(Span { level, number }))
+        numbers
+            .into_iter()
+            .flatten()
+            .map(move |number| Candidate::Span(Span { level, number }))
     }
 
     /// Looks the subject up in `span`. Returns `None` for a segment whose missing index is worth
@@ -69,7 +72,8 @@ impl Search {
         }
         let indexes = self.get_indexes(span);
         // The collector is asked first, because it is dropped only after its index is stored.
-        let found = (source.find_collected_activity(span.number, self.subject))
+        let found = source
+            .find_collected_activity(span.number, self.subject)
             .or_else(|| Some((find_activity()?, indexes.end)));
         let Some((activity, indexed_end)) = found else {
             let overlap = self.clip_indexes(indexes);

@@ -11,7 +11,7 @@ use heronfield_protocol::activity::{HEARTBEAT_INTERVAL_US, MAX_SUBSCRIPTION_US, 
 use heronfield_protocol::outcome::OutcomeEncoder;
 use heronfield_protocol::record::take_record;
 use heronfield_protocol::{
-    BankId, Compact, Detail, Digest, Outcome, PublicKey, Record, ReplicaIndex, ReplicaSet,
+    BankId, Compact, Detail, Digest, Outcome, PublicKey, Record, ReplicaIndex, ReplicaMask,
     ResultCode, SessionId, Timestamp,
 };
 
@@ -51,7 +51,7 @@ struct Batch {
 pub(crate) struct Subscription {
     address: ReplyAddress,
     public_key: PublicKey,
-    standby_replicas: ReplicaSet,
+    standby_replicas: ReplicaMask,
     interval_us: u64,
     pub(super) ends_at: Timestamp,
     last_page_at: Timestamp,
@@ -68,7 +68,7 @@ impl Subscription {
     /// The subscription starts after `record_count` records.
     pub fn new(
         request: &RequestContent<'_>,
-        (interval_us, duration_us, standby_replicas): (u64, u64, ReplicaSet),
+        (interval_us, duration_us, standby_replicas): (u64, u64, ReplicaMask),
         record_count: u64,
         now: Timestamp,
     ) -> Self {
@@ -87,12 +87,19 @@ impl Subscription {
     }
 
     pub(super) fn is_authorized(&self, tables: &Tables, now: Timestamp) -> bool {
-        (tables.authorize_key(self.address.bank_id, self.public_key, now)).is_some()
+        tables
+            .authorize_key(self.address.bank_id, self.public_key, now)
+            .is_some()
     }
 
     fn get_heartbeat_time(&self) -> Timestamp {
-        Timestamp((self.batch.started_at.0).saturating_add(self.batch.max_duration_us))
-            .min(self.ends_at)
+        Timestamp(
+            self.batch
+                .started_at
+                .0
+                .saturating_add(self.batch.max_duration_us),
+        )
+        .min(self.ends_at)
     }
 
     fn get_due_time(&self) -> Timestamp {
@@ -232,7 +239,8 @@ impl Subscriptions {
             return;
         }
         let subscriptions = self.banks.entry(address.bank_id).or_default();
-        let replaced_index = (subscriptions.iter())
+        let replaced_index = subscriptions
+            .iter()
             .position(|other| other.address.session_id == address.session_id)
             .or((subscriptions.len() == MAX_BANK_SUBSCRIPTIONS).then_some(0));
         if let Some(mut replaced) = replaced_index.map(|index| subscriptions.remove(index)) {
@@ -279,7 +287,8 @@ impl Subscriptions {
             if entries.is_full() {
                 subscription.finish_page(position, &mut self.replies);
             } else if is_first_entry {
-                (self.page_timers).push(subscription.build_timer(subscription.get_due_time()));
+                self.page_timers
+                    .push(subscription.build_timer(subscription.get_due_time()));
             }
             is_live
         });
@@ -303,7 +312,8 @@ impl Subscriptions {
                 let is_live = now < subscription.ends_at;
                 if is_live && subscription.timer_at <= now {
                     subscription.timer_at = subscription.get_heartbeat_time();
-                    (self.heartbeat_timers).push(subscription.build_timer(subscription.timer_at));
+                    self.heartbeat_timers
+                        .push(subscription.build_timer(subscription.timer_at));
                 }
                 is_live
             });

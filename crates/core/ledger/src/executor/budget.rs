@@ -121,10 +121,12 @@ pub(super) struct ReadBudgets {
 
 impl ReadBudgets {
     pub fn new(parameters: Parameters, tables: &Tables, context: BlockContext) -> Self {
-        let first_counted_index =
-            (tables.get_record_count()).saturating_sub(parameters.recent_record_count);
-        let shared_refilled_at =
-            (tables.find_bank(BankId::OPERATORS)).map_or(0, |(_, row)| row.reads_refilled_at);
+        let first_counted_index = tables
+            .get_record_count()
+            .saturating_sub(parameters.recent_record_count);
+        let shared_refilled_at = tables
+            .find_bank(BankId::OPERATORS)
+            .map_or(0, |(_, row)| row.reads_refilled_at);
         Self {
             parameters,
             rules: context.rules,
@@ -141,8 +143,9 @@ impl ReadBudgets {
 
     /// Applies [`MAX_RECENT_BYTES`]. It must precede the first [`Self::charge_read`].
     pub fn limit_recent_bytes(&mut self, summaries: &SegmentSummaries) {
-        self.first_recent_index =
-            (self.first_counted_index).max(summaries.find_suffix_start(MAX_RECENT_BYTES));
+        self.first_recent_index = self
+            .first_counted_index
+            .max(summaries.find_suffix_start(MAX_RECENT_BYTES));
     }
 
     /// Returns the bucket that `operation` is charged to.
@@ -284,9 +287,12 @@ impl ReadBudgets {
         record_index: u64,
     ) {
         let charge = self.charges.entry((bank_index, bucket)).or_default();
-        let is_same_page = (charge.last_record_index.replace(record_index)).is_some_and(|last| {
-            last < record_index && last / PAGE_RECORD_COUNT == record_index / PAGE_RECORD_COUNT
-        });
+        let is_same_page = charge
+            .last_record_index
+            .replace(record_index)
+            .is_some_and(|last| {
+                last < record_index && last / PAGE_RECORD_COUNT == record_index / PAGE_RECORD_COUNT
+            });
         let cost_us = if is_same_page {
             self.parameters.recent_read_cost_us / SAME_PAGE_COST_DIVISOR
         } else if self.rules < RulesVersion::V3 {
@@ -318,7 +324,8 @@ impl ReadBudgets {
     }
 
     fn get_shared_debt(&self) -> u64 {
-        (self.shared_debt_us).saturating_add(self.shared_cost_us / SHARED_RATE_FACTOR)
+        self.shared_debt_us
+            .saturating_add(self.shared_cost_us / SHARED_RATE_FACTOR)
     }
 
     pub fn charge_repeat(&mut self, bank_index: u32, byte_count: usize) {
@@ -368,8 +375,9 @@ impl ReadBudgets {
         }
         if self.shared_cost_us > self.parameters.old_read_cost_us {
             // Beyond this the price is at its limit, and more debt would only prolong it.
-            let debt_us =
-                (self.get_shared_debt()).min(self.parameters.read_budget_us.saturating_mul(3));
+            let debt_us = self
+                .get_shared_debt()
+                .min(self.parameters.read_budget_us.saturating_mul(3));
             recorder.record_event(Event::ReadsCharged {
                 bank_id: BankId::OPERATORS,
                 refilled_at: Timestamp(self.timestamp.0.saturating_add(debt_us)),

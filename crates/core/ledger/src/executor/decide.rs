@@ -197,8 +197,10 @@ impl<'a> Decider<'a> {
 
     #[inline(always)]
     fn find_account(&self, account_id: AccountId) -> Verdict<&'a AccountRow> {
-        let (_, account) =
-            (self.tables.find_account(account_id)).ok_or(ResultCode::UnknownAccount)?;
+        let (_, account) = self
+            .tables
+            .find_account(account_id)
+            .ok_or(ResultCode::UnknownAccount)?;
         Ok(account)
     }
 

@@ -87,7 +87,7 @@ impl<'a> DecodedBlock<'a> {
             );
             block.probe_index(index, burst, &retained_indexes);
         }
-        (block.candidates).sort_unstable_by_key(|candidate| {
+        block.candidates.sort_unstable_by_key(|candidate| {
             (candidate.operation_index, Reverse(candidate.record_index))
         });
         block

@@ -42,7 +42,9 @@ pub(super) fn expire_segments(
     let segment_record_count = parameters.segment_record_count;
     // Only a write from a time when all clocks were fast is dated later. As a horizon, its date would
     // make its bank's new writes `too_old`.
-    let max_horizon = (context.calendar_time.0)
+    let max_horizon = context
+        .calendar_time
+        .0
         .saturating_add(parameters.max_request_lifetime_us)
         .saturating_sub(parameters.min_retention_us);
     loop {
@@ -58,7 +60,9 @@ pub(super) fn expire_segments(
         let age_us = recorder.timestamp.0.saturating_sub(oldest.last_timestamp.0);
         // Counting the copies of proposals would let them expire the banks' records, and each other.
         let count_permanent_bytes = || match context.rules >= RulesVersion::V3 {
-            true => (summaries.get_operator_records().values())
+            true => summaries
+                .get_operator_records()
+                .values()
                 .map(|encoded| encoded.len() as u64)
                 .sum(),
             false => 0,

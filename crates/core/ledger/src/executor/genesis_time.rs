@@ -20,7 +20,9 @@ pub(super) fn resolve_genesis_time(
     if plan.context.rules == RulesVersion::V1 {
         return Ok(Timestamp(0));
     }
-    let genesis_time = (recorder.get_tables().find_bank(BankId::OPERATORS))
+    let genesis_time = recorder
+        .get_tables()
+        .find_bank(BankId::OPERATORS)
         .map(|(_, row)| row.corrected_genesis_time)
         .filter(|&time| time != 0)
         .map_or(genesis_time, Timestamp);

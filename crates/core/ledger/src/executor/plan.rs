@@ -53,7 +53,9 @@ impl<'a> BlockPlan<'a> {
             record_index,
         } in &self.block.candidates
         {
-            let request_index = (self.block.requests)
+            let request_index = self
+                .block
+                .requests
                 .partition_point(|request| request.operation_indexes.end <= operation_index);
             let request = &self.block.requests[request_index];
             if let Ok(bank_index) = request.admission
@@ -158,12 +160,12 @@ fn read_header<R: HistoryReader>(
     let offset = buffer.len();
     match summaries.get_operator_records().get(&record_index) {
         Some(encoded) => buffer.extend_from_slice(encoded),
-        None => {
-            (reader.read_record(record_index, buffer)).map_err(|error| ExecutionError::Read {
+        None => reader
+            .read_record(record_index, buffer)
+            .map_err(|error| ExecutionError::Read {
                 record_index,
                 error,
-            })?
-        }
+            })?,
     }
     RecordHeader::decode_prefix(&buffer[offset..]).map_err(|error| ExecutionError::Format {
         record_index,

@@ -23,11 +23,11 @@ pub(super) fn get_earliest_date(
     write: &Write<'_>,
 ) -> Timestamp {
     match write.command {
-        Command::Govern(_) if rules >= RulesVersion::V3 => (write
+        Command::Govern(_) if rules >= RulesVersion::V3 => write
             .id
             .get_created_at()
-            .filter(|&time| time >= genesis_time))
-        .map_or(write.created_at, |time| time.min(write.created_at)),
+            .filter(|&time| time >= genesis_time)
+            .map_or(write.created_at, |time| time.min(write.created_at)),
         _ => write.created_at,
     }
 }
@@ -38,20 +38,30 @@ pub(super) fn copy_proposals(
     end_index: u64,
 ) -> Result<(), ApplyError> {
     let records = recorder.index.get_summaries().get_operator_records();
-    let records = (records.range(..end_index)).map(|(&index, encoded)| (index, encoded.clone()));
+    let records = records
+        .range(..end_index)
+        .map(|(&index, encoded)| (index, encoded.clone()));
     for (record_index, encoded) in Vec::from_iter(records) {
         let record = Record::decode_exact(&encoded)?;
-        let write = (record.get_header().write).zip(record.into_recorded_write(record_index));
+        let write = record
+            .get_header()
+            .write
+            .zip(record.into_recorded_write(record_index));
         let ((_, id, created_at), first) = write.expect("the record is a write or a repeat");
         let later_indexes = record_index + 1..recorder.get_tables().get_record_count();
         recorder.index.finish_summaries();
-        let records = (recorder.index.get_finished_summaries()).get_operator_records();
+        let records = recorder
+            .index
+            .get_finished_summaries()
+            .get_operator_records();
         let match_record = |index| {
             let record = Record::decode_exact(records.get(&index)?).ok()?;
             IdRecord::match_record(index, record, BankId::OPERATORS, id).map(drop)
         };
         let hash = recorder.index.hash_id(BankId::OPERATORS, id);
-        let successor = (recorder.index).find_candidate(hash, later_indexes, match_record);
+        let successor = recorder
+            .index
+            .find_candidate(hash, later_indexes, match_record);
         if successor.is_err() {
             record_repeat(recorder, record_index, RepeatEvent { created_at, first })?;
         }

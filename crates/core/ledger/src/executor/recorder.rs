@@ -135,7 +135,8 @@ impl<'a> Recorder<'a> {
     fn append_record(&mut self, record: &Record<'_>) -> u64 {
         let record_index = self.tables.get_record_count() - 1;
         let encoded = self.records.push_record(record);
-        (self.index).add_to_summaries(record_index, record.get_header(), encoded);
+        self.index
+            .add_to_summaries(record_index, record.get_header(), encoded);
         record_index
     }
 

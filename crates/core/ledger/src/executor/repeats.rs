@@ -38,8 +38,10 @@ impl<'a> IdRecord<'a> {
         bank_id: BankId,
         id: OperationId,
     ) -> Option<Self> {
-        let (.., max_created_at) =
-            (record.get_header().write).filter(|write| (write.0, write.1) == (bank_id, id))?;
+        let (.., max_created_at) = record
+            .get_header()
+            .write
+            .filter(|write| (write.0, write.1) == (bank_id, id))?;
         Some(Self {
             record_index,
             max_created_at,
@@ -74,7 +76,9 @@ struct PendingRepeat {
 impl PendingRepeats {
     /// Returns the highest date of the id of `record` that is recorded at the end of this block.
     pub fn get_max_created_at(&self, record: &IdRecord<'_>) -> Timestamp {
-        (self.0.get(&record.record_index)).map_or(record.max_created_at, |repeat| repeat.created_at)
+        self.0
+            .get(&record.record_index)
+            .map_or(record.max_created_at, |repeat| repeat.created_at)
     }
 
     /// `created_at` must be above [`Self::get_max_created_at`].

@@ -80,7 +80,8 @@ impl Runner<'_, '_> {
         let header = request.content.header;
         // An earlier request of this block may have revoked the key.
         let admission = request.admission.and_then(|_| {
-            (self.recorder.get_tables())
+            self.recorder
+                .get_tables()
                 .authorize_key(header.bank_id, header.public_key, self.recorder.timestamp)
                 .ok_or(ResultCode::Unauthorized)
         });

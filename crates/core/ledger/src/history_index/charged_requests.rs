@@ -16,7 +16,9 @@ pub(crate) struct ChargedRequests {
 
 impl ChargedRequests {
     pub fn has_request(&self, digest_prefix: DigestPrefix) -> bool {
-        let mut entries = (self.by_digest).range((digest_prefix, 0)..=(digest_prefix, u64::MAX));
+        let mut entries = self
+            .by_digest
+            .range((digest_prefix, 0)..=(digest_prefix, u64::MAX));
         entries.next().is_some()
     }
 
@@ -36,7 +38,11 @@ impl ChargedRequests {
     }
 
     pub fn expire_requests(&mut self, first_retained_index: u64) {
-        while (self.by_record_index.first()).is_some_and(|entry| entry.0 < first_retained_index) {
+        while self
+            .by_record_index
+            .first()
+            .is_some_and(|entry| entry.0 < first_retained_index)
+        {
             self.remove_oldest();
         }
     }

@@ -57,9 +57,15 @@ impl HistoryIndex {
             }
         };
         if is_parallel {
-            (self.shards.par_chunks_mut(partition_size).enumerate()).for_each(fill_partition);
+            self.shards
+                .par_chunks_mut(partition_size)
+                .enumerate()
+                .for_each(fill_partition);
         } else {
-            (self.shards.chunks_mut(partition_size).enumerate()).for_each(fill_partition);
+            self.shards
+                .chunks_mut(partition_size)
+                .enumerate()
+                .for_each(fill_partition);
         }
         for piece in parsed_pieces {
             self.summaries.merge_summaries(piece.summaries);

@@ -53,7 +53,9 @@ impl SegmentSummary {
     /// Moves the horizons into their compact, ordered form.
     #[cold]
     fn seal_horizons(&mut self) {
-        self.horizons = (self.open_horizons.drain())
+        self.horizons = self
+            .open_horizons
+            .drain()
             .map(|(bank_id, created_at)| Horizon {
                 bank_id,
                 created_at,
@@ -305,8 +307,10 @@ impl SegmentSummaries {
         for segment_number in expected_numbers.chain(self.segments.keys().copied()) {
             let segment = self.segments.get(&segment_number);
             let actual_count = segment.map_or(0, |segment| segment.record_count);
-            let expected_count =
-                (record_indexes.end.saturating_sub(segment_number * size)).min(size);
+            let expected_count = record_indexes
+                .end
+                .saturating_sub(segment_number * size)
+                .min(size);
             if actual_count != expected_count {
                 return Err(CoverageError {
                     segment_number,

@@ -275,7 +275,8 @@ impl Tables {
             return Err(ApplyError::Amount(account_id, amount));
         };
         self.lookups.positions[account.position_index as usize] += i128::from(amount);
-        (self.accounts).set_field(row_index, offset_of!(AccountRow, balance), balance);
+        self.accounts
+            .set_field(row_index, offset_of!(AccountRow, balance), balance);
         Ok(())
     }
 

@@ -27,7 +27,10 @@ impl ChangeLog {
     pub fn take_changes(&mut self, pages: &Pages, byte_count: usize) -> TableChanges {
         self.line_indexes.sort_unstable();
         self.line_indexes.dedup();
-        let lines = (self.line_indexes.drain(..)).map(|index| (index, *pages.get_line(index)));
+        let lines = self
+            .line_indexes
+            .drain(..)
+            .map(|index| (index, *pages.get_line(index)));
         let changes = TableChanges {
             byte_count,
             words: self.words.clone(),

@@ -14,15 +14,20 @@ impl Tables {
         let bank_id = match name {
             BankName::Id(bank_id) => bank_id,
             BankName::Account(account_id) => BankId(self.find_account(account_id)?.1.bank_id),
-            BankName::Bic(bic) => {
-                (self.find_bic_owner(bic)).or_else(|| self.find_bic_owner(bic.to_institution()))?
-            }
+            BankName::Bic(bic) => self
+                .find_bic_owner(bic)
+                .or_else(|| self.find_bic_owner(bic.to_institution()))?,
         };
-        let (_, bank) = (self.find_bank(bank_id)).filter(|_| bank_id != BankId::OPERATORS)?;
+        let (_, bank) = self
+            .find_bank(bank_id)
+            .filter(|_| bank_id != BankId::OPERATORS)?;
         Some(DirectoryEntry {
             bank_id,
             bic: Bic::from_bytes(bank.bic),
-            settlement_account: (self.lookups.settlement_accounts.get(&(bank_id, currency)))
+            settlement_account: self
+                .lookups
+                .settlement_accounts
+                .get(&(bank_id, currency))
                 .copied(),
         })
     }

@@ -75,10 +75,16 @@ impl Tables {
             ..HoldRow::default()
         };
         let debit = self.accounts.get_row_mut(row.account_indexes[0]);
-        debit.held = (debit.held.checked_add(amount).filter(|_| amount > 0))
+        debit.held = debit
+            .held
+            .checked_add(amount)
+            .filter(|_| amount > 0)
             .ok_or(ApplyError::Amount(account_id, amount))?;
         self.banks.get_row_mut(debit.bank_index).hold_count += 1;
-        let row_index = (self.lookups.free_hold_indexes.pop_first())
+        let row_index = self
+            .lookups
+            .free_hold_indexes
+            .pop_first()
             .unwrap_or_else(|| self.holds.push_row(row));
         *self.holds.get_row_mut(row_index) = row;
         self.lookups.add_hold(row_index, &row);
@@ -90,7 +96,10 @@ impl Tables {
         bank_id: BankId,
         hold_id: OperationId,
     ) -> Result<(), ApplyError> {
-        let row_index = (self.lookups.hold_indexes.remove(&(bank_id, hold_id)))
+        let row_index = self
+            .lookups
+            .hold_indexes
+            .remove(&(bank_id, hold_id))
             .ok_or(ApplyError::Hold(bank_id, hold_id))?;
         let row = std::mem::take(self.holds.get_row_mut(row_index));
         self.lookups

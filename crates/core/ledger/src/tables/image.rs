@@ -101,7 +101,8 @@ impl ImageManifest {
     /// Checks that `bytes` are the chunk at `chunk_index`.
     pub fn verify_chunk(&self, chunk_index: usize, bytes: &[u8]) -> Result<(), ImageError> {
         let error = ImageError::Chunk(chunk_index);
-        let location = (self.locate_chunk(chunk_index))
+        let location = self
+            .locate_chunk(chunk_index)
             .filter(|location| location.leaf_indexes.len() * LEAF_BYTES == bytes.len())
             .ok_or(error.clone())?;
         let mut leaves = Vec::with_capacity(location.leaf_indexes.len());

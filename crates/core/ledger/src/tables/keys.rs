@@ -59,7 +59,7 @@ impl Tables {
         let row_indexes = self.lookups.bank_key_indexes[bank_index as usize].iter();
         let rows = row_indexes.map(|&index| self.keys.get_row(index));
         let has_mark = rows.clone().any(|key| key.is_revoked != 0);
-        (rows.filter(|key| !has_mark && !key.is_valid()))
+        rows.filter(|key| !has_mark && !key.is_valid())
             .map(|key| PublicKey(key.public_key))
             .collect()
     }
@@ -86,7 +86,7 @@ impl Tables {
         };
         let mut row_indexes = self.lookups.bank_key_indexes[bank_index as usize].clone();
         row_indexes.retain(|&index| self.keys.get_row(index).is_revoked == 0);
-        let reusable_index = (row_indexes.iter().copied()).find(|&index| {
+        let reusable_index = row_indexes.iter().copied().find(|&index| {
             row_indexes.len() >= MAX_BANK_KEYS && !self.keys.get_row(index).is_valid()
         });
         if let Some(row_index) = reusable_index {
@@ -103,8 +103,9 @@ impl Tables {
     }
 
     pub(super) fn mark_key_revoked(&mut self, public_key: PublicKey) -> Result<(), ApplyError> {
-        let (row_index, _) =
-            (self.find_key(public_key)).ok_or(ApplyError::UnknownKey(public_key))?;
+        let (row_index, _) = self
+            .find_key(public_key)
+            .ok_or(ApplyError::UnknownKey(public_key))?;
         self.keys.get_row_mut(row_index).is_revoked = true.into();
         Ok(())
     }

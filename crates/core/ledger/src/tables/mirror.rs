@@ -106,7 +106,7 @@ impl Mirror {
 }
 
 fn fold_samples(tables: [&RawTable; TABLE_COUNT], sample_number: u64) -> u64 {
-    (tables.iter()).fold(0, |checksum, table| {
+    tables.iter().fold(0, |checksum, table| {
         table.fold_sample(checksum, sample_number)
     })
 }

@@ -95,7 +95,8 @@ impl Tables {
             balance,
             credit_limit,
         } = account;
-        let (bank_index, _) = (self.find_bank(bank_id))
+        let (bank_index, _) = self
+            .find_bank(bank_id)
             .filter(|_| bank_id != BankId::OPERATORS)
             .ok_or(OpeningError::UnknownBank(account_id, bank_id))?;
         if credit_limit.0 < 0 {

@@ -130,10 +130,9 @@ impl RawTable {
     /// leaf, later ones the changed leaves.
     pub fn update_tree(&mut self, thread_count: usize) -> &MerkleTree {
         let leaf_count = self.get_leaf_count();
-        (self
-            .tree
-            .get_or_insert_with(|| TableTree::with_changed_leaves(leaf_count)))
-        .update_tree(&self.pages, leaf_count, thread_count)
+        self.tree
+            .get_or_insert_with(|| TableTree::with_changed_leaves(leaf_count))
+            .update_tree(&self.pages, leaf_count, thread_count)
     }
 }
 
@@ -176,13 +175,15 @@ impl<R: Row> Table<R> {
     #[inline(always)]
     pub fn set_field(&mut self, row_index: u32, field_offset: usize, value: i64) {
         let offset = row_index as usize * size_of::<R>() + field_offset;
-        (self.raw).write_word(offset / size_of::<Word>(), value.to_le_bytes());
+        self.raw
+            .write_word(offset / size_of::<Word>(), value.to_le_bytes());
     }
 
     pub fn get_row_mut(&mut self, row_index: u32) -> &mut R {
         let (leaf_index, offset) = Self::locate_row(row_index);
         let line_index = row_index as usize * size_of::<R>() / LINE_BYTES;
-        (self.raw).mark_lines(line_index, size_of::<R>().div_ceil(LINE_BYTES));
+        self.raw
+            .mark_lines(line_index, size_of::<R>().div_ceil(LINE_BYTES));
         let bytes = &mut self.raw.pages.get_leaf_mut(leaf_index)[offset..][..size_of::<R>()];
         R::mut_from_bytes(bytes).unwrap_or_else(|_| unreachable!("rows are aligned"))
     }

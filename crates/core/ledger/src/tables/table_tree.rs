@@ -58,16 +58,19 @@ impl TableTree {
         }
         let part_count = (leaf_indexes.len() / MIN_PART_LEAF_COUNT).clamp(1, thread_count.max(1));
         let hash_part = |part: TreePart<'_>| part.hash_leaves(|index| pages.get_leaf(index));
-        (self.tree).update_leaves(leaf_count, &leaf_indexes, part_count, |mut parts| {
-            let own_part = parts.pop().expect("a leaf has changed");
-            if parts.is_empty() {
-                return hash_part(own_part);
-            }
-            rayon::in_place_scope(|scope| {
-                (parts.into_iter()).for_each(|part| scope.spawn(|_| hash_part(part)));
-                hash_part(own_part);
+        self.tree
+            .update_leaves(leaf_count, &leaf_indexes, part_count, |mut parts| {
+                let own_part = parts.pop().expect("a leaf has changed");
+                if parts.is_empty() {
+                    return hash_part(own_part);
+                }
+                rayon::in_place_scope(|scope| {
+                    parts
+                        .into_iter()
+                        .for_each(|part| scope.spawn(|_| hash_part(part)));
+                    hash_part(own_part);
+                });
             });
-        });
         &self.tree
     }
 

@@ -208,7 +208,9 @@ fn throttle_no_write_of_a_bank_that_resends_whole_requests() {
             }))
         };
         let first_outcomes = submit_all(&mut ledger);
-        let throttled_count = (submit_all(&mut ledger).iter().zip(&first_outcomes))
+        let throttled_count = submit_all(&mut ledger)
+            .iter()
+            .zip(&first_outcomes)
             .filter(|(outcome, first_outcome)| outcome != first_outcome)
             .count();
         assert_eq!(

@@ -243,7 +243,8 @@ impl TestLedger {
         &mut self,
         requests: &[TestRequest],
     ) -> Result<BlockOutput, ExecutionError<&'static str>> {
-        let contents: Vec<_> = (requests.iter())
+        let contents: Vec<_> = requests
+            .iter()
             .map(|TestRequest { header, payload }| RequestContent {
                 header,
                 digest: Digest::compute_encoded("test", &(header, payload)),
@@ -291,7 +292,9 @@ impl TestLedger {
     pub fn execute_block(&mut self, requests: &[TestRequest]) -> Vec<Vec<Outcome>> {
         let replies = self.try_execute_block(requests).unwrap().replies;
         assert_eq!(replies.len(), requests.len());
-        (requests.iter().zip(&replies))
+        requests
+            .iter()
+            .zip(&replies)
             .map(|(request, reply)| decode_reply(reply, request.header.operation_count.into()))
             .collect()
     }

@@ -17,7 +17,7 @@ fn build_subscription(ledger: &TestLedger, interval_us: u64, duration_us: u64) -
         &[Operation::Query(ActivityQuery::Subscribe {
             interval_us,
             duration_us,
-            standby_replicas: ReplicaSet::from_iter([ReplicaIndex(STANDBY_INDEX)]),
+            standby_replicas: ReplicaMask::from_iter([ReplicaIndex(STANDBY_INDEX)]),
         })],
     );
     request.header.session_id = FEED_SESSION;
@@ -27,11 +27,11 @@ fn build_subscription(ledger: &TestLedger, interval_us: u64, duration_us: u64) -
 /// Executes a block and returns the pages that it sends to the subscriber.
 fn collect_live_pages(ledger: &mut TestLedger, requests: &[TestRequest]) -> Vec<Page> {
     let replies = execute_as_replica(ledger, 0, requests);
-    (replies
+    replies
         .iter()
-        .filter(|reply| reply.session_id == FEED_SESSION))
-    .map(|reply| unwrap_page(decode_reply(reply, 1).remove(0)))
-    .collect()
+        .filter(|reply| reply.session_id == FEED_SESSION)
+        .map(|reply| unwrap_page(decode_reply(reply, 1).remove(0)))
+        .collect()
 }
 
 #[test]
@@ -110,7 +110,9 @@ fn execute_as_replica(
 ) -> Vec<LedgerReply> {
     let output = ledger.try_execute_block(requests).unwrap();
     let publish_block = |block| {
-        (ledger.subscriptions).publish_block(block, &output.records, Some(ReplicaIndex(replier)))
+        ledger
+            .subscriptions
+            .publish_block(block, &output.records, Some(ReplicaIndex(replier)))
     };
     output.feed_block.map(publish_block).unwrap_or_default()
 }

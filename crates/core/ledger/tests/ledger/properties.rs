@@ -57,7 +57,8 @@ fn compare_with_model(final_rules: RulesVersion) {
                 ..ledger.now.into()
             });
             for (request, outcomes) in requests.iter().zip(ledger.execute_block(&requests)) {
-                (model.check_request(&request.header, &request.payload, &outcomes))
+                model
+                    .check_request(&request.header, &request.payload, &outcomes)
                     .unwrap_or_else(|mismatch| panic!("seed={seed}: {mismatch}"));
                 assert!(!list_results(&outcomes).contains(&ResultCode::Throttled));
                 results.extend(outcomes.iter().map(|outcome| outcome.result.as_str()));
@@ -211,7 +212,8 @@ fn agree_with_the_model_on_proposals_that_outlast_the_retention() {
             });
             let outcomes = ledger.execute_block(&requests);
             for (request, outcomes) in requests.iter().zip(&outcomes) {
-                (model.check_request(&request.header, &request.payload, outcomes))
+                model
+                    .check_request(&request.header, &request.payload, outcomes)
                     .unwrap_or_else(|mismatch| panic!("seed={seed}: {mismatch}"));
             }
             let outcomes = &outcomes[requests.len() - 1];

@@ -113,7 +113,8 @@ fn run_old_lookups(page_count: usize) -> (TestLedger, usize, [usize; 3]) {
     ledger.history.read_count.set(0);
     for _ in 0..200 {
         ledger.now.0 += 49_000;
-        let requests = (lookups.each_ref())
+        let requests = lookups
+            .each_ref()
             .map(|(bank_id, operations)| ledger.build_request(*bank_id, operations));
         for (count, outcomes) in answer_counts
             .iter_mut()
@@ -142,7 +143,7 @@ fn share_the_rate_of_old_reads_between_banks() {
     // The price rises within a block, so the bank that is always first gets more. No other is starved.
     let mean_count = answer_counts.iter().sum::<usize>() / 3;
     assert!(
-        (answer_counts.iter()).all(|count| 3 * count > 2 * mean_count),
+        answer_counts.iter().all(|count| 3 * count > 2 * mean_count),
         "answer_counts={answer_counts:?}"
     );
     // Ten seconds pay for 100,000 reads.
@@ -181,7 +182,7 @@ fn admit_a_subscription_while_resends_exhaust_the_budget() {
         let query = Operation::Query(ActivityQuery::Subscribe {
             interval_us: 0,
             duration_us: 1_000_000,
-            standby_replicas: ReplicaSet::default(),
+            standby_replicas: ReplicaMask::default(),
         });
         let request = ledger.build_request(1, &[query]);
         let output = ledger.try_execute_block(&[request]).unwrap();

@@ -77,7 +77,7 @@ fn keep_a_subscription_despite_a_copy_of_the_one_that_it_replaced() {
         let query = ActivityQuery::Subscribe {
             interval_us: 0,
             duration_us,
-            standby_replicas: ReplicaSet::default(),
+            standby_replicas: ReplicaMask::default(),
         };
         ledger.build_request(1, &[Operation::Query(query)])
     });
@@ -88,7 +88,9 @@ fn keep_a_subscription_despite_a_copy_of_the_one_that_it_replaced() {
             .try_execute_block(std::slice::from_ref(request))
             .unwrap();
         let (block, replier) = (output.feed_block.unwrap(), Some(ReplicaIndex(0)));
-        let pages = (ledger.subscriptions).publish_block(block, &output.records, replier);
+        let pages = ledger
+            .subscriptions
+            .publish_block(block, &output.records, replier);
         pages.last().map(|page| page.request_digest)
     });
     assert_ne!(digests[0], digests[1]);

@@ -88,8 +88,10 @@ impl Workload {
     /// Returns a recent write, or else `fallback`, with another date and sometimes other terms.
     fn generate_repeat(&mut self, bank_id: u32, fallback: Write<'static>) -> Write<'static> {
         let mut recent_writes = self.writes[bank_id as usize].iter().rev();
-        let mut write =
-            (recent_writes.nth(self.random.random_range(0..20)).cloned()).unwrap_or(fallback);
+        let mut write = recent_writes
+            .nth(self.random.random_range(0..20))
+            .cloned()
+            .unwrap_or(fallback);
         write.created_at = match self.random.random_range(0..10) {
             0 => Timestamp(self.now.0 + 2_000_000),
             _ => Timestamp(self.now.0 - self.random.random_range(0..25_000)),

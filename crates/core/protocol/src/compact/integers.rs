@@ -19,7 +19,8 @@ impl Compact<'_> for u64 {
 
     #[inline(always)]
     fn decode_from(input: &mut &[u8]) -> Result<Self, FormatError> {
-        let (value, length) = (input.first_chunk())
+        let (value, length) = input
+            .first_chunk()
             .and_then(|bytes| decode_short(Self::from_le_bytes(*bytes)))
             .or_else(|| decode_rare_form(input))
             .ok_or(FormatError::Integer)?;
@@ -52,7 +53,11 @@ fn decode_rare_form(input: &[u8]) -> Option<(u64, usize)> {
         let value = u64::from_le_bytes(*rest.first_chunk()?);
         return (value >= MIN_LONG_VALUE).then_some((value, 9));
     }
-    let word = (input.iter().take(8).rev()).fold(0, |word, &byte| word << 8 | u64::from(byte));
+    let word = input
+        .iter()
+        .take(8)
+        .rev()
+        .fold(0, |word, &byte| word << 8 | u64::from(byte));
     decode_short(word).filter(|&(_, length)| length <= input.len())
 }
 

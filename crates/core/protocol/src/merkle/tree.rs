@@ -96,7 +96,8 @@ impl MerkleTree {
         self.levels[0].resize(leaf_count, Digest::default());
         let subtree_size = FAN_OUT.pow(part_height as u32);
         let part_length = leaf_indexes.len().div_ceil(part_count);
-        let mut levels: Vec<_> = (self.levels[..=part_height].iter_mut())
+        let mut levels: Vec<_> = self.levels[..=part_height]
+            .iter_mut()
             .map(Vec::as_mut_slice)
             .collect();
         let (mut parts, mut remaining_indexes, mut first_index) = (Vec::new(), leaf_indexes, 0);

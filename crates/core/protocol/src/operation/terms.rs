@@ -171,5 +171,8 @@ impl Command<'_> {
 fn is_same_movement(first: &Transfer<'_>, second: &Transfer<'_>) -> bool {
     (first.debit_account, first.credit_account, first.amount)
         == (second.debit_account, second.credit_account, second.amount)
-        && (first.currency.zip(second.currency)).is_none_or(|(first, second)| first == second)
+        && first
+            .currency
+            .zip(second.currency)
+            .is_none_or(|(first, second)| first == second)
 }

@@ -65,7 +65,11 @@ impl RecordedWrite<'_> {
     ///
     /// The outcome depends only on the two writes, so every retry of `repeat` gets the same one.
     pub fn answer_repeat(&self, repeat: &Write<'_>) -> Outcome {
-        let digests = (self.write.terms_digest.as_ref()).zip(repeat.terms_digest.as_ref());
+        let digests = self
+            .write
+            .terms_digest
+            .as_ref()
+            .zip(repeat.terms_digest.as_ref());
         if !self.write.command.has_same_terms(&repeat.command)
             || digests.is_some_and(|(first, second)| !first.has_same_terms(second))
         {

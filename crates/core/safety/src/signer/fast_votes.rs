@@ -71,11 +71,11 @@ impl Signer {
         if certificate.get_slot() <= record.high_certificate.get_slot() {
             return;
         }
-        let covered_count = (record
+        let covered_count = record
             .fast_chain
-            .list_blocks(record.high_certificate.statement.0))
-        .position(|block| block == certificate.statement.0)
-        .filter(|&count| count < record.fast_chain.contents_digests.len());
+            .list_blocks(record.high_certificate.statement.0)
+            .position(|block| block == certificate.statement.0)
+            .filter(|&count| count < record.fast_chain.contents_digests.len());
         match covered_count {
             Some(count) => drop(record.fast_chain.contents_digests.drain(..count)),
             None => record.fast_chain = FastChain::default(),

@@ -66,7 +66,9 @@ fn vote_fast_only_shortly_above_a_certificate_of_the_view() {
     let proof = build_view_proof(4, Some(&chain[0]));
     signer.enter_view(&proof);
     let first = [build_child(&chain[0].get_ref(), 4, 0)];
-    (signer.vote_prepare(&first, Anchor::ViewStart(Some(&build_view_start(&proof))))).unwrap();
+    signer
+        .vote_prepare(&first, Anchor::ViewStart(Some(&build_view_start(&proof))))
+        .unwrap();
     assert!(vote_fast(&mut signer, &first, 1).is_err());
 }
 

@@ -28,7 +28,11 @@ impl OrderingStage {
                 .alarms
                 .insert("voting_record_lost".to_owned(), text.to_owned());
         }
-        if let Some(text) = (self.feed.as_ref()).and(self.storage_lag.describe_lag(now.monotonic)) {
+        if let Some(text) = self
+            .feed
+            .as_ref()
+            .and(self.storage_lag.describe_lag(now.monotonic))
+        {
             status
                 .alarms
                 .insert("checkpoint_not_stored".to_owned(), text);
@@ -43,10 +47,12 @@ impl OrderingStage {
         let Some(feed) = &self.feed else {
             return self.state_progress;
         };
-        let stall_phase =
-            (self.sync_stall.is_stalled(now.monotonic)).then_some(Phase::NotExecuting);
+        let stall_phase = self
+            .sync_stall
+            .is_stalled(now.monotonic)
+            .then_some(Phase::NotExecuting);
         let impairment = self.consensus.find_impairment(now).or(stall_phase);
-        let ready_phase = (self.is_ready).then_some(impairment.unwrap_or(Phase::Ready));
+        let ready_phase = self.is_ready.then_some(impairment.unwrap_or(Phase::Ready));
         let (phase, completed, total) = if self.stop_deadline.is_some() {
             (Phase::Stopping, 0, 0)
         } else if let Some(phase) = ready_phase.filter(|&phase| phase != Phase::CatchingUp) {

@@ -33,6 +33,7 @@ impl SyncStall {
     }
 
     pub fn is_stalled(&self, now: Duration) -> bool {
-        (self.started_at).is_some_and(|started_at| now >= started_at + MAX_STALL_DURATION)
+        self.started_at
+            .is_some_and(|started_at| now >= started_at + MAX_STALL_DURATION)
     }
 }

@@ -80,7 +80,10 @@ struct ReplicaPoller {
 
 impl ReplicaPoller {
     fn start_query(&self, address: &str) {
-        let is_fresh = (self.last_answer.borrow().as_ref())
+        let is_fresh = self
+            .last_answer
+            .borrow()
+            .as_ref()
             .is_some_and(|(received_at, _)| received_at.elapsed() < ANSWER_LIFETIME);
         if !is_fresh && let Ok(guard) = self.query_lock.clone().try_lock_owned() {
             let (mut target, last_answer) = (self.target.clone(), self.last_answer.clone());

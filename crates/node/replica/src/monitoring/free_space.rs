@@ -32,6 +32,8 @@ impl FreeSpaceMeter {
             let task = tokio::task::spawn_blocking(move || guard.get_free_space(&path));
             task.await.ok()?.ok()
         };
-        (tokio::time::timeout(MEASUREMENT_TIMEOUT, measurement).await).ok()?
+        tokio::time::timeout(MEASUREMENT_TIMEOUT, measurement)
+            .await
+            .ok()?
     }
 }

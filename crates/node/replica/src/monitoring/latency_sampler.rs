@@ -85,7 +85,11 @@ impl LatencySampler {
         if is_due {
             self.next_sample_at = now + SAMPLE_INTERVAL;
         }
-        let open_id = (self.batches.get(&key).copied()).filter(|id| self.samples.contains_key(id));
+        let open_id = self
+            .batches
+            .get(&key)
+            .copied()
+            .filter(|id| self.samples.contains_key(id));
         if let Some(id) = open_id.or(is_due.then_some(digest)) {
             let sample = self.samples.entry(id).or_insert(Sample {
                 first_arrived_at: now,

@@ -74,7 +74,9 @@ impl MonitoringServer {
             return Ok(None);
         };
         let result = Self::spawn_thread(&address, sources);
-        (result.map(Some)).map_err(|cause| ReplicaError::Monitoring { address, cause })
+        result
+            .map(Some)
+            .map_err(|cause| ReplicaError::Monitoring { address, cause })
     }
 
     fn spawn_thread(address: &str, sources: MonitoringSources) -> io::Result<Self> {
@@ -139,7 +141,9 @@ async fn serve_connections(listener: TcpListener, routes: Router) {
 
 fn build_routes(sources: MonitoringSources) -> io::Result<Router> {
     let cluster_poller = ClusterPoller::new(&sources).map_err(io::Error::other)?;
-    let free_space_meters = (sources.directories.clone())
+    let free_space_meters = sources
+        .directories
+        .clone()
         .map(|(name, path)| (name, FreeSpaceMeter::new(sources.file_system.clone(), path)));
     Ok(Router::new()
         .route(

@@ -171,7 +171,9 @@ mod tests {
         let origin = Instant::now();
         let mut timeline = Timeline::new(origin);
         let get_seconds = |timeline: &Timeline, seconds| {
-            (timeline.get_steady_duration(origin + Duration::from_secs(seconds))).as_secs()
+            timeline
+                .get_steady_duration(origin + Duration::from_secs(seconds))
+                .as_secs()
         };
         record_statuses(&mut timeline, origin, 0..=8000, 0);
         assert_eq!(

@@ -77,8 +77,9 @@ impl<Id: Copy + Ord> BankStage<Id> {
         if let Some(duration) = limiter.get_required_pause(now) {
             self.pauses.pause_connection(connections, id, duration);
         }
-        let replaced_index =
-            (sessions.iter()).position(|(other, _)| other.session_id == session.session_id);
+        let replaced_index = sessions
+            .iter()
+            .position(|(other, _)| other.session_id == session.session_id);
         if let Some(index) =
             replaced_index.or((sessions.len() >= MAX_BANK_SESSION_COUNT).then_some(0))
         {
@@ -149,7 +150,10 @@ impl<Id: Copy + Ord> BankStage<Id> {
             true => self.admission.refuse_all(RefusalReason::Busy),
             false => self.admission.flush_batch(),
         };
-        let sizes = (output.requests.iter()).map(|request| request.get_memory_bytes());
+        let sizes = output
+            .requests
+            .iter()
+            .map(|request| request.get_memory_bytes());
         let charge =
             (!output.requests.is_empty()).then(|| self.ordering_budget.charge_bytes(sizes.sum()));
         (output, charge)

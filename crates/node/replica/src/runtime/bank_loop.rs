@@ -157,7 +157,9 @@ impl Handler for BankLoop {
         self.router.metrics.bank_connections.dec();
         self.stage.remove_session(id, bank_id);
         if !self.stage.has_sessions(bank_id) {
-            (self.router.ordering_loop).send_command(OrderingCommand::BankDisconnected(bank_id));
+            self.router
+                .ordering_loop
+                .send_command(OrderingCommand::BankDisconnected(bank_id));
         }
     }
 

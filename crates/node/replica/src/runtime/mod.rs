@@ -138,7 +138,8 @@ impl Replica {
 
 impl Drop for Replica {
     fn drop(&mut self) {
-        (self.file_system).set_deadline(Instant::now() + ARCHIVE_STOP_TIMEOUT);
+        self.file_system
+            .set_deadline(Instant::now() + ARCHIVE_STOP_TIMEOUT);
         // All loops close their connections in parallel, so banks turn to the next leader at once.
         self.event_loops
             .iter_mut()

@@ -80,7 +80,7 @@ pub(super) fn start_replica(
             inputs
                 .status_loop
                 .spawn_thread("status", StatusLoop::new(router.clone()))?,
-            (inputs.archive_loop).spawn_thread(
+            inputs.archive_loop.spawn_thread(
                 "archive",
                 ArchiveLoop::new(file_system.clone(), &directory, genesis.parameters),
             )?,

@@ -84,12 +84,17 @@ impl HistoryReader for BlockReader<'_> {
     type Error = ReadError;
 
     fn read_record(&self, record_index: u64, output: &mut Vec<u8>) -> Result<(), ReadError> {
-        let found = (self.batches.find_batch(record_index))
+        let found = self
+            .batches
+            .find_batch(record_index)
             .or_else(|| self.recent_batches.find_batch(record_index));
         let batch = match found {
             Some(batch) => batch,
             None => {
-                let batch = (self.context.history).get_batch(record_index..record_index + 1)?;
+                let batch = self
+                    .context
+                    .history
+                    .get_batch(record_index..record_index + 1)?;
                 self.batches.insert_batch(Arc::clone(&batch));
                 batch
             }
@@ -111,8 +116,10 @@ impl HistoryReader for BlockReader<'_> {
         });
         missing_indexes.sort_unstable();
         let runs = self.list_runs(&missing_indexes, recent_start);
-        let results =
-            (self.context.block_read_pool).map_all(&runs, |run| history.get_batch(run.clone()));
+        let results = self
+            .context
+            .block_read_pool
+            .map_all(&runs, |run| history.get_batch(run.clone()));
         // A failed read is repeated and reported if the record turns out to be needed.
         for batch in results.into_iter().flatten() {
             match batch.get_first_index() >= recent_start {

@@ -93,7 +93,10 @@ impl RecentRecords {
     pub fn remove_batches(&mut self, written_count: u64, max_bytes: u64) -> Vec<Arc<RecordBatch>> {
         let mut removed = Vec::new();
         while self.byte_count > max_bytes
-            && (self.batches.get(1)).is_some_and(|next| next.first_index <= written_count)
+            && self
+                .batches
+                .get(1)
+                .is_some_and(|next| next.first_index <= written_count)
             && let Some(batch) = self.batches.pop_front()
         {
             self.byte_count -= batch.bytes.len() as u64;

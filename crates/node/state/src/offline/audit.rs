@@ -39,7 +39,9 @@ impl StoredState {
         seed: HashSeed,
         mut inspect_records: impl FnMut(u64, &[u8]),
     ) -> Result<AuditReport, OfflineError> {
-        (self.archives.iter()).try_for_each(Directory::check_format_versions)?;
+        self.archives
+            .iter()
+            .try_for_each(Directory::check_format_versions)?;
         self.verify_images()?;
         let listings = self.archives.iter().map(list_existing_files);
         let listings = listings.collect::<Result<Vec<_>, _>>()?;
@@ -56,8 +58,9 @@ impl StoredState {
             let read_segment = |number| self.verify_copies(number, &listings);
             let segments: Vec<_> = numbers.clone().into_par_iter().map(read_segment).collect();
             for (number, segment) in numbers.zip(segments) {
-                let indexes =
-                    (self.geometry).get_record_range(number, self.get_summary().record_count);
+                let indexes = self
+                    .geometry
+                    .get_record_range(number, self.get_summary().record_count);
                 if let Some(segment) = segment? {
                     inspect_records(indexes.start, &segment.bytes);
                     report.add_records(indexes, &segment.bytes)?;
@@ -117,7 +120,10 @@ impl StoredState {
         }
         let current = read_certified_state(&self.directory, &self.committee, &self.opening)?;
         Ok(current.is_none_or(|state| {
-            number >= (self.geometry).get_segment_number(state.summary.get_first_stored_index())
+            number
+                >= self
+                    .geometry
+                    .get_segment_number(state.summary.get_first_stored_index())
         }))
     }
 
@@ -148,7 +154,8 @@ impl AuditReport {
         self.verified_record_count += indexes.end - indexes.start;
         let next_index = self.tables.get_record_count();
         if indexes.contains(&next_index) {
-            (self.tables).apply_records(skip_records(bytes, next_index - indexes.start))?;
+            self.tables
+                .apply_records(skip_records(bytes, next_index - indexes.start))?;
         }
         Ok(())
     }

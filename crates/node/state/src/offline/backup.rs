@@ -178,7 +178,8 @@ impl StoredState {
     }
 
     fn read_required_segment(&self, number: u64) -> Result<Segment, OfflineError> {
-        (self.read_segment(number)?).ok_or_else(|| self.report_bad_file(StateFile::Segment(number)))
+        self.read_segment(number)?
+            .ok_or_else(|| self.report_bad_file(StateFile::Segment(number)))
     }
 }
 

@@ -122,8 +122,10 @@ impl StateInventory {
                 })
                 .transpose()
         };
-        inventory.file_roots =
-            (numbers.into_par_iter().filter_map(hash_segment)).collect::<Result<_, _>>()?;
+        inventory.file_roots = numbers
+            .into_par_iter()
+            .filter_map(hash_segment)
+            .collect::<Result<_, _>>()?;
         Ok(inventory)
     }
 
@@ -132,7 +134,8 @@ impl StateInventory {
     /// end of `segment-roots`, or in the last file.
     fn select_uncertified_segments(&self, geometry: Geometry, numbers: &[u64]) -> Vec<u64> {
         let likely_numbers = [
-            (self.claim.as_ref())
+            self.claim
+                .as_ref()
                 .map(|claim| geometry.get_segment_number(claim.summary.record_count)),
             Some((self.certified_roots.len() + self.unverified_roots.len()) as u64),
             numbers.last().copied(),
@@ -140,7 +143,9 @@ impl StateInventory {
         let mut numbers = numbers.to_vec();
         numbers.retain(|&number| number >= self.certified_roots.len() as u64);
         numbers.sort_by_key(|number| {
-            (likely_numbers.iter().flatten())
+            likely_numbers
+                .iter()
+                .flatten()
                 .map(|likely| likely.abs_diff(*number))
                 .min()
         });
@@ -161,7 +166,10 @@ impl StateInventory {
         genesis: &Genesis,
         committee: &Committee,
     ) -> Result<Option<Checkpoint>, String> {
-        let claim = (self.claim.as_ref()).ok_or_else(|| StateFile::Checkpoint.get_name())?;
+        let claim = self
+            .claim
+            .as_ref()
+            .ok_or_else(|| StateFile::Checkpoint.get_name())?;
         let (geometry, summary) = (Geometry::new(&genesis.parameters), &claim.summary);
         let roots = &self.certified_roots;
         let missing_file = if are_sealed_roots(geometry, summary, roots) {
@@ -186,10 +194,13 @@ impl StateInventory {
         inventories: &[&Self],
     ) -> bool {
         let is_certified = |root| {
-            (inventories.iter())
+            inventories
+                .iter()
                 .any(|other| other.certified_roots.get(target.number as usize) == Some(root))
         };
-        let hashes = (self.record_hashes.get(&target.number))
+        let hashes = self
+            .record_hashes
+            .get(&target.number)
             .and_then(|hashes| hashes.get(..target.record_count as usize));
         hashes.is_some_and(|hashes| {
             compute_subtree_root(hashes, geometry.segment_height) == target.root
@@ -221,11 +232,14 @@ impl SplitState {
                     sealed_roots,
                 })
         };
-        (inventories.iter().filter_map(assemble_state)).max_by_key(|state| {
-            state
-                .get_checkpoint()
-                .map(|checkpoint| checkpoint.get_position())
-        })
+        inventories
+            .iter()
+            .filter_map(assemble_state)
+            .max_by_key(|state| {
+                state
+                    .get_checkpoint()
+                    .map(|checkpoint| checkpoint.get_position())
+            })
     }
 
     /// Returns the checkpoint, or `None` for the opening state.
@@ -239,7 +253,12 @@ impl SplitState {
             |(&number, root): (&u64, &Digest)| self.sealed_roots.get(number as usize) == Some(root);
         inventory.get_certificate().map(|stored| stored.statement) == self.get_checkpoint()
             || inventory.file_roots.iter().any(has_root)
-            || (self.claim.summary.images.iter()).any(|image| inventory.images.contains(image))
+            || self
+                .claim
+                .summary
+                .images
+                .iter()
+                .any(|image| inventory.images.contains(image))
     }
 
     /// Verifies the certificate and the roots, and returns this state with the files in `state_path`.
@@ -280,7 +299,8 @@ impl StoredState {
         };
         self.directory.prepare_directory()?;
         let numbers = list_stored_segments(self.geometry, self.get_summary()).into_par_iter();
-        let segments = (numbers.filter_map(|number| sync_segment(number).transpose()))
+        let segments = numbers
+            .filter_map(|number| sync_segment(number).transpose())
             .collect::<Result<_, _>>()?;
         self.directory.sync_entries()?;
         Ok(MissingFiles {
@@ -357,7 +377,8 @@ fn assemble_roots(
     });
     prefixes.find_map(|prefix| {
         let get_root = |number| {
-            (prefix.get(number as usize))
+            prefix
+                .get(number as usize)
                 .or_else(|| holder.file_roots.get(&number))
                 .copied()
         };
@@ -374,16 +395,22 @@ fn find_missing_file(
     sealed_roots: &[Digest],
     inventories: &[&StateInventory],
 ) -> Option<StateFile> {
-    let has_image = |image| (inventories.iter()).any(|inventory| inventory.images.contains(image));
+    let has_image = |image| {
+        inventories
+            .iter()
+            .any(|inventory| inventory.images.contains(image))
+    };
     if !summary.images.iter().any(has_image) {
         return Some(StateFile::Image(summary.images[0].record_count));
     }
     let open_target = build_open_target(geometry, summary);
     let has_segment = |number: u64| {
-        (inventories.iter()).any(|inventory| match sealed_roots.get(number as usize) {
-            Some(root) => inventory.file_roots.get(&number) == Some(root),
-            None => inventory.covers_open_segment(geometry, open_target, inventories),
-        })
+        inventories
+            .iter()
+            .any(|inventory| match sealed_roots.get(number as usize) {
+                Some(root) => inventory.file_roots.get(&number) == Some(root),
+                None => inventory.covers_open_segment(geometry, open_target, inventories),
+            })
     };
     list_stored_segments(geometry, summary)
         .find(|&number| !has_segment(number))

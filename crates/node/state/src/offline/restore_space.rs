@@ -45,7 +45,9 @@ impl StoredState {
                 available_bytes,
             });
         }
-        (files.into_iter()).try_for_each(|file| destination.remove_file(file))?;
+        files
+            .into_iter()
+            .try_for_each(|file| destination.remove_file(file))?;
         Ok(destination.sync_entries()?)
     }
 
@@ -92,5 +94,7 @@ impl StoredState {
 }
 
 fn get_file_length(directory: &Directory, file: StateFile) -> Result<u64, IoError> {
-    (directory.open_file(file)?).map_or(Ok(0), |handle| handle.get_length())
+    directory
+        .open_file(file)?
+        .map_or(Ok(0), |handle| handle.get_length())
 }

@@ -32,7 +32,8 @@ impl PageHasher {
     pub fn append_chunk(&mut self, chunk: &[u8]) -> bool {
         self.unparsed_bytes.extend_from_slice(chunk);
         let mut input = &self.unparsed_bytes[..];
-        (self.index).append_records(&mut input, self.geometry.get_segment_size());
+        self.index
+            .append_records(&mut input, self.geometry.get_segment_size());
         self.unparsed_bytes = input.to_vec();
         self.unparsed_bytes.is_empty()
             || (!self.index.is_sealed() && self.unparsed_bytes.len() <= MAX_RECORD_BYTES)

@@ -20,7 +20,9 @@ impl StoredState {
         numbers.into_par_iter().try_for_each(|number| {
             let target = self.get_segment_target(number);
             let segment = Segment::read_file(&self.directory, self.geometry, target)?;
-            (segment.matches_target(target).then_some(()))
+            segment
+                .matches_target(target)
+                .then_some(())
                 .ok_or_else(|| self.report_bad_file(StateFile::Segment(number)))
         })
     }
@@ -76,7 +78,8 @@ pub(super) fn has_intact_image(
         return Ok(false);
     };
     Ok((0..layout.get_chunk_count()).into_par_iter().all(|index| {
-        (directory.read_open_range(&*file, layout.get_chunk_range(index)))
+        directory
+            .read_open_range(&*file, layout.get_chunk_range(index))
             .is_ok_and(|bytes| layout.verify_chunk(index, &bytes))
     }))
 }

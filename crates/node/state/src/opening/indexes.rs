@@ -45,11 +45,14 @@ impl OpeningIndexer {
         }
         for mut input in records.iter().map(|bytes| &bytes[..]) {
             while !input.is_empty() {
-                (self.collector.append_records(&mut input)).expect("executed records are valid");
+                self.collector
+                    .append_records(&mut input)
+                    .expect("executed records are valid");
                 if self.collector.is_complete() {
                     let number = self.collector.get_segment_number() + 1;
                     let next = ActivityCollector::new(number, self.geometry.get_segment_size());
-                    (self.complete_collectors).push(std::mem::replace(&mut self.collector, next));
+                    self.complete_collectors
+                        .push(std::mem::replace(&mut self.collector, next));
                 }
             }
         }

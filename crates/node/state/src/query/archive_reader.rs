@@ -32,7 +32,12 @@ impl ArchiveReader {
 
     /// Returns the page table of segment `number`, and indexes the segment if that is necessary.
     pub fn get_page_table(&self, number: u64) -> Option<Arc<SegmentIndex>> {
-        if let Some((_, table)) = (self.page_tables.lock().iter()).find(|entry| entry.0 == number) {
+        if let Some((_, table)) = self
+            .page_tables
+            .lock()
+            .iter()
+            .find(|entry| entry.0 == number)
+        {
             return Some(Arc::clone(table));
         }
         let (target, files) = (
@@ -67,7 +72,9 @@ impl ArchiveReader {
 
     /// Removes the index of `span` from the disk and from memory.
     pub fn discard_index(&self, span: Span) {
-        (self.page_tables.lock()).retain(|entry| Span::from_segment(0, entry.0) != span);
+        self.page_tables
+            .lock()
+            .retain(|entry| Span::from_segment(0, entry.0) != span);
         self.context.index_files.discard_activity_index(span);
     }
 }

@@ -77,11 +77,15 @@ impl IndexFiles {
 
     /// Returns the files of both directories.
     pub fn list_files(&self) -> Result<Vec<StateFile>, IoError> {
-        let lists = (self.directories.iter().map(Directory::list_files)).filter(|list| {
-            !list
-                .as_ref()
-                .is_err_and(|error| self.is_archive_removal(error))
-        });
+        let lists = self
+            .directories
+            .iter()
+            .map(Directory::list_files)
+            .filter(|list| {
+                !list
+                    .as_ref()
+                    .is_err_and(|error| self.is_archive_removal(error))
+            });
         Ok(lists.collect::<Result<Vec<_>, _>>()?.concat())
     }
 
@@ -155,7 +159,9 @@ impl IndexFiles {
     }
 
     fn is_archive_removal(&self, error: &IoError) -> bool {
-        (self.directories.get(1)).is_some_and(|archive| archive.is_removal(error))
+        self.directories
+            .get(1)
+            .is_some_and(|archive| archive.is_removal(error))
     }
 
     fn remove_index(&self, span: Span) {
@@ -214,7 +220,9 @@ impl IndexSource for IndexFiles {
 
     fn get_span_root(&self, span: Span) -> Option<Digest> {
         let Range { start, end } = span.get_segment_numbers();
-        let roots = (self.history).get_sealed_roots(start as usize..end as usize)?;
+        let roots = self
+            .history
+            .get_sealed_roots(start as usize..end as usize)?;
         Some(merkle::compute_root(&roots))
     }
 

@@ -32,13 +32,18 @@ impl HistorySource {
 
     /// Returns the page table of segment `number`, whether it is stored or archived.
     pub(super) fn get_page_table(&self, number: u64) -> Option<Arc<SegmentIndex>> {
-        (self.context.history.get_segment(number)).or_else(|| self.archive.get_page_table(number))
+        self.context
+            .history
+            .get_segment(number)
+            .or_else(|| self.archive.get_page_table(number))
     }
 }
 
 impl IndexSource for HistorySource {
     fn read_activity_index(&self, span: Span, byte_range: Range<usize>) -> Option<Bytes> {
-        (self.context.index_files).read_activity_index(span, byte_range)
+        self.context
+            .index_files
+            .read_activity_index(span, byte_range)
     }
 
     fn get_span_root(&self, span: Span) -> Option<Digest> {

@@ -96,10 +96,11 @@ impl ArchiveMaintenance {
             return time;
         }
         let deadlines = [
-            (self.inventory.as_ref())
+            self.inventory
+                .as_ref()
                 .and_then(|inventory| self.scrubber.get_deadline(&inventory.archived)),
             self.verifier.get_deadline(&self.verification_queue),
-            (self.access_check.is_in_progress()).then_some(Duration::ZERO),
+            self.access_check.is_in_progress().then_some(Duration::ZERO),
             self.refill.get_deadline(),
             downloads.get_deadline(),
         ];
@@ -146,7 +147,10 @@ impl ArchiveMaintenance {
             // Another file system may be mounted in its place.
             self.context.verified_archive_lengths.write().clear();
             *self.context.archive_status.write() = None;
-            (self.context.unobtainable_segments.write()).insert(0..u64::MAX);
+            self.context
+                .unobtainable_segments
+                .write()
+                .insert(0..u64::MAX);
             let text = format!("{error}; expired segments stay in the state directory");
             tracing::warn!("{text}");
             let (kind, text) = (ALARM_KIND, Some(text));
@@ -216,7 +220,8 @@ impl ArchiveMaintenance {
         }
         let (context, archive) = (&self.context, &self.archive);
         let results = [
-            (self.verifier).scrub_next(context, archive, &self.verification_queue, now),
+            self.verifier
+                .scrub_next(context, archive, &self.verification_queue, now),
             self.scrubber.scrub_next(context, archive, archived, now),
         ];
         for (number, result) in results.into_iter().flatten() {
@@ -291,7 +296,10 @@ impl ArchiveMaintenance {
         self.rebuild_verification_queue(&inventory, now);
         let context = &self.context;
         let is_unverified = |&number: &u64| {
-            (context.history.get_segment(number)).is_none_or(|index| !index.is_sealed())
+            context
+                .history
+                .get_segment(number)
+                .is_none_or(|index| !index.is_sealed())
         };
         let expiring = inventory.expiring.iter().copied().filter(is_unverified);
         self.unverified.extend(expiring.map(build_unit_range));
@@ -330,7 +338,13 @@ impl ArchiveMaintenance {
     /// Returns the missing segments and those that cannot be opened.
     fn find_unusable_segments(&self, inventory: &ArchiveInventory) -> RangeSet<u64> {
         let mut segments = self.find_missing_segments(inventory);
-        segments.extend((self.access_check.failures.keys().copied()).map(build_unit_range));
+        segments.extend(
+            self.access_check
+                .failures
+                .keys()
+                .copied()
+                .map(build_unit_range),
+        );
         segments
     }
 
@@ -342,14 +356,22 @@ impl ArchiveMaintenance {
         let mut segments = self.find_missing_segments(inventory);
         self.refill.remove_expected_segments(&mut segments, now);
         segments.extend(inventory.find_pruned_segments());
-        segments.extend((self.access_check.failures.keys().copied()).map(build_unit_range));
+        segments.extend(
+            self.access_check
+                .failures
+                .keys()
+                .copied()
+                .map(build_unit_range),
+        );
         segments
     }
 
     fn build_status(&self, inventory: &ArchiveInventory, summary: &StateSummary) -> ArchiveStatus {
         let missing = self.find_unusable_segments(inventory);
         let mut unverified = self.unverified.clone();
-        (missing.iter()).for_each(|range| unverified.remove(range.clone()));
+        missing
+            .iter()
+            .for_each(|range| unverified.remove(range.clone()));
         let mut stored = inventory.archived.clone();
         let expiring = inventory.expiring.iter().copied();
         stored.extend(
@@ -359,13 +381,17 @@ impl ArchiveMaintenance {
         );
         stored.insert(inventory.expired_count..u64::MAX);
         let mut verified = stored.clone();
-        (unverified.iter().chain(missing.iter())).for_each(|range| verified.remove(range.clone()));
+        unverified
+            .iter()
+            .chain(missing.iter())
+            .for_each(|range| verified.remove(range.clone()));
         ArchiveStatus {
             stored_segments: list_newest_ranges(&stored),
             verified_segments: list_newest_ranges(&verified),
             missing_segments: list_newest_ranges(&missing),
             expired_count: count_expired_segments(&self.context, summary),
-            segment_count: (summary.record_count)
+            segment_count: summary
+                .record_count
                 .div_ceil(self.context.geometry.get_segment_size()),
             missing_count: count_segments(&missing),
             unverified_count: count_segments(&unverified),

@@ -112,21 +112,31 @@ impl StateBuilder {
         tracing::debug!(record_count = summary.record_count, "setting the target");
         // A view reset may have dropped records that were replayed for the previous target.
         if target.get_reset_number() != self.target.get_reset_number()
-            || !(self.replay.as_mut()).is_some_and(|replay| replay.set_target(context, summary))
+            || !self
+                .replay
+                .as_mut()
+                .is_some_and(|replay| replay.set_target(context, summary))
         {
             self.discard_replay(context);
         }
-        let first_number = (context.geometry).get_segment_number(summary.get_first_stored_index());
-        (self.verified)
+        let first_number = context
+            .geometry
+            .get_segment_number(summary.get_first_stored_index());
+        self.verified
             .retain(|&number, segment| number >= first_number && segment.index.is_sealed());
         self.unverified.clear();
         self.open_segment = None;
         let record_size = get_mean_record_size(summary);
-        downloads.records_per_second = (self.replay.as_ref())
+        downloads.records_per_second = self
+            .replay
+            .as_ref()
             .filter(|replay| replay.is_from_execution)
             .map(|_| context.config.catch_up_bytes_per_second / record_size);
         downloads.cancel_history(first_number);
-        if (downloads.get_image()).is_some_and(|image| !summary.images.contains(&image)) {
+        if downloads
+            .get_image()
+            .is_some_and(|image| !summary.images.contains(&image))
+        {
             downloads.cancel_image();
         }
         self.target = target;
@@ -160,7 +170,7 @@ impl StateBuilder {
         resources.downloads.cancel_image();
         let record_count = self.target.summary.record_count;
         let has_open_records = resources.context.geometry.get_record_offset(record_count) > 0;
-        let is_replayed = (self.replay.as_ref()).is_some_and(|replay| {
+        let is_replayed = self.replay.as_ref().is_some_and(|replay| {
             replay.next_index == record_count && replay.deferred_numbers.is_empty()
         });
         if !is_replayed || (has_open_records && self.open_segment.is_none()) {
@@ -180,7 +190,9 @@ impl StateBuilder {
             *context.certified.write() = Some(Arc::clone(&self.target));
         }
         let numbers = context.get_certified_segment_count()..sealed_count;
-        (resources.downloads).start_roots(RootsDownload::new(numbers, summary.sealed_root));
+        resources
+            .downloads
+            .start_roots(RootsDownload::new(numbers, summary.sealed_root));
         self.has_roots = false;
         Ok(())
     }
@@ -314,8 +326,9 @@ impl StateBuilder {
         let context = Arc::clone(&resources.context);
         let summary = self.target.summary;
         let replay = self.replay.as_mut().expect("the image is loaded");
-        let tables_root =
-            (replay.tables).compute_root_in_parallel(context.get_hashing_thread_count());
+        let tables_root = replay
+            .tables
+            .compute_root_in_parallel(context.get_hashing_thread_count());
         if tables_root != summary.tables_root {
             // Faulty memory can also strike a replay. Only a repeated mismatch shows a wrong program.
             if !replay.is_from_execution && std::mem::replace(&mut self.has_failed_replay, true) {
@@ -328,7 +341,9 @@ impl StateBuilder {
             self.discard_executed_state(&context, actions);
             return Ok(Step::Advanced);
         }
-        if let Some(image) = (replay.new_image).take_if(|_| !context.has_any_image(&summary.images))
+        if let Some(image) = replay
+            .new_image
+            .take_if(|_| !context.has_any_image(&summary.images))
         {
             let directory = &context.directory;
             context.publish_image(image.write_file(directory)?);

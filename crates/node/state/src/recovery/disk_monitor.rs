@@ -71,7 +71,10 @@ impl DiskMonitor {
         );
         let max_state_growth = match has_backlog {
             true => growth,
-            false => (context.parameters.retention_bytes).saturating_sub(summary.history_bytes),
+            false => context
+                .parameters
+                .retention_bytes
+                .saturating_sub(summary.history_bytes),
         };
         let archive_text = match &context.archive {
             Some(archive) => match describe_shortage(context, &archive.path, reserve + growth) {

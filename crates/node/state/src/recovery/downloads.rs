@@ -88,7 +88,9 @@ impl Downloads {
 
     /// Starts fetching segment roots.
     pub(super) fn start_roots(&mut self, download: RootsDownload) {
-        (download.list_requests()).for_each(|request| self.add_request(request));
+        download
+            .list_requests()
+            .for_each(|request| self.add_request(request));
         self.roots = Some(download);
     }
 
@@ -113,11 +115,16 @@ impl Downloads {
 
     /// Completes and publishes the image if every chunk has arrived, and returns whether it did.
     pub(super) fn finish_image(&mut self) -> Result<bool, IoError> {
-        let Some(file) = (self.image.as_mut()).and_then(ImageDownload::take_complete_file) else {
+        let Some(file) = self
+            .image
+            .as_mut()
+            .and_then(ImageDownload::take_complete_file)
+        else {
             return Ok(false);
         };
         self.image = None;
-        (self.context).publish_image(file.finish_file(&self.context.directory)?);
+        self.context
+            .publish_image(file.finish_file(&self.context.directory)?);
         Ok(true)
     }
 
@@ -166,9 +173,9 @@ impl Downloads {
         });
         self.fetcher.cancel_requests(|request| match *request {
             TransferRequest::PageHashes { number, .. } => !self.segments.contains_key(&number),
-            TransferRequest::Records { first_index, .. } => {
-                !(self.segments).contains_key(&geometry.get_segment_number(first_index))
-            }
+            TransferRequest::Records { first_index, .. } => !self
+                .segments
+                .contains_key(&geometry.get_segment_number(first_index)),
             _ => !request.is_for_image(),
         });
     }
@@ -212,7 +219,9 @@ impl Downloads {
         now: Duration,
     ) {
         self.has_changed |= self.is_active();
-        let answer = (self.fetcher).accept_response(sender, request_id, payload.is_some(), now);
+        let answer = self
+            .fetcher
+            .accept_response(sender, request_id, payload.is_some(), now);
         self.unverified.extend(answer.zip(payload));
     }
 
@@ -269,21 +278,30 @@ impl Downloads {
             TransferRequest::Checkpoint | TransferRequest::StoredSegments => {
                 unreachable!("polls bypass the fetcher")
             }
-            TransferRequest::SegmentRoots { group, .. } => {
-                (self.roots.as_mut().expect(MESSAGE)).add_group(group, payload)
-            }
-            TransferRequest::ImageManifest(_) => {
-                (self.image.as_mut().expect(MESSAGE)).add_manifest(&self.context, payload)?
-            }
+            TransferRequest::SegmentRoots { group, .. } => self
+                .roots
+                .as_mut()
+                .expect(MESSAGE)
+                .add_group(group, payload),
+            TransferRequest::ImageManifest(_) => self
+                .image
+                .as_mut()
+                .expect(MESSAGE)
+                .add_manifest(&self.context, payload)?,
             TransferRequest::ImageChunk(_, chunk) => {
                 if hashes.is_valid_chunk {
-                    (self.image.as_mut().expect(MESSAGE)).write_chunk(chunk as usize, payload)?;
+                    self.image
+                        .as_mut()
+                        .expect(MESSAGE)
+                        .write_chunk(chunk as usize, payload)?;
                 }
                 hashes.is_valid_chunk
             }
-            TransferRequest::PageHashes { number, .. } => {
-                (self.segments.get_mut(&number).expect(MESSAGE)).add_page_hashes(payload)
-            }
+            TransferRequest::PageHashes { number, .. } => self
+                .segments
+                .get_mut(&number)
+                .expect(MESSAGE)
+                .add_page_hashes(payload),
             TransferRequest::Records {
                 first_index,
                 record_count,

@@ -31,7 +31,8 @@ impl Expiry {
     pub fn schedule_removal(&mut self, context: &Context, summary: StateSummary, now: Duration) {
         let bounds = Some(get_bounds(context, &summary));
         if std::mem::replace(&mut self.last_bounds, bounds) != bounds {
-            (self.schedule).push_back((now + context.config.removal_delay, summary));
+            self.schedule
+                .push_back((now + context.config.removal_delay, summary));
         }
     }
 
@@ -114,7 +115,10 @@ pub fn remove_expired_files(
         }
     }
     let (_, first_image) = get_bounds(context, summary);
-    (context.images.write()).retain(|image, _| image.record_count >= first_image);
+    context
+        .images
+        .write()
+        .retain(|image, _| image.record_count >= first_image);
     for &file in files {
         if let StateFile::Segment(number) = file {
             context.history.remove_segments(|stored| stored <= number);
@@ -215,7 +219,9 @@ fn is_unreadable_source(
 }
 
 fn get_bounds(context: &Context, summary: &StateSummary) -> (u64, u64) {
-    let first_segment = (context.geometry).get_segment_number(summary.get_first_stored_index());
+    let first_segment = context
+        .geometry
+        .get_segment_number(summary.get_first_stored_index());
     (first_segment, summary.images[1].record_count)
 }
 
@@ -241,13 +247,20 @@ fn archive_file(
         Some(index) => Some(index.get_byte_count()),
         None => {
             let segment = Segment::read_file(&context.directory, context.geometry, target)?;
-            (segment.matches_target(target)).then_some(segment.bytes.len())
+            segment
+                .matches_target(target)
+                .then_some(segment.bytes.len())
         }
     };
     let Some(length) = intact_length else {
-        return (context.directory).share_file(file, archive, StateFile::PartialSegment(number));
+        return context
+            .directory
+            .share_file(file, archive, StateFile::PartialSegment(number));
     };
     context.directory.share_file(file, archive, file)?;
-    (context.verified_archive_lengths.write()).insert(number, length as u64);
+    context
+        .verified_archive_lengths
+        .write()
+        .insert(number, length as u64);
     Ok(())
 }

@@ -132,7 +132,9 @@ impl Fetcher {
     /// Fetches `request` until it has a valid answer or is cancelled.
     pub fn add_request(&mut self, request: TransferRequest) {
         if self.needed.is_empty() {
-            (self.peers.values_mut()).for_each(|peer| peer.is_round_trip_stale = true);
+            self.peers
+                .values_mut()
+                .for_each(|peer| peer.is_round_trip_stale = true);
         }
         self.needed.entry(request).or_insert_with(|| {
             self.queued.insert(request);
@@ -165,14 +167,17 @@ impl Fetcher {
     fn select_honest_maximum(&self, get_duration: impl Fn(&Peer) -> Option<Duration>) -> Duration {
         let mut durations = Vec::from_iter(self.peers.values().filter_map(get_duration));
         durations.sort_unstable();
-        (durations.into_iter().nth_back(self.fault_limit)).unwrap_or_default()
+        durations
+            .into_iter()
+            .nth_back(self.fault_limit)
+            .unwrap_or_default()
     }
 
     /// Returns a request whose piece at least one honest peer lacked, and that every other peer has
     /// refused or failed to answer. A slow peer may be its only holder, so an overdue one is awaited.
     /// The request is returned again only after new refusals.
     pub fn take_unavailable_request(&mut self) -> Option<TransferRequest> {
-        (self.needed.iter_mut()).find_map(|(&request, need)| {
+        self.needed.iter_mut().find_map(|(&request, need)| {
             let has_failed = |(index, peer): (&ReplicaIndex, &Peer)| {
                 need.lacking_peers.contains(index)
                     || need.silent_peers.contains(index)
@@ -197,12 +202,17 @@ impl Fetcher {
         has_payload: bool,
         now: Duration,
     ) -> Option<Answer> {
-        let entry = (self.in_flight.get(&request_id)).or_else(|| self.expired.get(&request_id))?;
+        let entry = self
+            .in_flight
+            .get(&request_id)
+            .or_else(|| self.expired.get(&request_id))?;
         if entry.peer != sender {
             return None;
         }
-        let entry =
-            (self.expired.remove(&request_id)).unwrap_or_else(|| self.remove_in_flight(request_id));
+        let entry = self
+            .expired
+            .remove(&request_id)
+            .unwrap_or_else(|| self.remove_in_flight(request_id));
         let request = entry.request;
         self.get_peer(sender).is_silent = false;
         self.record_response_time(&entry, has_payload, now);
@@ -252,8 +262,10 @@ impl Fetcher {
             } else {
                 -1
             };
-            peer.window =
-                (peer.window.saturating_add_signed(step)).clamp(1, MAX_REQUESTS_IN_FLIGHT);
+            peer.window = peer
+                .window
+                .saturating_add_signed(step)
+                .clamp(1, MAX_REQUESTS_IN_FLIGHT);
             return;
         }
         tracing::warn!(%peer, ?request, "peer sent state that does not match the certificate");
@@ -361,7 +373,9 @@ impl Fetcher {
             lacking_peers,
             ..
         } = &self.needed[&request];
-        let sources = (self.peers.iter())
+        let sources = self
+            .peers
+            .iter()
             .filter(|(index, peer)| peer.is_usable(now) && !asked_peers.contains(index));
         let has_only_liars = sources.clone().all(|(_, peer)| peer.has_lied);
         sources

@@ -92,7 +92,9 @@ impl ImageDownload {
 
     /// Returns whether `payload` is chunk `index`.
     pub fn verify_chunk(&self, index: usize, payload: &[u8]) -> bool {
-        (self.partial.as_ref()).is_some_and(|partial| partial.layout.verify_chunk(index, payload))
+        self.partial
+            .as_ref()
+            .is_some_and(|partial| partial.layout.verify_chunk(index, payload))
     }
 
     /// Writes the verified chunk `index`.

@@ -99,7 +99,10 @@ impl Loader {
         let Some(payload) = payload else {
             return self.poll.record_empty_answer(sender);
         };
-        let position = (self.candidate.as_ref()).map(|state| state.checkpoint.get_position());
+        let position = self
+            .candidate
+            .as_ref()
+            .map(|state| state.checkpoint.get_position());
         let is_candidate = |checkpoint: &Checkpoint| {
             Some(checkpoint.get_position()) > position
                 && reset_anchor.is_none_or(|anchor| !anchor.proves_dropped(&checkpoint.block))
@@ -147,7 +150,9 @@ impl Loader {
     }
 
     fn is_own_state(&self, state: &CertifiedState) -> bool {
-        (self.own_state.as_ref()).is_some_and(|own| own.checkpoint == state.checkpoint)
+        self.own_state
+            .as_ref()
+            .is_some_and(|own| own.checkpoint == state.checkpoint)
     }
 
     /// Returns whether the load has ended because the replica's state is not part of the history.
@@ -181,10 +186,14 @@ impl Loader {
         self.needs_peers |= self.builder.is_none() || resources.downloads.is_active();
         if self.needs_peers {
             self.poll.send_poll(&resources.context, now, actions);
-            let builder = (self.builder.as_ref()).filter(|builder| builder.replay.is_some());
+            let builder = self
+                .builder
+                .as_ref()
+                .filter(|builder| builder.replay.is_some());
             let counts = builder.map(|builder| builder.count_records(&resources.context));
             let remaining_count = counts.map(|(completed, total)| total - completed);
-            (self.stall_alarm).update_alarm(resources, remaining_count, now, actions);
+            self.stall_alarm
+                .update_alarm(resources, remaining_count, now, actions);
         }
         self.report_progress(&resources.context, now, actions);
         // Requests leave only when this call returns, so they never share one with disk work.

@@ -123,11 +123,14 @@ impl Maintenance {
             return Duration::ZERO;
         }
         let archive_deadlines = [
-            (self.archive.as_ref())
+            self.archive
+                .as_ref()
                 .map(|archive| archive.get_deadline(&resources.archive_downloads)),
             self.expiry.get_deadline(),
         ];
-        let archive_deadline = (archive_deadlines.into_iter().flatten())
+        let archive_deadline = archive_deadlines
+            .into_iter()
+            .flatten()
             .fold(self.disk_monitor.get_deadline(), Duration::min)
             .max(self.get_earliest_archive_step());
         let deadlines = [
@@ -135,7 +138,10 @@ impl Maintenance {
             self.get_store_deadline(),
             self.scrubber.get_deadline(&self.context),
         ];
-        (deadlines.into_iter().flatten()).fold(archive_deadline, Duration::min)
+        deadlines
+            .into_iter()
+            .flatten()
+            .fold(archive_deadline, Duration::min)
     }
 
     /// Does one step of each job that is due, either on the state's files or on the archive.
@@ -153,8 +159,10 @@ impl Maintenance {
             }
             self.archive_schedule.is_archive_step_next = false;
             let deadline = self.get_deadline(resources);
-            let deadline =
-                (resources.downloads.get_deadline()).map_or(deadline, |time| time.min(deadline));
+            let deadline = resources
+                .downloads
+                .get_deadline()
+                .map_or(deadline, |time| time.min(deadline));
             self.archive_schedule.finish_archive_step(deadline.max(now));
             return Ok(());
         }
@@ -169,7 +177,8 @@ impl Maintenance {
 
     /// No checkpoint is stored without a recent image, so a slow archive must not starve its writer.
     fn get_earliest_archive_step(&self) -> Duration {
-        (self.get_image_deadline()).map_or(Duration::ZERO, |_| self.archive_schedule.deferred_until)
+        self.get_image_deadline()
+            .map_or(Duration::ZERO, |_| self.archive_schedule.deferred_until)
     }
 
     fn advance_state_jobs(
@@ -223,7 +232,8 @@ impl Maintenance {
         self.expiry.remove_files(&self.context, now, actions)?;
         let has_backlog = self.archive.is_some() && self.expiry.has_backlog(now);
         let result =
-            (self.disk_monitor).check_space(&self.context, &summary, has_backlog, now, actions);
+            self.disk_monitor
+                .check_space(&self.context, &summary, has_backlog, now, actions);
         self.context.tolerate_archive_removal(result)?;
         if let Some(archive) = &mut self.archive {
             archive.set_speed(self.archive_schedule.is_slow, self.expiry.is_lagging(now));
@@ -248,7 +258,9 @@ impl Maintenance {
         if self.next_image.is_some() {
             return Some(Duration::ZERO);
         }
-        (self.image_writer.as_ref()).map(|_| self.image_pacer.get_next_start())
+        self.image_writer
+            .as_ref()
+            .map(|_| self.image_pacer.get_next_start())
     }
 
     fn write_image_chunk(
@@ -268,7 +280,8 @@ impl Maintenance {
             return Ok(());
         };
         if let Some(byte_count) = writer.write_next_chunk()? {
-            (self.image_pacer).charge_work(byte_count, context.config.image_bytes_per_second, now);
+            self.image_pacer
+                .charge_work(byte_count, context.config.image_bytes_per_second, now);
             self.image_writer = Some(writer);
         } else {
             context.publish_image(writer.finish_image(&context.directory)?);

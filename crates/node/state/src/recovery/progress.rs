@@ -26,7 +26,9 @@ impl ProgressMeter {
         let remaining = total - completed;
         self.start.take_if(|&mut (_, bytes)| bytes < remaining);
         let (start_time, start_remaining) = *self.start.get_or_insert((now, remaining));
-        if (self.last_report).is_some_and(|last| last.1 == phase && now < last.0 + REPORT_INTERVAL)
+        if self
+            .last_report
+            .is_some_and(|last| last.1 == phase && now < last.0 + REPORT_INTERVAL)
         {
             return None;
         }

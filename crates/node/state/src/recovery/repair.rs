@@ -34,7 +34,9 @@ impl Repair {
                 file = file.get_name(),
                 "a file is damaged and will be fetched"
             );
-            (context.images.write())
+            context
+                .images
+                .write()
                 .retain(|image, _| StateFile::Image(image.record_count) != file);
             actions.push(self.build_alarm());
         }
@@ -50,9 +52,14 @@ impl Repair {
     ) -> Result<(), IoError> {
         let damaged_count = self.damaged.len();
         let context = Arc::clone(&resources.context);
-        for file in (self.damaged).extract_if(.., |&file| !is_needed(&context, summary, file)) {
+        for file in self
+            .damaged
+            .extract_if(.., |&file| !is_needed(&context, summary, file))
+        {
             // Expiry archives a segment that has an index without reading it.
-            (context.history).remove_segments(|number| StateFile::Segment(number) == file);
+            context
+                .history
+                .remove_segments(|number| StateFile::Segment(number) == file);
         }
         if finish_download(resources)? {
             actions.push(StateAction::Count(StateCounter::Repaired));
@@ -154,7 +161,10 @@ impl Repair {
 fn is_needed(context: &Context, summary: &StateSummary, file: StateFile) -> bool {
     match file {
         StateFile::Segment(number) => {
-            number >= (context.geometry).get_segment_number(summary.get_first_stored_index())
+            number
+                >= context
+                    .geometry
+                    .get_segment_number(summary.get_first_stored_index())
         }
         StateFile::Image(record_count) => record_count >= summary.images[1].record_count,
         _ => false,

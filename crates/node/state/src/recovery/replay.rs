@@ -90,7 +90,8 @@ impl Replay {
             self.index = create_index(context, summary);
         }
         self.index.expire_records(summary.first_retained_index);
-        (self.new_image).take_if(|new_image| !summary.images.contains(&new_image.image));
+        self.new_image
+            .take_if(|new_image| !summary.images.contains(&new_image.image));
         cut_image(
             context,
             &mut self.tables,
@@ -102,7 +103,9 @@ impl Replay {
 
     /// Returns whether loading `image` is much less work than applying the records up to it.
     pub fn is_far_behind(&self, image: ImageRef) -> bool {
-        let distance = (image.record_count).saturating_sub(self.tables.get_record_count());
+        let distance = image
+            .record_count
+            .saturating_sub(self.tables.get_record_count());
         distance > self.tables.get_account_count() * IMAGE_COST_RECORDS_PER_ACCOUNT
     }
 
@@ -151,7 +154,9 @@ impl Replay {
             self.next_index += segment.index.get_record_count() - offset;
         }
         let is_retained = |piece: &&Piece| piece.first_index >= summary.first_retained_index;
-        let retained_pieces: Vec<_> = (pieces.iter().filter(is_retained))
+        let retained_pieces: Vec<_> = pieces
+            .iter()
+            .filter(is_retained)
             .map(|piece| (piece.first_index, piece.bytes))
             .collect();
         let (tables, new_image) = (&mut self.tables, &mut self.new_image);
@@ -166,9 +171,14 @@ impl Replay {
                     .iter()
                     .try_for_each(apply_piece)
             },
-            || (self.index).add_records(&retained_pieces, context.config.is_parallel),
+            || {
+                self.index
+                    .add_records(&retained_pieces, context.config.is_parallel)
+            },
         );
-        (apply_result.and(index_result.map_err(ApplyError::from))).map_err(ReplayError::Apply)
+        apply_result
+            .and(index_result.map_err(ApplyError::from))
+            .map_err(ReplayError::Apply)
     }
 }
 
@@ -192,7 +202,10 @@ fn split_segment(
     starts.map(move |start| {
         let pages = start..page_count.min(start + PIECE_PAGE_COUNT);
         let skipped_count = start_offset.saturating_sub(start as u64 * page_size);
-        let end_offset = (segment.index.get_record_count()).min(pages.end as u64 * page_size);
+        let end_offset = segment
+            .index
+            .get_record_count()
+            .min(pages.end as u64 * page_size);
         Piece {
             first_index: base_index + start as u64 * page_size + skipped_count,
             end_index: base_index + end_offset,

@@ -89,7 +89,8 @@ impl Scrubber {
             } => self.scrub_chunk(context, min_record_count, index),
         };
         let cost = MIN_STEP_COST_BYTES.max(result.unwrap_or(0));
-        (self.pacer).charge_work(cost, context.config.scrub_bytes_per_second, now);
+        self.pacer
+            .charge_work(cost, context.config.scrub_bytes_per_second, now);
         result.err()
     }
 
@@ -151,7 +152,9 @@ impl Scrubber {
             let opened = open_image(&context.directory, context.geometry, layout.image);
             opened.ok().flatten().map(|_| 0)
         } else {
-            (layout.read_chunk(&context.directory, index)).map(|bytes| bytes.len())
+            layout
+                .read_chunk(&context.directory, index)
+                .map(|bytes| bytes.len())
         };
         byte_count.ok_or(StateFile::Image(record_count))
     }

@@ -83,7 +83,10 @@ impl SegmentDownload {
         self.next_page = start + run.take_while(|page| page.is_none()).count();
         let page_size = self.geometry.get_page_size();
         let base = self.target.number * self.geometry.get_segment_size();
-        let end = (self.target.record_count).min(self.next_page as u64 * page_size);
+        let end = self
+            .target
+            .record_count
+            .min(self.next_page as u64 * page_size);
         Some(build_request(base + start as u64 * page_size..base + end))
     }
 

@@ -52,7 +52,9 @@ impl SegmentTask {
             }
         };
         if segment.index.is_sealed() {
-            (context.history).publish_segment(number, Arc::new(segment.index.clone()));
+            context
+                .history
+                .publish_segment(number, Arc::new(segment.index.clone()));
         }
         Ok(Verdict::Verified(number, segment))
     }

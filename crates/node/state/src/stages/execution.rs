@@ -196,7 +196,9 @@ impl Execution {
             actions.push(StateAction::Publish(input));
         }
         if !records.is_empty() {
-            (context.history).push_recent(output.first_record_index, records.clone());
+            context
+                .history
+                .push_recent(output.first_record_index, records.clone());
             self.interval.records.push(records);
         }
         if committed.replier.is_some() && !output.page_jobs.is_empty() {

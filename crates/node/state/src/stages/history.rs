@@ -147,7 +147,9 @@ impl HistoryStage {
         };
         loaded.writer.sync_records()?;
         let cache_bytes = self.context.config.history_cache_bytes;
-        (self.context.history).trim_recent(loaded.writer.get_record_count(), cache_bytes);
+        self.context
+            .history
+            .trim_recent(loaded.writer.get_record_count(), cache_bytes);
         let Some(&(Checkpoint { number, .. }, _)) = loaded.unsynced.last() else {
             return Ok(());
         };
@@ -185,7 +187,9 @@ impl HistoryStage {
         }
         self.certificates.insert(number, certificate);
         let has_queue = self.certificates.len() >= MIN_QUEUED_CERTIFICATE_COUNT;
-        (self.context.has_queued_certificates).store(has_queue, Ordering::Relaxed);
+        self.context
+            .has_queued_certificates
+            .store(has_queue, Ordering::Relaxed);
         self.match_certificates(actions);
     }
 
@@ -244,7 +248,10 @@ impl StateStage for HistoryStage {
         match input {
             StateInput::Timer => {
                 self.process_messages(actions)?;
-                if (self.get_sync_time()).is_some_and(|time| time <= now.monotonic) {
+                if self
+                    .get_sync_time()
+                    .is_some_and(|time| time <= now.monotonic)
+                {
                     self.next_sync_at = now.monotonic + MIN_SYNC_INTERVAL;
                     self.sync_checkpoints(actions)?;
                 }

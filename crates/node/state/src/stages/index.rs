@@ -108,7 +108,8 @@ impl Indexer {
         now: Duration,
     ) -> Result<(), StateError> {
         let files = BTreeSet::from_iter(context.index_files.list_files()?);
-        (self.checked_spans).retain(|&span| files.contains(&StateFile::Index(span)));
+        self.checked_spans
+            .retain(|&span| files.contains(&StateFile::Index(span)));
         for file in &files {
             let span = match *file {
                 StateFile::Segment(number) => Some(Span::from_segment(0, number)),
@@ -126,7 +127,8 @@ impl Indexer {
     /// Adds `span` if all of its segments are among the first `sealed_count`.
     fn add_to_backlog(&mut self, span: Option<Span>, sealed_count: u64) {
         let span = span.filter(|span| span.get_segment_numbers().end <= sealed_count);
-        (self.backlog).extend(span.map(|span| (span.level, Reverse(span.number))));
+        self.backlog
+            .extend(span.map(|span| (span.level, Reverse(span.number))));
     }
 
     /// Gives the collector its next certified records. Returns whether more are waiting.
@@ -152,12 +154,16 @@ impl Indexer {
         if is_collected && end < geometry.get_record_range(number, u64::MAX).end {
             return Ok(end < available_end);
         }
-        let pages = (context.history).get_covering_segment(number, geometry.get_segment_size());
+        let pages = context
+            .history
+            .get_covering_segment(number, geometry.get_segment_size());
         if is_collected && let Ok(pages) = pages {
             let collector = context.activity_collector.read();
             let collector = collector.as_ref().expect("it was set above");
             let activity = collector.encode_index(pages.compute_root());
-            (context.index_files).write_segment_index(number, &pages, &activity);
+            context
+                .index_files
+                .write_segment_index(number, &pages, &activity);
         }
         // The backlog passes over a segment that has its index, and goes on to the parent.
         for number in number..open_number {
@@ -188,7 +194,8 @@ impl Indexer {
         let cost_bytes = MIN_COST_BYTES.max(cost_bytes.unwrap_or(0));
         let served_bytes = context.served_bytes.swap(0, Ordering::Relaxed);
         let cost_bytes = (cost_bytes + served_bytes).min(cost_bytes * MAX_SERVING_SLOWDOWN);
-        (self.pacer).charge_work(cost_bytes, context.config.index_bytes_per_second, now);
+        self.pacer
+            .charge_work(cost_bytes, context.config.index_bytes_per_second, now);
         if !self.backlog.is_empty() {
             self.next_poll = self.next_poll.min(self.pacer.get_next_start());
         }

@@ -124,7 +124,10 @@ impl QueryStage {
         let missing_segments = status.map(|status| status.missing_segments);
         let is_waiting = |&(record_index, _): &(u64, OrderedJob)| {
             let number = self.context.geometry.get_segment_number(record_index);
-            (missing_segments.iter().flatten()).any(|range| range.contains(&number))
+            missing_segments
+                .iter()
+                .flatten()
+                .any(|range| range.contains(&number))
                 && self.source.is_refill_expected(record_index)
         };
         let resumed;

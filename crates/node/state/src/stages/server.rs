@@ -76,7 +76,7 @@ impl ServerStage {
             None
         });
         let cost = MIN_ANSWER_COST_BYTES.max(payload.as_ref().map_or(0, Bytes::len));
-        (self.context.served_bytes).fetch_add(cost, Ordering::Relaxed);
+        self.context.served_bytes.fetch_add(cost, Ordering::Relaxed);
         let rate = self.update_rate(now);
         self.pacer.charge_work(cost, rate, now);
         let message = TransferMessage::Response {
@@ -176,7 +176,10 @@ impl ServerStage {
         let page_size = geometry.get_page_size();
         let offset = geometry.get_record_offset(first_index);
         let number = geometry.get_segment_number(first_index);
-        let index = (self.context.history.get_segment(number))
+        let index = self
+            .context
+            .history
+            .get_segment(number)
             .or_else(|| self.archive.get_page_table(number))
             .filter(|index| record_count > 0 && offset + record_count <= index.get_record_count())
             .ok_or(ReadError::Missing(number))?;

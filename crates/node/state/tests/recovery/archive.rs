@@ -51,7 +51,8 @@ fn get_segment_path(number: u64) -> PathBuf {
 /// Removes the segments `numbers` of replica `index` with their indexes, as pruning does.
 fn remove_segments(cluster: &Cluster, index: usize, numbers: impl IntoIterator<Item = u64>) {
     let file_system = cluster.replicas[index].disk.mount_file_system();
-    for name in (numbers.into_iter())
+    for name in numbers
+        .into_iter()
         .flat_map(|number| [format_segment_name(number), format_index_name(number)])
     {
         file_system
@@ -71,9 +72,12 @@ fn read_segments(cluster: &Cluster, index: usize) -> Vec<(PathBuf, Vec<u8>)> {
 #[track_caller]
 fn wait_for_missing_count(cluster: &mut Cluster, index: usize, expected_count: u64) {
     cluster.run_until(|cluster| {
-        (cluster.replicas[index].archive.as_ref()).is_some_and(|status| {
-            (status.missing_count, status.unverified_count) == (expected_count, 0)
-        })
+        cluster.replicas[index]
+            .archive
+            .as_ref()
+            .is_some_and(|status| {
+                (status.missing_count, status.unverified_count) == (expected_count, 0)
+            })
     });
     assert_eq!(
         cluster.replicas[index].alarms.contains_key(ALARM_KIND),
@@ -390,7 +394,8 @@ fn report_an_unreadable_segment_without_replacing_it() {
 fn truncate_file(cluster: &Cluster, path: &Path, compute_length: fn(u64) -> u64) {
     let file_system = cluster.replicas[1].disk.mount_file_system();
     let file = file_system.open_file(path, OpenMode::ReadWrite).unwrap();
-    (file.set_length(compute_length(file.get_length().unwrap()))).unwrap();
+    file.set_length(compute_length(file.get_length().unwrap()))
+        .unwrap();
 }
 
 /// Calls `damage_segment` with the path of an archived segment and restarts its replica without a
@@ -401,7 +406,9 @@ fn assert_damaged_file_is_refilled(damage_segment: impl FnOnce(&Cluster, &Path))
     damage_segment(&cluster, &get_segment_path(7));
     restart_replica(&mut cluster, 1);
     cluster.run_until(|cluster| {
-        (cluster.replicas[1].archive.as_ref())
+        cluster.replicas[1]
+            .archive
+            .as_ref()
             .is_some_and(|status| status.is_complete() || status.has_verified_segment(7))
     });
     assert_eq!(
@@ -474,7 +481,9 @@ fn refill_whatever_the_free_space_of_a_separate_state_volume() {
     for (free_bytes, is_alarm_expected) in [(2000, false), (999, true)] {
         let mut cluster = start_archiving_cluster(4);
         cluster.replicas[1].config.low_disk_bytes = 1000;
-        (cluster.replicas[1].disk).set_free_space(Path::new(STATE_PATH), free_bytes);
+        cluster.replicas[1]
+            .disk
+            .set_free_space(Path::new(STATE_PATH), free_bytes);
         restart_replica(&mut cluster, 1);
         cluster.has_load = true;
         // The free space is checked every 500 blocks.

@@ -278,7 +278,9 @@ fn repair_other_files_while_no_peer_has_one() {
         }
         let name = path.file_name().unwrap().to_str().unwrap();
         let is_reported = |cluster: &Cluster| {
-            (cluster.replicas[1].alarms.get("state_damaged"))
+            cluster.replicas[1]
+                .alarms
+                .get("state_damaged")
                 .is_some_and(|text| text.contains(name))
         };
         cluster.run_until(is_reported);

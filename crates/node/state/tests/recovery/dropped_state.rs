@@ -21,7 +21,9 @@ fn build_reset_cluster(
     dropped_cluster.replicas[1].kill_process();
     let mut cluster = Cluster::start_with(replica_count, parameters, 0);
     cluster.replicas[1].replace_disk();
-    (cluster.replicas[1].disk).restore_snapshot(&dropped_cluster.replicas[1].disk.take_snapshot());
+    cluster.replicas[1]
+        .disk
+        .restore_snapshot(&dropped_cluster.replicas[1].disk.take_snapshot());
     cluster.run_blocks(KEPT_BLOCK_COUNT);
     cluster.chain.view = View::for_reset(1);
     cluster.chain.operations_per_block = operations_per_block;

@@ -88,7 +88,11 @@ fn replace_indexes_that_a_release_wrote_for_another_history() {
     for name in ["format-1-network", "format-2-network"] {
         let data_directory = fixtures.join(name).join("replica-1/data");
         let entries = ["state", "archive"].map(|name| data_directory.join(name).read_dir());
-        let files = (entries.into_iter().flatten().flatten().map(Result::unwrap))
+        let files = entries
+            .into_iter()
+            .flatten()
+            .flatten()
+            .map(Result::unwrap)
             .filter(|entry| entry.file_name().to_string_lossy().starts_with("index-"))
             .map(|entry| (entry.file_name(), std::fs::read(entry.path()).unwrap()));
         let files = IndexFiles::from_iter(files);
@@ -105,7 +109,7 @@ fn rebuild_indexes_that_are_deleted_from_a_running_replica() {
     let replica = &cluster.replicas[1];
     let files = [ARCHIVE_PATH, STATE_PATH].map(|path| replica.list_files(path, "index-"));
     for (path, _) in files.concat() {
-        (replica.disk.mount_file_system().remove_file(&path)).unwrap();
+        replica.disk.mount_file_system().remove_file(&path).unwrap();
     }
     wait_for_equal_indexes(&mut cluster);
 }

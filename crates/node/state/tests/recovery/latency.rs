@@ -223,7 +223,10 @@ fn load_six_empty_disks_from_one_slow_holder() {
             cluster.start_replica(index);
         }
         cluster.run_with_timeout(Duration::from_secs(30), |cluster| {
-            (cluster.replicas.iter()).all(|replica| replica.feed.is_some())
+            cluster
+                .replicas
+                .iter()
+                .all(|replica| replica.feed.is_some())
         });
     }
 }
@@ -246,13 +249,17 @@ fn converge_in_repeated_transfers_on_a_link_twice_as_fast_as_the_load() {
     cluster.start_replica(3);
     cluster.run_with_timeout(Duration::from_secs(30), |cluster| {
         let next_height = cluster.chain.blocks.len() as u64 + 1;
-        (cluster.replicas[3].feed).is_some_and(|(_, height)| height == next_height)
+        cluster.replicas[3]
+            .feed
+            .is_some_and(|(_, height)| height == next_height)
     });
 
     let replica = &cluster.replicas[3];
     let repeat_count = replica.get_count(StateCounter::SynchronizedInMemory);
     assert!(repeat_count > 0);
-    let history_bytes = (open_state(&cluster, STATE_PATH, &[]).get_summary()).history_bytes;
+    let history_bytes = open_state(&cluster, STATE_PATH, &[])
+        .get_summary()
+        .history_bytes;
     assert!(
         (replica.received_bytes as u64) < history_bytes * 11 / 10,
         "{} of {history_bytes}",

@@ -234,9 +234,13 @@ fn assert_split_state_is_found(was_withdrawn: bool, has_checkpoint_file: bool) {
     );
     assert_ne!(record_count % segment_size, 0);
     let open_name = heronfield_state::format_segment_name(record_count / segment_size);
-    (file_systems[1].remove_file(&state_path.join(open_name))).unwrap();
+    file_systems[1]
+        .remove_file(&state_path.join(open_name))
+        .unwrap();
     if !has_checkpoint_file {
-        (file_systems[0].remove_file(&state_path.join("checkpoint"))).unwrap();
+        file_systems[0]
+            .remove_file(&state_path.join("checkpoint"))
+            .unwrap();
     }
     let inventories = file_systems.map(|file_system| {
         StateInventory::read_directory(&file_system, genesis, committee, state_path).unwrap()
@@ -310,7 +314,8 @@ fn replace_backup_after_reset(block_count: u64, archives: &[&Path]) -> Result<()
     file_system.create_directory(backup_path).unwrap();
     for (path, _) in source.list_files("/backup", "") {
         let file = file_system.open_file(&path, OpenMode::Create).unwrap();
-        (file.write_at(0, &read_synced_file(&source.disk, &path))).unwrap();
+        file.write_at(0, &read_synced_file(&source.disk, &path))
+            .unwrap();
     }
     let state = open_state(&cluster, STATE_PATH, archives);
     assert!(state.get_first_stored_segment() > 0);

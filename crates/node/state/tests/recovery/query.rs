@@ -12,7 +12,10 @@ use crate::workload::{ARCHIVE_PATH, STATE_PATH, build_parameters};
 fn run_query(cluster: &mut Cluster, query: ActivityQuery) -> Vec<Outcome> {
     let digest = cluster.chain.append_block_with(Some(query));
     cluster.run_until(|cluster| {
-        (cluster.replicas.iter()).all(|replica| replica.replies.contains_key(&digest))
+        cluster
+            .replicas
+            .iter()
+            .all(|replica| replica.replies.contains_key(&digest))
     });
     let payloads = cluster
         .replicas
@@ -163,7 +166,7 @@ fn start_cluster_with_gaps(count: usize) -> Cluster {
     cluster.run_blocks(400);
     for replica in &cluster.replicas[..count] {
         for (path, _) in replica.list_files(ARCHIVE_PATH, "segment-") {
-            (replica.disk.mount_file_system().remove_file(&path)).unwrap();
+            replica.disk.mount_file_system().remove_file(&path).unwrap();
         }
     }
     cluster

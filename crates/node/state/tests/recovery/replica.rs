@@ -175,7 +175,9 @@ impl Replica {
             let (stage, start) = (&mut thread.stage, actions.len());
             let sync_count = self.disk.get_statistics().sync_count;
             let open_count = self.disk.get_open_count(ARCHIVE_PATH.as_ref());
-            (thread.inputs.drain(..))
+            thread
+                .inputs
+                .drain(..)
                 .try_for_each(|input| stage.handle_input(input, now, actions))?;
             if stage
                 .get_deadline()

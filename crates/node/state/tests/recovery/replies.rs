@@ -17,7 +17,7 @@ fn execute_as_replica(
         .append_block_with(Some(ActivityQuery::Subscribe {
             interval_us: 0,
             duration_us: 1_000_000,
-            standby_replicas: ReplicaSet::default(),
+            standby_replicas: ReplicaMask::default(),
         }));
     let mut block = cluster.chain.blocks.last().unwrap().clone();
     block.replier = replier.map(ReplicaIndex);

@@ -46,7 +46,9 @@ fn store_checkpoints_while_the_archive_is_slow() {
 fn raise_an_alarm_while_the_archive_is_slower_than_the_expiry() {
     let mut cluster = start_cluster_with_slow_archive(Duration::from_millis(200));
     let has_alarm = |cluster: &Cluster| {
-        (cluster.replicas[1].alarms.get("archive_incomplete"))
+        cluster.replicas[1]
+            .alarms
+            .get("archive_incomplete")
             .is_some_and(|text| text.contains("too slow"))
     };
     cluster.run_with_timeout(Duration::from_secs(60), has_alarm);
@@ -63,7 +65,8 @@ fn measure_state(cluster: &Cluster) -> u64 {
 /// Runs with a state volume of `volume_bytes` on replica 1 until it stops, and returns its error.
 fn run_until_stopped(cluster: &mut Cluster, volume_bytes: u64) -> String {
     for _ in 0..20_000 {
-        let free_bytes = (volume_bytes.checked_sub(measure_state(cluster)))
+        let free_bytes = volume_bytes
+            .checked_sub(measure_state(cluster))
             .expect("the state volume has overflowed");
         let replica = &cluster.replicas[1];
         if let Some(error) = &replica.error {
@@ -112,7 +115,9 @@ fn stop_before_the_backlog_of_a_slow_archive_fills_the_state_volume() {
 fn charge_the_state_volume_with_the_growth_while_the_archive_is_too_slow() {
     let mut cluster = start_cluster_with_slow_archive(Duration::from_millis(200));
     // A day of this load needs several times that.
-    (cluster.replicas[1].disk).set_free_space(STATE_PATH.as_ref(), 10_000_000);
+    cluster.replicas[1]
+        .disk
+        .set_free_space(STATE_PATH.as_ref(), 10_000_000);
     let has_alarm = |cluster: &Cluster| cluster.replicas[1].alarms.contains_key("disk_space");
     cluster.run_with_timeout(Duration::from_secs(60), has_alarm);
     cluster.replicas[1].archive_open_duration = Duration::ZERO;

@@ -33,7 +33,9 @@ fn limit_volume(cluster: &mut Cluster) {
     replica.config.archive_directory = None;
     let files = replica.list_files(STATE_PATH, "");
     let state_bytes: u64 = files.iter().map(|(_, length)| length).sum();
-    (replica.disk).set_capacity(Some(replica.disk.get_used_space() + state_bytes / 2));
+    replica
+        .disk
+        .set_capacity(Some(replica.disk.get_used_space() + state_bytes / 2));
 }
 
 #[test]
@@ -131,7 +133,9 @@ fn keep_the_stored_state_if_its_expiry_frees_too_little() {
 #[test]
 fn verify_the_archive_after_a_transfer_has_removed_the_stored_state() {
     let mut cluster = start_cluster_after_outage();
-    (cluster.replicas[1].disk).set_free_space(Path::new(STATE_PATH), 0);
+    cluster.replicas[1]
+        .disk
+        .set_free_space(Path::new(STATE_PATH), 0);
     let first_segment = open_state(&cluster, STATE_PATH, &[]).get_first_stored_segment();
     cluster.start_replica(1);
     cluster.run_until(|cluster| cluster.replicas[1].get_count(StateCounter::SegmentFetched) > 30);
@@ -215,7 +219,9 @@ fn remove_the_dropped_files_of_a_withdrawn_state_only_if_space_is_short() {
         replica.replace_disk();
         replica.config.archive_directory = None;
         replica.disk.restore_snapshot(&snapshot);
-        (replica.disk).set_free_space(Path::new(STATE_PATH), free_bytes);
+        replica
+            .disk
+            .set_free_space(Path::new(STATE_PATH), free_bytes);
         withdraw_checkpoint(&*replica.disk.mount_file_system(), Path::new(STATE_PATH)).unwrap();
         let dropped_files =
             ["segment-0", "image-"].map(|prefix| replica.list_files(STATE_PATH, prefix));

@@ -177,8 +177,14 @@ fn is_refilled_over_loaded_link(has_broadcasts: bool) -> bool {
     }
     // These blocks take one second.
     cluster.run_blocks(100);
-    let requests = (cluster.chain.blocks.iter()).flat_map(|block| &block.requests);
-    let load_rate: u32 = (requests.map(|request| request.as_bytes().len() as u32)).sum();
+    let requests = cluster
+        .chain
+        .blocks
+        .iter()
+        .flat_map(|block| &block.requests);
+    let load_rate: u32 = requests
+        .map(|request| request.as_bytes().len() as u32)
+        .sum();
     let broadcast_rate = if has_broadcasts { load_rate } else { 0 };
     cluster.replicas[1].downlink_bytes_per_second = Some(2 * load_rate - broadcast_rate);
     restart_with_empty_disk(&mut cluster, 1);

@@ -58,7 +58,9 @@ pub fn get_segment_path(directory: &Path, file_index: u32) -> PathBuf {
 /// Returns whether a WAL creates files with `name`.
 pub fn is_wal_file(name: &str) -> bool {
     name.trim_end_matches(".tmp") == MANIFEST_NAME
-        || (name.strip_prefix(SEGMENT_PREFIX)).is_some_and(|digits| digits.parse::<u32>().is_ok())
+        || name
+            .strip_prefix(SEGMENT_PREFIX)
+            .is_some_and(|digits| digits.parse::<u32>().is_ok())
 }
 
 /// Durably removes the manifest, after which the WAL in `directory` opens as missing.

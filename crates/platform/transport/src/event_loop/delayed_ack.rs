@@ -22,7 +22,10 @@ impl DelayedAck {
     /// Must precede each read of `stream`, which would otherwise send the acknowledgement. A quiet
     /// connection is left alone: a delay would save no packet and only inflate its round-trip estimate.
     pub fn prepare_read(&mut self, stream: &TcpStream, now: Instant) -> io::Result<()> {
-        let is_busy = (self.last_read_at.replace(now)).is_some_and(|time| now < time + ACK_TIMEOUT);
+        let is_busy = self
+            .last_read_at
+            .replace(now)
+            .is_some_and(|time| now < time + ACK_TIMEOUT);
         match std::mem::replace(&mut self.is_enabled, is_busy) {
             false if is_busy => clear_quick_ack(stream),
             _ => Ok(()),

@@ -106,7 +106,9 @@ impl ChaosCluster {
             }
             (Action::SetClockOffset(offset_s), _) => {
                 if *offset_s > 0 {
-                    (self.observations.clock_advanced_at).get_or_insert_with(Instant::now);
+                    self.observations
+                        .clock_advanced_at
+                        .get_or_insert_with(Instant::now);
                 }
                 self.change_settings(index, |settings| settings.clock_offset_s = *offset_s)?;
             }

@@ -66,7 +66,10 @@ fn poll_statuses(
 ) {
     let queried_at = Instant::now();
     // An empty address fails at once, whereas a paused replica would delay every other answer.
-    let addresses: Vec<_> = (subscriptions.lock().iter().zip(&config.replicas))
+    let addresses: Vec<_> = subscriptions
+        .lock()
+        .iter()
+        .zip(&config.replicas)
         .map(|(subscription, replica)| subscription.valid_since.map_or("", |_| &replica.address))
         .collect();
     match query_statuses(genesis, committee, addresses, key, QUERY_TIMEOUT) {

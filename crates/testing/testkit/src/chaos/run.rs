@@ -39,7 +39,10 @@ pub struct ChaosSetup {
 impl ChaosSetup {
     /// Returns the file in which the load records its calls.
     pub(super) fn get_history_path(&self) -> PathBuf {
-        (self.load.history.clone()).unwrap_or_else(|| self.directory.get_root().join("history.csv"))
+        self.load
+            .history
+            .clone()
+            .unwrap_or_else(|| self.directory.get_root().join("history.csv"))
     }
 }
 

@@ -31,7 +31,8 @@ impl ChaosCluster {
                 if step != "apply" {
                     command.arg("--output").arg(get_output_path(index));
                 }
-                let output = (command.output())
+                let output = command
+                    .output()
                     .with_context(|| format!("cannot run {}", program.display()))?;
                 ensure!(
                     output.status.success(),

@@ -113,7 +113,9 @@ pub(super) fn list_required_periods(
     outages_us: &[Range<u64>],
 ) -> impl Iterator<Item = Range<u64>> {
     let mut start_us = range_us.start;
-    (outages_us.iter().cloned())
+    outages_us
+        .iter()
+        .cloned()
         .chain(once(range_us.end..u64::MAX))
         .filter_map(move |outage_us| {
             let period_us = start_us..outage_us.start.min(range_us.end);

@@ -54,7 +54,9 @@ pub(super) fn check_throughput(
         let first_end_us = required_us.start.saturating_add(min_length_us);
         for end_us in (first_end_us..=required_us.end).step_by(STEP_US as usize) {
             let starts_us = [worst_start_us, end_us - min_length_us];
-            let period_us = (starts_us.into_iter().map(|start_us| start_us..end_us))
+            let period_us = starts_us
+                .into_iter()
+                .map(|start_us| start_us..end_us)
                 .max_by_key(count_missing)
                 .expect("starts_us is not empty");
             worst_start_us = period_us.start;

@@ -85,7 +85,8 @@ fn list_used_chunks(region: Range<u64>) -> io::Result<Vec<u64>> {
     let offset = region.start / page_size as u64 * size_of::<u64>() as u64;
     File::open("/proc/self/pagemap")?.read_exact_at(entries.as_mut_bytes(), offset)?;
     let chunks = entries.chunks(SCAN_SIZE / page_size);
-    Ok((chunks.zip(region.step_by(SCAN_SIZE)))
+    Ok(chunks
+        .zip(region.step_by(SCAN_SIZE))
         .filter(|(entries, _)| entries.iter().any(|entry| entry & PRESENT_OR_SWAPPED != 0))
         .map(|(_, address)| address)
         .collect())

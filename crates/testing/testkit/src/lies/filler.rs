@@ -24,7 +24,9 @@ pub(super) struct RelayedRequests(VecDeque<Request>);
 
 impl RelayedRequests {
     pub(super) fn record_requests(&mut self, requests: &[Request]) {
-        let direct = (requests.iter()).filter(|request| request.get_header().route.is_direct());
+        let direct = requests
+            .iter()
+            .filter(|request| request.get_header().route.is_direct());
         self.0.extend(direct.cloned());
         self.0
             .drain(..self.0.len().saturating_sub(MAX_RELAYED_COUNT));

@@ -64,7 +64,9 @@ pub fn hide_own_signatures(message: &mut PeerMessage, index: ReplicaIndex) {
     };
     let commit = &mut certificates.commit;
     commit.take_if(|commit| commit.list_votes().any(|vote| vote.signer == index));
-    (certificates.fast).take_if(|fast| fast.list_votes().any(|vote| vote.signer == index));
+    certificates
+        .fast
+        .take_if(|fast| fast.list_votes().any(|vote| vote.signer == index));
 }
 
 /// Returns the height of the block that `message` proposes, prepares or casts a fast vote for.

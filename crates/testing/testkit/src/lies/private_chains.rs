@@ -61,7 +61,9 @@ impl Liar {
                 self.extend_private_chain(receiver, chain, &mut messages);
             }
         }
-        (self.private_chains.0).extend(chain.map(|chain| (receiver, chain)));
+        self.private_chains
+            .0
+            .extend(chain.map(|chain| (receiver, chain)));
         messages
     }
 
@@ -85,7 +87,9 @@ impl Liar {
             messages.push((Duration::ZERO, PeerMessage::Requests(vec![request])));
         }
         (chain.last_block, chain.block_count) = (Block::new(header), chain.block_count + 1);
-        let vote = (self.signer).sign_statement(Prepare(chain.last_block.get_ref()));
+        let vote = self
+            .signer
+            .sign_statement(Prepare(chain.last_block.get_ref()));
         let proposal = PeerMessage::Proposal(Box::new(Proposal {
             block: chain.last_block.clone(),
             view_proof: None,

@@ -29,7 +29,8 @@ impl Provocation {
     }
 
     fn has_recovered(&self) -> bool {
-        (self.suspected_at_us).is_some_and(|at_us| self.time_us >= at_us + RECOVERY_TIME_US)
+        self.suspected_at_us
+            .is_some_and(|at_us| self.time_us >= at_us + RECOVERY_TIME_US)
     }
 
     pub(super) fn rewrite_message(

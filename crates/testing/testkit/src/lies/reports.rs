@@ -92,7 +92,8 @@ impl ReportSelection {
         let own_report = signer.sign_empty_report(view, Certificate::for_genesis(committee));
         self.record_report(signer.index, &own_report);
         let mut messages = Vec::from_iter(
-            (self.latest_reports.values())
+            self.latest_reports
+                .values()
                 .filter(|message| message.chain_report.report.statement.view == view),
         );
         messages.sort_by_key(|message| {
@@ -144,7 +145,8 @@ impl Liar {
         match (message, &selection.start) {
             (PeerMessage::Report(report), _) => self.signer.understate_report(*report),
             (message, Some(start)) => {
-                let parent = (start.derive_blocks(&self.signer.committee))
+                let parent = start
+                    .derive_blocks(&self.signer.committee)
                     .map_or(start.high_certificate.statement.0, |blocks| blocks.parent);
                 self.fork_message(ForkKind::ChildOf(parent), message)
             }

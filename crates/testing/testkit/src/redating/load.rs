@@ -84,8 +84,10 @@ impl RedatingLoad {
         cluster.wait_until(Duration::MAX, |_| {
             self.thread.is_finished() && transfer_load.is_finished()
         })?;
-        let rows =
-            (self.thread.join()).unwrap_or_else(|payload| std::panic::resume_unwind(payload))?;
+        let rows = self
+            .thread
+            .join()
+            .unwrap_or_else(|payload| std::panic::resume_unwind(payload))?;
         Ok(OpenOptions::new()
             .append(true)
             .open(history_path)?

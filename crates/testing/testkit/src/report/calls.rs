@@ -163,7 +163,8 @@ fn find_longest_stall(waits: &mut [Wait], times_us: &Range<u64>) -> u64 {
 }
 
 fn find_drain_time(waits: &[Wait], times_us: &Range<u64>) -> u64 {
-    let slow_waits = (waits.iter())
+    let slow_waits = waits
+        .iter()
         .filter(|wait| wait.end_us.min(times_us.end) - wait.start_us > MAX_DRAINED_LATENCY_US);
     match slow_waits.map(|wait| wait.end_us).max() {
         Some(end_us) if end_us > times_us.end => u64::MAX,
@@ -188,7 +189,9 @@ fn compute_fair_limit(counts: &[CallCounts], answered_count: usize) -> f64 {
 
 /// Returns the lowest ratio of a bank's answered calls to its offered ones, up to `max_call_count`.
 fn find_lowest_share(counts: &[CallCounts], max_call_count: f64) -> f64 {
-    let busy_banks = (counts.iter()).filter(|counts| counts.offered >= MIN_SHARE_CALL_COUNT);
+    let busy_banks = counts
+        .iter()
+        .filter(|counts| counts.offered >= MIN_SHARE_CALL_COUNT);
     let shares = busy_banks
         .map(|counts| counts.answered as f64 / max_call_count.clamp(1.0, counts.offered as f64));
     shares.fold(1.0, f64::min)

@@ -162,7 +162,9 @@ fn compute_copy_ratio(
     let find_index = |time_us| samples.iter().rposition(|sample| sample.time_us <= time_us);
     let samples = samples.get(find_index(times_us.start)?..=find_index(times_us.end)?)?;
     let (first, last) = (samples.first()?, samples.last()?);
-    let answer_count = (banks.iter().flatten())
+    let answer_count = banks
+        .iter()
+        .flatten()
         .filter(|wait| wait.is_answered && (first.time_us..last.time_us).contains(&wait.end_us))
         .count();
     (answer_count > 0 && samples.is_sorted_by_key(|sample| sample.operation_count))

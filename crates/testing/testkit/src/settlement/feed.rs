@@ -41,7 +41,9 @@ impl ReceivedFeed {
                 }
                 page => page?,
             };
-            let kinds = (page.entries.iterate_records())
+            let kinds = page
+                .entries
+                .iterate_records()
                 .filter_map(|(_, record)| classify_event(&record.event));
             progress.event_kinds.lock().extend(kinds);
             pages.push(page);
@@ -63,7 +65,9 @@ impl ReceivedFeed {
 pub fn merge_feeds(feeds: &[ReceivedFeed]) -> Result<Records<'_>> {
     let records = Records::from_iter(feeds.iter().flat_map(ReceivedFeed::iterate_records));
     for feed in feeds {
-        let expected = (records.clone().into_iter())
+        let expected = records
+            .clone()
+            .into_iter()
             .filter(|(_, record)| record.list_parties().any(|id| id == feed.bank_id));
         require_equal_items(
             &format!("the feed of bank {}", feed.bank_id),
@@ -100,7 +104,7 @@ fn check_writes(records: &Records<'_>, calls: &[AnsweredCall]) -> Result<()> {
 fn check_movements(records: &Records<'_>, model: &Model) -> Result<()> {
     for (_, account) in model.iterate_accounts() {
         let id = account.account_id;
-        let actual = (records.values()).filter_map(|record| {
+        let actual = records.values().filter_map(|record| {
             Some((record.timestamp, record.get_movement()?.get_change(id)?.0))
         });
         let expected = model.get_movements().get(&id).into_iter().flatten();

@@ -112,7 +112,9 @@ impl SettlementLoad {
         replay_calls(&mut model, &calls)?;
         let records = merge_feeds(&feeds)?;
         check_records(&records, &calls, &model)?;
-        (statements.iter()).try_for_each(|statement| statement.check_against(&records))?;
+        statements
+            .iter()
+            .try_for_each(|statement| statement.check_against(&records))?;
         append_to_history(cluster, transfer_load, &calls)?;
         Ok(SettlementReport {
             call_count: calls.len(),

@@ -33,7 +33,7 @@ pub fn replay_calls(model: &mut Model, calls: &[AnsweredCall]) -> Result<()> {
     for (call, outcome) in observations {
         if call.get_recorded_write().is_some() && outcome.sequence > last_sequence {
             last_sequence = outcome.sequence;
-            let block_time = (block_times.get(&last_sequence)).with_context(|| {
+            let block_time = block_times.get(&last_sequence).with_context(|| {
                 format!("no look-up found the write at sequence {last_sequence}")
             })?;
             replay.apply_write((call, outcome), *block_time)?;
@@ -75,7 +75,8 @@ impl Replay<'_> {
                 .retain(|&entry| check_outcome(self.model, entry, entry.1.sequence).is_err());
             self.model.start_block(expiry_time);
         }
-        (self.pending.drain(..))
+        self.pending
+            .drain(..)
             .try_for_each(|entry| check_outcome(self.model, entry, entry.1.sequence))
     }
 }

@@ -148,11 +148,16 @@ impl Simulation {
         };
         let count_bytes = |replica| {
             list_machines(replica)
-                .map(|machine| (self.network).count_undelivered_bytes(node, machine, Channel::Bank))
+                .map(|machine| {
+                    self.network
+                        .count_undelivered_bytes(node, machine, Channel::Bank)
+                })
                 .sum()
         };
         let now = read_bank_clocks(self.now).monotonic;
-        let replicas = (self.banks[bank_index].session).discard_backlog(count_bytes, now);
+        let replicas = self.banks[bank_index]
+            .session
+            .discard_backlog(count_bytes, now);
         for machine in replicas.list_replicas().flat_map(list_machines) {
             self.network.reset_connections(node, machine);
         }

@@ -110,7 +110,7 @@ impl Coverage {
     pub(super) fn count_message(&mut self, message: &PeerMessage) {
         self.count_path(match message {
             PeerMessage::Proposal(proposal)
-                if (proposal.view_start.iter()).any(|start| {
+                if proposal.view_start.iter().any(|start| {
                     let highest = start.high_certificate.statement.0;
                     start
                         .reports

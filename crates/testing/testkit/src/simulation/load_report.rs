@@ -112,7 +112,10 @@ impl Simulation {
         let refused_count = refusals
             .filter(|refusal| times_us.contains(&refusal.start_us))
             .count();
-        let banks = (self.banks.iter()).map(|bank| list_waits(bank).chain(list_refusals(bank)));
+        let banks = self
+            .banks
+            .iter()
+            .map(|bank| list_waits(bank).chain(list_refusals(bank)));
         let (early_count, failed_count) = self.count_failures(&times_us);
         let distinct_count = end.distinct_transfer_count - start.distinct_transfer_count;
         let copy_count = end.ordered_transfer_count - start.ordered_transfer_count - distinct_count;

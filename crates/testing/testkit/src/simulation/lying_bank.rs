@@ -123,7 +123,9 @@ impl LyingBank {
                 Route::build_direct([], self.replica_count),
             ]),
             nonce: random.draw_seed(),
-            expires_at: (read_bank_clocks(now).wall).saturating_add(self.max_request_lifetime / 2),
+            expires_at: read_bank_clocks(now)
+                .wall
+                .saturating_add(self.max_request_lifetime / 2),
             operation_count: 1,
         }
     }

@@ -260,7 +260,9 @@ impl Simulation {
                 self.requested_view_ends.insert(view);
             }
             if let PeerMessage::Heartbeat(heartbeat) = &message
-                && (heartbeat.complaint).is_some_and(|complaint| complaint < Complaint::Faulty)
+                && heartbeat
+                    .complaint
+                    .is_some_and(|complaint| complaint < Complaint::Faulty)
                 && !self.machines[machine].is_byzantine
             {
                 self.slow_leader_views.insert(heartbeat.view);
@@ -300,7 +302,8 @@ impl Simulation {
         let frame_size = borsh::object_length(&message).expect("counting bytes cannot fail");
         if frame_size > MAX_PEER_MESSAGE_BYTES && !self.machines[machine].is_byzantine {
             let message = format!("sends frame_size={frame_size}, which its peer refuses");
-            (self.invariants).add_violation(ViolationKind::OversizedMessage, machine, message);
+            self.invariants
+                .add_violation(ViolationKind::OversizedMessage, machine, message);
         }
         // The only message that its encoding changes.
         let frame = Frame::Peer(match message {

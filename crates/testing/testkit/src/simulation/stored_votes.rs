@@ -22,14 +22,16 @@ impl Simulation {
         let key = self.keys.consensus_keys[usize::from(index)].clone();
         let mut signer = Signer::new(index, committee, key, log.record);
         signer.complete_handshake(View(0));
-        (signer.vote_prepare(&blocks, Anchor::LastVote))
+        signer
+            .vote_prepare(&blocks, Anchor::LastVote)
             .and_then(|_| signer.vote_fast(&blocks, blocks.len(), Some(&leader_vote)))
             .expect("chain extends the last vote and the high certificate");
         let entry = LogEntry {
             blocks: chain,
             ..log.entry
         };
-        (signer.take_pending_record())
+        signer
+            .take_pending_record()
             .persist_and_sign(wal.build_append(&entry))
             .expect("the disk has no faults");
     }

@@ -58,7 +58,9 @@ impl Simulation {
             certificates,
             ..LogEntry::default()
         };
-        (wal.build_append(&entry).append_and_sync(&log.record)).expect("the disk has no faults");
+        wal.build_append(&entry)
+            .append_and_sync(&log.record)
+            .expect("the disk has no faults");
     }
 
     /// Opens the WAL and the key of the stopped replica on `machine`.

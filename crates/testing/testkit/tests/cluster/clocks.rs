@@ -223,7 +223,9 @@ fn settle_later_parts_of_a_document_before_a_postponed_payment() {
             let cache = DirectoryCache::default();
             Ok(process_document(indexed_client, &cache, &document, |_| {}).await?)
         })?;
-        let refusals = (statuses.iter().enumerate())
+        let refusals = statuses
+            .iter()
+            .enumerate()
             .filter_map(|(index, status)| Some((index, status.reason_code?)));
         assert_eq!(Vec::from_iter(refusals), [(0, "TM01")]);
         Ok(())

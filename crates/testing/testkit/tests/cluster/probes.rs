@@ -107,7 +107,9 @@ fn hold_syncs(cluster: &mut ChaosCluster, indexes: &[usize], pattern: &str) -> R
         .map(|&index| cluster.read_log(index).len())
         .collect();
     cluster.inject_steps(&[&format!("hold_sync {pattern}")], indexes)?;
-    (indexes.iter().zip(offsets))
+    indexes
+        .iter()
+        .zip(offsets)
         .try_for_each(|(&index, offset)| cluster.wait_for_log(index, offset, FAULT_LOG_PREFIX))
 }
 

@@ -310,7 +310,10 @@ impl Cluster {
 
     /// Returns the wall clock of a replica without a lag.
     pub fn read_wall_clock(&self) -> Timestamp {
-        (self.simulation.get_genesis().timestamp).saturating_add(self.wall_offset + self.time)
+        self.simulation
+            .get_genesis()
+            .timestamp
+            .saturating_add(self.wall_offset + self.time)
     }
 
     fn apply_faults(&mut self) {
@@ -320,7 +323,7 @@ impl Cluster {
             let offset_us = self.wall_offset.as_micros() as i64 - lag.as_micros() as i64;
             self.simulation.set_clock_offset(index, offset_us);
             let bandwidth = (byte_ns > 0).then(|| 8_000.0 / byte_ns as f64);
-            (self.simulation)
+            self.simulation
                 .set_bandwidth(index, self.link_megabits_per_second[index].or(bandwidth));
         }
         let (withholders, skippers) = (

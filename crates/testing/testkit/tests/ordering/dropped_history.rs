@@ -49,7 +49,9 @@ fn derive_lossy_plan(
         dropped_height.0 > plan.last_block.height.0 + 400,
         "{plan:?}"
     );
-    (cluster.simulation).forget_blocks_above(plan.last_block.height);
+    cluster
+        .simulation
+        .forget_blocks_above(plan.last_block.height);
     plan
 }
 
@@ -192,7 +194,9 @@ fn become_ready_after_a_reset_that_dropped_the_checkpoint_of_the_handshake() {
     });
     let reports = Vec::from_iter((1..7).map(|index| cluster.simulation.create_reset_report(index)));
     let plan = cluster.derive_plan(&reports, None).unwrap();
-    (cluster.simulation).forget_blocks_above(plan.last_block.height);
+    cluster
+        .simulation
+        .forget_blocks_above(plan.last_block.height);
     complete_reset(&mut cluster, &plan, &ALL[1..]);
     cluster.set_link_filter(|_, _, _| Some(Duration::ZERO));
     cluster.run_for(3 * SECOND);

@@ -127,7 +127,8 @@ impl FastCommit {
 
     fn understate_reports(&mut self, distances: &[usize]) {
         for &distance in distances {
-            (self.cluster.simulation)
+            self.cluster
+                .simulation
                 .set_lie(self.replicas[distance], Some(Lie::UnderstateReports));
         }
     }
@@ -139,7 +140,10 @@ impl FastCommit {
         let (leader, receiver) = (self.replicas[OLD_LEADER], self.replicas[NON_VOTER]);
         for block in &chain {
             self.cluster.simulation.record_block(block);
-            let vote = (self.cluster.simulation).sign_statement(leader, Prepare(block.get_ref()));
+            let vote = self
+                .cluster
+                .simulation
+                .sign_statement(leader, Prepare(block.get_ref()));
             for message in [
                 build_proposal((**block).clone()),
                 PeerMessage::Prepare(vote),

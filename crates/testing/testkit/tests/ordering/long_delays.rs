@@ -24,7 +24,7 @@ pub fn start_cluster(round_trip_ms: u64) -> Cluster {
 }
 
 fn set_sync_time(cluster: &mut Cluster, replica: usize, sync_time_ms: u64) {
-    (cluster.simulation).change_hardware(replica, |hardware| {
+    cluster.simulation.change_hardware(replica, |hardware| {
         hardware.sync_time = Duration::from_millis(sync_time_ms)
     });
 }
@@ -113,7 +113,7 @@ fn resume_within_5_s_after_handovers_and_two_leaders_that_commit_nothing() {
     let [first, second, observer] = [3, 4, 6].map(|distance| get_follower(&cluster, distance));
     for _ in 0..3 {
         let (view, leader) = (cluster.get_view(), cluster.get_leader());
-        let handover = (cluster.simulation).sign_statement(leader, Suspect(view));
+        let handover = cluster.simulation.sign_statement(leader, Suspect(view));
         for receiver in ALL {
             deliver_message(
                 &mut cluster,
@@ -207,7 +207,9 @@ fn measure_withheld_votes(sync_time_ms: u64, duration: Duration) -> (Duration, u
     let mut cluster = start_cluster(10);
     let view = cluster.get_view();
     let followers = [2, 3, 4, 5].map(|distance| get_follower(&cluster, distance));
-    (followers[2..].iter()).for_each(|&index| set_sync_time(&mut cluster, index, sync_time_ms));
+    followers[2..]
+        .iter()
+        .for_each(|&index| set_sync_time(&mut cluster, index, sync_time_ms));
     cluster.run_for(2 * SECOND);
     assert_eq!(cluster.get_view(), view);
     cluster.set_link_filter(move |sender, _, message| {
@@ -246,9 +248,13 @@ fn keep_the_leader_while_wrong_clocks_make_the_quorum_need_slow_disks() {
     let mut cluster = start_cluster(10);
     let (view, leader) = (cluster.get_view(), cluster.get_leader());
     let followers = [2, 3, 4, 5].map(|distance| get_follower(&cluster, distance));
-    (followers[2..].iter()).for_each(|&index| set_sync_time(&mut cluster, index, 380));
+    followers[2..]
+        .iter()
+        .for_each(|&index| set_sync_time(&mut cluster, index, 380));
     cluster.run_for(2 * SECOND);
-    (followers[..2].iter()).for_each(|&index| cluster.clock_lags[index] = 60 * SECOND);
+    followers[..2]
+        .iter()
+        .for_each(|&index| cluster.clock_lags[index] = 60 * SECOND);
     let gap = measure_commit_gap(&mut cluster, leader, 15 * SECOND);
     assert_eq!(cluster.get_view(), view, "gap={gap:?}");
 }

@@ -105,7 +105,9 @@ impl Trial {
         for index in 0..self.scenario.block_count {
             for (chain, &distance) in chains.iter().zip(holders) {
                 let (block, cluster) = (&chain[index].block, &mut self.cluster);
-                let vote = (cluster.simulation).sign_statement(leader, Prepare(block.get_ref()));
+                let vote = cluster
+                    .simulation
+                    .sign_statement(leader, Prepare(block.get_ref()));
                 for message in [
                     build_proposal((**block).clone()),
                     PeerMessage::Prepare(vote),
@@ -120,12 +122,18 @@ impl Trial {
     /// Stops all replicas, stores a fast vote for every block of each chain, and starts the followers.
     /// Format version 2 allowed such votes.
     fn restart_with_stored_chains(&mut self) {
-        (self.replicas.iter()).for_each(|&index| self.cluster.cut_power(index));
+        self.replicas
+            .iter()
+            .for_each(|&index| self.cluster.cut_power(index));
         for &distance in self.scenario.chain_holders {
             let chain = self.build_chain(distance);
-            (self.cluster.simulation).store_fast_votes(self.replicas[distance], chain);
+            self.cluster
+                .simulation
+                .store_fast_votes(self.replicas[distance], chain);
         }
-        (self.replicas[1..].iter()).for_each(|&index| self.cluster.start_replica(index));
+        self.replicas[1..]
+            .iter()
+            .for_each(|&index| self.cluster.start_replica(index));
     }
 
     /// Stops the leader, and asserts that a block commits within `limit`.
@@ -138,7 +146,9 @@ impl Trial {
         cluster.uplink_byte_time = scenario.byte_time;
         let (stopped_at, first_view) = (cluster.time, cluster.get_view());
         let has_committed = |cluster: &Cluster| {
-            (cluster.list_running().into_iter())
+            cluster
+                .list_running()
+                .into_iter()
                 .any(|index| cluster.get_status(index).height > self.parent.height)
         };
         while !has_committed(cluster) && cluster.time < stopped_at + limit {
@@ -237,7 +247,9 @@ fn resume_with_five_replicas_from_stored_chains_above_the_limit() {
             ..BASE
         });
         trial.restart_with_stored_chains();
-        (trial.cluster).set_link_filter(move |_, _, _| Some(Duration::from_millis(delay_ms)));
+        trial
+            .cluster
+            .set_link_filter(move |_, _, _| Some(Duration::from_millis(delay_ms)));
         trial.assert_commits_resume(5 * SECOND);
     }
 }
@@ -282,7 +294,9 @@ fn start_view_without_reports_that_exceed_the_fast_chain_limit() {
             PeerMessage::Report(report.into()),
         );
     }
-    let handover = (cluster.simulation).sign_statement(faulty[0], Suspect(trial.parent.view));
+    let handover = cluster
+        .simulation
+        .sign_statement(faulty[0], Suspect(trial.parent.view));
     for &receiver in &trial.replicas {
         deliver_message(cluster, faulty[0], receiver, PeerMessage::Suspect(handover));
     }
@@ -290,7 +304,10 @@ fn start_view_without_reports_that_exceed_the_fast_chain_limit() {
     for _ in 0..300 {
         cluster.run_for(Duration::from_millis(1));
         for (sender, digest) in fetches.take() {
-            let full = (chain.iter().find(|full| full.block.get_digest() == digest)).unwrap();
+            let full = chain
+                .iter()
+                .find(|full| full.block.get_digest() == digest)
+                .unwrap();
             let (block, requests) = (full.block.clone(), full.requests.to_vec());
             let message = PeerMessage::ReportedBlock { block, requests };
             deliver_message(cluster, sender, new_leader, message);

@@ -102,7 +102,9 @@ fn serve_fetched_bodies(
             message: PeerMessage::Bodies { requests, .. },
             ..
         } => recorder[1].update(|count| {
-            (requests.iter()).fold(count, |count, request| count + request.as_bytes().len())
+            requests
+                .iter()
+                .fold(count, |count, request| count + request.as_bytes().len())
         }),
         _ => {}
     }));

@@ -63,7 +63,10 @@ fn is_ready(cluster: &Cluster) -> bool {
 }
 
 fn has_alarm(cluster: &Cluster) -> bool {
-    (cluster.get_status(SLOW_INDEX).alarms).contains_key(ALARM_KIND)
+    cluster
+        .get_status(SLOW_INDEX)
+        .alarms
+        .contains_key(ALARM_KIND)
 }
 
 /// Returns the count of the state transfers that start from now on.
@@ -261,7 +264,10 @@ fn raise_no_clock_alarm_for_heartbeats_that_are_6_s_late() {
     });
     cluster.run_for(8 * SECOND);
     assert!(
-        !(cluster.get_status(SLOW_INDEX).alarms).contains_key("clock_offset"),
+        !cluster
+            .get_status(SLOW_INDEX)
+            .alarms
+            .contains_key("clock_offset"),
         "`clock_offset` is raised although all clocks agree"
     );
 }
@@ -285,7 +291,10 @@ fn raise_the_clock_alarm_for_a_wrong_clock_whether_or_not_heartbeats_are_late() 
         }
         cluster.run_for(8 * SECOND);
         assert!(
-            (cluster.get_status(SLOW_INDEX).alarms).contains_key("clock_offset"),
+            cluster
+                .get_status(SLOW_INDEX)
+                .alarms
+                .contains_key("clock_offset"),
             "`clock_offset` is not raised with delay_s={delay_s}, offset_ms={offset_ms}"
         );
     }

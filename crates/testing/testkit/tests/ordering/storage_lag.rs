@@ -9,7 +9,10 @@ use crate::{Duration, SECOND};
 const REPLICA_INDEX: usize = 6;
 
 fn has_alarm(cluster: &Cluster, index: usize) -> bool {
-    (cluster.get_status(index).alarms).contains_key("checkpoint_not_stored")
+    cluster
+        .get_status(index)
+        .alarms
+        .contains_key("checkpoint_not_stored")
 }
 
 #[test]

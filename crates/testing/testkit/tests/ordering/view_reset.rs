@@ -284,7 +284,9 @@ fn claim_no_losslessness_without_the_highest_certified_block() {
     // The commit certificate is built at the next heartbeat, so only prepare certificates exist.
     let mut reports = lose_disks(&mut cluster, 3);
     for report in &mut reports {
-        (report.blocks).retain(|full| full.block.request_digests != [digest]);
+        report
+            .blocks
+            .retain(|full| full.block.request_digests != [digest]);
     }
     let plan = cluster.derive_plan(&reports, None).unwrap();
     assert_eq!((plan.dropped_height, plan.is_lossless), (None, false));

@@ -48,7 +48,7 @@ fn keep_requests_whose_stored_signatures_are_invalid() {
     cluster.crash_replica(absent, Crash::Kill);
     cluster.run_for(SECOND / 2);
     let is_direct = |request: &Request| request.get_header().route.is_direct();
-    let relay_count = (messages.borrow().iter())
+    let relay_count = messages.borrow().iter()
         .filter(|(_, _, message)| matches!(message, PeerMessage::InlineRequests(inline) if inline.requests.iter().any(is_direct)))
         .count();
     assert!(relay_count > 100 && cluster.count_answered_calls() > answered_count + 100);

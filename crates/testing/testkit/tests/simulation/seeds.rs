@@ -48,8 +48,10 @@ fn keep_safety_and_resume_within_15_s_with_default_limits() {
     };
     let pool = ThreadPoolBuilder::new().num_threads(DEFAULT_LIMITS_THREAD_COUNT);
     let seeds = (0..DEFAULT_LIMITS_SEED_COUNT).into_par_iter();
-    let failures: Vec<_> =
-        (pool.build().unwrap()).install(|| seeds.filter_map(check_seed).collect());
+    let failures: Vec<_> = pool
+        .build()
+        .unwrap()
+        .install(|| seeds.filter_map(check_seed).collect());
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 

@@ -65,7 +65,9 @@ fn export_segments(
     let state = files.read_archive_state()?;
     let expired_count = state.count_expired_segments();
     let inventory = update_inventory(files, expired_count)?;
-    let store_error = (arguments.prune_above).and_then(|_| identity.verify_store(store).err());
+    let store_error = arguments
+        .prune_above
+        .and_then(|_| identity.verify_store(store).err());
     if store_error.is_none() {
         claim_store(store, files)?;
     }
@@ -95,7 +97,9 @@ fn export_segments(
     let mean_segment_bytes = summary.history_bytes.div_ceil(summary.record_count.max(1))
         * files.genesis.parameters.segment_record_count;
     // Without a recorded id, only the oldest pruned segment tells the store from a later stand-in.
-    let has_first_pruned = (pruned.first()).is_none_or(|range| versions.contains_key(&range.start));
+    let has_first_pruned = pruned
+        .first()
+        .is_none_or(|range| versions.contains_key(&range.start));
     if !identity.is_recorded() && has_first_pruned {
         identity.record_store(store)?;
     }
@@ -179,8 +183,11 @@ impl Export<'_> {
     /// Gives the store an intact and durable copy of its own of segment `number`. Returns false, and
     /// reports the segment, if there is no source or the copy fails.
     fn copy_segment(&mut self, number: u64) -> Result<bool> {
-        self.try_copy_segment(number)
-            .or_else(|error| (self.summary.record_error(number, error, self.store)).map(|()| false))
+        self.try_copy_segment(number).or_else(|error| {
+            self.summary
+                .record_error(number, error, self.store)
+                .map(|()| false)
+        })
     }
 
     fn try_copy_segment(&mut self, number: u64) -> Result<bool> {

@@ -192,8 +192,10 @@ fn run_fetch(arguments: &FetchArguments, output: &Output) -> Result<()> {
     let state = files.read_archive_state()?;
     let numbers = arguments.from_segment..state.count_expired_segments();
     let config = ReplicaConfig::read_file(&arguments.config)?;
-    let low_disk_bytes =
-        (config.state.low_disk_bytes).unwrap_or(StateConfig::DEFAULT_LOW_DISK_BYTES);
+    let low_disk_bytes = config
+        .state
+        .low_disk_bytes
+        .unwrap_or(StateConfig::DEFAULT_LOW_DISK_BYTES);
     let Some(options) = &arguments.store else {
         let mut peers = PeerSources::connect_peers(&config, &files.genesis, &files.committee)?;
         let summary = fetch_segments(&files, numbers, low_disk_bytes, None, |number| {

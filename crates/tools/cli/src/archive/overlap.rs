@@ -17,11 +17,14 @@ pub fn get_file_id(metadata: &Metadata) -> (u64, u64) {
 
 /// Fails if the directory `path` can be reached from `data_directory`.
 pub fn ensure_outside(path: &Path, data_directory: &Path) -> Result<()> {
-    let metadata = (path.metadata()).with_context(|| format!("cannot open {}", path.display()))?;
+    let metadata = path
+        .metadata()
+        .with_context(|| format!("cannot open {}", path.display()))?;
     let (mut visited_ids, mut unvisited_paths) = (HashSet::new(), vec![data_directory.to_owned()]);
     // An entry that cannot be read, such as `lost+found`, leads to no file of the replica.
     while let Some(directory) = unvisited_paths.pop() {
-        if (directory.metadata())
+        if directory
+            .metadata()
             .is_ok_and(|metadata| metadata.is_dir() && visited_ids.insert(get_file_id(&metadata)))
         {
             let entries = fs::read_dir(directory)

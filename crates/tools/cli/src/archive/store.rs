@@ -75,7 +75,9 @@ pub fn compute_version(metadata: &str) -> u64 {
 /// Returns the next `max_bytes` of the object `name`, or fewer at its end.
 pub fn read_prefix(reader: &mut dyn Read, name: &str, max_bytes: usize) -> Result<Vec<u8>> {
     let mut bytes = Vec::new();
-    (reader.take(max_bytes as u64).read_to_end(&mut bytes))
+    reader
+        .take(max_bytes as u64)
+        .read_to_end(&mut bytes)
         .with_context(|| format!("cannot read the object {name}"))?;
     Ok(bytes)
 }
@@ -181,7 +183,9 @@ impl Store for DirectoryStore {
     }
 
     fn sync_object(&self, name: &str) -> Result<()> {
-        (OsFileSystem.open_file(&self.0.join(name), OpenMode::Read)?).sync_data()?;
+        OsFileSystem
+            .open_file(&self.0.join(name), OpenMode::Read)?
+            .sync_data()?;
         Ok(OsFileSystem.sync_directory(&self.0)?)
     }
 
@@ -206,8 +210,9 @@ impl Store for DirectoryStore {
 
     fn is_link(&self, name: &str, local_path: &Path) -> Result<bool> {
         let path = self.0.join(name);
-        let stored =
-            (path.symlink_metadata()).with_context(|| format!("cannot read {}", path.display()))?;
+        let stored = path
+            .symlink_metadata()
+            .with_context(|| format!("cannot read {}", path.display()))?;
         let local = match local_path.metadata() {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(stored.is_symlink()),
             result => result.with_context(|| format!("cannot read {}", local_path.display()))?,

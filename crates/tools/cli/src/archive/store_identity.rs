@@ -72,7 +72,8 @@ impl StoreIdentity {
     /// Records the id of `store` for the location, after giving it one if it has none.
     pub fn record_store(&mut self, store: &dyn Store) -> Result<()> {
         let name = &self.object_name;
-        let stored_id = (store.open_object(name)?)
+        let stored_id = store
+            .open_object(name)?
             .map(|mut reader| read_prefix(&mut reader, name, MAX_ID_BYTES))
             .transpose()?
             .and_then(|bytes| String::from_utf8(bytes).ok())

@@ -23,7 +23,12 @@ impl VerifiedObjects {
     pub fn read_list(state_path: &Path, listed_versions: &BTreeMap<u64, u64>) -> Self {
         let path = state_path.join(FILE_NAME);
         let bytes = std::fs::read(&path).unwrap_or_default();
-        let versions = (bytes.as_chunks().0.as_chunks().0.iter())
+        let versions = bytes
+            .as_chunks()
+            .0
+            .as_chunks()
+            .0
+            .iter()
             .map(|entry: &[_; 2]| entry.map(u64::from_le_bytes).into())
             .filter(|(number, version)| listed_versions.get(number) == Some(version));
         Self {
@@ -46,7 +51,10 @@ impl VerifiedObjects {
     /// Writes the list if it has changed. A failure, as on a full disk, only causes more reads.
     pub fn write_list(&mut self) {
         if std::mem::take(&mut self.has_changed) {
-            let values = (self.versions.iter()).flat_map(|(&number, &version)| [number, version]);
+            let values = self
+                .versions
+                .iter()
+                .flat_map(|(&number, &version)| [number, version]);
             let bytes = Vec::from_iter(values.flat_map(u64::to_le_bytes));
             if let Err(error) = replace_file(&self.path, Access::Private, bytes) {
                 tracing::warn!(%error, path = %self.path.display(), "cannot record the verified objects");

@@ -48,7 +48,9 @@ async fn print_past_events(client: &Client, cursor: Option<u64>) -> Result<u64> 
         );
     }
     let mut reader = client.open_page_reader(None, record_indexes);
-    while let Some(page) = (reader.read_page().await)
+    while let Some(page) = reader
+        .read_page()
+        .await
         .with_context(|| format!("feed at cursor {}", reader.get_next_index()))?
     {
         print_page(&page)?;

@@ -191,6 +191,7 @@ fn read_hold_currency(
     let record_indexes = posting.record_index..posting.record_index + 3;
     let page = pollster::block_on(connection.client.read_page(None, record_indexes, 3))?;
     let mut records = page.entries.iterate_records();
-    (records.find_map(|(_, record)| Some(record.get_movement()?.currency)))
+    records
+        .find_map(|(_, record)| Some(record.get_movement()?.currency))
         .with_context(|| format!("no movement follows record_index {}", posting.record_index))
 }

@@ -59,7 +59,8 @@ pub async fn run_statement(arguments: &StatementArguments, output: &Output) -> R
     );
     let client = arguments.connection.open_connection()?.client;
     let spinner = start_spinner("Reading the statement");
-    let statement = (open_statement(&client, account_id, from, to).await)
+    let statement = open_statement(&client, account_id, from, to)
+        .await
         .with_context(|| format!("statement of account {account_id}"))?;
     let currency = statement.currency;
     let summary = json!({
@@ -131,8 +132,10 @@ async fn write_json(
     let fields = fields.strip_suffix('}').expect("the summary is an object");
     write!(destination, r#"{fields},"entries":["#)?;
     let mut separator = "";
-    while let Some(entries) =
-        (statement.read_entries().await).context("the statement is incomplete")?
+    while let Some(entries) = statement
+        .read_entries()
+        .await
+        .context("the statement is incomplete")?
     {
         for entry in entries {
             destination.write_all(std::mem::replace(&mut separator, ",").as_bytes())?;

@@ -74,7 +74,7 @@ impl WriteOptions {
             return error;
         };
         let WriteId { id, created_at } = write_id;
-        let answer = (self.connection.open_connection()).and_then(|connection| {
+        let answer = self.connection.open_connection().and_then(|connection| {
             connection.execute_with_index(Operation::GetTransfer { id, created_at })
         });
         match answer.map(|outcome| outcome.result) {
@@ -149,7 +149,9 @@ impl WriteReport {
         let sequence = self
             .sequence
             .map(|sequence| format!(", sequence {sequence}"));
-        let repeat_note = (self.repeat_of.as_ref())
+        let repeat_note = self
+            .repeat_of
+            .as_ref()
             .map(|time| format!("; a repeat of the write created at {time}, not executed again"));
         output.print_result(
             self,

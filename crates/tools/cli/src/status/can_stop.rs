@@ -90,17 +90,26 @@ fn compute_verdict(
     spare_count: usize,
 ) -> Verdict {
     let quorum_size = committee.get_quorum_size();
-    let others = (report.replicas.iter()).filter(|replica| replica.index != own_index);
+    let others = report
+        .replicas
+        .iter()
+        .filter(|replica| replica.index != own_index);
     let ready_replicas = Vec::from_iter(others.filter(|replica| replica.is_ready()));
     let healthy_count = find_largest_clique(&ready_replicas, quorum_size).unwrap_or(0);
     let required_count = quorum_size + spare_count;
     let endangered_segment = find_endangered_segment(committee, report, own_index, spare_count);
     let has_gap = |replica: &&ReplicaReport| {
-        (replica.archive.as_ref()).is_some_and(|archive| archive.missing_count > 0)
+        replica
+            .archive
+            .as_ref()
+            .is_some_and(|archive| archive.missing_count > 0)
     };
     Verdict {
         can_stop: healthy_count >= required_count && endangered_segment.is_none(),
-        incomplete_archives: (report.replicas.iter().filter(has_gap))
+        incomplete_archives: report
+            .replicas
+            .iter()
+            .filter(has_gap)
             .map(|replica| replica.index)
             .collect(),
         endangered_segment,
@@ -113,7 +122,9 @@ fn compute_verdict(
 /// other, unless that is below `min_size`.
 fn find_largest_clique(replicas: &[&ReplicaReport], min_size: usize) -> Option<usize> {
     let has_link = |from: &ReplicaReport, to: &ReplicaReport| {
-        (from.peers.iter()).any(|peer| peer.is_connected && usize::from(peer.index) == to.index)
+        from.peers
+            .iter()
+            .any(|peer| peer.is_connected && usize::from(peer.index) == to.index)
     };
     let is_connected = |first: &ReplicaReport, second: &ReplicaReport| {
         first.index == second.index || (has_link(first, second) && has_link(second, first))
@@ -129,7 +140,10 @@ fn find_largest_clique(replicas: &[&ReplicaReport], min_size: usize) -> Option<u
     if replicas.len() < min_size {
         return None;
     }
-    let (index, neighbors) = (replicas.iter().map(list_neighbors).enumerate())
+    let (index, neighbors) = replicas
+        .iter()
+        .map(list_neighbors)
+        .enumerate()
         .min_by_key(|(_, neighbors)| neighbors.len())?;
     if neighbors.len() == replicas.len() {
         return Some(replicas.len());
@@ -156,7 +170,10 @@ fn find_endangered_segment(
     };
     let own_replica = &report.replicas[own_index];
     let own_archive = own_replica.get_current_archive();
-    let others = (report.replicas.iter()).filter(|replica| replica.index != own_index);
+    let others = report
+        .replicas
+        .iter()
+        .filter(|replica| replica.index != own_index);
     let has_unlisted_peer = others.clone().any(is_unlisted);
     let archives = Vec::from_iter(others.filter_map(ReplicaReport::get_current_archive));
     let required_count = committee.get_fault_limit() + 1 + spare_count;
@@ -165,10 +182,14 @@ fn find_endangered_segment(
     // The holders change only at the bounds of a range.
     listings()
         .flat_map(|archive| {
-            let ranges = (archive.stored_segments.iter())
+            let ranges = archive
+                .stored_segments
+                .iter()
                 .chain(&archive.verified_segments)
                 .chain(&archive.missing_segments);
-            (ranges.flat_map(|range| [range.start, range.end])).chain([archive.segment_count])
+            ranges
+                .flat_map(|range| [range.start, range.end])
+                .chain([archive.segment_count])
         })
         .chain([0])
         .filter(|&number| number < expired_count)

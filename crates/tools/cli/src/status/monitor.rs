@@ -93,7 +93,7 @@ impl ClusterMonitor {
         )?;
         let statuses = Vec::from_iter(answers.iter().map(|answer| answer.as_ref().ok()));
         let leader_index = find_leader_index(&statuses, &self.committee);
-        let replicas = (answers.into_iter().zip(&self.addresses).enumerate()).map(
+        let replicas = answers.into_iter().zip(&self.addresses).enumerate().map(
             |(index, (answer, ReplicaAddress { address, .. }))| match answer {
                 Ok(status) => ReplicaReport {
                     is_leader: leader_index == Some(index),

@@ -56,7 +56,9 @@ pub(super) fn print_listing(content: &Content, output: &Output) -> Result<()> {
                 .iter()
                 .filter_map(list_payment)
                 .collect(),
-            status_requests: (document.transactions.iter())
+            status_requests: document
+                .transactions
+                .iter()
                 .filter(|transaction| transaction.get_payment().is_none())
                 .map(|transaction| transaction.id)
                 .collect(),

@@ -60,11 +60,11 @@ enum Content {
 
 /// Validates the whole file, then executes it in order and writes one result per transfer.
 pub fn run_submit(arguments: SubmitArguments, output: &Output) -> Result<()> {
-    let connection = (arguments
+    let connection = arguments
         .connection
         .as_ref()
-        .map(ConnectionOptions::open_connection))
-    .transpose()?;
+        .map(ConnectionOptions::open_connection)
+        .transpose()?;
     let time_zone = match &connection {
         Some(connection) => BusinessTimeZone::from_client(&connection.client)?,
         None => BusinessTimeZone::UTC,
@@ -116,9 +116,14 @@ fn read_content(arguments: &SubmitArguments, time_zone: &BusinessTimeZone) -> Re
     let progress = start_byte_progress("Validating", file.metadata()?.len());
     let mut decoder = decode_text(progress.wrap_read(file), arguments.format.encoding);
     let mut prefix = Vec::new();
-    (decoder.by_ref().take(READ_BUFFER_BYTES as u64)).read_to_end(&mut prefix)?;
+    decoder
+        .by_ref()
+        .take(READ_BUFFER_BYTES as u64)
+        .read_to_end(&mut prefix)?;
     // The header of a CSV file must be within the prefix.
-    let is_xml = (prefix.trim_ascii_start().first())
+    let is_xml = prefix
+        .trim_ascii_start()
+        .first()
         .map_or(prefix.len() == READ_BUFFER_BYTES, |&byte| byte == b'<');
     let text = BufReader::with_capacity(READ_BUFFER_BYTES, prefix.as_slice().chain(decoder));
     if is_xml {
@@ -145,7 +150,8 @@ async fn submit_csv(
     let name = arguments.file.display();
     let find_outcomes = async {
         file.prepare_rows(client.get_client()).await?;
-        (file.check_other_encodings(client, arguments.format.encoding)).await?;
+        file.check_other_encodings(client, arguments.format.encoding)
+            .await?;
         file.check_ignored_currencies(client).await?;
         file.check_simplified_ids(client).await?;
         match file.get_errors() {
@@ -154,7 +160,9 @@ async fn submit_csv(
         }
     };
     let outcomes = find_outcomes.await.with_context(|| {
-        let refusal = (file.get_errors()).map(|errors| format!("{name} was refused: {errors}\n"));
+        let refusal = file
+            .get_errors()
+            .map(|errors| format!("{name} was refused: {errors}\n"));
         UnknownOutcome(format!(
             "{}nothing was sent, and the outcome of any earlier submission is unknown",
             refusal.unwrap_or_default()

@@ -31,7 +31,7 @@ impl ResultFile {
             path.display()
         );
         let result_file = Self { path };
-        (result_file.create_temporary_file()).with_context(|| {
+        result_file.create_temporary_file().with_context(|| {
             format!(
                 "cannot create {}; choose another path with --results",
                 result_file.path.display()
@@ -90,8 +90,9 @@ fn choose_path(path: &Path, unknown_ids: &HashSet<String>, read: ResultReader) -
             has_results = true;
             loses_result |= is_known && unknown_ids.contains(id);
         };
-        let is_read =
-            (File::open(path).and_then(|file| read(&mut BufReader::new(file), &mut visit))).is_ok();
+        let is_read = File::open(path)
+            .and_then(|file| read(&mut BufReader::new(file), &mut visit))
+            .is_ok();
         // A file that cannot be read, as after a spreadsheet has saved it, may hold any result.
         let is_empty = path.metadata().map_or(true, |metadata| metadata.len() == 0);
         is_empty || (is_read && has_results && !loses_result)

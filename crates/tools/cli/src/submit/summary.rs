@@ -58,7 +58,7 @@ impl Summary {
         {
             self.unknown_count -= 1;
             self.refused_count += 1;
-            (self.first_refusal)
+            self.first_refusal
                 .get_or_insert_with(|| format!("transaction {number} was {}", status.description));
         }
         self

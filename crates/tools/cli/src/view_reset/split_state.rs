@@ -46,7 +46,8 @@ pub fn find_complete_state(
     let Some(part) = parts.iter().find(is_complete) else {
         return Ok(None);
     };
-    let state = (hex::decode(&part.state).ok())
+    let state = hex::decode(&part.state)
+        .ok()
         .and_then(|bytes| decode_value(&bytes).ok())
         .context("the state_part of an approval is malformed")?;
     open_state(&state, files).map(Some)
@@ -55,6 +56,7 @@ pub fn find_complete_state(
 fn open_state(state: &SplitState, files: &ReplicaFiles) -> Result<StoredState> {
     let file_system: Arc<dyn FileSystem> = Arc::new(OsFileSystem);
     let path = files.get_state_path();
-    (state.open_directory(&file_system, &files.genesis, &files.committee, &path))
+    state
+        .open_directory(&file_system, &files.genesis, &files.committee, &path)
         .context("the state_part of an approval does not match its certificate")
 }

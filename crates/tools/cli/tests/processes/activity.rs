@@ -199,7 +199,11 @@ fn answer_queries_while_another_client_resends_at_the_read_budget() {
         let wait_until_throttled = async || {
             let deadline = Instant::now() + TIMEOUT;
             let is_throttled = |answer| get_result_code(&answer) == Some(ResultCode::Throttled);
-            while !(resender.execute_submission(&writes, None).await.into_iter()).any(is_throttled)
+            while !resender
+                .execute_submission(&writes, None)
+                .await
+                .into_iter()
+                .any(is_throttled)
             {
                 assert!(Instant::now() < deadline, "no resend is throttled");
             }

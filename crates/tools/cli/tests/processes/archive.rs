@@ -212,17 +212,25 @@ fn fetch_from_peers_despite_damaged_and_stopped_ones() {
 fn fetch_an_expired_segment_that_is_incomplete_in_the_state_directory() {
     let (mut cluster, load) = start_expiring_cluster();
     load.stop_transfers();
-    let [state_path, archive_path] = ["state", "archive"]
-        .map(|name| (cluster.directory.get_data_directory(0).join(name)).join(FIRST_SEGMENT_NAME));
+    let [state_path, archive_path] = ["state", "archive"].map(|name| {
+        cluster
+            .directory
+            .get_data_directory(0)
+            .join(name)
+            .join(FIRST_SEGMENT_NAME)
+    });
     wait_until("the first segment has left the state", || {
         !state_path.exists()
     });
     cluster.stop_replica(0);
     let contents = fs::read(&archive_path).unwrap();
-    (cluster.run_command(&format!("archive export store {CONFIG} --prune-above 0")))
+    cluster
+        .run_command(&format!("archive export store {CONFIG} --prune-above 0"))
         .expect_success();
     fs::write(state_path, &contents[..contents.len() / 2]).unwrap();
-    (cluster.run_command(&format!("archive fetch store {CONFIG}"))).expect_success();
+    cluster
+        .run_command(&format!("archive fetch store {CONFIG}"))
+        .expect_success();
     assert!(fs::read(archive_path).ok() == Some(contents));
 }
 

@@ -45,8 +45,10 @@ fn keep_voting_with_more_connections_than_descriptors() {
     // Replica 0 dials the limited replica again, and the quorum needs both.
     cluster.kill_replicas(0..2);
     cluster.restart_replicas([0]);
-    let checkpoint_path =
-        (cluster.directory.get_data_directory(LIMITED_INDEX)).join("state/checkpoint");
+    let checkpoint_path = cluster
+        .directory
+        .get_data_directory(LIMITED_INDEX)
+        .join("state/checkpoint");
     for _ in 0..2 {
         let checkpoint = fs::read(&checkpoint_path).unwrap();
         wait_until("the limited replica stores a checkpoint", || {

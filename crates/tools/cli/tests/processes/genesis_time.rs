@@ -9,7 +9,9 @@ fn pay_nothing_from_a_file_dated_before_genesis() {
         let expected_balance = cluster.read_balance(2);
         let text = "id,created_at,debit_account,credit_account,amount\na,2026-12-15,1,2,1\n";
         std::fs::write(cluster.directory.get_root().join("old.csv"), text).unwrap();
-        (cluster.run_command("submit old.csv --config bank-1/bank.toml")).expect_failure("unknown");
+        cluster
+            .run_command("submit old.csv --config bank-1/bank.toml")
+            .expect_failure("unknown");
         assert!(
             cluster
                 .read_file("old.csv.results.csv")

@@ -184,7 +184,8 @@ fn sync_new_files_and_then_their_directory() {
                 .any(|call| call.contains("sync(") && call.contains(&descriptor))
         };
         for name in names {
-            let (before, after) = (trace.split_once(&format!("\"{name}\"")))
+            let (before, after) = trace
+                .split_once(&format!("\"{name}\""))
                 .unwrap_or_else(|| panic!("no file is renamed to {name}: {trace}"));
             let temporary_path = root.join(before.rsplit('"').nth(1).unwrap());
             assert!(has_sync(before, &temporary_path), "{name}: {trace}");

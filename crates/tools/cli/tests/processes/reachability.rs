@@ -106,7 +106,9 @@ fn show_no_leader_that_reaches_no_peer() {
     let mut cluster = TestCluster::init_cluster("");
     cluster.start_replicas([0]);
     cluster.wait_for_status("replica 0 waits for its peers", |report| {
-        (report.replicas[0].recovery).is_some_and(|progress| progress.phase == Phase::Handshake)
+        report.replicas[0]
+            .recovery
+            .is_some_and(|progress| progress.phase == Phase::Handshake)
     });
     for (path, expected) in [
         ("/cluster.json", "\"is_leader\":false"),

@@ -48,7 +48,10 @@ fn connect_with_limits(cluster: &TestCluster, limits: Limits) -> Client {
 }
 
 fn add_index(cluster: &TestCluster, client: Client) -> IndexedClient {
-    let directory = (cluster.directory.get_bank_config_path(1)).with_file_name("sdk-index");
+    let directory = cluster
+        .directory
+        .get_bank_config_path(1)
+        .with_file_name("sdk-index");
     IndexedClient::new(client, vec![directory], || false)
 }
 
@@ -149,9 +152,15 @@ fn keep_the_answer_of_an_applied_write_if_a_tombstone_is_not_sent() {
     let indexed_client = add_index(&cluster, connect_with_limits(&cluster, limits));
     let client = indexed_client.get_client();
     run_async(async {
-        (indexed_client.execute_operation(build_payment(1, 1)).await).unwrap();
+        indexed_client
+            .execute_operation(build_payment(1, 1))
+            .await
+            .unwrap();
         expire_records(&cluster);
-        (indexed_client.execute_operation(build_payment(2, 1)).await).unwrap();
+        indexed_client
+            .execute_operation(build_payment(2, 1))
+            .await
+            .unwrap();
         // The index is verified now, so the first request of the call executes.
         let index = client.get_id_index().unwrap();
         assert!(index.advance_index(u64::MAX, TIMEOUT).await);

@@ -335,7 +335,9 @@ fn raise_an_alarm_while_the_configuration_is_invalid() {
     ] {
         fs::write(&path, text).unwrap();
         wait_until("the alarm follows the file", || {
-            (cluster.fetch_monitoring_path(1, "/cluster.json")).contains("config_invalid")
+            cluster
+                .fetch_monitoring_path(1, "/cluster.json")
+                .contains("config_invalid")
                 == is_invalid
         });
     }

@@ -83,7 +83,9 @@ fn send_nothing_from_an_invalid_file() {
 fn keep_the_order_of_rows_across_requests_in_flight() {
     let cluster = TestCluster::start_cluster("--rtt-ms 10 --parameter read_budget_us=3000");
     let config = "--config bank-1/bank.toml";
-    (cluster.run_command(&format!("account open 1001 --currency EUR {config}"))).expect_success();
+    cluster
+        .run_command(&format!("account open 1001 --currency EUR {config}"))
+        .expect_success();
     for revision in 0..2 {
         let mut text = String::from("id,created_at,debit_account,credit_account,amount\n");
         for index in 0..15_000 {
@@ -92,10 +94,14 @@ fn keep_the_order_of_rows_across_requests_in_flight() {
             writeln!(text, "out-{index}-{suffix},2026-12-15,1001,2,1").unwrap();
         }
         write_file(&cluster, "chain.csv", &text);
-        (cluster.run_command(&format!("submit chain.csv {config}"))).expect_success();
+        cluster
+            .run_command(&format!("submit chain.csv {config}"))
+            .expect_success();
         let results = cluster.read_file("chain.csv.results.csv");
-        let new_rows =
-            (results.lines().skip(1)).filter(|row| row.contains(&format!("-{revision},")));
+        let new_rows = results
+            .lines()
+            .skip(1)
+            .filter(|row| row.contains(&format!("-{revision},")));
         let sequences = new_rows.map(|row| row.rsplit(',').next().unwrap().parse::<u64>().unwrap());
         assert!(sequences.is_sorted(), "revision={revision}");
     }

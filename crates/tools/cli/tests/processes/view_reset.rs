@@ -233,14 +233,18 @@ fn truncate_the_dropped_blocks_of_a_surviving_wal_after_a_lossy_reset() {
     };
     wait_until_stored(&mut cluster);
     let config = "--config replica-0/replica.toml";
-    (cluster.run_command(&format!("backup create saved {config}"))).expect_success();
+    cluster
+        .run_command(&format!("backup create saved {config}"))
+        .expect_success();
     Load::start_load(&cluster).wait_for_transfers(20_000);
     wait_until_stored(&mut cluster);
     cluster.processes.kill_all_replicas();
     remove_data(&cluster, 1..7);
     let data_path = cluster.directory.get_data_directory(0);
     fs::remove_dir_all(data_path.join("state")).unwrap();
-    (cluster.run_command(&format!("backup restore saved {config}"))).expect_success();
+    cluster
+        .run_command(&format!("backup restore saved {config}"))
+        .expect_success();
 
     reset_stopped_cluster(&mut cluster);
     wait_until_stored(&mut cluster);
@@ -254,7 +258,11 @@ fn truncate_the_dropped_blocks_of_a_surviving_wal_after_a_lossy_reset() {
         &genesis.build_committee(),
     )
     .unwrap();
-    let reset_numbers = (log.entry.blocks.iter()).map(|full| full.block.view.get_reset_number());
+    let reset_numbers = log
+        .entry
+        .blocks
+        .iter()
+        .map(|full| full.block.view.get_reset_number());
     assert_eq!(reset_numbers.min(), Some(1));
 }
 
@@ -270,7 +278,9 @@ fn date_a_lossy_plan_before_the_uncommitted_blocks_of_an_isolated_leader() {
     let lost_indexes = (2..7).map(|offset| (leader_index + offset) % 7);
     cluster.kill_replicas(lost_indexes.clone());
     let isolated_at = Timestamp::read_clock();
-    (cluster.run_command(&format!("{TRANSFER} --amount 10 --timeout 2"))).expect_failure("");
+    cluster
+        .run_command(&format!("{TRANSFER} --amount 10 --timeout 2"))
+        .expect_failure("");
     cluster.processes.kill_all_replicas();
     remove_data(&cluster, lost_indexes);
     let reports = write_reports(&cluster);
@@ -298,7 +308,10 @@ fn resume_without_a_stored_state_that_is_damaged() {
     drop(load);
     cluster.processes.kill_all_replicas();
     remove_data(&cluster, 1..5);
-    let segment = (cluster.directory.get_data_directory(0)).join("state/segment-0000000000.v1");
+    let segment = cluster
+        .directory
+        .get_data_directory(0)
+        .join("state/segment-0000000000.v1");
 
     let reports = write_reports(&cluster);
     flip_bit(&segment);
@@ -467,8 +480,10 @@ fn plan_from_states_that_are_intact_only_together() {
 #[test]
 fn report_a_split_state_again_after_an_abandoned_approval() {
     let (mut cluster, load) = build_survivors();
-    let segment_path =
-        (cluster.directory.get_data_directory(5)).join(format!("state/{FIRST_SEGMENT}.v1"));
+    let segment_path = cluster
+        .directory
+        .get_data_directory(5)
+        .join(format!("state/{FIRST_SEGMENT}.v1"));
     let intact_bytes = fs::read(&segment_path).unwrap();
     damage_files(&cluster, [(5, FIRST_SEGMENT), (6, SECOND_SEGMENT)]);
     let reports = write_reports(&cluster);

@@ -135,7 +135,8 @@ impl InitOptions {
 /// Writes a test network into `root`, which must be missing or empty, and is empty after an error.
 pub fn init_cluster(root: &Path, options: &InitOptions) -> Result<ClusterDirectory> {
     let is_new = !root.exists();
-    let mut entries = (create_private_directories(root).and_then(|()| fs::read_dir(root)))
+    let mut entries = create_private_directories(root)
+        .and_then(|()| fs::read_dir(root))
         .with_context(|| format!("cannot create directory {}", root.display()))?;
     ensure!(
         entries.next().is_none(),
@@ -244,9 +245,8 @@ fn remove_entries(directory: &Path) -> std::io::Result<()> {
 }
 
 fn parse_replica_count(text: &str) -> Result<usize> {
-    (text
-        .parse()
+    text.parse()
         .ok()
-        .filter(|count| count % 3 == 1 && (4..=MAX_REPLICA_COUNT).contains(count)))
-    .with_context(|| format!("expected 3f+1 from 4 to {MAX_REPLICA_COUNT} (4, 7, 10, ...)"))
+        .filter(|count| count % 3 == 1 && (4..=MAX_REPLICA_COUNT).contains(count))
+        .with_context(|| format!("expected 3f+1 from 4 to {MAX_REPLICA_COUNT} (4, 7, 10, ...)"))
 }

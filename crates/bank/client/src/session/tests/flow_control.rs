@@ -41,7 +41,7 @@ impl Cluster {
         let (bank, mut answered_count) = (&mut self.bank, 0);
         let (end, operations) = (bank.time + duration, vec![[0_u8; 100]; operation_count]);
         while bank.time < end {
-            (bank.session)
+            bank.session
                 .submit_operations(&operations, self.submission_count, bank.time)
                 .unwrap();
             self.submission_count += 1;
@@ -52,8 +52,9 @@ impl Cluster {
                 }
             }
             while self.next_answer_at <= bank.time
-                && let Some((_, request)) =
-                    (self.pool).pop_front_if(|item| item.0 + self.latency <= bank.time)
+                && let Some((_, request)) = self
+                    .pool
+                    .pop_front_if(|item| item.0 + self.latency <= bank.time)
             {
                 if request.get_header().expires_at > Timestamp(0).saturating_add(bank.time) {
                     self.ordered_operation_count += request.get_operation_count();
@@ -188,7 +189,7 @@ fn end_long_outage() -> Harness {
     bank.submit_operation(0);
     bank.advance_time(SECOND);
     for token in 0..9 {
-        (bank.session)
+        bank.session
             .submit_operations(&[[0_u8; 100]; 30], token, bank.time)
             .unwrap();
         bank.advance_time(20 * SECOND);
@@ -210,7 +211,9 @@ fn restart_from_one_request_after_an_outage() {
     let request_counts = [(); 2].map(|()| {
         bank.advance_time(50 * MILLISECOND);
         let requests = bank.take_requests();
-        (requests.iter()).for_each(|request| bank.send_replies(&[0, 1, 2], request, b"ok"));
+        requests
+            .iter()
+            .for_each(|request| bank.send_replies(&[0, 1, 2], request, b"ok"));
         requests.len()
     });
     assert_eq!(request_counts, [1, 8]);

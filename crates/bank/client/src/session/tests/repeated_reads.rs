@@ -12,7 +12,8 @@ fn list_accepted(sequences: [u64; 3], disturb: impl Fn(&mut Harness, &Request)) 
     let mut harness = Harness::connect_session(Limits::default());
     let read = Operation::GetAccount(AccountId(1));
     let write = WriteId::generate_unique().build_write(Command::Marker);
-    (harness.session)
+    harness
+        .session
         .submit_operations(&[read.clone(), write, read], 0, harness.time)
         .unwrap();
     harness.advance_time(Duration::ZERO);
@@ -22,7 +23,9 @@ fn list_accepted(sequences: [u64; 3], disturb: impl Fn(&mut Harness, &Request)) 
     let outcomes = sequences.map(|sequence| Outcome::new(ResultCode::Ok, sequence));
     harness.send_replies(&[0, 1, 2], &newest, encode_outcomes(&outcomes).leak());
     let mut accepted = Vec::new();
-    (harness.completions.remove(0))
+    harness
+        .completions
+        .remove(0)
         .deliver_results(|_, results| accepted.extend(results.iter().map(Result::is_ok)));
     accepted
 }

@@ -129,7 +129,9 @@ fn refuse_rows_between_stray_quotes() {
         ["Rent", "\"", "\""],
     ] {
         for terminator in ["\n", "\r\n", "\r"] {
-            let rows = (references.iter().enumerate())
+            let rows = references
+                .iter()
+                .enumerate()
                 .map(|(index, text)| format!("t{index},2026-12-15,1,2,5,EUR,{text}{terminator}"));
             assert_refusal(
                 format!("{HEADER}{}", String::from_iter(rows)),

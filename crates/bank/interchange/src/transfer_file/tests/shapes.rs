@@ -10,8 +10,10 @@ use crate::time::shapes::{DateContext, FutureDateFinder};
 
 /// Builds a file with one row for each line of `values`, which are those of the last columns `names`.
 fn build_file(names: &str, values: &str) -> String {
-    let rows =
-        (values.lines().enumerate()).map(|(index, row)| format!("t{index},2020-12-15,1,2,{row}\n"));
+    let rows = values
+        .lines()
+        .enumerate()
+        .map(|(index, row)| format!("t{index},2020-12-15,1,2,{row}\n"));
     format!(
         "id,created_at,debit_account,credit_account,{names}\n{}",
         String::from_iter(rows)

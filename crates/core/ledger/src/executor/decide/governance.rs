@@ -49,7 +49,9 @@ impl<'a> Decider<'a> {
                 self.check_member(bank_id)?;
                 bank_id
             }
-            GovernanceAction::RevokeKey(public_key) => (self.tables.find_key(public_key))
+            GovernanceAction::RevokeKey(public_key) => self
+                .tables
+                .find_key(public_key)
                 .filter(|(_, key)| key.is_valid())
                 .map(|(_, key)| BankId(self.tables.get_bank(key.bank_index).bank_id))
                 .filter(|&bank_id| bank_id != BankId::OPERATORS)

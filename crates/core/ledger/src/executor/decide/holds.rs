@@ -81,7 +81,8 @@ impl Decider<'_> {
         bank_id: BankId,
         hold_id: OperationId,
     ) -> Verdict<HoldState> {
-        (self.tables.find_hold(bank_id, hold_id))
+        self.tables
+            .find_hold(bank_id, hold_id)
             .filter(|hold| self.timestamp < hold.expires_at)
             .ok_or(ResultCode::UnknownHold)
     }

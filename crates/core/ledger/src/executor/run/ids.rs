@@ -25,7 +25,9 @@ impl Runner<'_, '_> {
                 let mut verdict = self.check_not_expired(&record, operation_index);
                 let created_at = write.created_at;
                 if needs_record(rules, created_at, self.repeats.get_max_created_at(&record)) {
-                    verdict = (self.build_decider(sender).check_repeat(&write))
+                    verdict = self
+                        .build_decider(sender)
+                        .check_repeat(&write)
                         .map(|()| self.repeats.add_repeat(&record, created_at))
                         .and(verdict);
                 }
@@ -85,7 +87,9 @@ impl Runner<'_, '_> {
         let step = self.steps[operation_index];
         match find_record(self.recorder, self.found_records, sender, id, step) {
             Ok(Some(record)) => match self.check_not_expired(&record, operation_index) {
-                Ok(()) => (record.first).answer_lookup(self.recorder.get_tables().get_sequence()),
+                Ok(()) => record
+                    .first
+                    .answer_lookup(self.recorder.get_tables().get_sequence()),
                 Err(result) => self.build_outcome(result),
             },
             Ok(None) => {
@@ -167,7 +171,8 @@ fn find_record<'a>(
             record_index,
             offset,
         } => {
-            let record = (Record::decode_from(&mut &found_records[offset..]).ok())
+            let record = Record::decode_from(&mut &found_records[offset..])
+                .ok()
                 .and_then(|record| IdRecord::match_record(record_index, record, bank_id, id));
             Ok(Some(record.expect("the plan confirmed the record")))
         }

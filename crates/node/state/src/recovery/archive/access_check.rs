@@ -78,7 +78,8 @@ impl AccessCheck {
 
     fn list_remaining(&self, archived: &RangeSet<u64>) -> impl Iterator<Item = Range<u64>> {
         let Range { start, end } = self.remaining_numbers;
-        (archived.iter())
+        archived
+            .iter()
             .map(move |range| range.start.max(start)..range.end.min(end))
             .filter(|range| !range.is_empty())
     }

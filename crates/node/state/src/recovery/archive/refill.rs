@@ -122,11 +122,19 @@ impl Refill {
 
     /// Removes from the missing `segments` those that a peer offers, or may be about to offer.
     pub fn remove_expected_segments(&self, segments: &mut RangeSet<u64>, now: Duration) {
-        for source in (self.sources.iter()).filter(|source| source.excluded_until <= now) {
+        for source in self
+            .sources
+            .iter()
+            .filter(|source| source.excluded_until <= now)
+        {
             if self.next_poll.is_some() && now < source.awaited_until {
                 return segments.clear();
             }
-            for range in (source.stored_segments.iter()).filter(|range| !range.is_empty()) {
+            for range in source
+                .stored_segments
+                .iter()
+                .filter(|range| !range.is_empty())
+            {
                 segments.remove(range.clone());
             }
         }
@@ -150,10 +158,10 @@ impl Refill {
     ) -> Result<Option<(u64, u64)>, IoError> {
         self.has_changed = false;
         self.poll_peers(!needed.is_empty(), now, actions);
-        if (self
+        if self
             .current
-            .take_if(|current| !needed.contains(&current.number)))
-        .is_some()
+            .take_if(|current| !needed.contains(&current.number))
+            .is_some()
         {
             downloads.cancel_all();
         }
@@ -177,10 +185,13 @@ impl Refill {
     fn poll_peers(&mut self, is_needed: bool, now: Duration, actions: &mut Vec<StateAction>) {
         if !is_needed {
             self.next_poll = None;
-            (self.sources.iter_mut()).for_each(|source| source.stored_segments.clear());
+            self.sources
+                .iter_mut()
+                .for_each(|source| source.stored_segments.clear());
         } else if self.next_poll.is_none_or(|time| time <= now) {
             if self.next_poll.replace(now + POLL_INTERVAL).is_none() {
-                (self.sources.iter_mut())
+                self.sources
+                    .iter_mut()
                     .for_each(|source| source.awaited_until = now + FIRST_ANSWER_TIMEOUT);
             }
             actions.extend(self.sources.iter().map(|source| StateAction::Peer {

@@ -62,7 +62,8 @@ impl ArchiveScrubber {
         now: Duration,
     ) -> Option<(u64, ScrubResult)> {
         self.get_deadline(segments).filter(|&time| time <= now)?;
-        (self.pacer).charge_work(STEP_BYTES, self.bytes_per_second, now);
+        self.pacer
+            .charge_work(STEP_BYTES, self.bytes_per_second, now);
         if !segments.contains(&self.number) {
             let next_range = segments.overlapping(self.number..u64::MAX).next();
             (self.number, self.progress) = (next_range.or(segments.first())?.start, None);
@@ -77,8 +78,10 @@ impl ArchiveScrubber {
 
     /// The result is final unless the call leaves `progress` set.
     fn verify_next_piece(&mut self, context: &Context, archive: &Directory) -> ScrubResult {
-        let (start, mut hasher) =
-            (self.progress.take()).unwrap_or_else(|| (0, PageHasher::new(&context.parameters)));
+        let (start, mut hasher) = self
+            .progress
+            .take()
+            .unwrap_or_else(|| (0, PageHasher::new(&context.parameters)));
         let path = archive.get_path(StateFile::Segment(self.number));
         let file = archive.file_system.open_file(&path, OpenMode::Read)?;
         let length = file.get_length()? as usize;

@@ -68,7 +68,8 @@ impl StateBuilder {
         let synced_count = resources.synced_segment_count;
         let (read_result, (replay_result, task_results)) = context.run_both(
             || {
-                (reads.iter_mut())
+                reads
+                    .iter_mut()
                     .try_for_each(|(target, bytes)| target.read_bytes(&directory, bytes))
             },
             || {
@@ -109,7 +110,7 @@ impl StateBuilder {
             Err(ReplayError::Apply(error)) if !replay.is_from_execution => return Err(error.into()),
             Err(_) => self.discard_executed_state(&context, actions),
         }
-        (self.spare_buffers).extend(
+        self.spare_buffers.extend(
             batch
                 .into_iter()
                 .chain(deferred_batch)
@@ -166,7 +167,10 @@ impl StateBuilder {
         let is_started = |number: u64| {
             self.verified.contains_key(&number)
                 || resources.downloads.has_segment(number)
-                || (self.unverified.iter()).any(|(target, _)| target.number == number)
+                || self
+                    .unverified
+                    .iter()
+                    .any(|(target, _)| target.number == number)
         };
         window
             .into_iter()

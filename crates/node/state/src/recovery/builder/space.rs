@@ -80,8 +80,13 @@ impl StateBuilder {
             return Ok(false);
         }
         tracing::warn!("free space is short; the withdrawn state beyond the target is removed");
-        (context.images.write()).retain(|image, _| image.record_count <= record_count);
-        (files.into_iter()).try_for_each(|file| directory.remove_file(file))?;
+        context
+            .images
+            .write()
+            .retain(|image, _| image.record_count <= record_count);
+        files
+            .into_iter()
+            .try_for_each(|file| directory.remove_file(file))?;
         Ok(true)
     }
 
@@ -129,7 +134,11 @@ impl StateBuilder {
 
     /// Returns `low_disk_bytes` plus twice what one step may write.
     fn get_required_space(&self, resources: &Resources) -> u64 {
-        (resources.context.config.low_disk_bytes).saturating_add(2 * self.get_step_size(resources))
+        resources
+            .context
+            .config
+            .low_disk_bytes
+            .saturating_add(2 * self.get_step_size(resources))
     }
 
     /// Returns the bytes that one step may write: a window of segments and an image.
@@ -137,8 +146,10 @@ impl StateBuilder {
         let context = &resources.context;
         let record_count = get_window_size(resources) as u64 * context.geometry.get_segment_size();
         let images = context.images.read();
-        let image_bytes =
-            (images.values().next_back()).map_or(0, |layout| layout.get_file_length());
+        let image_bytes = images
+            .values()
+            .next_back()
+            .map_or(0, |layout| layout.get_file_length());
         record_count * get_mean_record_size(&self.target.summary) + image_bytes as u64
     }
 }

@@ -111,7 +111,8 @@ impl AcceptWorker {
             let mut classes = [&mut self.replica_handshakes, &mut self.client_handshakes];
             classes.sort_by_key(|handshakes| handshakes.len());
             let oldest = classes.into_iter().rev().find_map(|handshakes| {
-                (handshakes.extract_if(.., |_, handshake| is_below_limit(&handshake.stream, limit)))
+                handshakes
+                    .extract_if(.., |_, handshake| is_below_limit(&handshake.stream, limit))
                     .next()
             });
             let reason = CloseReason::HandshakeAborted("too many open files");

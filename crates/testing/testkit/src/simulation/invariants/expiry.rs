@@ -33,7 +33,10 @@ impl ExpiryChecker {
         let is_explained = |time: &Timestamp| {
             self.has_long_backward_step && time.duration_since(calendar_time) > MAX_CLOCK_SKEW
         };
-        let previous_time = (self.max_calendar_times.range(..height).next_back())
+        let previous_time = self
+            .max_calendar_times
+            .range(..height)
+            .next_back()
             .map(|(_, &time)| time)
             .filter(|time| !is_explained(time));
         let max_time = previous_time.unwrap_or_default().max(calendar_time);

@@ -249,7 +249,8 @@ impl Invariants {
         self.committed_blocks
             .retain(|_, block| block.height <= height);
         let stable = self.stable_checkpoints.values();
-        (self.dropped_checkpoints).extend(stable.filter(|stable| stable.block.height > height));
+        self.dropped_checkpoints
+            .extend(stable.filter(|stable| stable.block.height > height));
         for checkpoints in [&mut self.computed_checkpoints, &mut self.stable_checkpoints] {
             checkpoints.retain(|_, checkpoint| checkpoint.block.height <= height);
         }

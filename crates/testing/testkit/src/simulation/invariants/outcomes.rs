@@ -93,7 +93,9 @@ impl OutcomeChecker {
         for (request, payload) in committed.requests.iter().zip(&payloads) {
             let outcomes =
                 decode_outcomes(payload, request.get_operation_count()).unwrap_or_default();
-            (outcomes.iter()).for_each(|outcome| coverage.count_path(outcome.result.as_str()));
+            outcomes
+                .iter()
+                .for_each(|outcome| coverage.count_path(outcome.result.as_str()));
             model.check_request(request.get_header(), request.get_payload(), &outcomes)?;
         }
         let expired_count = self.executor.get_tables().get_first_retained_index() as usize;
@@ -114,11 +116,9 @@ impl OutcomeChecker {
                     should_reply: true,
                 }
             }));
-        let output = (self.executor).execute_requests(
-            committed.block.get_context(),
-            &contents,
-            &self.history,
-        );
+        let output =
+            self.executor
+                .execute_requests(committed.block.get_context(), &contents, &self.history);
         let BlockOutput {
             records,
             mut replies,

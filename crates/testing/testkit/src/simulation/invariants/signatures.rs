@@ -177,7 +177,9 @@ impl Invariants {
     /// A commit quorum is an anchor for prepares only because of this rule.
     fn check_commit(&self, block: BlockRef) -> Option<&'static str> {
         let is_certified = self.prepare_votes.has_quorum(block.digest)
-            || (self.certified_blocks.get(&block.view))
+            || self
+                .certified_blocks
+                .get(&block.view)
                 .is_some_and(|&certified| self.is_descendant(certified, &block));
         (!is_certified).then_some("although neither it nor a descendant in its view has q prepares")
     }
@@ -185,7 +187,10 @@ impl Invariants {
     /// A fast quorum is an anchor for prepares only because of the first rule.
     fn check_fast_vote(&self, facts: &MachineFacts, block: BlockRef) -> Option<&'static str> {
         self.proposed_blocks.get(&block.digest)?;
-        let last_vote = (facts.last_votes.prepare).filter(|last| last.view == block.view);
+        let last_vote = facts
+            .last_votes
+            .prepare
+            .filter(|last| last.view == block.view);
         // An erasure may restore a record with an older prepare.
         let may_lack_vote = facts.erased_position.is_some();
         if !last_vote.map_or(may_lack_vote, |last| self.is_descendant(last, &block)) {

@@ -120,8 +120,9 @@ impl Medium {
         now: Duration,
         random: &mut Random,
     ) -> Passage {
-        let packet_count =
-            (byte_count.saturating_sub(flow.free_packet_bytes)).div_ceil(self.packet_bytes);
+        let packet_count = byte_count
+            .saturating_sub(flow.free_packet_bytes)
+            .div_ceil(self.packet_bytes);
         flow.free_packet_bytes =
             flow.free_packet_bytes + packet_count * self.packet_bytes - byte_count;
         if now > flow.send_times[0] {

@@ -16,7 +16,9 @@ impl Simulation {
     pub fn set_clock_offset(&mut self, machine: NodeId, offset_us: i64) {
         let previous_offset_us =
             std::mem::replace(&mut self.machines[machine].clock_offset_us, offset_us);
-        (self.invariants.expiry_checker).record_step(machine, previous_offset_us, offset_us);
+        self.invariants
+            .expiry_checker
+            .record_step(machine, previous_offset_us, offset_us);
     }
 
     /// Returns the block time of the newest stable checkpoint minus the true time.
@@ -37,7 +39,9 @@ impl Simulation {
                 .all(|machine| machine.max_start_clock_offset_us <= MAX_CLOCK_OFFSET_US as i64)
         {
             let message = format!("block time is {offset_us} µs ahead at {:?}", self.now);
-            (self.invariants.violations).add_violation(ViolationKind::BlockTimeAhead, message);
+            self.invariants
+                .violations
+                .add_violation(ViolationKind::BlockTimeAhead, message);
         }
     }
 }

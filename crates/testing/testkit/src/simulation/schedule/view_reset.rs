@@ -36,14 +36,18 @@ impl Simulation {
         }));
         // An absent replica stays faulty, and the faulty ones are last.
         let participants = &replicas[..replicas.len() - random.draw_index(fault_limit + 1)];
-        let reports =
-            Vec::from_iter((participants.iter()).map(|&machine| self.create_reset_report(machine)));
+        let reports = Vec::from_iter(
+            participants
+                .iter()
+                .map(|&machine| self.create_reset_report(machine)),
+        );
         let (genesis, clock) = (&self.keys.genesis, self.read_wall_clock(replicas[0]));
         let plan = Plan::derive_plan(genesis, self.get_committee(), &reports, None, clock);
         tracing::info!(time = ?self.now, ?lost, ?participants, error = ?plan.as_ref().err(), "planning a view reset");
         match plan.ok().filter(|plan| plan.is_lossless) {
             Some(plan) => {
-                (lost.iter()).for_each(|&machine| self.invariants.record_erasure(machine));
+                lost.iter()
+                    .for_each(|&machine| self.invariants.record_erasure(machine));
                 self.apply_plan(&plan, participants);
             }
             None => {
@@ -84,7 +88,7 @@ impl Simulation {
             approval.expect("the report is current")
         }));
         for &machine in participants {
-            (self.open_stopped_replica(machine))
+            self.open_stopped_replica(machine)
                 .apply_approvals(approvals.clone(), false)
                 .expect("the plan is lossless");
         }

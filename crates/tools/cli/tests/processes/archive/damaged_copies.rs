@@ -150,7 +150,9 @@ fn replace_verified_objects_that_a_view_reset_has_dropped() {
     for index in 0..7 {
         fs::remove_dir_all(cluster.directory.get_data_directory(index)).unwrap();
     }
-    (cluster.run_command(&format!("backup restore backup {CONFIG}"))).expect_success();
+    cluster
+        .run_command(&format!("backup restore backup {CONFIG}"))
+        .expect_success();
     fs::write(list_path, verified_list).unwrap();
     reset_stopped_cluster(&mut cluster);
 
@@ -243,7 +245,9 @@ fn keep_unarchived_segments_in_a_restore() {
     let archive = state.with_file_name("archive");
     wait_until("the replica has archived its segments", || {
         let archived_numbers = list_segment_numbers(&archive);
-        (numbers[..numbers.len() - 2].iter()).all(|number| archived_numbers.contains(number))
+        numbers[..numbers.len() - 2]
+            .iter()
+            .all(|number| archived_numbers.contains(number))
     });
 }
 
@@ -260,8 +264,9 @@ fn sync_a_copy_that_the_store_already_has_before_pruning() {
     let export = BackgroundCommand::start_command(command.args(["-c", &script, PROGRAM]));
     assert_eq!(export.wait_for_exit().expect_success()["copied_count"], 0);
     let trace = cluster.read_file("trace");
-    let (earlier_calls, _) =
-        (trace.split_once(&format!("archive/{FIRST_SEGMENT_NAME}\""))).unwrap();
+    let (earlier_calls, _) = trace
+        .split_once(&format!("archive/{FIRST_SEGMENT_NAME}\""))
+        .unwrap();
     for descriptor in [format!("/store/{FIRST_SEGMENT_NAME}>"), "/store>".into()] {
         let is_sync = |call: &str| call.contains("sync(") && call.contains(&descriptor);
         assert!(earlier_calls.lines().any(is_sync), "{descriptor}: {trace}");
@@ -294,7 +299,10 @@ fn replace_links_to_an_old_disk_before_recording_gaps_as_pruned() {
     let (archive, old_disk) = (root.join("replica-0/data/archive"), root.join("old-disk"));
     fs::rename(&archive, &old_disk).unwrap();
     fs::create_dir(&archive).unwrap();
-    for name in (list_segment_numbers(&old_disk).into_iter()).map(format_segment_name) {
+    for name in list_segment_numbers(&old_disk)
+        .into_iter()
+        .map(format_segment_name)
+    {
         remove_file(&root.join("store").join(&name));
         symlink(old_disk.join(&name), root.join("store").join(&name)).unwrap();
     }

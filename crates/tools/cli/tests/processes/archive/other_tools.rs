@@ -31,6 +31,8 @@ fn create_a_backup_while_the_archive_cannot_be_listed() {
     fs::remove_dir_all(&archive_path).unwrap();
     std::os::unix::fs::symlink(&archive_path, &archive_path).unwrap();
     for _ in 0..2 {
-        (cluster.run_command(&format!("backup create saved {CONFIG}"))).expect_success();
+        cluster
+            .run_command(&format!("backup create saved {CONFIG}"))
+            .expect_success();
     }
 }

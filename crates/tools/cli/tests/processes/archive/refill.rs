@@ -181,7 +181,11 @@ fn refill_a_segment_that_is_a_dangling_link() {
 #[test]
 fn refill_a_segment_that_was_pruned_and_fetched_back() {
     let (cluster, _) = start_idle_cluster();
-    let path = (cluster.directory.get_data_directory(0).join("archive")).join(FIRST_SEGMENT_NAME);
+    let path = cluster
+        .directory
+        .get_data_directory(0)
+        .join("archive")
+        .join(FIRST_SEGMENT_NAME);
     run_on_replica(&cluster, 0, "archive export store --prune-above 0");
     run_on_replica(&cluster, 0, "archive fetch store");
     fs::remove_file(path).unwrap();

@@ -41,7 +41,8 @@ fn export_and_prune_the_segments_of_a_removed_state() {
 fn name_the_transfer_that_has_removed_the_state_in_audit_and_backup() {
     let cluster = build_removed_state();
     for command in ["audit", "backup create saved"] {
-        (cluster.run_command(&format!("{command} {CONFIG}")))
+        cluster
+            .run_command(&format!("{command} {CONFIG}"))
             .expect_failure("an unfinished state transfer has removed");
     }
 }

@@ -27,7 +27,10 @@ fn connect_to_pruned_cluster(timeout: Duration, delay_us: u64) -> (TestCluster, 
     cluster.restart_replicas(0..7);
 
     let mut config = BankConfig::load_file(cluster.directory.get_bank_config_path(1)).unwrap();
-    (config.replicas.iter_mut()).for_each(|replica| replica.delay_us = delay_us);
+    config
+        .replicas
+        .iter_mut()
+        .for_each(|replica| replica.delay_us = delay_us);
     let limits = Limits {
         timeout,
         ..Limits::default()

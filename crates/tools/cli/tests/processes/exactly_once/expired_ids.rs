@@ -63,7 +63,9 @@ pub fn delete_records(cluster: &mut TestCluster) {
         Vec::from_iter((0..7).map(|index| cluster.directory.get_data_directory(index)));
     let name = format!("state/segment-{number:010}.v1");
     wait_for_segment_removal(cluster, || {
-        (directories.iter()).all(|directory| !directory.join(&name).exists())
+        directories
+            .iter()
+            .all(|directory| !directory.join(&name).exists())
     });
     (0..7).for_each(|index| cluster.stop_replica(index));
     for archive in directories
@@ -161,8 +163,12 @@ fn pay_no_expired_id_again_without_its_diacritics() {
 #[test]
 fn settle_no_expired_id_again_without_its_diacritics() {
     let mut cluster = start_cluster("keep");
-    let original = (IsoPayment::FIRST.format_payment()).replace("TILL01", "Łódź-1");
-    let converted = (IsoPayment::REGENERATED.format_payment()).replace("TILL01", "Lodz-1");
+    let original = IsoPayment::FIRST
+        .format_payment()
+        .replace("TILL01", "Łódź-1");
+    let converted = IsoPayment::REGENERATED
+        .format_payment()
+        .replace("TILL01", "Lodz-1");
     cluster.expect_status_report(&original, 0, &["ACSC"]);
     cluster.expect_status_report(&IsoPayment::FIRST.format_payment(), 0, &["ACSC"]);
     expire_records(&cluster);
@@ -183,7 +189,9 @@ fn add_markers_when_an_expired_row_is_submitted_again() {
     };
     // Like an earlier release, `transfer` leaves no marker.
     let id = derive_id("Łódź-1").to_string();
-    (cluster.run_command(&format_transfer(&id, FIRST_DATE))).expect_success();
+    cluster
+        .run_command(&format_transfer(&id, FIRST_DATE))
+        .expect_success();
     expire_records(&cluster);
     submit_id("Łódź-1", FIRST_DATE).expect_success();
     submit_id("Lodz-1", LATER_DATE).expect_failure("differs only in diacritics");
@@ -238,7 +246,9 @@ fn pay_file_whose_markers_have_expired() {
     let content = format!("{CSV_HEADER}Łódź-1,{FIRST_DATE},1,2,1,\n");
     write_file_markers(&cluster, &content);
     expire_records(&cluster);
-    (cluster.submit_content("rows.csv", &content)).expect_success();
+    cluster
+        .submit_content("rows.csv", &content)
+        .expect_success();
     assert_eq!(cluster.read_balance(2), "1000000001.00");
 }
 
@@ -246,11 +256,14 @@ fn pay_file_whose_markers_have_expired() {
 fn write_markers_before_the_payments_of_a_file_with_an_expired_row() {
     let cluster = start_cluster("keep");
     let old_content = format!("{CSV_HEADER}invoice-1,{FIRST_DATE},1,2,1,\n");
-    (cluster.submit_content("rows.csv", &old_content)).expect_success();
+    cluster
+        .submit_content("rows.csv", &old_content)
+        .expect_success();
     expire_records(&cluster);
     let content = format!("{old_content}Łódź-1,{LATER_DATE},1,2,1,\n");
     write_file_markers(&cluster, &content);
-    (cluster.submit_content("rows.csv", &content.replace("Łódź", "Lodz")))
+    cluster
+        .submit_content("rows.csv", &content.replace("Łódź", "Lodz"))
         .expect_failure("differs only in diacritics");
     expect_later_file_paid_after_expiry(&cluster);
 }
@@ -259,7 +272,9 @@ fn write_markers_before_the_payments_of_a_file_with_an_expired_row() {
 fn expect_later_file_paid_after_expiry(cluster: &TestCluster) {
     expire_records(cluster);
     let content = format!("{CSV_HEADER}salary-1,{LATER_DATE},1,2,1,\n");
-    (cluster.submit_content("later.csv", &content)).expect_success();
+    cluster
+        .submit_content("later.csv", &content)
+        .expect_success();
 }
 
 #[test]
@@ -268,10 +283,14 @@ fn pay_later_file_after_the_ordering_markers_of_writes_have_expired() {
     let rows =
         (0..5000).map(|index| format!("row-{index},2026-12-01T09:00:00.{index:06}Z,1,2,1,\n"));
     let content = format!("{CSV_HEADER}{}", String::from_iter(rows));
-    (cluster.submit_content("rows.csv", &content)).expect_success();
+    cluster
+        .submit_content("rows.csv", &content)
+        .expect_success();
     expect_later_file_paid_after_expiry(&cluster);
     // The ordering markers are now `too_old`.
-    (cluster.submit_content("rows.csv", &content)).expect_success();
+    cluster
+        .submit_content("rows.csv", &content)
+        .expect_success();
     assert_eq!(cluster.read_balance(2), "1000005001.00");
 }
 
@@ -290,10 +309,13 @@ fn pay_later_file_after_the_markers_of_messages_have_expired() {
     let cluster = start_cluster("keep");
     // The second refusal follows the expiry of a marker for the same date.
     for id in ["TILL02", "TILL03"] {
-        let refused = (IsoPayment::FIRST.format_payment().replace("TILL01", id)).replace(
-            "<ChrgBr>",
-            "<IntrBkSttlmDt>2099-01-01</IntrBkSttlmDt><ChrgBr>",
-        );
+        let refused = IsoPayment::FIRST
+            .format_payment()
+            .replace("TILL01", id)
+            .replace(
+                "<ChrgBr>",
+                "<IntrBkSttlmDt>2099-01-01</IntrBkSttlmDt><ChrgBr>",
+            );
         cluster.expect_status_report(&refused, 1, &["DT01"]);
         expire_records(&cluster);
     }
@@ -587,7 +609,7 @@ fn report_the_lookups_that_precede_a_repeated_payment() {
         identifier: ("TxId", "TILL02"),
         ..IsoPayment::REGENERATED
     };
-    let refused = (refused.format_payment()).replace(
+    let refused = refused.format_payment().replace(
         "<ChrgBr>",
         "<IntrBkSttlmDt>2099-01-01</IntrBkSttlmDt><ChrgBr>",
     );

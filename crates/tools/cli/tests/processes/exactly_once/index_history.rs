@@ -251,7 +251,9 @@ fn assert_feed_ends(feed: &mut Feed, end_index: u64) {
 
 fn check_open_feed(get_start_index: fn(u64) -> u64) {
     let (_cluster, mut feed, end_index) = replace_history(|cluster, end_index| {
-        let mut feed = (cluster.connect_bank(2)).open_feed(Some(get_start_index(end_index)));
+        let mut feed = cluster
+            .connect_bank(2)
+            .open_feed(Some(get_start_index(end_index)));
         read_feed(&mut feed, end_index).unwrap();
         feed
     });
@@ -312,7 +314,9 @@ fn check_gap_during_reset(transfer_count: usize) {
 #[test]
 fn answer_no_not_found_to_the_requirement_of_an_expired_write() {
     let cluster = start_cluster("keep");
-    (cluster.run_command(&format_transfer(ID, FIRST_DATE))).expect_success();
+    cluster
+        .run_command(&format_transfer(ID, FIRST_DATE))
+        .expect_success();
     expire_records(&cluster);
     let requirement = Operation::RequireWrite {
         id: ID.parse().unwrap(),

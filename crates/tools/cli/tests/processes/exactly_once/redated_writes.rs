@@ -133,7 +133,9 @@ fn pay_no_expired_id_of_any_kind_under_any_date() {
     expire_records(&cluster);
 
     let mut repeats = build_writes(Timestamp::read_clock());
-    let identities = (ids.iter()).filter_map(|&id| WriteId::from_parts(id, None).ok());
+    let identities = ids
+        .iter()
+        .filter_map(|&id| WriteId::from_parts(id, None).ok());
     for identity in identities {
         let write = build_transfer(identity.id, identity.created_at, 1);
         repeats.splice(..0, [identity.build_lookup(), write]);
@@ -242,7 +244,9 @@ fn pay_each_redated_id_once_while_replicas_are_killed() {
         for round in 1..=6 {
             let mut ids = Vec::from_iter((0..round * ROUND_ID_COUNT).map(OperationId::from_u128));
             wait_until("every id is paid or too_old", || {
-                let writes = (ids.iter()).map(|&id| build_transfer(id, Timestamp::read_clock(), 1));
+                let writes = ids
+                    .iter()
+                    .map(|&id| build_transfer(id, Timestamp::read_clock(), 1));
                 let mut results =
                     block_on(client.execute_batch(&Vec::from_iter(writes))).into_iter();
                 ids.retain(|_| {
@@ -254,7 +258,9 @@ fn pay_each_redated_id_once_while_replicas_are_killed() {
         }
     };
     std::thread::scope(|scope| {
-        let senders = (clients.each_ref()).map(|client| scope.spawn(|| send_rounds(client)));
+        let senders = clients
+            .each_ref()
+            .map(|client| scope.spawn(|| send_rounds(client)));
         for first_index in (0..6).cycle() {
             cluster.kill_replicas([first_index, first_index + 1]);
             cluster.restart_replicas([first_index, first_index + 1]);

@@ -95,7 +95,8 @@ fn reject_no_payment_whose_reference_another_encoding_has_truncated() {
         .format_payment()
         .replace("</Cdtr>", &remittance);
     std::fs::write(cluster.directory.get_root().join("a.xml"), &text).unwrap();
-    (cluster.run_command("submit a.xml --encoding windows-1251 --config bank-1/bank.toml"))
+    cluster
+        .run_command("submit a.xml --encoding windows-1251 --config bank-1/bank.toml")
         .expect_success();
     cluster.expect_status_report(&text, 3, &["PDNG", "AM05"]);
     cluster.expect_status_report(
@@ -121,13 +122,20 @@ fn answer_copies_with_non_ascii_text_without_blocking_the_thread() {
         let start = clock_gettime(ClockId::ThreadCPUTime);
         let statuses = runtime.block_on(process_document(&client, &cache, &document, |_| {}));
         let cpu_time = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime) - start).unwrap();
-        assert!((statuses.unwrap().iter()).all(|status| status.reason_code.is_none()));
+        assert!(
+            statuses
+                .unwrap()
+                .iter()
+                .all(|status| status.reason_code.is_none())
+        );
         cpu_time
     };
     let [ascii_time, cyrillic_time] =
         [("A", "Payment "), ("B", "Оплата ")].map(|(prefix, word)| {
             let remittance = format!("</Cdtr><RmtInf><Ustrd>{}</Ustrd></RmtInf>", word.repeat(10));
-            let message = (IsoPayment::FIRST.format_payment()).replace("</Cdtr>", &remittance);
+            let message = IsoPayment::FIRST
+                .format_payment()
+                .replace("</Cdtr>", &remittance);
             let messages =
                 (0..2000).map(|index| message.replace("TILL01", &format!("{prefix}-{index}")));
             let messages = Vec::from_iter(messages);

@@ -18,7 +18,8 @@ const CHECKPOINT_OPERATION_COUNT: usize = 400;
 pub fn copy_network(fixture_name: &str) -> (TestCluster, Value) {
     let cluster = TestCluster::build_cluster(|directory, base_port| {
         copy_path(&get_fixture_path(fixture_name), directory.get_root());
-        let config_paths = (list_entries(directory.get_root()).into_iter())
+        let config_paths = list_entries(directory.get_root())
+            .into_iter()
             .filter(|path| path.is_dir())
             .flat_map(|path| list_entries(&path))
             .filter(|path| path.extension() == Some("toml".as_ref()));
@@ -43,7 +44,9 @@ fn get_list<'a>(expected: &'a Value, name: &str) -> &'a [Value] {
 /// Returns whether `actual` has every field of `expected`. Later versions may add fields.
 fn contains_fields(actual: &Value, expected: &Value) -> bool {
     match expected.as_object() {
-        Some(fields) => (fields.iter()).all(|(name, value)| contains_fields(&actual[name], value)),
+        Some(fields) => fields
+            .iter()
+            .all(|(name, value)| contains_fields(&actual[name], value)),
         None => actual == expected,
     }
 }

@@ -67,7 +67,9 @@ fn show_the_reference_of_a_hold_to_its_receiver() {
     let cluster = TestCluster::start_cluster("");
     let creation =
         "hold create --from 1 --to 2 --amount 4 --expires-in 600 --reference invoice-2291";
-    (cluster.run_command(&format!("{creation} --config bank-1/bank.toml"))).expect_success();
+    cluster
+        .run_command(&format!("{creation} --config bank-1/bank.toml"))
+        .expect_success();
     let gateway = Gateway::start_gateway(&cluster, 2, "");
     let (_, event) = gateway.follow_feed("?cursor=0").next().unwrap();
     assert_eq!(event["reference"], "invoice-2291", "{event}");

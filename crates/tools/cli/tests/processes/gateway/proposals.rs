@@ -31,16 +31,18 @@ fn enact_no_expired_proposal_again_that_is_approved_with_a_later_expiry() {
         let mut command = format!("governance submit --config replica-6/operator.toml {name}.json");
         for index in 0..5 {
             let options = format!("--config replica-{index}/operator.toml --output {name}.{index}");
-            (cluster.run_command(&format!("governance approve {name}.json {options}")))
+            cluster
+                .run_command(&format!("governance approve {name}.json {options}"))
                 .expect_success();
             command += &format!(" {name}.{index}");
         }
         cluster.run_command(&command).parse_json()
     };
-    (cluster.run_command(&format!(
-        "governance propose first.json --valid-for 0 {FUNDING}"
-    )))
-    .expect_success();
+    cluster
+        .run_command(&format!(
+            "governance propose first.json --valid-for 0 {FUNDING}"
+        ))
+        .expect_success();
     let first_result = submit_file("first");
     assert_eq!(first_result["sequence"], 1);
     expire_records(&cluster);

@@ -9,8 +9,11 @@ const CONFIG: &str = "--config bank-1/bank.toml";
 /// Appends the JSON pointer of every object in `value`, which is at `pointer`.
 fn list_objects(value: &Value, pointer: &str, pointers: &mut Vec<String>) {
     pointers.extend(value.is_object().then(|| pointer.to_owned()));
-    let fields =
-        (value.as_object().into_iter().flatten()).map(|(name, field)| (name.clone(), field));
+    let fields = value
+        .as_object()
+        .into_iter()
+        .flatten()
+        .map(|(name, field)| (name.clone(), field));
     let items = value.as_array().into_iter().flatten().enumerate();
     for (name, child) in fields.chain(items.map(|(index, item)| (index.to_string(), item))) {
         list_objects(child, &format!("{pointer}/{name}"), pointers);
@@ -20,10 +23,12 @@ fn list_objects(value: &Value, pointer: &str, pointers: &mut Vec<String>) {
 #[test]
 fn refuse_a_receipt_with_a_field_added_to_any_object() {
     let cluster = TestCluster::start_cluster("");
-    (cluster.run_command(&format!("transfer --from 1 --to 2 --amount 1 {CONFIG}")))
+    cluster
+        .run_command(&format!("transfer --from 1 --to 2 --amount 1 {CONFIG}"))
         .expect_success();
-    let receipt =
-        (cluster.run_command(&format!("receipt get --record-index 0 {CONFIG}"))).expect_success();
+    let receipt = cluster
+        .run_command(&format!("receipt get --record-index 0 {CONFIG}"))
+        .expect_success();
     let verify_receipt = |receipt: &Value| {
         std::fs::write(
             cluster.directory.get_root().join("receipt.json"),

@@ -59,10 +59,11 @@ fn close_a_statement_only_after_its_period() {
         ));
         assert_eq!(status, 422, "{problem}");
     }
-    (cluster.run_command(&format!(
-        "statement 1 --to {tomorrow} --config bank-1/bank.toml"
-    )))
-    .expect_failure("has not ended");
+    cluster
+        .run_command(&format!(
+            "statement 1 --to {tomorrow} --config bank-1/bank.toml"
+        ))
+        .expect_failure("has not ended");
 }
 
 #[test]

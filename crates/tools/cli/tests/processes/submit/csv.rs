@@ -79,9 +79,12 @@ fn report_earlier_payments_of_refused_file() {
         (text.replace("5.00", "5k"), conflict_message),
         (text.replace("12-15", "12-16"), applied_message),
     ] {
-        (cluster.submit_content("paid.csv", &changed_text)).expect_failure(expected_message);
+        cluster
+            .submit_content("paid.csv", &changed_text)
+            .expect_failure(expected_message);
     }
-    (cluster.submit_content("paid.csv", &text.replace("Jan", "Feb")))
+    cluster
+        .submit_content("paid.csv", &text.replace("Jan", "Feb"))
         .expect_failure("was refused and nothing was sent");
     assert_eq!(cluster.read_file("paid.csv.results.csv"), results);
     assert_eq!(cluster.read_balance(2), format_balance(500));
@@ -100,7 +103,8 @@ fn name_the_rows_of_a_refused_file_whose_ids_paid_other_terms() {
     result.expect_failure("has already applied the ids of 1 of its rows (row 2)");
     result.expect_failure("1 of its rows (row 3) have the id of an earlier payment");
     let text = format!("{HEADER},reference\na-1,{TERMS},5.00,Rent\na-3,{TERMS},many,Rent\n");
-    (cluster.submit_content("rows.csv", &text))
+    cluster
+        .submit_content("rows.csv", &text)
         .expect_failure("1 of its rows (row 2) have the id of an earlier payment");
 }
 
@@ -109,7 +113,8 @@ fn write_the_markers_of_a_file_with_a_row_of_1970() {
     let cluster = TestCluster::start_cluster("");
     let text = format!("{HEADER}\na-1,1970-01-01,1,2,1.00\nŁódź-1,{TERMS},5.00\n");
     cluster.submit_content("rows.csv", &text);
-    (cluster.submit_content("rows.csv", &format!("{HEADER}\nLodz-1,{TERMS},5.00\n")))
+    cluster
+        .submit_content("rows.csv", &format!("{HEADER}\nLodz-1,{TERMS},5.00\n"))
         .expect_failure("differs only in diacritics");
     assert_eq!(cluster.read_balance(2), format_balance(500));
 }
@@ -164,8 +169,11 @@ fn pay_no_id_again_under_another_decoding() {
 fn report_row_that_was_paid_without_its_currency_column() {
     let cluster = TestCluster::start_cluster("");
     // Release 0.1 ignored the column `Ccy`.
-    (cluster.submit_content("rows.csv", &format!("{HEADER}\na-1,{TERMS},5.00\n"))).expect_success();
-    (cluster.submit_content("rows.csv", &format!("{HEADER},Ccy\na-1,{TERMS},5.00,USD\n")))
+    cluster
+        .submit_content("rows.csv", &format!("{HEADER}\na-1,{TERMS},5.00\n"))
+        .expect_success();
+    cluster
+        .submit_content("rows.csv", &format!("{HEADER},Ccy\na-1,{TERMS},5.00,USD\n"))
         .expect_failure("1 of its rows (row 2) have the id of an earlier payment");
     assert_eq!(cluster.read_balance(2), format_balance(500));
 }
@@ -247,7 +255,9 @@ fn pay_no_id_again_that_was_saved_without_its_diacritics() {
 
 /// Submits a file with a row for each id and whole amount of `rows`.
 fn submit_rows(cluster: &TestCluster, rows: &[(&str, u32)]) -> CommandResult {
-    let rows = (rows.iter()).map(|(id, amount)| format!("{id},{TERMS},{amount}.00\n"));
+    let rows = rows
+        .iter()
+        .map(|(id, amount)| format!("{id},{TERMS},{amount}.00\n"));
     cluster.submit_content(
         "rows.csv",
         &format!("{HEADER}\n{}", String::from_iter(rows)),
@@ -358,7 +368,9 @@ fn pay_no_id_again_whose_diacritics_left_no_marker() {
     // Like an earlier release, `transfer` leaves no marker.
     let id = derive_id("Łódź-1");
     let options = "--from 1 --to 2 --amount 5 --created-at 2026-12-15 --config bank-1/bank.toml";
-    (cluster.run_command(&format!("transfer --id {id} {options}"))).expect_success();
+    cluster
+        .run_command(&format!("transfer --id {id} {options}"))
+        .expect_success();
     submit_rows(&cluster, &[("Lodz-1", 5)]);
     assert_eq!(
         cluster.read_balance(2),
@@ -368,7 +380,9 @@ fn pay_no_id_again_whose_diacritics_left_no_marker() {
 }
 
 fn format_payment(transaction_id: &str) -> String {
-    (IsoPayment::FIRST.format_payment()).replace("TILL01", transaction_id)
+    IsoPayment::FIRST
+        .format_payment()
+        .replace("TILL01", transaction_id)
 }
 
 #[test]
@@ -393,7 +407,9 @@ fn settle_no_payment_again_under_another_spelling_of_its_id() {
         cluster.expect_status_report(&first, 0, &["ACSC"]);
     }
     let table = format!("{HEADER}\nLodz-1,{TERMS},8.50\n");
-    (cluster.submit_content("rows.csv", &table)).expect_failure("differs only in diacritics");
+    cluster
+        .submit_content("rows.csv", &table)
+        .expect_failure("differs only in diacritics");
     assert_eq!(cluster.read_balance(2), format_balance(4 * 850));
 }
 

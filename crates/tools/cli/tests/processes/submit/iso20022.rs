@@ -143,7 +143,7 @@ fn reject_a_payment_whose_deadline_passes_during_an_outage() {
         waitid(id, WaitIdOptions::STOPPED).unwrap();
     }
     let deadline = format_time(Timestamp::read_clock().saturating_add(Duration::from_secs(1)));
-    let expiring = (build_message().replace("T-1", "T-2")).replace(
+    let expiring = build_message().replace("T-1", "T-2").replace(
         "<NbOfTxs>",
         &format!("<XpryDtTm>{deadline}</XpryDtTm><NbOfTxs>"),
     );
@@ -215,7 +215,8 @@ fn bind_the_time_zone_to_the_fingerprint() {
     };
     super::write_file(&cluster, "message.xml", MESSAGE);
     edit_file("bank-1/bank.toml", "", "time_zone = 'Asia/Dubai'\n");
-    (cluster.run_command("submit message.xml --config bank-1/bank.toml"))
+    cluster
+        .run_command("submit message.xml --config bank-1/bank.toml")
         .expect_failure("\"Asia/Tokyo\" in the genesis file");
     let show_genesis = || cluster.run_command("genesis show genesis.json");
     let original = show_genesis().expect_success();

@@ -23,7 +23,10 @@ fn format_payment(id: &'static str, created_at: &str, settlement_time: &str) -> 
         "<IntrBkSttlmDt>{}</IntrBkSttlmDt><ChrgBr>",
         &settlement_time[.."YYYY-MM-DD".len()]
     );
-    (payment.format_payment().replace("<ChrgBr>", &date)).replace(payment.created_at, created_at)
+    payment
+        .format_payment()
+        .replace("<ChrgBr>", &date)
+        .replace(payment.created_at, created_at)
 }
 
 #[test]

@@ -22,7 +22,7 @@ fn format_group(message_id: &str) -> String {
 }
 
 fn postpone_payment(payment: IsoPayment) -> String {
-    (payment.format_payment()).replace(
+    payment.format_payment().replace(
         "<ChrgBr>",
         "<IntrBkSttlmDt>2999-01-01</IntrBkSttlmDt><ChrgBr>",
     )
@@ -103,7 +103,8 @@ fn confirm_only_a_payment_of_a_listed_message() {
     let text = format_request("", transaction).replace("</TxInf>", &trailing_group);
     cluster.expect_status_report(&text, 3, &["PDNG", "AM05"]);
     let text = format_request(&format!("<OrgnlGrpInf>{other_date}"), transaction);
-    (cluster.submit_content("message.xml", &text))
+    cluster
+        .submit_content("message.xml", &text)
         .expect_failure("OrgnlMsgId: a value is required");
 }
 
@@ -166,10 +167,11 @@ fn keep_known_status_of_a_payment_in_another_message() {
         }
         .format_payment();
         write_file(&cluster, &format!("{index}.xml"), &text);
-        (cluster.run_command(&format!(
-            "submit {index}.xml --config bank-1/bank.toml --timeout 0.2"
-        )))
-        .expect_failure("pacs.002.2.xml");
+        cluster
+            .run_command(&format!(
+                "submit {index}.xml --config bank-1/bank.toml --timeout 0.2"
+            ))
+            .expect_failure("pacs.002.2.xml");
         assert!(
             cluster
                 .read_file(&format!("{index}.xml.pacs.002.xml"))
@@ -205,10 +207,12 @@ fn settle_a_document_with_staggered_deadlines() {
     let now = Timestamp::read_clock();
     let transactions = (0..PAYMENT_COUNT).map(|index| {
         let deadline = format_time(now.saturating_add(Duration::from_millis(20) * index));
-        (message[start..end].replace("TILL01", &format!("T-{index}"))).replace(
-            "<ChrgBr>",
-            &format!("<XpryDtTm>{deadline}</XpryDtTm><ChrgBr>"),
-        )
+        message[start..end]
+            .replace("TILL01", &format!("T-{index}"))
+            .replace(
+                "<ChrgBr>",
+                &format!("<XpryDtTm>{deadline}</XpryDtTm><ChrgBr>"),
+            )
     });
     let text = [
         &message[..end],
@@ -346,7 +350,8 @@ fn settle_no_payment_of_a_converted_document_again() {
     const PAYMENT_COUNT: usize = 20;
     let cluster = TestCluster::start_cluster("");
     let documents = (0..PAYMENT_COUNT).map(|index| {
-        (IsoPayment::FIRST.format_payment())
+        IsoPayment::FIRST
+            .format_payment()
             .replace("TILL01", &format!("Šimůnek-{index}"))
             .replace("E-1", &format!("Škoda-{index}"))
             .replace("Shop Two", "Šimon")
@@ -356,7 +361,8 @@ fn settle_no_payment_of_a_converted_document_again() {
     let bytes = text.replace('Š', "\u{a9}").replace('ů', "\u{f9}");
     let bytes = Vec::from_iter(bytes.chars().map(|next| next as u8));
     std::fs::write(cluster.directory.get_root().join("legacy.xml"), bytes).unwrap();
-    (cluster.run_command("submit legacy.xml --encoding windows-1250 --config bank-1/bank.toml"))
+    cluster
+        .run_command("submit legacy.xml --encoding windows-1250 --config bank-1/bank.toml")
         .expect_success();
     let balance = cluster.read_balance(2);
     cluster.expect_status_report(&text, 3, &["PDNG", "©imůnek-19"]);
@@ -395,7 +401,9 @@ fn submit_bytes(cluster: &TestCluster, text: &str, encoding: &str) -> Option<i32
 fn settle_no_converted_payment_again_after_new_ones() {
     let cluster = TestCluster::start_cluster("");
     let format_payment = |index: usize| {
-        (IsoPayment::FIRST.format_payment()).replace("TILL01", &format!("Š-{index}"))
+        IsoPayment::FIRST
+            .format_payment()
+            .replace("TILL01", &format!("Š-{index}"))
     };
     // The byte A9 is `Š` in ISO-8859-2.
     let paid_text = format_payment(12).replace('Š', "\u{a9}");
@@ -411,7 +419,8 @@ fn settle_no_payment_again_whose_party_has_a_space_or_a_character_reference() {
     let cluster = TestCluster::start_cluster("");
     let creditors = ["Ann\u{a0}", "\u{e0}\u{a0}", "\u{e0}&#1048;", "\u{e0}\u{e1}"];
     for (index, creditor) in creditors.into_iter().enumerate() {
-        let text = (IsoPayment::FIRST.format_payment())
+        let text = IsoPayment::FIRST
+            .format_payment()
             .replace("TILL01", &format!("\u{e1}\u{e7}\u{e2}-{index}"))
             .replace("Shop Two", creditor);
         assert_eq!(submit_bytes(&cluster, &text, "ibm866"), Some(0));
@@ -424,7 +433,9 @@ fn settle_no_payment_again_whose_party_has_a_space_or_a_character_reference() {
 #[test]
 fn pay_no_id_again_whose_only_non_ascii_letter_another_decoding_trims() {
     let cluster = TestCluster::start_cluster("");
-    let document = (IsoPayment::FIRST.format_payment()).replace("TILL01", "123\u{a0}");
+    let document = IsoPayment::FIRST
+        .format_payment()
+        .replace("TILL01", "123\u{a0}");
     let table = "id,created_at,debit_account,credit_account,amount,currency\n\
         456\u{a0},2026-12-01T09:00:00Z,1,2,8.50,EUR\n";
     for (text, exit_code) in [(document.as_str(), 3), (table, 1)] {
@@ -440,13 +451,19 @@ fn pay_no_id_again_whose_only_non_ascii_letter_another_decoding_trims() {
 #[test]
 fn settle_no_rejected_payment_under_another_encoding() {
     let cluster = TestCluster::start_cluster("");
-    let document = (IsoPayment::FIRST.format_payment()).replace("TILL01", "\u{a9}koda-1");
+    let document = IsoPayment::FIRST
+        .format_payment()
+        .replace("TILL01", "\u{a9}koda-1");
     let table = "id,created_at,debit_account,credit_account,amount,currency\n\
         \u{a9}koda-2,2026-12-01T09:00:00Z,1,2,8.50,EUR\n";
     for (text, exit_code) in [(document.as_str(), 3), (table, 1)] {
-        (cluster.run_command("account block 1 --config bank-1/bank.toml")).expect_success();
+        cluster
+            .run_command("account block 1 --config bank-1/bank.toml")
+            .expect_success();
         assert_eq!(submit_bytes(&cluster, text, "windows-1250"), Some(1));
-        (cluster.run_command("account unblock 1 --config bank-1/bank.toml")).expect_success();
+        cluster
+            .run_command("account unblock 1 --config bank-1/bank.toml")
+            .expect_success();
         assert_eq!(submit_bytes(&cluster, text, "iso-8859-2"), Some(exit_code));
     }
     // The submitter cancels the id of a payment to a bank that is no member.

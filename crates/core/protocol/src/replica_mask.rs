@@ -10,9 +10,9 @@ const _: () = assert!(MAX_REPLICA_COUNT <= u128::BITS as usize);
 
 /// Bit `i` stands for replica `i`. It is encoded as two integers, the low 64 bits first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct ReplicaSet(u128);
+pub struct ReplicaMask(u128);
 
-impl ReplicaSet {
+impl ReplicaMask {
     /// Returns whether `replica` is a member.
     pub fn contains_replica(self, replica: ReplicaIndex) -> bool {
         self.0 & (1 << replica.0) != 0
@@ -47,7 +47,7 @@ impl ReplicaSet {
     }
 }
 
-impl Sub for ReplicaSet {
+impl Sub for ReplicaMask {
     type Output = Self;
 
     fn sub(self, other: Self) -> Self {
@@ -55,13 +55,17 @@ impl Sub for ReplicaSet {
     }
 }
 
-impl FromIterator<ReplicaIndex> for ReplicaSet {
+impl FromIterator<ReplicaIndex> for ReplicaMask {
     fn from_iter<I: IntoIterator<Item = ReplicaIndex>>(replicas: I) -> Self {
-        Self((replicas.into_iter()).fold(0, |bits, replica| bits | (1 << replica.0)))
+        Self(
+            replicas
+                .into_iter()
+                .fold(0, |bits, replica| bits | (1 << replica.0)),
+        )
     }
 }
 
-impl Compact<'_> for ReplicaSet {
+impl Compact<'_> for ReplicaMask {
     fn encode_into(&self, output: &mut impl Output) {
         (self.0 as u64).encode_into(output);
         ((self.0 >> u64::BITS) as u64).encode_into(output);

@@ -16,6 +16,7 @@
 //! ```
 
 mod contents;
+mod damage;
 mod mount;
 mod tree;
 
@@ -29,6 +30,7 @@ use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 
 pub use contents::{PowerLoss, ReadFault};
+pub use damage::Damage;
 use tree::Tree;
 
 /// A handle for injecting faults into a disk. Clones refer to the same disk.

@@ -1,16 +1,16 @@
-//! The `heronfield-testkit` binary.
+//! The `heronfield-testkit` binary. Never linked into `heronfield`.
 
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
+use heronfield_chaos::faulty_replica::run_faulty_replica;
+use heronfield_chaos::flood::{FloodOptions, run_flood};
+use heronfield_chaos::{ChaosOptions, run_chaos};
+use heronfield_checker::report::{ReportOptions, run_report};
+use heronfield_checker::{CheckOptions, run_check};
 use heronfield_console::{GlobalOptions, parse_command_line};
-use heronfield_testkit::chaos::{ChaosOptions, run_chaos};
-use heronfield_testkit::check::{CheckOptions, run_check};
-use heronfield_testkit::faulty_replica::run_faulty_replica;
-use heronfield_testkit::flood::{FloodOptions, run_flood};
-use heronfield_testkit::report::{ReportOptions, run_report};
-use heronfield_testkit::simulation::command::SimulateOptions;
+use heronfield_simulator::command::SimulateOptions;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

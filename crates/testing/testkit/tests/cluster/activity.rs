@@ -6,10 +6,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread;
 
 use anyhow::Result;
+use heronfield_chaos::{ChaosCluster, Target};
 use heronfield_client::{BankConfig, Client, QueryError};
 use heronfield_console::system::run_async;
 use heronfield_protocol::{AccountId, Amount, Timestamp};
-use heronfield_testkit::chaos::{ChaosCluster, Target};
 use serde::Deserialize;
 
 use crate::harness::{FOLLOWERS, ScenarioSteps, check_scenario};

@@ -3,7 +3,7 @@
 use std::fs;
 
 use anyhow::Result;
-use heronfield_testkit::chaos::{ChaosCluster, list_files};
+use heronfield_chaos::{ChaosCluster, list_files};
 
 use crate::harness::{FOLLOWERS, SHORT_RETENTION, ScenarioSteps, check_scenario};
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use heronfield_chaos::ChaosCluster;
 use heronfield_client::{BankConfig, Client, Limits, WriteId};
 use heronfield_console::system::run_async;
 use heronfield_interchange::id_index::IndexedClient;
@@ -14,7 +15,6 @@ use heronfield_protocol::status::Phase;
 use heronfield_protocol::{
     AccountId, Amount, Command, Hold, Operation, ResultCode, Timestamp, Transfer,
 };
-use heronfield_testkit::chaos::ChaosCluster;
 
 use crate::harness::{FOLLOWERS, ScenarioSteps, check_scenario};
 

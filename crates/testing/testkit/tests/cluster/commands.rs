@@ -123,3 +123,23 @@ fn run_random_schedule() {
     assert!(is_success, "{report}");
     assert!(report["recoveries"][0].is_object(), "{report}");
 }
+
+/// No protocol carries 100 transfers per second over links of 10 kbit/s.
+#[test]
+fn fail_the_command_only_if_a_target_is_missed() {
+    for (mbit, is_met) in [("1000", true), ("0.01", false)] {
+        let output = Command::new(env!("CARGO_BIN_EXE_heronfield-testkit"))
+            .args("simulate --json --seed 1 --cases steady --banks 4 --rate 100 --mbit".split(' '))
+            .arg(mbit)
+            .output()
+            .unwrap();
+        assert_eq!(output.status.success(), is_met, "{output:?}");
+        let summary: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+        let targets = summary["cases"][0]["targets"].as_array().unwrap();
+        assert_eq!(
+            targets.iter().all(|target| target["is_met"] == true),
+            is_met,
+            "{summary}"
+        );
+    }
+}

@@ -1,7 +1,7 @@
 //! Lost, old and damaged disks, and corrupt memory.
 
 use anyhow::Result;
-use heronfield_testkit::chaos::{ChaosCluster, Target};
+use heronfield_chaos::{ChaosCluster, Target};
 
 use crate::harness::{FOLLOWERS, ScenarioSteps, check_scenario};
 

@@ -4,8 +4,8 @@ use std::fs;
 use std::path::Path;
 use std::process::Command;
 
+use heronfield_chaos::copy_directory;
 use heronfield_setup::cluster::{InitOptions, init_cluster};
-use heronfield_testkit::chaos::copy_directory;
 
 use crate::harness::{FOLLOWERS, PROGRAM, SMALL_NETWORK, ScenarioSteps, check_scenario};
 

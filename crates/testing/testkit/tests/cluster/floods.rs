@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use heronfield_bench::BankRange;
-use heronfield_testkit::chaos::ChaosCluster;
-use heronfield_testkit::flood::FloodKind;
+use heronfield_chaos::ChaosCluster;
+use heronfield_chaos::flood::FloodKind;
 
 use crate::harness::{ScenarioSteps, check_scenario, check_scenario_with_banks};
 

@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use heronfield_bench::{BankRange, LoadOptions};
-use heronfield_protocol::ReplicaStatus;
-use heronfield_setup::cluster::{InitOptions, PortReservation, init_cluster};
-use heronfield_testkit::chaos::{
+use heronfield_chaos::{
     Action, ChaosCluster, ChaosReport, ChaosSetup, LoadHandle, Target, run_scenario,
 };
+use heronfield_protocol::ReplicaStatus;
+use heronfield_setup::cluster::{InitOptions, PortReservation, init_cluster};
 use parking_lot::{Condvar, Mutex};
 use tempfile::TempDir;
 

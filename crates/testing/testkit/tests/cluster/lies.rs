@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use anyhow::Result;
-use heronfield_testkit::chaos::{ChaosCluster, Target};
-use heronfield_testkit::check::ViolationKind;
+use heronfield_chaos::{ChaosCluster, Target};
+use heronfield_checker::ViolationKind;
 
 use crate::harness::{ScenarioSteps, check_scenario};
 

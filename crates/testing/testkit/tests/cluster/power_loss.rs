@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::Result;
+use heronfield_chaos::faulty_replica::SITE_LOG_PREFIX;
+use heronfield_chaos::{ChaosCluster, Target};
 use heronfield_protocol::status::Phase;
-use heronfield_testkit::chaos::{ChaosCluster, Target};
-use heronfield_testkit::faulty_replica::SITE_LOG_PREFIX;
 
 use crate::harness::{FOLLOWERS, SHORT_RETENTION, ScenarioSteps, check_scenario};
 

@@ -4,6 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use heronfield_chaos::faulty_replica::FAULT_LOG_PREFIX;
+use heronfield_chaos::{ChaosCluster, Target, copy_directory};
+use heronfield_checker::ReceivedStatement;
 use heronfield_client::BankConfig;
 use heronfield_consensus_stage::WalStage;
 use heronfield_protocol::operation::encode_operations;
@@ -13,9 +16,6 @@ use heronfield_protocol::{
     decode_value,
 };
 use heronfield_storage::{OsFileSystem, Wal, WalAppend, WalConfig, WalRecovery};
-use heronfield_testkit::chaos::{ChaosCluster, Target, copy_directory};
-use heronfield_testkit::check::ReceivedStatement;
-use heronfield_testkit::faulty_replica::FAULT_LOG_PREFIX;
 use heronfield_transport::{
     ConnectionKind, ConnectionLimits, DialOptions, Hello, Identity, query_each,
 };

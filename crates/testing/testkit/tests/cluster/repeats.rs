@@ -2,11 +2,11 @@
 
 use anyhow::Result;
 use heronfield_bench::BankRange;
+use heronfield_chaos::redating::RedatingLoad;
+use heronfield_chaos::{ChaosCluster, Target};
 use heronfield_client::{BankConfig, Client};
 use heronfield_protocol::{BankId, Event, ResultCode};
 use heronfield_setup::accounts_file::read_accounts;
-use heronfield_testkit::chaos::{ChaosCluster, Target};
-use heronfield_testkit::redating::RedatingLoad;
 use pollster::block_on;
 
 use crate::harness::{FOLLOWERS, SHORT_RETENTION, ScenarioSteps, check_scenario_with_banks};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use heronfield_testkit::chaos::Target;
+use heronfield_chaos::Target;
 
 use crate::harness::{FOLLOWERS, ScenarioSteps, check_scenario};
 

@@ -1,7 +1,7 @@
 //! Holds, groups, accounts, keys, governance, statements and feeds, checked against the model.
 
-use heronfield_testkit::chaos::Target;
-use heronfield_testkit::settlement::SettlementLoad;
+use heronfield_chaos::Target;
+use heronfield_chaos::settlement::SettlementLoad;
 
 use crate::harness::{FOLLOWERS, ScenarioSteps, check_scenario};
 

@@ -1,0 +1,156 @@
+//! Follows live feeds, and checks that they hold every effect once and in order.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use anyhow::{Result, bail, ensure};
+use heronfield_client::{Client, QueryError};
+use heronfield_model::Model;
+use heronfield_protocol::{BankId, Command, Event, Page, Record, ResultCode};
+use heronfield_workload::settlement::classify_event;
+use parking_lot::Mutex;
+use pollster::block_on;
+
+use super::member::AnsweredCall;
+
+/// The records of all feeds, by record index.
+pub type Records<'a> = BTreeMap<u64, Record<'a>>;
+
+/// What the threads of all feeds share.
+pub struct FeedProgress {
+    /// The record index at which the feeds stop.
+    pub end_index: AtomicU64,
+    /// The kinds of the events so far.
+    pub event_kinds: Mutex<BTreeSet<&'static str>>,
+}
+
+/// The pages that one member received.
+pub struct ReceivedFeed {
+    bank_id: BankId,
+    pages: Vec<Page>,
+}
+
+impl ReceivedFeed {
+    /// Follows the feed from the first record until it has reached `progress.end_index`.
+    pub fn follow_feed(client: &Client, progress: &FeedProgress) -> Result<Self> {
+        let (mut feed, mut pages) = (client.open_feed(Some(0)), Vec::new());
+        while feed.get_cursor() < Some(progress.end_index.load(Ordering::Relaxed)) {
+            let page = match block_on(feed.read_page()) {
+                Err(QueryError::Timeout(_) | QueryError::Refused(ResultCode::Throttled)) => {
+                    continue;
+                }
+                page => page?,
+            };
+            let kinds = page
+                .entries
+                .iterate_records()
+                .filter_map(|(_, record)| classify_event(&record.event));
+            progress.event_kinds.lock().extend(kinds);
+            pages.push(page);
+        }
+        Ok(Self {
+            bank_id: client.get_bank_id(),
+            pages,
+        })
+    }
+
+    fn iterate_records(&self) -> impl Iterator<Item = (u64, Record<'_>)> {
+        self.pages
+            .iter()
+            .flat_map(|page| page.entries.iterate_records())
+    }
+}
+
+/// Merges the feeds, and checks that each holds exactly the records to which its member is a party.
+pub fn merge_feeds(feeds: &[ReceivedFeed]) -> Result<Records<'_>> {
+    let records = Records::from_iter(feeds.iter().flat_map(ReceivedFeed::iterate_records));
+    for feed in feeds {
+        let expected = records
+            .clone()
+            .into_iter()
+            .filter(|(_, record)| record.list_parties().any(|id| id == feed.bank_id));
+        require_equal_items(
+            &format!("the feed of bank {}", feed.bank_id),
+            feed.iterate_records(),
+            expected,
+        )?;
+    }
+    Ok(records)
+}
+
+/// Checks `records` against the answers to `calls`, and against the `model` that has replayed them.
+pub fn check_records(records: &Records<'_>, calls: &[AnsweredCall], model: &Model) -> Result<()> {
+    check_writes(records, calls)?;
+    check_movements(records, model)?;
+    check_hold_releases(records)
+}
+
+fn check_writes(records: &Records<'_>, calls: &[AnsweredCall]) -> Result<()> {
+    let expected = BTreeSet::from_iter(calls.iter().filter_map(|call| {
+        let (write, outcome) = call.get_recorded_write()?;
+        (outcome.result == ResultCode::Ok && write.command != Command::Marker).then_some((
+            outcome.sequence,
+            call.bank_id,
+            write.id,
+        ))
+    }));
+    let actual = records.values().filter_map(|record| match &record.event {
+        Event::Write(write) => Some((record.sequence, write.bank_id, write.id)),
+        _ => None,
+    });
+    require_equal_items("the writes in the feeds", actual, expected)
+}
+
+fn check_movements(records: &Records<'_>, model: &Model) -> Result<()> {
+    for (_, account) in model.iterate_accounts() {
+        let id = account.account_id;
+        let actual = records.values().filter_map(|record| {
+            Some((record.timestamp, record.get_movement()?.get_change(id)?.0))
+        });
+        let expected = model.get_movements().get(&id).into_iter().flatten();
+        require_equal_items(
+            &format!("the movements of account {id}"),
+            actual,
+            expected.copied(),
+        )?;
+    }
+    Ok(())
+}
+
+/// Checks that every hold is released exactly once.
+fn check_hold_releases(records: &Records<'_>) -> Result<()> {
+    let mut open_holds = BTreeSet::new();
+    for (index, record) in records {
+        match &record.event {
+            Event::Write(write) if matches!(write.command, Command::CreateHold(_)) => {
+                open_holds.insert((write.bank_id, write.id));
+            }
+            Event::HoldReleased { hold, .. } => ensure!(
+                open_holds.remove(&(hold.bank_id, hold.hold_id)),
+                "record {index} releases {hold:?}, which is not open"
+            ),
+            _ => {}
+        }
+    }
+    ensure!(
+        open_holds.is_empty(),
+        "the holds {open_holds:?} were never released"
+    );
+    Ok(())
+}
+
+/// Fails with the first difference between two sequences.
+pub fn require_equal_items<T: PartialEq + std::fmt::Debug>(
+    description: &str,
+    actual: impl IntoIterator<Item = T>,
+    expected: impl IntoIterator<Item = T>,
+) -> Result<()> {
+    let (mut actual, mut expected) = (actual.into_iter(), expected.into_iter());
+    loop {
+        match (actual.next(), expected.next()) {
+            (None, None) => return Ok(()),
+            (actual, expected) if actual == expected => {}
+            (actual, expected) => bail!("{description}: got {actual:?}, expected {expected:?}"),
+        }
+    }
+}

@@ -1,0 +1,13 @@
+//! Traffic beyond plain transfers: accounts, holds, groups, keys, governance and history queries.
+//!
+//! The simulator and [`SettlementLoad`] draw the same traffic. The latter sends it through the SDK
+//! to real processes, and checks only what the banks received.
+
+mod driver;
+mod feed;
+mod load;
+mod member;
+mod replay;
+mod statement;
+
+pub use self::load::{SettlementLoad, SettlementReport};

@@ -1,0 +1,105 @@
+//! One whole run from a seed: start, random faults, recovery and the final checks.
+
+use std::time::Duration;
+
+use clap::ValueEnum;
+use heronfield_byzantine::Lie;
+use heronfield_checker::Violations;
+use heronfield_protocol::ReplicaIndex;
+use heronfield_workload::Random;
+use rand::seq::SliceRandom;
+
+use super::schedule::FaultSchedule;
+use super::{Coverage, Profile, Settings, Simulation};
+
+/// The result of one seed.
+#[derive(Clone, Debug)]
+pub struct SeedReport {
+    /// The promises that were broken. The run ends at the first.
+    pub violations: Violations,
+    /// How often each path was reached.
+    pub coverage: Coverage,
+    /// The simulated duration of the run.
+    pub simulated_time: Duration,
+    /// The simulated time from the end of the faults to the first answer.
+    pub resume_time: Duration,
+    /// The number of calls that were answered.
+    pub answered_call_count: usize,
+    /// Equal for two runs only if they exchanged the same packets at the same times.
+    pub trace_hash: u64,
+}
+
+/// Runs the simulation that `profile` and `seed` determine, up to the end of its faults.
+pub fn run_faults_of_seed(profile: Profile, seed: u64) -> Simulation {
+    let mut random = Random::new(seed);
+    let mut settings = Settings::draw_settings(profile, &mut random);
+    let liars = draw_byzantine_replicas(&mut settings, &mut random);
+    tracing::info!(?settings, ?liars);
+    let mut simulation = Simulation::start_cluster(settings, random.draw_seed());
+    for (replica, lie) in liars {
+        simulation.set_lie(replica.into(), Some(lie));
+    }
+    let duration = Duration::from_secs(random.draw_item(&[2, 5, 10]));
+    FaultSchedule::new(random.draw_seed(), &simulation).run_faults(&mut simulation, duration);
+    if profile == Profile::ViewReset {
+        simulation.inject_view_reset(&mut random);
+        FaultSchedule::new(random.draw_seed(), &simulation)
+            .run_faults(&mut simulation, duration / 2);
+        simulation.wait_for_loaded_quorum();
+    }
+    simulation
+}
+
+/// Runs the simulation that `profile` and `seed` determine.
+pub fn run_seed(profile: Profile, seed: u64) -> SeedReport {
+    run_final_checks(run_faults_of_seed(profile, seed))
+}
+
+/// Checks the recovery and the history of a `simulation` whose faults have ended.
+pub fn run_final_checks(mut simulation: Simulation) -> SeedReport {
+    let resume_time = simulation.check_commits_resume();
+    simulation.check_replicas_recover();
+    simulation.check_leader_keeps_view();
+    simulation.check_block_time();
+    simulation.check_history();
+    SeedReport {
+        violations: simulation.get_violations().clone(),
+        coverage: simulation.get_coverage().clone(),
+        simulated_time: simulation.get_time(),
+        resume_time,
+        answered_call_count: simulation.count_answered_calls(),
+        trace_hash: simulation.get_trace_hash(),
+    }
+}
+
+/// Draws up to f Byzantine replicas. Adds the twins to `settings` and returns the liars.
+fn draw_byzantine_replicas(
+    settings: &mut Settings,
+    random: &mut Random,
+) -> Vec<(ReplicaIndex, Lie)> {
+    let mut replicas: Vec<_> = (0..)
+        .map(ReplicaIndex)
+        .take(settings.replica_count)
+        .collect();
+    // Without a shuffle the liars lead the first views that commit, one after the other.
+    replicas.rotate_left(1);
+    if random.draw_bool(0.5) {
+        replicas.shuffle(&mut random.0);
+    }
+    replicas.truncate(random.draw_index(settings.get_fault_limit() + 1));
+    let common_lie = match settings.has_full_blocks && random.draw_bool(0.2) {
+        true => Lie::PrivateChains,
+        false => random.draw_item(Lie::value_variants()),
+    };
+    let mut liars = Vec::new();
+    for replica in replicas {
+        match random.draw_index(8) {
+            0 => settings.twins.push(replica),
+            1 => liars.push((replica, Lie::Equivocate)),
+            2 => liars.push((replica, Lie::BadState)),
+            3 => liars.push((replica, random.draw_item(Lie::value_variants()))),
+            _ => liars.push((replica, common_lie)),
+        }
+    }
+    liars
+}

@@ -1,0 +1,152 @@
+//! Checks the outcome of every committed operation against the [`Model`] (P2).
+//!
+//! No replica need send a given reply, so each block is executed once more here, without faults.
+//! The model checks those outcomes, and every reply of a replica must equal one of them.
+
+use std::convert::Infallible;
+use std::ops::Range;
+
+use bytes::Bytes;
+use hashbrown::HashMap;
+use heronfield_ledger::{
+    BlockOutput, Executor, HashSeed, HistoryIndex, HistoryReader, IndexSource, PageSource,
+    RequestContent, Span, Tables,
+};
+use heronfield_model::{Mismatch, Model};
+use heronfield_pipeline::CommittedBlock;
+use heronfield_protocol::outcome::decode_outcomes;
+use heronfield_protocol::record::split_records;
+use heronfield_protocol::{Compact, Genesis, Record};
+use heronfield_workload::settlement::classify_event;
+
+use crate::coverage::Coverage;
+
+/// Every record since genesis, without an index.
+#[derive(Default)]
+struct History(Vec<Vec<u8>>);
+
+impl HistoryReader for History {
+    type Error = Infallible;
+
+    fn read_record(&self, record_index: u64, output: &mut Vec<u8>) -> Result<(), Infallible> {
+        output.extend(&self.0[record_index as usize]);
+        Ok(())
+    }
+}
+
+impl IndexSource for History {
+    fn read_activity_index(&self, _: Span, _: Range<usize>) -> Option<Bytes> {
+        None
+    }
+
+    fn discard_activity_index(&self, _: Span) {}
+}
+
+impl PageSource for History {
+    type Error = Infallible;
+
+    fn read_records(&self, Range { start, end }: Range<u64>) -> Result<Option<Bytes>, Infallible> {
+        Ok(Some(self.0[start as usize..end as usize].concat().into()))
+    }
+}
+
+pub struct OutcomeChecker {
+    executor: Executor,
+    history: History,
+    model: Option<Model>,
+}
+
+impl OutcomeChecker {
+    pub fn new(genesis: &Genesis, tables: Tables, has_model: bool) -> Self {
+        let (cluster_id, parameters) = (genesis.compute_cluster_id(), genesis.parameters);
+        let operator_keys = Vec::from_iter(genesis.replicas.iter().map(|keys| keys.operator_key));
+        let accounts = tables.iterate_accounts();
+        let model = Model::new(
+            cluster_id,
+            parameters,
+            &operator_keys,
+            &genesis.banks,
+            accounts,
+        )
+        .with_genesis_time(genesis.timestamp);
+        let index = HistoryIndex::new(&parameters, HashSeed([0; 16]), 0..0);
+        Self {
+            executor: Executor::new(tables, index, parameters, cluster_id)
+                .expect("the history is empty")
+                .with_genesis_time(genesis.timestamp),
+            history: History::default(),
+            model: has_model.then_some(model),
+        }
+    }
+
+    /// Checks the next block, and returns the payload of the reply to each of its requests.
+    pub fn check_block(
+        &mut self,
+        committed: &CommittedBlock,
+        coverage: &mut Coverage,
+    ) -> Result<Vec<Bytes>, Mismatch> {
+        let payloads = self.execute_block(committed, coverage);
+        let Some(model) = &mut self.model else {
+            return Ok(payloads);
+        };
+        model.start_block(committed.block.get_context());
+        for (request, payload) in committed.requests.iter().zip(&payloads) {
+            let outcomes =
+                decode_outcomes(payload, request.get_operation_count()).unwrap_or_default();
+            outcomes
+                .iter()
+                .for_each(|outcome| coverage.count_path(outcome.result.as_str()));
+            model.check_request(request.get_header(), request.get_payload(), &outcomes)?;
+        }
+        let expired_count = self.executor.get_tables().get_first_retained_index() as usize;
+        model.expire_records(&self.history.0[..expired_count]);
+        Ok(payloads)
+    }
+
+    fn execute_block(&mut self, committed: &CommittedBlock, coverage: &mut Coverage) -> Vec<Bytes> {
+        // The end of a digest only addresses the reply, so it can name the position in the block.
+        let contents =
+            Vec::from_iter((0_u64..).zip(&committed.requests).map(|(index, request)| {
+                let mut digest = request.get_digest();
+                digest.0[24..].copy_from_slice(&index.to_le_bytes());
+                RequestContent {
+                    header: request.get_header(),
+                    digest,
+                    payload: request.get_payload(),
+                    should_reply: true,
+                }
+            }));
+        let output =
+            self.executor
+                .execute_requests(committed.block.get_context(), &contents, &self.history);
+        let BlockOutput {
+            records,
+            mut replies,
+            page_jobs,
+            ..
+        } = output.expect("the history is intact");
+        for encoded in split_records(&records).flatten() {
+            if let Some(kind) = classify_event(&decode_record(encoded).event) {
+                coverage.count_path(kind);
+            }
+            self.history.0.push(encoded.to_vec());
+        }
+        for mut job in page_jobs {
+            let mut steps = std::iter::repeat_with(|| job.run_step(&self.history));
+            replies.extend(steps.find_map(Result::transpose).and_then(Result::ok));
+        }
+        let mut payloads = HashMap::new();
+        for reply in replies {
+            payloads
+                .entry(reply.request_digest)
+                .or_insert(reply.payload);
+        }
+        let take_payload =
+            |content: &RequestContent<'_>| payloads.remove(&content.digest).unwrap_or_default();
+        contents.iter().map(take_payload).collect()
+    }
+}
+
+fn decode_record(encoded: &[u8]) -> Record<'_> {
+    Record::decode_exact(encoded).expect("the executor writes valid records")
+}

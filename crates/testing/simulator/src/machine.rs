@@ -1,0 +1,112 @@
+//! A simulated machine: what survives the restart of its replica.
+
+use std::path::Path;
+use std::time::Duration;
+
+use heronfield_byzantine::Liar;
+use heronfield_consensus_stage::create_voting_record;
+use heronfield_protocol::{Now, ReplicaIndex, Timestamp};
+use heronfield_simulated_disk::{DiskSnapshot, SimulatedDisk};
+use heronfield_storage::DataDirectory;
+use heronfield_workload::Random;
+
+use super::cluster_keys::{ClusterKeys, GENESIS_TIME};
+use super::faults::Crash;
+use super::hardware::Hardware;
+use super::process::{Process, STAGE_COUNT};
+use super::settings::Settings;
+
+pub const DATA_PATH: &str = "/data";
+pub const WAL_PATH: &str = "/data/wal";
+pub const STATE_PATH: &str = "/data/state";
+
+pub struct Machine {
+    pub index: ReplicaIndex,
+    pub disk: SimulatedDisk,
+    pub process: Option<Process>,
+    /// Counts the starts of the replica.
+    pub process_number: u64,
+    /// Whether the replica has a twin or has lied. It then counts among the f for ever.
+    pub is_byzantine: bool,
+    pub liar: Option<Liar>,
+    pub paused_until: Duration,
+    /// The end of the last ordering step that was long enough to look like silence.
+    pub stalled_until: Duration,
+    /// The wall clock minus the true time.
+    pub clock_offset_us: i64,
+    /// The highest such offset with which its replica has started.
+    pub max_start_clock_offset_us: i64,
+    /// The largest latency of a step of each stage.
+    pub stage_latencies: [Duration; STAGE_COUNT],
+    pub sync_latency: Duration,
+    pub hardware: Option<Hardware>,
+    /// What happens when the disk reaches the operation at which it crashes.
+    pub scheduled_crash: Crash,
+    /// Whether a sync failure or a full disk explains an exit.
+    pub has_disk_error: bool,
+    /// Whether the next block with a transfer is altered on its way to execution.
+    pub should_diverge: bool,
+    /// The number of the process that was current when the state files were last damaged, until a
+    /// later process becomes ready.
+    pub state_damage_process_number: Option<u64>,
+    pub saved_disk: Option<DiskSnapshot>,
+}
+
+impl Machine {
+    /// Initializes the data directory of `index` on a copy of `opening_disk`.
+    pub fn new(
+        index: ReplicaIndex,
+        opening_disk: &DiskSnapshot,
+        settings: &Settings,
+        keys: &ClusterKeys,
+        random: &mut Random,
+    ) -> Self {
+        let disk = SimulatedDisk::new(random.draw_seed());
+        disk.restore_snapshot(opening_disk);
+        DataDirectory::create_for_replica(
+            &*disk.mount_file_system(),
+            Path::new(DATA_PATH),
+            keys.get_identity(index),
+        )
+        .expect("the disk has no faults yet");
+        create_voting_record(
+            disk.mount_file_system(),
+            WAL_PATH.as_ref(),
+            settings.wal,
+            &keys.committee,
+        )
+        .expect("the disk has no faults yet");
+        Self {
+            index,
+            disk,
+            process: None,
+            process_number: 0,
+            is_byzantine: settings.twins.contains(&index),
+            liar: None,
+            paused_until: Duration::ZERO,
+            stalled_until: Duration::ZERO,
+            clock_offset_us: 0,
+            max_start_clock_offset_us: 0,
+            stage_latencies: std::array::from_fn(|_| {
+                random.draw_duration(settings.max_stage_latency)
+            }),
+            sync_latency: random.draw_duration(settings.max_sync_latency),
+            hardware: settings.hardware,
+            scheduled_crash: Crash::PowerLoss,
+            has_disk_error: false,
+            should_diverge: false,
+            state_damage_process_number: None,
+            saved_disk: None,
+        }
+    }
+
+    /// Returns what the running process reads at the simulated time `now`.
+    pub fn read_clocks(&self, now: Duration) -> Now {
+        let started_at = self.process.as_ref().map_or(now, Process::get_start_time);
+        let true_time = GENESIS_TIME.saturating_add(now);
+        Now {
+            monotonic: now - started_at,
+            wall: Timestamp(true_time.0.saturating_add_signed(self.clock_offset_us)),
+        }
+    }
+}

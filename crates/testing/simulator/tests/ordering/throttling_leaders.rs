@@ -1,0 +1,116 @@
+//! What banks see while a faulty leader withholds service and keeps its heartbeats on time.
+
+use std::time::Duration;
+
+use heronfield_byzantine::Lie;
+use heronfield_simulator::{LinkConditions, LoadReport, Settings};
+
+use crate::SECOND;
+use crate::monitor_lies::{build_load_settings, measure_lie, start_load};
+
+/// A faulty leader may lower a bank's rate for this long.
+const ALLOWED_DURATION: Duration = Duration::from_secs(2);
+
+/// Sets each lie at its distance from the leader, and measures one second after `delay`.
+fn measure_after_lies(bank_count: usize, lies: &[(usize, Lie)], delay: Duration) -> LoadReport {
+    let settings = Settings {
+        bank_count,
+        ..build_load_settings(7)
+    };
+    let mut simulation = start_load(settings, 1_000.0);
+    simulation.run_for(2 * SECOND);
+    for &(distance, lie) in lies {
+        simulation.set_lie(simulation.get_follower(distance), Some(lie));
+    }
+    simulation.run_for(delay);
+    let period = simulation.run_period(SECOND);
+    simulation.run_for(SECOND);
+    let violations = simulation.get_violations();
+    assert!(violations.is_empty(), "{violations}");
+    simulation.measure_load(&period)
+}
+
+#[track_caller]
+fn assert_recovered(report: &LoadReport) {
+    assert!(
+        report.min_bank_share >= 0.9 && report.p99_ms < 70.0,
+        "{report}"
+    );
+}
+
+#[test]
+fn replace_a_leader_that_orders_announced_requests_in_bursts() {
+    assert_recovered(&measure_after_lies(
+        4,
+        &[(0, Lie::BurstLanes)],
+        ALLOWED_DURATION,
+    ));
+}
+
+#[test]
+fn recover_when_the_leader_directs_banks_to_a_follower() {
+    assert_recovered(&measure_after_lies(
+        4,
+        &[(0, Lie::DenyLeadership)],
+        ALLOWED_DURATION,
+    ));
+}
+
+#[test]
+fn replace_two_leaders_that_send_only_heartbeats() {
+    let mut simulation = start_load(build_load_settings(7), 200.0);
+    let report = measure_lie(&mut simulation, Lie::WithholdProposals, 0, 2 * SECOND);
+    assert!(
+        report.view_changes == 2 && report.max_commit_gap_ms < 1_300.0,
+        "{report}"
+    );
+}
+
+#[test]
+fn resume_commits_after_two_faulty_leaders_while_an_honest_follower_is_distant() {
+    let compute_row = |first| {
+        Vec::from_iter((0..7).map(|second| {
+            Duration::from_millis(if (first == 6) == (second == 6) {
+                20
+            } else {
+                400
+            })
+        }))
+    };
+    let settings = Settings {
+        site_round_trips: (0..7).map(compute_row).collect(),
+        ..build_load_settings(7)
+    };
+    let mut simulation = start_load(settings, 100.0);
+    simulation.run_for(4 * SECOND);
+    let report = measure_lie(&mut simulation, Lie::WithholdProposals, 0, 8 * SECOND);
+    assert!(report.max_commit_gap_ms < 5_000.0, "{report}");
+}
+
+/// Only 2f followers are honest.
+#[test]
+fn replace_a_slow_leader_while_two_followers_never_complain() {
+    let mut simulation = start_load(build_load_settings(7), 50.0);
+    let leader = simulation.get_leader();
+    let conditions = LinkConditions {
+        extra_delay: Duration::from_millis(60),
+        ..LinkConditions::default()
+    };
+    simulation.set_link_conditions(|sender, _| sender == leader, conditions);
+    let report = measure_lie(&mut simulation, Lie::BurstLanes, 2, 5 * SECOND);
+    assert!(
+        report.view_changes > 0,
+        "the slow leader has stayed: {report}"
+    );
+}
+
+#[test]
+fn replace_two_slow_leaders_in_a_row() {
+    let mut simulation = start_load(build_load_settings(7), 200.0);
+    simulation.run_for(2 * SECOND);
+    let report = measure_lie(&mut simulation, Lie::IgnoreBanks, 0, 8 * SECOND);
+    assert!(
+        report.view_changes >= 2,
+        "the second slow leader has stayed: {report}"
+    );
+}

@@ -1,0 +1,103 @@
+//! The fixed set of random seeds.
+
+use heronfield_byzantine::Lie;
+use heronfield_simulator::command::Summary;
+use heronfield_simulator::{
+    Crash, Hardware, Profile, Settings, Simulation, run_faults_of_seed, run_final_checks, run_seed,
+};
+use rayon::ThreadPoolBuilder;
+use rayon::prelude::*;
+
+use crate::scenario::{SECOND, Scenario};
+
+const SEED_COUNT: u64 = 1_000;
+const VIEW_RESET_SEED_COUNT: u64 = 100;
+const DEFAULT_LIMITS_SEED_COUNT: u64 = 150;
+/// The WALs of one such seed take up to two gigabytes of memory.
+const DEFAULT_LIMITS_THREAD_COUNT: usize = 4;
+
+#[test]
+fn keep_promises_and_reach_every_recovery_path() {
+    let summary = Summary::run_seeds(Profile::SmallLimits, 0, SEED_COUNT, || {});
+    assert!(summary.failed_seeds.is_empty(), "{summary}");
+    let missing_paths = summary.coverage.list_missing_paths();
+    assert!(
+        missing_paths.is_empty(),
+        "no seed reached {missing_paths:?}"
+    );
+}
+
+#[test]
+fn keep_promises_across_view_resets() {
+    let summary = Summary::run_seeds(Profile::ViewReset, 0, VIEW_RESET_SEED_COUNT, || {});
+    assert!(summary.failed_seeds.is_empty(), "{summary}");
+    let reset_count = summary.coverage.get_count("view_reset");
+    assert!(reset_count > VIEW_RESET_SEED_COUNT / 2, "{summary}");
+}
+
+/// Every seed runs every check. Those with long delays get 15 s to resume, for the open bug below.
+#[test]
+fn keep_safety_and_resume_within_15_s_with_default_limits() {
+    let check_seed = |seed| {
+        let mut cluster = run_faults_of_seed(Profile::DefaultLimits, seed);
+        if cluster.get_settings().compute_site_delay() >= SECOND / 5 {
+            cluster.commit_timeout = 15 * SECOND;
+        }
+        let violations = run_final_checks(cluster).violations;
+        (!violations.is_empty()).then(|| format!("seed={seed}: {violations}"))
+    };
+    let pool = ThreadPoolBuilder::new().num_threads(DEFAULT_LIMITS_THREAD_COUNT);
+    let seeds = (0..DEFAULT_LIMITS_SEED_COUNT).into_par_iter();
+    let failures: Vec<_> = pool
+        .build()
+        .unwrap()
+        .install(|| seeds.filter_map(check_seed).collect());
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+/// An open bug: loading the state takes up to eight syncs, and each of the three view changes two or more.
+#[test]
+#[should_panic(expected = "commits resumed after")]
+fn resume_within_5_s_after_a_power_loss_and_two_faulty_leaders_with_syncs_of_300_ms() {
+    let hardware = Hardware {
+        sync_time: 3 * SECOND / 10,
+        ..Hardware::default()
+    };
+    let mut cluster = Simulation::start_cluster(Settings::new_for_load(2, hardware), 1);
+    cluster.commit_timeout = 15 * SECOND;
+    cluster.check_commits_resume();
+    cluster.check_replicas_recover();
+    for distance in [1, 2] {
+        cluster.set_lie(cluster.get_follower(distance), Some(Lie::WithholdProposals));
+    }
+    cluster.restart_replicas(cluster.list_machines(), Crash::PowerLoss);
+    let resume_time = cluster.check_commits_resume();
+    cluster.verify_promises();
+    assert!(
+        resume_time <= 5 * SECOND,
+        "commits resumed after {resume_time:?}"
+    );
+}
+
+/// An open bug: the followers call a leader slow 130 ms into its view, and 230 ms after its restart.
+#[test]
+#[should_panic(expected = "the honest leader lost view")]
+fn keep_a_leader_that_has_just_restarted() {
+    let violations = run_seed(Profile::SmallLimits, 120_009_694).violations;
+    assert!(violations.is_empty(), "{violations}");
+}
+
+#[test]
+fn replay_a_seed_exactly() {
+    let mut trace_hashes = Vec::new();
+    for seed in 0..8 {
+        let (first, second) = (
+            run_seed(Profile::SmallLimits, seed),
+            run_seed(Profile::SmallLimits, seed),
+        );
+        assert_eq!(first.trace_hash, second.trace_hash, "seed={seed}");
+        assert_eq!(first.coverage, second.coverage, "seed={seed}");
+        assert!(!trace_hashes.contains(&first.trace_hash), "seed={seed}");
+        trace_hashes.push(first.trace_hash);
+    }
+}

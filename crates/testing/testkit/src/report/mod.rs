@@ -1,9 +1,0 @@
-//! What the banks saw during a period. Simulations and real runs share these definitions.
-
-mod calls;
-mod command;
-
-pub use self::calls::CallReport;
-pub(crate) use self::calls::Wait;
-pub(crate) use self::command::CommitSample;
-pub use self::command::{ReportOptions, run_report};

@@ -2,7 +2,7 @@
 
 use heronfield_protocol::{Block, BlockHeader, Committee, PeerMessage, ReplicaIndex, View};
 
-/// The state of [`super::Lie::FutureAncestors`]: the last false parent that each peer was given.
+/// The state of [`super::ByzantineBehavior::FutureAncestors`]: the last false parent that each peer was given.
 #[derive(Debug, Default)]
 pub(super) struct FutureAncestors(std::collections::BTreeMap<ReplicaIndex, Block>);
 

@@ -15,7 +15,7 @@ use heronfield_protocol::{
 use heronfield_state::TransferMessage;
 use rand::{Rng, RngExt};
 
-use super::{Delayed, Liar};
+use super::{ByzantineReplica, Delayed};
 
 const MIN_OUTCOME_BYTES: usize = 3;
 
@@ -44,7 +44,7 @@ pub fn corrupt_encoding<T: BorshSerialize + BorshDeserialize>(
     decode_value(&bytes).ok()
 }
 
-/// Returns a reply with other outcomes. It depends only on `reply`, so that liars agree.
+/// Returns a reply with other outcomes. It depends only on `reply`, so that Byzantine replicas agree.
 pub fn falsify_reply(reply: Reply) -> Reply {
     // The payload does not state its number of outcomes, but only the right number decodes.
     let max_count = (reply.payload.len() / MIN_OUTCOME_BYTES).min(MAX_REQUEST_OPERATIONS);
@@ -84,7 +84,7 @@ pub(super) fn invalidate_signature(
     Request::parse_bytes(bytes).expect("the header and the size are unchanged")
 }
 
-impl Liar {
+impl ByzantineReplica {
     /// Breaks the signature of a commit, fast or checkpoint vote, or withholds the vote from `receiver`.
     pub(super) fn invalidate_vote(
         &self,
@@ -98,7 +98,7 @@ impl Liar {
             _ => return Some(message),
         };
         signature.0[0] ^= 1;
-        // Colluding liars choose the same receivers, so that only those see a quorum.
+        // Colluding Byzantine replicas choose the same receivers, so that only those see a quorum.
         Some(message).filter(|_| receiver.0.is_multiple_of(2))
     }
 

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use heronfield_protocol::request::MAX_REQUEST_OPERATIONS;
 use heronfield_protocol::{Digest, PeerMessage, ReplicaIndex, Request, Timestamp};
 
-use super::Liar;
+use super::ByzantineReplica;
 
 /// Twice the peak load, at 20 heartbeats per second.
 pub(super) const PADDING_COUNT: usize = 2;
@@ -13,9 +13,9 @@ pub(super) const PADDING_COUNT: usize = 2;
 pub(super) const FLOOD_COUNT: usize = 64;
 /// Holds the direct requests of several round trips at the peak load.
 const MAX_RELAYED_COUNT: usize = 4_096;
-/// The requests that [`super::Lie::ReplayRequests`] submits with each heartbeat.
+/// The requests that [`super::ByzantineBehavior::ReplayRequests`] submits with each heartbeat.
 const REPLAY_COUNT: usize = 8;
-/// The copies of one body that [`super::Lie::RepeatFetches`] requests with each vote.
+/// The copies of one body that [`super::ByzantineBehavior::RepeatFetches`] requests with each vote.
 const FETCH_INDEX_COUNT: usize = 1_024;
 
 /// The latest direct requests that a leader has sent ahead of its proposals, oldest first.
@@ -40,7 +40,7 @@ impl RelayedRequests {
     }
 }
 
-impl Liar {
+impl ByzantineReplica {
     /// Adds `request_count` forged requests to each heartbeat for the leader.
     pub(super) fn add_filler(
         &mut self,

@@ -7,9 +7,9 @@ use heronfield_protocol::{
 };
 use rand::RngExt;
 
-use super::Liar;
+use super::ByzantineReplica;
 
-impl Liar {
+impl ByzantineReplica {
     /// Returns `message` and one flood message.
     pub(super) fn add_flood_messages(&mut self, message: PeerMessage) -> Vec<PeerMessage> {
         let (current_view, current_height) = match &message {

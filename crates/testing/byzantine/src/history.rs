@@ -1,9 +1,9 @@
-//! A bounded sample of what a liar has seen.
+//! A bounded sample of what a Byzantine replica has seen.
 
 use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt};
 
-/// The bound on each collection of a liar.
+/// The bound on each collection of a Byzantine replica.
 pub const MAX_ITEM_COUNT: usize = 256;
 
 /// A sample in which a new item replaces a random one, so that a few old items survive for long.

@@ -7,13 +7,13 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum, Serialize, Deserialize)]
 #[value(rename_all = "snake_case")]
 #[serde(rename_all = "snake_case")]
-pub enum Lie {
+pub enum ByzantineBehavior {
     /// Proposes different chains to different peers, echoes every peer's vote as its own, and
     /// names the genesis certificate in its timeouts and reports.
     Equivocate,
     /// Proposes a few blocks of another chain to f peers, returns to the real one, and repeats.
     AlternateChains,
-    /// Sends banks wrong outcomes. All liars send the same ones.
+    /// Sends banks wrong outcomes. All Byzantine replicas send the same ones.
     WrongReply,
     /// Corrupts, replays, delays or withholds state, blocks and requests that peers fetch, and
     /// advertises old or forged certificates.
@@ -106,7 +106,7 @@ pub enum Lie {
     PrivateChains,
 }
 
-impl std::str::FromStr for Lie {
+impl std::str::FromStr for ByzantineBehavior {
     type Err = String;
 
     fn from_str(name: &str) -> Result<Self, String> {
@@ -114,7 +114,10 @@ impl std::str::FromStr for Lie {
             let values = Self::value_variants().iter();
             let values = values.filter_map(Self::to_possible_value);
             let names: Vec<_> = values.map(|value| value.get_name().to_owned()).collect();
-            format!("unknown lie {name:?}, expected one of {}", names.join(", "))
+            format!(
+                "unknown behavior {name:?}, expected one of {}",
+                names.join(", ")
+            )
         })
     }
 }

@@ -1,10 +1,11 @@
 //! Byzantine replicas, built by rewriting the messages of an honest one.
 //!
-//! A [`Liar`] sits between the real stages and the network and holds a copy of the consensus key.
+//! A [`ByzantineReplica`] sits between the real stages and the network and holds a copy of the consensus key.
 //! It performs no I/O, so the simulator and the chaos harness share it.
 
 mod ancestors;
 mod corruption;
+mod deferred_suspect;
 mod filler;
 mod flood;
 mod forks;
@@ -13,7 +14,6 @@ mod kind;
 mod lane_bursts;
 mod monitoring;
 mod private_chains;
-mod provocation;
 mod reports;
 #[cfg(test)]
 mod tests;
@@ -31,27 +31,27 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
 use self::ancestors::FutureAncestors;
+use self::deferred_suspect::DeferredSuspect;
 use self::filler::RelayedRequests;
 use self::forks::{ForkKind, Forks};
 use self::history::RecentItems;
-pub use self::kind::Lie;
+pub use self::kind::ByzantineBehavior;
 use self::lane_bursts::LaneBursts;
 use self::private_chains::PrivateChains;
-use self::provocation::Provocation;
 use self::reports::ReportSelection;
 use self::votes::VoteEviction;
 
-/// How long [`Lie::SlowLeader`] delays a proposal: just below the default view timeout.
+/// How long [`ByzantineBehavior::SlowLeader`] delays a proposal: just below the default view timeout.
 const PROPOSAL_DELAY: Duration = Duration::from_millis(400);
-/// The banks that [`Lie::ThrottleLargeBanks`] ignores. In `month-end`, a lower id has a higher rate.
+/// The banks that [`ByzantineBehavior::ThrottleLargeBanks`] ignores. In `month-end`, a lower id has a higher rate.
 const LARGE_BANK_COUNT: u32 = 100;
 
-/// Returns whether [`Lie::Censor`] ignores the requests of `bank_id`.
+/// Returns whether [`ByzantineBehavior::Censor`] ignores the requests of `bank_id`.
 pub fn is_censored(bank_id: BankId) -> bool {
     bank_id.0 % 100 == 1
 }
 
-/// Removes from `message` what could show the stages of `index` a signature that a liar or a twin
+/// Removes from `message` what could show the stages of `index` a signature that a Byzantine replica or a twin
 /// has made with their key. They would conclude that their voting record is lost, and stop voting.
 pub fn hide_own_signatures(message: &mut PeerMessage, index: ReplicaIndex) {
     let certificates = match message {
@@ -82,7 +82,7 @@ fn find_proposed_height(message: &PeerMessage) -> Option<Height> {
 /// A message to send after an extra delay.
 pub type Delayed<M> = (Duration, M);
 
-/// The identity and the consensus key of a lying replica.
+/// The identity and the consensus key of a Byzantine replica.
 #[derive(Debug)]
 struct Signer {
     committee: Committee,
@@ -104,8 +104,8 @@ impl Signer {
 
 /// Rewrites the traffic of one replica. Its memory is bounded.
 #[derive(Debug)]
-pub struct Liar {
-    lie: Lie,
+pub struct ByzantineReplica {
+    behavior: ByzantineBehavior,
     signer: Signer,
     random: Xoshiro256PlusPlus,
     forks: Forks,
@@ -113,7 +113,7 @@ pub struct Liar {
     future_ancestors: FutureAncestors,
     lane_bursts: LaneBursts,
     private_chains: PrivateChains,
-    provocation: Provocation,
+    deferred_suspect: DeferredSuspect,
     report_selection: ReportSelection,
     relayed_requests: RelayedRequests,
     /// For each peer, the votes to send with the next message.
@@ -128,24 +128,24 @@ pub struct Liar {
     calendar_time: Timestamp,
 }
 
-impl Liar {
-    /// Creates a liar for the replica `index`. `seed` determines its random choices.
+impl ByzantineReplica {
+    /// Creates a Byzantine replica for the replica `index`. `seed` determines its random choices.
     pub fn new(
-        lie: Lie,
+        behavior: ByzantineBehavior,
         committee: Committee,
         index: ReplicaIndex,
         consensus_key: SigningKey,
         seed: u64,
     ) -> Self {
         Self {
-            lie,
+            behavior,
             random: Xoshiro256PlusPlus::seed_from_u64(seed),
             forks: Forks::default(),
             vote_eviction: VoteEviction::new(committee.get_replica_count()),
             future_ancestors: FutureAncestors::default(),
             lane_bursts: LaneBursts::default(),
             private_chains: PrivateChains::default(),
-            provocation: Provocation::default(),
+            deferred_suspect: DeferredSuspect::default(),
             report_selection: ReportSelection::default(),
             relayed_requests: RelayedRequests::default(),
             echoed_votes: vec![Vec::new(); committee.get_replica_count()],
@@ -163,7 +163,7 @@ impl Liar {
         }
     }
 
-    /// Adapts the lies to peers whose `window_block_count` is not the default.
+    /// Adapts the Byzantine behaviors to peers whose `window_block_count` is not the default.
     pub fn with_window(mut self, window_block_count: u64) -> Self {
         self.vote_eviction.window_block_count = window_block_count;
         self
@@ -171,10 +171,13 @@ impl Liar {
 
     /// Returns whether the stages receive the requests of `bank_id`.
     pub fn accepts_bank(&self, bank_id: BankId) -> bool {
-        match self.lie {
-            Lie::Censor => !is_censored(bank_id),
-            Lie::IgnoreBanks | Lie::OverstateDelays | Lie::ThrottleLanes | Lie::BurstLanes => false,
-            Lie::ThrottleLargeBanks => bank_id.0 > LARGE_BANK_COUNT,
+        match self.behavior {
+            ByzantineBehavior::Censor => !is_censored(bank_id),
+            ByzantineBehavior::IgnoreBanks
+            | ByzantineBehavior::OverstateDelays
+            | ByzantineBehavior::ThrottleLanes
+            | ByzantineBehavior::BurstLanes => false,
+            ByzantineBehavior::ThrottleLargeBanks => bank_id.0 > LARGE_BANK_COUNT,
             _ => true,
         }
     }
@@ -186,44 +189,57 @@ impl Liar {
         mut message: PeerMessage,
     ) -> Option<PeerMessage> {
         hide_own_signatures(&mut message, self.signer.index);
-        match (self.lie, &mut message) {
-            (Lie::Censor, PeerMessage::Requests(requests)) => {
+        match (self.behavior, &mut message) {
+            (ByzantineBehavior::Censor, PeerMessage::Requests(requests)) => {
                 requests.retain(|request| !is_censored(request.get_header().bank_id));
             }
-            (Lie::Equivocate, PeerMessage::Prepare(vote)) => self.echo_vote(sender, vote.statement),
-            (Lie::Equivocate, PeerMessage::Proposal(proposal)) => {
+            (ByzantineBehavior::Equivocate, PeerMessage::Prepare(vote)) => {
+                self.echo_vote(sender, vote.statement)
+            }
+            (ByzantineBehavior::Equivocate, PeerMessage::Proposal(proposal)) => {
                 self.echo_vote(sender, Prepare(proposal.block.get_ref()));
             }
-            (Lie::RevertChain | Lie::InvalidProposal, PeerMessage::Proposal(proposal)) => {
+            (
+                ByzantineBehavior::RevertChain | ByzantineBehavior::InvalidProposal,
+                PeerMessage::Proposal(proposal),
+            ) => {
                 self.forks.record_block(&proposal.block);
             }
-            (Lie::HideProposals, PeerMessage::GetBlocks { .. } | PeerMessage::GetBodies { .. }) => {
+            (
+                ByzantineBehavior::HideProposals,
+                PeerMessage::GetBlocks { .. } | PeerMessage::GetBodies { .. },
+            ) => {
                 return None;
             }
-            (Lie::EvictCommitVotes, message) => {
+            (ByzantineBehavior::EvictCommitVotes, message) => {
                 self.vote_eviction
                     .observe_message(sender, message, &self.signer);
             }
-            (Lie::ProvokeSuspects, PeerMessage::Suspect(suspect)) => {
-                self.provocation.record_suspect(suspect.statement)
+            (ByzantineBehavior::ProvokeSuspects, PeerMessage::Suspect(suspect)) => {
+                self.deferred_suspect.record_suspect(suspect.statement)
             }
             (
-                Lie::ReplayRequests | Lie::WithholdDirectReplies,
+                ByzantineBehavior::ReplayRequests | ByzantineBehavior::WithholdDirectReplies,
                 PeerMessage::InlineRequests(inline),
             ) => self.relayed_requests.record_requests(&inline.requests),
             (
-                Lie::FloodLanes | Lie::PadLoad | Lie::FloodFiller,
+                ByzantineBehavior::FloodLanes
+                | ByzantineBehavior::PadLoad
+                | ByzantineBehavior::FloodFiller,
                 PeerMessage::Proposal(proposal),
             ) => {
                 self.calendar_time = proposal.block.calendar_time;
             }
-            (Lie::ReportUnservedBlocks | Lie::HideProposals, PeerMessage::GetReportedBlock(_)) => {
+            (
+                ByzantineBehavior::ReportUnservedBlocks | ByzantineBehavior::HideProposals,
+                PeerMessage::GetReportedBlock(_),
+            ) => {
                 return None;
             }
-            (Lie::SelectReports, PeerMessage::Report(report)) => {
+            (ByzantineBehavior::SelectReports, PeerMessage::Report(report)) => {
                 self.report_selection.record_report(sender, report)
             }
-            (Lie::Replay, _) => self
+            (ByzantineBehavior::Replay, _) => self
                 .old_messages
                 .add_item(message.clone(), &mut self.random),
             _ => {}
@@ -238,83 +254,104 @@ impl Liar {
         message: PeerMessage,
     ) -> Vec<Delayed<PeerMessage>> {
         let fault_limit = self.signer.committee.get_fault_limit();
-        let messages = match (self.lie, message) {
-            (Lie::SlowLeader, message @ PeerMessage::Proposal(_)) => {
+        let messages = match (self.behavior, message) {
+            (ByzantineBehavior::SlowLeader, message @ PeerMessage::Proposal(_)) => {
                 return vec![(PROPOSAL_DELAY, message)];
             }
-            (Lie::EvictCommitVotes, message) => {
+            (ByzantineBehavior::EvictCommitVotes, message) => {
                 return self
                     .vote_eviction
                     .rewrite_message(receiver, message, &self.signer);
             }
-            (Lie::PrivateChains, message) => return self.send_private_chain(receiver, message),
-            (Lie::ThrottleLanes, message) => {
+            (ByzantineBehavior::PrivateChains, message) => {
+                return self.send_private_chain(receiver, message);
+            }
+            (ByzantineBehavior::ThrottleLanes, message) => {
                 return vec![monitoring::delay_within_deadline(message)];
             }
-            (Lie::BurstLanes, message) => {
+            (ByzantineBehavior::BurstLanes, message) => {
                 self.lane_bursts
                     .rewrite_message(receiver, message, lane_bursts::LONG_PERIOD)
             }
-            (Lie::ThrottleLargeBanks, message) => {
+            (ByzantineBehavior::ThrottleLargeBanks, message) => {
                 self.lane_bursts
                     .rewrite_message(receiver, message, lane_bursts::SHORT_PERIOD)
             }
-            (Lie::PadLoad, message) => self.add_filler(receiver, message, filler::PADDING_COUNT),
-            (Lie::FloodFiller, message) => self.add_filler(receiver, message, filler::FLOOD_COUNT),
-            (Lie::ReplayRequests, message) => self.replay_requests(receiver, message),
-            (Lie::ProvokeSuspects, message) => {
-                self.provocation.rewrite_message(message, &self.signer)
+            (ByzantineBehavior::PadLoad, message) => {
+                self.add_filler(receiver, message, filler::PADDING_COUNT)
+            }
+            (ByzantineBehavior::FloodFiller, message) => {
+                self.add_filler(receiver, message, filler::FLOOD_COUNT)
+            }
+            (ByzantineBehavior::ReplayRequests, message) => self.replay_requests(receiver, message),
+            (ByzantineBehavior::ProvokeSuspects, message) => {
+                self.deferred_suspect.rewrite_message(message, &self.signer)
             }
 
-            (Lie::RepeatFetches, message) => self.repeat_fetches(receiver, message),
-            (Lie::WithholdProposals, message) => {
+            (ByzantineBehavior::RepeatFetches, message) => self.repeat_fetches(receiver, message),
+            (ByzantineBehavior::WithholdProposals, message) => {
                 Vec::from_iter(monitoring::withhold_proposals(message))
             }
-            (Lie::AccuseLeader, message) => self.accuse_leader(message),
-            (Lie::OverstateDelays, message) => {
+            (ByzantineBehavior::AccuseLeader, message) => self.accuse_leader(message),
+            (ByzantineBehavior::OverstateDelays, message) => {
                 Vec::from_iter(monitoring::overstate_delays(message))
             }
-            (Lie::SkewRoundTrips, message) => vec![self.skew_round_trips(receiver, message)],
-            (Lie::FloodLanes, message) => self.flood_lanes(message),
-            (Lie::FutureAncestors, message) => {
+            (ByzantineBehavior::SkewRoundTrips, message) => {
+                vec![self.skew_round_trips(receiver, message)]
+            }
+            (ByzantineBehavior::FloodLanes, message) => self.flood_lanes(message),
+            (ByzantineBehavior::FutureAncestors, message) => {
                 let committee = &self.signer.committee;
                 Vec::from_iter(
                     self.future_ancestors
                         .rewrite_message(receiver, message, committee),
                 )
             }
-            (Lie::AlternatePrepares, PeerMessage::Commit(_) | PeerMessage::FastVote(_)) => vec![],
-            (Lie::AlternatePrepares, PeerMessage::Prepare(vote))
+            (
+                ByzantineBehavior::AlternatePrepares,
+                PeerMessage::Commit(_) | PeerMessage::FastVote(_),
+            ) => vec![],
+            (ByzantineBehavior::AlternatePrepares, PeerMessage::Prepare(vote))
                 if vote.statement.0.height.0 % 2 != u64::from(receiver.0 % 2) =>
             {
                 vec![]
             }
-            (Lie::Silent, _) | (Lie::WithholdCheckpoints, PeerMessage::Checkpoint(_)) => vec![],
-            (Lie::HideProposals, PeerMessage::Proposal(_))
+            (ByzantineBehavior::Silent, _)
+            | (ByzantineBehavior::WithholdCheckpoints, PeerMessage::Checkpoint(_)) => vec![],
+            (ByzantineBehavior::HideProposals, PeerMessage::Proposal(_))
                 if self.signer.is_among_next_peers(receiver, fault_limit) =>
             {
                 vec![]
             }
-            (Lie::WrongCheckpoint, PeerMessage::Checkpoint(mut vote)) => {
+            (ByzantineBehavior::WrongCheckpoint, PeerMessage::Checkpoint(mut vote)) => {
                 vote.statement.state_root = Digest([0xBA; 32]);
                 let vote = self.signer.sign_statement(vote.statement);
                 vec![PeerMessage::Checkpoint(vote)]
             }
-            (Lie::AlternateChains, message)
+            (ByzantineBehavior::AlternateChains, message)
                 if self.signer.is_among_next_peers(receiver, fault_limit)
                     && find_proposed_height(&message).is_some_and(|height| height.0 % 8 < 3) =>
             {
                 vec![self.fork_message(ForkKind::Sibling, message)]
             }
-            (Lie::Equivocate, message) => self.equivocate_message(receiver, message),
-            (Lie::RevertChain, message) => vec![self.fork_message(ForkKind::Reverted, message)],
-            (Lie::InvalidProposal, message) => vec![self.fork_message(ForkKind::Invalid, message)],
-            (Lie::BadState, message) => Vec::from_iter(self.corrupt_served_data(message)),
-            (Lie::UnderstateHandshake, message) => self.understate_handshake(message),
-            (Lie::InvalidSignatures, message) => {
+            (ByzantineBehavior::Equivocate, message) => self.equivocate_message(receiver, message),
+            (ByzantineBehavior::RevertChain, message) => {
+                vec![self.fork_message(ForkKind::Reverted, message)]
+            }
+            (ByzantineBehavior::InvalidProposal, message) => {
+                vec![self.fork_message(ForkKind::Invalid, message)]
+            }
+            (ByzantineBehavior::BadState, message) => {
+                Vec::from_iter(self.corrupt_served_data(message))
+            }
+            (ByzantineBehavior::UnderstateHandshake, message) => self.understate_handshake(message),
+            (ByzantineBehavior::InvalidSignatures, message) => {
                 Vec::from_iter(self.invalidate_vote(receiver, message))
             }
-            (Lie::InvalidRequestSignatures, PeerMessage::InlineRequests(mut inline)) => {
+            (
+                ByzantineBehavior::InvalidRequestSignatures,
+                PeerMessage::InlineRequests(mut inline),
+            ) => {
                 for request in &mut inline.requests {
                     if request.get_header().route.is_direct() {
                         *request = corruption::invalidate_signature(request, 0.0, &mut self.random);
@@ -322,17 +359,19 @@ impl Liar {
                 }
                 vec![PeerMessage::InlineRequests(inline)]
             }
-            (Lie::UnderstateReports, PeerMessage::Report(report)) => {
+            (ByzantineBehavior::UnderstateReports, PeerMessage::Report(report)) => {
                 vec![self.signer.understate_report(*report)]
             }
-            (Lie::ReportUnservedBlocks, PeerMessage::Report(report)) => {
+            (ByzantineBehavior::ReportUnservedBlocks, PeerMessage::Report(report)) => {
                 vec![self.signer.overstate_report(report)]
             }
-            (Lie::ForkReports, message) => vec![self.fork_certified_chain(receiver, message)],
-            (Lie::SelectReports, message) => vec![self.replace_view_start(message)],
-            (Lie::Flood, message) => self.add_flood_messages(message),
-            (Lie::Replay, message) => self.add_old_message(message),
-            (Lie::Corrupt, message) if self.random.random_bool(0.3) => {
+            (ByzantineBehavior::ForkReports, message) => {
+                vec![self.fork_certified_chain(receiver, message)]
+            }
+            (ByzantineBehavior::SelectReports, message) => vec![self.replace_view_start(message)],
+            (ByzantineBehavior::Flood, message) => self.add_flood_messages(message),
+            (ByzantineBehavior::Replay, message) => self.add_old_message(message),
+            (ByzantineBehavior::Corrupt, message) if self.random.random_bool(0.3) => {
                 Vec::from_iter(corruption::corrupt_encoding(&message, &mut self.random))
             }
             (_, message) => vec![message],
@@ -346,29 +385,33 @@ impl Liar {
         &mut self,
         message: TransferMessage,
     ) -> Option<Delayed<TransferMessage>> {
-        match (self.lie, &message) {
-            (Lie::Silent, _) => None,
-            (Lie::BadState, TransferMessage::Response { .. }) => self.corrupt_response(message),
-            (Lie::Corrupt, _) => corruption::corrupt_encoding(&message, &mut self.random)
-                .map(|message| (Duration::ZERO, message)),
+        match (self.behavior, &message) {
+            (ByzantineBehavior::Silent, _) => None,
+            (ByzantineBehavior::BadState, TransferMessage::Response { .. }) => {
+                self.corrupt_response(message)
+            }
+            (ByzantineBehavior::Corrupt, _) => {
+                corruption::corrupt_encoding(&message, &mut self.random)
+                    .map(|message| (Duration::ZERO, message))
+            }
             _ => Some((Duration::ZERO, message)),
         }
     }
 
     /// Returns what a bank gets instead of `message`.
     pub fn rewrite_bank_message(&mut self, message: BankMessage) -> Option<BankMessage> {
-        match (self.lie, message) {
-            (Lie::Silent | Lie::HideProposals, _) => None,
-            (Lie::WithholdDirectReplies, BankMessage::Reply(reply))
+        match (self.behavior, message) {
+            (ByzantineBehavior::Silent | ByzantineBehavior::HideProposals, _) => None,
+            (ByzantineBehavior::WithholdDirectReplies, BankMessage::Reply(reply))
                 if self.relayed_requests.has_request(reply.request_digest) =>
             {
                 None
             }
-            (Lie::DenyLeadership, BankMessage::Reply(mut reply)) => {
+            (ByzantineBehavior::DenyLeadership, BankMessage::Reply(mut reply)) => {
                 reply.view = reply.view.get_next();
                 Some(BankMessage::Reply(reply))
             }
-            (Lie::ClaimLeadership, BankMessage::Reply(mut reply)) => {
+            (ByzantineBehavior::ClaimLeadership, BankMessage::Reply(mut reply)) => {
                 let replica_count = self.signer.committee.get_replica_count() as u64;
                 reply.view = View(
                     (reply.view.0 + 1).next_multiple_of(replica_count)
@@ -376,10 +419,12 @@ impl Liar {
                 );
                 Some(BankMessage::Reply(reply))
             }
-            (Lie::WrongReply, BankMessage::Reply(reply)) => {
+            (ByzantineBehavior::WrongReply, BankMessage::Reply(reply)) => {
                 Some(BankMessage::Reply(corruption::falsify_reply(reply)))
             }
-            (Lie::Corrupt, message) => corruption::corrupt_encoding(&message, &mut self.random),
+            (ByzantineBehavior::Corrupt, message) => {
+                corruption::corrupt_encoding(&message, &mut self.random)
+            }
             (_, message) => Some(message),
         }
     }

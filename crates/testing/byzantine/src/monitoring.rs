@@ -1,4 +1,4 @@
-//! Lies against the lanes, the leader monitor and the handover policy.
+//! Byzantine behaviors against the lanes, the leader monitor and the handover policy.
 
 use std::time::Duration;
 
@@ -10,19 +10,19 @@ use heronfield_protocol::{
 };
 use rand::RngExt;
 
-use super::{Delayed, Liar};
+use super::{ByzantineReplica, Delayed};
 
-/// The delay of [`super::Lie::ThrottleLanes`]. An acknowledgement and a proposal together meet the deadline.
+/// The delay of [`super::ByzantineBehavior::ThrottleLanes`]. An acknowledgement and a proposal together meet the deadline.
 const LANE_DELAY: Duration = Duration::from_millis(90);
-/// What [`super::Lie::SkewRoundTrips`] adds to a round trip.
+/// What [`super::ByzantineBehavior::SkewRoundTrips`] adds to a round trip.
 const EXTRA_ROUND_TRIP_US: u64 = 500_000;
-/// What [`super::Lie::WithholdProposals`] reports. It lets the slowest honest peer set the vote delay.
+/// What [`super::ByzantineBehavior::WithholdProposals`] reports. It lets the slowest honest peer set the vote delay.
 const OVERSTATED_SYNC_TIME_US: u64 = 400_000;
 /// The unknown digests in one announcement. The lane window of 31 replicas allows this many.
 const FLOOD_DIGEST_COUNT: usize = 256;
 const FLOOD_REQUEST_LIFETIME: Duration = Duration::from_secs(10);
 
-impl Liar {
+impl ByzantineReplica {
     pub(super) fn accuse_leader(&self, mut message: PeerMessage) -> Vec<PeerMessage> {
         match &mut message {
             PeerMessage::Heartbeat(heartbeat) => {
@@ -114,7 +114,7 @@ pub(super) fn overstate_delays(mut message: PeerMessage) -> Option<PeerMessage> 
 
 pub(super) fn delay_within_deadline(mut message: PeerMessage) -> Delayed<PeerMessage> {
     if let PeerMessage::Heartbeat(heartbeat) = &mut message {
-        // The liar's own stages would otherwise measure the delay and hand over.
+        // The Byzantine replica's own stages would otherwise measure the delay and hand over.
         heartbeat.sent_at_us += convert_to_microseconds(LANE_DELAY);
     }
     (LANE_DELAY, message)

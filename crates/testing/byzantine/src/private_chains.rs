@@ -6,7 +6,7 @@ use std::time::Duration;
 use heronfield_protocol::peer_message::Proposal;
 use heronfield_protocol::{Block, BlockHeader, PeerMessage, Prepare, ReplicaIndex, Timestamp};
 
-use super::{Delayed, Liar};
+use super::{ByzantineReplica, Delayed};
 
 const BLOCK_COUNT: usize = 28;
 const REQUESTS_PER_BLOCK: usize = 8_192;
@@ -26,7 +26,7 @@ struct PrivateChain {
 #[derive(Debug, Default)]
 pub(super) struct PrivateChains(BTreeMap<ReplicaIndex, PrivateChain>);
 
-impl Liar {
+impl ByzantineReplica {
     /// Passes one proposal unchanged. From the next on, sends heartbeats and the chain of `receiver`.
     pub(super) fn send_private_chain(
         &mut self,

@@ -11,9 +11,9 @@ use heronfield_protocol::{
 use rand::{Rng, RngExt};
 
 use super::forks::ForkKind;
-use super::{Liar, Signer};
+use super::{ByzantineReplica, Signer};
 
-/// [`super::Lie::ForkReports`] starts a branch at a multiple of this height.
+/// [`super::ByzantineBehavior::ForkReports`] starts a branch at a multiple of this height.
 const FORK_HEIGHT_STRIDE: u64 = 8;
 
 impl Signer {
@@ -68,7 +68,7 @@ impl Signer {
     }
 }
 
-/// The state of [`super::Lie::SelectReports`].
+/// The state of [`super::ByzantineBehavior::SelectReports`].
 #[derive(Debug, Default)]
 pub(super) struct ReportSelection {
     latest_reports: BTreeMap<ReplicaIndex, ReportMessage>,
@@ -125,7 +125,7 @@ impl ReportSelection {
     }
 }
 
-impl Liar {
+impl ByzantineReplica {
     /// Replaces the start of a view that this replica leads, and proposes on the block that follows from it.
     pub(super) fn replace_view_start(&mut self, mut message: PeerMessage) -> PeerMessage {
         let selection = &mut self.report_selection;

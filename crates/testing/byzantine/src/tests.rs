@@ -3,18 +3,22 @@ use heronfield_protocol::{Block, BlockHeader, BlockRef, ClusterId, RulesVersion,
 
 use super::*;
 
-fn create_liar(lie: Lie) -> Liar {
+fn create_byzantine_replica(behavior: ByzantineBehavior) -> ByzantineReplica {
     let keys: Vec<_> = (0..4)
         .map(|byte| SigningKey::from_seed([byte; 32]))
         .collect();
     let public_keys = keys.iter().map(SigningKey::get_public_key).collect();
     let committee = Committee::new(ClusterId::default(), public_keys);
-    Liar::new(lie, committee, ReplicaIndex(0), keys[0].clone(), 1)
+    ByzantineReplica::new(behavior, committee, ReplicaIndex(0), keys[0].clone(), 1)
 }
 
-/// Passes an honest proposal of a child of `parent` through `liar`. Returns the honest block, and
+/// Passes an honest proposal of a child of `parent` through `byzantine_replica`. Returns the honest block, and
 /// the proposal that `receiver` gets.
-fn propose_child(liar: &mut Liar, parent: BlockRef, receiver: u16) -> (BlockRef, Proposal) {
+fn propose_child(
+    byzantine_replica: &mut ByzantineReplica,
+    parent: BlockRef,
+    receiver: u16,
+) -> (BlockRef, Proposal) {
     let block = Block::new(BlockHeader {
         rules: RulesVersion::CURRENT,
         epoch: 0,
@@ -31,7 +35,7 @@ fn propose_child(liar: &mut Liar, parent: BlockRef, receiver: u16) -> (BlockRef,
         block,
         view_proof: None,
     }));
-    match liar
+    match byzantine_replica
         .rewrite_peer_message(ReplicaIndex(receiver), message)
         .pop()
     {
@@ -40,10 +44,14 @@ fn propose_child(liar: &mut Liar, parent: BlockRef, receiver: u16) -> (BlockRef,
     }
 }
 
-/// Passes the honest prepare vote for `block` through `liar`, and returns what `receiver` gets.
-fn vote_for_block(liar: &mut Liar, block: BlockRef, receiver: u16) -> Signed<Prepare> {
-    let message = PeerMessage::Prepare(liar.signer.sign_statement(Prepare(block)));
-    match liar
+/// Passes the honest prepare vote for `block` through `byzantine_replica`, and returns what `receiver` gets.
+fn vote_for_block(
+    byzantine_replica: &mut ByzantineReplica,
+    block: BlockRef,
+    receiver: u16,
+) -> Signed<Prepare> {
+    let message = PeerMessage::Prepare(byzantine_replica.signer.sign_statement(Prepare(block)));
+    match byzantine_replica
         .rewrite_peer_message(ReplicaIndex(receiver), message)
         .pop()
     {
@@ -54,24 +62,25 @@ fn vote_for_block(liar: &mut Liar, block: BlockRef, receiver: u16) -> Signed<Pre
 
 #[test]
 fn propose_two_validly_signed_chains() {
-    let mut liar = create_liar(Lie::Equivocate);
-    let committee = liar.signer.committee.clone();
+    let mut byzantine_replica = create_byzantine_replica(ByzantineBehavior::Equivocate);
+    let committee = byzantine_replica.signer.committee.clone();
     let genesis_block = committee.get_genesis_block();
-    let (honest_block, forked) = propose_child(&mut liar, genesis_block, 1);
-    let (_, unchanged) = propose_child(&mut liar, genesis_block, 3);
-    let votes = [1, 3].map(|receiver| vote_for_block(&mut liar, honest_block, receiver));
+    let (honest_block, forked) = propose_child(&mut byzantine_replica, genesis_block, 1);
+    let (_, unchanged) = propose_child(&mut byzantine_replica, genesis_block, 3);
+    let votes =
+        [1, 3].map(|receiver| vote_for_block(&mut byzantine_replica, honest_block, receiver));
     assert_eq!(votes[0].statement.0, forked.block.get_ref());
     assert_eq!(votes[1].statement.0, unchanged.block.get_ref());
     assert!(votes[0].conflicts_with(&votes[1]));
     assert!(votes.iter().all(|vote| vote.verify_signature(&committee)));
-    let (_, forked_child) = propose_child(&mut liar, honest_block, 2);
+    let (_, forked_child) = propose_child(&mut byzantine_replica, honest_block, 2);
     assert!(forked_child.block.is_child_of(&forked.block.get_ref()));
     assert!(forked_child.block.timestamp > forked.block.timestamp);
 }
 
 #[test]
 fn parse_snake_case_names() {
-    assert_eq!("slow_leader".parse(), Ok(Lie::SlowLeader));
-    let error = "slow".parse::<Lie>().unwrap_err();
+    assert_eq!("slow_leader".parse(), Ok(ByzantineBehavior::SlowLeader));
+    let error = "slow".parse::<ByzantineBehavior>().unwrap_err();
     assert!(error.contains("wrong_reply"), "{error}");
 }

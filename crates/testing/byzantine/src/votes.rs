@@ -23,12 +23,12 @@ struct PeerState {
     padded_view: Option<View>,
 }
 
-/// The state of [`super::Lie::EvictCommitVotes`].
+/// The state of [`super::ByzantineBehavior::EvictCommitVotes`].
 #[derive(Debug)]
 pub(super) struct VoteEviction {
     /// The receivers' setting. Their vote logs hold four times as many votes.
     pub(super) window_block_count: u64,
-    /// The view in the liar's last heartbeat. It lies only after the first.
+    /// The view in the Byzantine replica's last heartbeat. It deviates only after the first.
     view: Option<View>,
     observed_commits: VecDeque<Commit>,
     peers: Vec<PeerState>,
@@ -91,13 +91,13 @@ impl VoteEviction {
             committee.get_leader(view),
             committee.get_fault_limit() as u64,
         );
-        // All liars exclude the same replicas.
+        // All Byzantine replicas exclude the same replicas.
         let mut excluded = (fault_limit + 1..=2 * fault_limit)
             .map(|distance| committee.get_leader(View(view.0 + distance)));
         if excluded.any(|peer| peer == receiver) {
             return Vec::new();
         }
-        // Of several liars only one evicts its votes, or they would never be in a log together.
+        // Of several Byzantine replicas only one evicts its votes, or they would never be in a log together.
         let should_evict = signer.index != leader || fault_limit == 1;
         let mut messages = match message {
             PeerMessage::Checkpoint(_)

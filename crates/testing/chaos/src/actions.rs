@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
-use heronfield_byzantine::Lie;
+use heronfield_byzantine::ByzantineBehavior;
 use heronfield_checker::ViolationKind;
 use heronfield_setup::cluster::Signal;
 use rand::RngExt;
@@ -97,12 +97,15 @@ impl ChaosCluster {
             (Action::SetCpuLimit(count), _) => {
                 self.change_settings(index, |settings| settings.busy_thread_count = *count)?;
             }
-            (Action::SetLie(lie), _) => {
-                if lie.is_some_and(is_signed_lie) && self.liars.insert(index as u16) {
-                    self.get_message_log().write_liars(&self.liars)?;
+            (Action::SetBehavior(behavior), _) => {
+                if behavior.is_some_and(is_signed_behavior)
+                    && self.byzantine_replicas.insert(index as u16)
+                {
+                    self.get_message_log()
+                        .write_byzantine_replicas(&self.byzantine_replicas)?;
                 }
-                self.replicas[index].has_flooded |= *lie == Some(Lie::Flood);
-                self.change_settings(index, |settings| settings.lie = *lie)?;
+                self.replicas[index].has_flooded |= *behavior == Some(ByzantineBehavior::Flood);
+                self.change_settings(index, |settings| settings.behavior = *behavior)?;
             }
             (Action::SetClockOffset(offset_s), _) => {
                 if *offset_s > 0 {
@@ -261,10 +264,10 @@ fn is_fatal(settings: &FaultSettings) -> bool {
     )
 }
 
-/// Returns whether `lie` uses the consensus key. P3 still binds a replica that tells another lie.
-fn is_signed_lie(lie: Lie) -> bool {
-    use Lie::*;
-    match lie {
+/// Returns whether `behavior` uses the consensus key. P3 still binds a replica with another behavior.
+fn is_signed_behavior(behavior: ByzantineBehavior) -> bool {
+    use ByzantineBehavior::*;
+    match behavior {
         PrivateChains | Equivocate | AlternateChains | WrongCheckpoint | Flood | RevertChain
         | InvalidProposal | EvictCommitVotes | AccuseLeader | ProvokeSuspects
         | UnderstateReports | ForkReports | ReportUnservedBlocks | SelectReports => true,

@@ -90,7 +90,7 @@ pub struct ChaosCluster {
     pub(super) processes: ReplicaProcesses,
     pub(super) replicas: Vec<ReplicaState>,
     pub(super) random: StdRng,
-    pub(super) liars: BTreeSet<u16>,
+    pub(super) byzantine_replicas: BTreeSet<u16>,
     pub(super) observations: Observations,
     pub(super) recovery_timeout: Duration,
     monitor: Monitor,
@@ -110,7 +110,7 @@ impl ChaosCluster {
                 .collect(),
             monitor: Monitor::start_polling(&directory)?,
             random: StdRng::seed_from_u64(setup.load.seed),
-            liars: BTreeSet::new(),
+            byzantine_replicas: BTreeSet::new(),
             observations: Observations::default(),
             recovery_timeout: setup.recovery_timeout,
             is_interrupted: setup.is_interrupted.clone(),
@@ -322,7 +322,7 @@ impl ChaosCluster {
                 .push((Instant::now(), index, count));
         }
         if status.alarms.contains_key(RECORD_LOST_ALARM)
-            && !self.liars.contains(&(index as u16))
+            && !self.byzantine_replicas.contains(&(index as u16))
             && !std::mem::replace(&mut replica.may_lose_record, true)
         {
             let message = format_args!(

@@ -36,7 +36,7 @@ pub struct ChaosOptions {
     /// The schedule of faults [default: a random one from --seed]
     #[arg(long, value_name = "FILE")]
     faults: Option<PathBuf>,
-    /// Run the `heronfield` binary beside this one, which cannot lie, be cut off or lose power
+    /// Run the `heronfield` binary beside this one, which cannot be Byzantine, be cut off or lose power
     #[arg(long)]
     shipped_binary: bool,
     /// How long a replica may take to vote again once its faults have ended

@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use clap::ValueEnum;
-use heronfield_byzantine::Lie;
+use heronfield_byzantine::ByzantineBehavior;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
@@ -257,13 +257,17 @@ impl ScheduleBuilder {
             }
             _ => {
                 // `add_flood` draws the floods.
-                let lies = Lie::value_variants()
+                let behaviors = ByzantineBehavior::value_variants()
                     .iter()
-                    .filter(|lie| **lie != Lie::Flood);
-                let lie = lies
+                    .filter(|behavior| **behavior != ByzantineBehavior::Flood);
+                let behavior = behaviors
                     .choose(&mut self.random)
-                    .and_then(Lie::to_possible_value);
-                self.add_row("lie", target, lie.expect("every lie has a name").get_name());
+                    .and_then(ByzantineBehavior::to_possible_value);
+                self.add_row(
+                    "lie",
+                    target,
+                    behavior.expect("every behavior has a name").get_name(),
+                );
             }
         }
     }

@@ -5,7 +5,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use heronfield_byzantine::Lie;
+use heronfield_byzantine::ByzantineBehavior;
 use heronfield_interchange::table::{Cell, Column, TableError, TableReader};
 
 use super::damage::Damage;
@@ -79,8 +79,8 @@ pub enum Action {
     SetDiskFault(Option<DiskFault>),
     /// Sets the wall clock this many seconds ahead of the true time.
     SetClockOffset(i32),
-    /// Starts or ends a lie.
-    SetLie(Option<Lie>),
+    /// Starts or ends a Byzantine behavior.
+    SetBehavior(Option<ByzantineBehavior>),
     /// Corrupts balances in memory. The replica counts as faulty until [`Action::WaitReady`].
     Diverge,
     /// Kills the replicas and runs a lossless view reset on them. They stay down.
@@ -129,8 +129,8 @@ impl Action {
             ("slow_sync", _) => set_disk_fault(DiskFault::SlowSync(parse_delay()?)),
             ("fill_disk", "") => set_disk_fault(DiskFault::Full),
             ("repair_disk", "") => Self::SetDiskFault(None),
-            ("lie", "") => Self::SetLie(None),
-            ("lie", _) => Self::SetLie(Some(
+            ("lie", "") => Self::SetBehavior(None),
+            ("lie", _) => Self::SetBehavior(Some(
                 argument.parse().map_err(|text: String| anyhow!(text))?,
             )),
             ("set_clock", _) => Self::SetClockOffset(
@@ -154,7 +154,7 @@ impl Action {
                 | Self::SetSendDelay(Duration::ZERO)
                 | Self::SetCpuLimit(None)
                 | Self::SetDiskFault(None)
-                | Self::SetLie(None)
+                | Self::SetBehavior(None)
                 | Self::SetClockOffset(0)
         )
     }
@@ -170,7 +170,7 @@ impl Action {
                 | Self::SetSendDelay(_)
                 | Self::SetCpuLimit(Some(_))
                 | Self::SetDiskFault(Some(_))
-                | Self::SetLie(Some(_))
+                | Self::SetBehavior(Some(_))
         )
     }
 }

@@ -40,15 +40,15 @@ fn draw_one_flood_and_then_one_fault_fewer() {
     let [earlier_rows, later_rows] = Vec::from_iter(text.split(",lie,0,flood\n"))[..] else {
         panic!("the schedule has no flood or several");
     };
-    let find_max_lie_count = |rows: &str| {
-        let is_lie = |row: &&str| row.contains(",lie,") && !row.ends_with(',');
+    let find_max_behavior_count = |rows: &str| {
+        let is_behavior = |row: &&str| row.contains(",lie,") && !row.ends_with(',');
         let episodes = rows.split("wait_ready");
         episodes
-            .map(|rows| rows.lines().filter(is_lie).count())
+            .map(|rows| rows.lines().filter(is_behavior).count())
             .max()
     };
     assert_eq!(
-        [earlier_rows, later_rows].map(find_max_lie_count),
+        [earlier_rows, later_rows].map(find_max_behavior_count),
         [Some(2), Some(1)]
     );
 }
@@ -91,7 +91,7 @@ fn name_cause_of_invalid_row() {
         ("0,kill,7,", "target=7 is not below replica_count=7"),
         ("0,kill,primary,", "target=\"primary\" is not"),
         ("0,kill,previous,", "the first target cannot be previous"),
-        ("0,lie,1,often", "unknown lie \"often\""),
+        ("0,lie,1,often", "unknown behavior \"often\""),
         ("0,isolate,1,", "not possible with --shipped-binary"),
     ] {
         let error = format!(

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! genesis.json                 the keys that verify the signatures
-//! liars.json                   the indexes of the replicas that were told to sign lies
+//! byzantine.json               the indexes of the replicas that were set to sign Byzantine messages
 //! receiver-N-TIME.messages     one file per process: borsh-encoded `ReceivedStatement`s
 //! ```
 //!
@@ -25,7 +25,7 @@ use super::signatures::{SignatureChecker, encode_content, get_statement_key};
 use super::violation::Violations;
 
 const GENESIS_NAME: &str = "genesis.json";
-const LIARS_NAME: &str = "liars.json";
+const BYZANTINE_REPLICAS_NAME: &str = "byzantine.json";
 const EXTENSION: &str = "messages";
 
 /// One signed statement, alone or from inside a certificate, at the moment of its arrival.
@@ -67,14 +67,14 @@ impl MessageLog {
     pub fn create_directory(&self, genesis_path: &Path) -> Result<()> {
         fs::create_dir_all(&self.directory)?;
         fs::copy(genesis_path, self.directory.join(GENESIS_NAME))?;
-        self.write_liars(&BTreeSet::new())
+        self.write_byzantine_replicas(&BTreeSet::new())
     }
 
     /// Records the replicas whose signatures P3 does not cover.
-    pub fn write_liars(&self, liars: &BTreeSet<u16>) -> Result<()> {
+    pub fn write_byzantine_replicas(&self, byzantine_replicas: &BTreeSet<u16>) -> Result<()> {
         Ok(fs::write(
-            self.directory.join(LIARS_NAME),
-            serde_json::to_vec(liars)?,
+            self.directory.join(BYZANTINE_REPLICAS_NAME),
+            serde_json::to_vec(byzantine_replicas)?,
         )?)
     }
 
@@ -110,8 +110,8 @@ impl MessageLog {
     /// statements; the second examines only these.
     pub fn check_signatures(&self) -> Result<SignatureReport> {
         let committee = Genesis::read_file(&self.directory.join(GENESIS_NAME))?.build_committee();
-        let liars: BTreeSet<u16> =
-            serde_json::from_slice(&fs::read(self.directory.join(LIARS_NAME))?)?;
+        let byzantine_replicas: BTreeSet<u16> =
+            serde_json::from_slice(&fs::read(self.directory.join(BYZANTINE_REPLICAS_NAME))?)?;
         let hasher = RandomState::new();
         let (mut content_hashes, mut disputed_keys) = (HashMap::new(), HashSet::new());
         let mut signed_messages_checked = 0;
@@ -122,7 +122,8 @@ impl MessageLog {
             let first_hash = *content_hashes
                 .entry(hasher.hash_one(key))
                 .or_insert(content_hash);
-            if first_hash != content_hash && !liars.contains(&statement.get_signer().0) {
+            if first_hash != content_hash && !byzantine_replicas.contains(&statement.get_signer().0)
+            {
                 disputed_keys.insert(key);
             }
         })?;

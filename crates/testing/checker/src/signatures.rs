@@ -28,7 +28,7 @@ impl SignatureChecker {
         }
     }
 
-    /// Adds a statement as a receiver saw it. The caller leaves out those of lying signers.
+    /// Adds a statement as a receiver saw it. The caller leaves out those of Byzantine signers.
     pub fn add_statement(&mut self, statement: SignedStatement) {
         let is_valid = |statement: &SignedStatement| {
             statement

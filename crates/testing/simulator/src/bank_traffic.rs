@@ -12,10 +12,10 @@ use super::{Event, NodeId, Simulation};
 
 /// A bank submits nothing while this many submissions of the largest size are unanswered.
 const MAX_PENDING_SUBMISSION_COUNT: u64 = 8;
-/// The mean time between two bursts of the lying bank.
+/// The mean time between two bursts of the Byzantine bank.
 const BURST_INTERVAL: Duration = Duration::from_secs(3);
-/// The nodes after those of the honest banks: the lying bank, the settlement bank, the session in which
-/// the lying bank is its partner, and the operators.
+/// The nodes after those of the honest banks: the Byzantine bank, the settlement bank, the session in which
+/// the Byzantine bank is its partner, and the operators.
 pub const EXTRA_BANK_NODE_COUNT: usize = 4;
 
 impl Simulation {
@@ -40,8 +40,8 @@ impl Simulation {
                     .push_event(self.now, Event::BankCall(bank_index));
             }
         }
-        if self.settings.has_lying_bank {
-            self.events.push_event(self.now, Event::LyingBankCall);
+        if self.settings.has_byzantine_bank {
+            self.events.push_event(self.now, Event::ByzantineBankCall);
         }
         if self.settings.has_settlement_bank {
             self.events.push_event(self.now, Event::SettlementBankCall);
@@ -63,7 +63,7 @@ impl Simulation {
         let (index, honest_count) = (node - self.machines.len(), self.banks.len());
         let (key, session_id) = match index.checked_sub(honest_count) {
             None => return self.banks[index].session.get_credential(replica),
-            Some(0) => return self.lying_bank.get_credential(replica),
+            Some(0) => return self.byzantine_bank.get_credential(replica),
             Some(1) => (&self.keys.bank_keys[index], SESSION_ID),
             Some(2) => (
                 &self.keys.bank_keys[honest_count],
@@ -163,17 +163,17 @@ impl Simulation {
         }
     }
 
-    pub(super) fn send_lying_request(&mut self) {
+    pub(super) fn send_byzantine_request(&mut self) {
         let next_time = self.now + self.random.draw_duration(2 * self.settings.call_interval);
-        self.events.push_event(next_time, Event::LyingBankCall);
+        self.events.push_event(next_time, Event::ByzantineBankCall);
         if !self.is_load_enabled {
             return;
         }
         let burst_probability = self.settings.call_interval.div_duration_f64(BURST_INTERVAL);
         let requests =
             match self.settings.has_full_blocks && self.random.draw_bool(burst_probability) {
-                true => self.lying_bank.draw_burst(self.now, &mut self.random),
-                false => vec![self.lying_bank.draw_request(self.now, &mut self.random)],
+                true => self.byzantine_bank.draw_burst(self.now, &mut self.random),
+                false => vec![self.byzantine_bank.draw_request(self.now, &mut self.random)],
             };
         let probability = self.random.draw_item(&[0.2, 0.5, 0.8, 1.0]);
         for replica in self.keys.committee.list_replicas() {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use clap::ValueEnum;
-use heronfield_byzantine::Lie;
+use heronfield_byzantine::ByzantineBehavior;
 use heronfield_checker::Violations;
 use heronfield_protocol::ReplicaIndex;
 use heronfield_workload::Random;
@@ -33,11 +33,11 @@ pub struct SeedReport {
 pub fn run_faults_of_seed(profile: Profile, seed: u64) -> Simulation {
     let mut random = Random::new(seed);
     let mut settings = Settings::draw_settings(profile, &mut random);
-    let liars = draw_byzantine_replicas(&mut settings, &mut random);
-    tracing::info!(?settings, ?liars);
+    let byzantine_replicas = draw_byzantine_replicas(&mut settings, &mut random);
+    tracing::info!(?settings, ?byzantine_replicas);
     let mut simulation = Simulation::start_cluster(settings, random.draw_seed());
-    for (replica, lie) in liars {
-        simulation.set_lie(replica.into(), Some(lie));
+    for (replica, behavior) in byzantine_replicas {
+        simulation.set_behavior(replica.into(), Some(behavior));
     }
     let duration = Duration::from_secs(random.draw_item(&[2, 5, 10]));
     FaultSchedule::new(random.draw_seed(), &simulation).run_faults(&mut simulation, duration);
@@ -72,34 +72,37 @@ pub fn run_final_checks(mut simulation: Simulation) -> SeedReport {
     }
 }
 
-/// Draws up to f Byzantine replicas. Adds the twins to `settings` and returns the liars.
+/// Draws up to f Byzantine replicas. Adds the twins to `settings` and returns the Byzantine replicas.
 fn draw_byzantine_replicas(
     settings: &mut Settings,
     random: &mut Random,
-) -> Vec<(ReplicaIndex, Lie)> {
+) -> Vec<(ReplicaIndex, ByzantineBehavior)> {
     let mut replicas: Vec<_> = (0..)
         .map(ReplicaIndex)
         .take(settings.replica_count)
         .collect();
-    // Without a shuffle the liars lead the first views that commit, one after the other.
+    // Without a shuffle the Byzantine replicas lead the first views that commit, one after the other.
     replicas.rotate_left(1);
     if random.draw_bool(0.5) {
         replicas.shuffle(&mut random.0);
     }
     replicas.truncate(random.draw_index(settings.get_fault_limit() + 1));
-    let common_lie = match settings.has_full_blocks && random.draw_bool(0.2) {
-        true => Lie::PrivateChains,
-        false => random.draw_item(Lie::value_variants()),
+    let common_behavior = match settings.has_full_blocks && random.draw_bool(0.2) {
+        true => ByzantineBehavior::PrivateChains,
+        false => random.draw_item(ByzantineBehavior::value_variants()),
     };
-    let mut liars = Vec::new();
+    let mut byzantine_replicas = Vec::new();
     for replica in replicas {
         match random.draw_index(8) {
             0 => settings.twins.push(replica),
-            1 => liars.push((replica, Lie::Equivocate)),
-            2 => liars.push((replica, Lie::BadState)),
-            3 => liars.push((replica, random.draw_item(Lie::value_variants()))),
-            _ => liars.push((replica, common_lie)),
+            1 => byzantine_replicas.push((replica, ByzantineBehavior::Equivocate)),
+            2 => byzantine_replicas.push((replica, ByzantineBehavior::BadState)),
+            3 => byzantine_replicas.push((
+                replica,
+                random.draw_item(ByzantineBehavior::value_variants()),
+            )),
+            _ => byzantine_replicas.push((replica, common_behavior)),
         }
     }
-    liars
+    byzantine_replicas
 }

@@ -28,7 +28,7 @@ pub struct ClusterKeys {
     pub consensus_keys: Vec<SigningKey>,
     pub tls_keys: Vec<SigningKey>,
     pub operator_keys: Vec<SigningKey>,
-    /// The honest banks' keys, then the lying bank's and the settlement bank's.
+    /// The honest banks' keys, then the Byzantine bank's and the settlement bank's.
     pub bank_keys: Vec<SigningKey>,
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use heronfield_byzantine::{Liar, Lie};
+use heronfield_byzantine::{ByzantineBehavior, ByzantineReplica};
 use heronfield_consensus_stage::OrderingInput;
 use heronfield_state::StageId;
 
@@ -94,16 +94,18 @@ impl Simulation {
         self.machines[machine].stage_latencies[Stage::State(stage_id).get_index()] = latency;
     }
 
-    /// Starts or ends a lie. The replica counts among the f from then on.
-    pub fn set_lie(&mut self, machine_id: NodeId, lie: Option<Lie>) {
+    /// Starts or ends a Byzantine behavior. The replica counts among the f from then on.
+    pub fn set_behavior(&mut self, machine_id: NodeId, behavior: Option<ByzantineBehavior>) {
         let machine = &mut self.machines[machine_id];
         let key = self.keys.consensus_keys[usize::from(machine.index)].clone();
         let (committee, seed) = (self.keys.committee.clone(), self.random.draw_seed());
-        let liar = lie.map(|lie| Liar::new(lie, committee, machine.index, key, seed));
-        machine.liar =
-            liar.map(|liar| liar.with_window(self.settings.consensus.window_block_count));
+        let byzantine_replica = behavior
+            .map(|behavior| ByzantineReplica::new(behavior, committee, machine.index, key, seed));
+        machine.byzantine_replica = byzantine_replica.map(|byzantine_replica| {
+            byzantine_replica.with_window(self.settings.consensus.window_block_count)
+        });
         machine.is_byzantine = true;
-        self.invariants.record_lie(machine_id);
+        self.invariants.record_behavior(machine_id);
     }
 
     /// Connects every other node to one of the two machines of each twin, at random.

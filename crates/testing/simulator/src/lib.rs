@@ -9,6 +9,7 @@
 mod bank;
 mod bank_loop;
 mod bank_traffic;
+mod byzantine_bank;
 mod campaign;
 pub mod cases;
 mod cluster_keys;
@@ -21,7 +22,6 @@ mod faults;
 mod hardware;
 mod invariants;
 mod load_report;
-mod lying_bank;
 mod machine;
 mod network;
 mod open_load;
@@ -50,6 +50,7 @@ use heronfield_workload::Random;
 
 use self::bank::Bank;
 use self::bank_traffic::EXTRA_BANK_NODE_COUNT;
+use self::byzantine_bank::ByzantineBank;
 pub use self::campaign::{SeedReport, run_faults_of_seed, run_final_checks, run_seed};
 use self::cluster_keys::ClusterKeys;
 pub use self::coverage::Coverage;
@@ -59,7 +60,6 @@ pub use self::faults::Crash;
 pub use self::hardware::Hardware;
 use self::invariants::Invariants;
 pub use self::load_report::{CounterSnapshot, LoadReport};
-use self::lying_bank::LyingBank;
 use self::machine::Machine;
 use self::network::{Channel, Network};
 pub use self::network::{DialTiming, LinkConditions, NodeId};
@@ -92,7 +92,7 @@ enum Event {
     BankTick(usize),
     /// The next call of the open-loop load of a bank, with the generation of its rate.
     OpenCall(usize, u64),
-    LyingBankCall,
+    ByzantineBankCall,
     SettlementBankCall,
     Action(Box<dyn FnOnce(&mut Simulation)>),
 }
@@ -109,7 +109,7 @@ pub struct Simulation {
     banks: Vec<Bank>,
     /// By bank index.
     open_loads: Vec<OpenLoad>,
-    lying_bank: LyingBank,
+    byzantine_bank: ByzantineBank,
     settlement_bank: SettlementBank,
     is_load_enabled: bool,
     /// The height of the first block with each transfer.
@@ -155,7 +155,7 @@ impl Simulation {
             ),
             open_loads: vec![OpenLoad::default(); settings.bank_count],
             banks: banks.collect(),
-            lying_bank: LyingBank::new(&settings, &keys),
+            byzantine_bank: ByzantineBank::new(&settings, &keys),
             settlement_bank: SettlementBank::new(&settings, &keys),
             is_load_enabled: true,
             transfer_heights: HashMap::new(),
@@ -288,7 +288,7 @@ impl Simulation {
                 self.submit_open_call(bank_index, generation)
             }
             Event::Action(action) => action(self),
-            Event::LyingBankCall => self.send_lying_request(),
+            Event::ByzantineBankCall => self.send_byzantine_request(),
             Event::SettlementBankCall => self.send_settlement_request(),
         }
     }
@@ -330,7 +330,7 @@ impl Simulation {
         self.machines.len() + bank_index
     }
 
-    /// Returns the last node. Those of the lying bank, the settlement bank and the operators come last.
+    /// Returns the last node. Those of the Byzantine bank, the settlement bank and the operators come last.
     fn get_last_node(&self) -> NodeId {
         self.get_bank_node(self.banks.len() + EXTRA_BANK_NODE_COUNT - 1)
     }

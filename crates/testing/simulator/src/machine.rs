@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use heronfield_byzantine::Liar;
+use heronfield_byzantine::ByzantineReplica;
 use heronfield_consensus_stage::create_voting_record;
 use heronfield_protocol::{Now, ReplicaIndex, Timestamp};
 use heronfield_simulated_disk::{DiskSnapshot, SimulatedDisk};
@@ -26,9 +26,9 @@ pub struct Machine {
     pub process: Option<Process>,
     /// Counts the starts of the replica.
     pub process_number: u64,
-    /// Whether the replica has a twin or has lied. It then counts among the f for ever.
+    /// Whether the replica has a twin or has been Byzantine. It then counts among the f for ever.
     pub is_byzantine: bool,
-    pub liar: Option<Liar>,
+    pub byzantine_replica: Option<ByzantineReplica>,
     pub paused_until: Duration,
     /// The end of the last ordering step that was long enough to look like silence.
     pub stalled_until: Duration,
@@ -82,7 +82,7 @@ impl Machine {
             process: None,
             process_number: 0,
             is_byzantine: settings.twins.contains(&index),
-            liar: None,
+            byzantine_replica: None,
             paused_until: Duration::ZERO,
             stalled_until: Duration::ZERO,
             clock_offset_us: 0,

@@ -66,14 +66,17 @@ impl Simulation {
 
     fn deliver_from_bank(&mut self, machine: NodeId, node: NodeId, packet: Packet) {
         let bank_id = self.identify_bank(node);
-        let liar = self.machines[machine].liar.as_ref();
+        let byzantine_replica = self.machines[machine].byzantine_replica.as_ref();
         let input = match packet {
             Packet::Opened => BankLoopInput::Opened(
                 node,
                 self.get_credential(node, self.machines[machine].index),
             ),
             Packet::Closed => BankLoopInput::Closed(node),
-            Packet::Readable if liar.is_some_and(|liar| !liar.accepts_bank(bank_id)) => {
+            Packet::Readable
+                if byzantine_replica
+                    .is_some_and(|byzantine_replica| !byzantine_replica.accepts_bank(bank_id)) =>
+            {
                 let mut connections = self.network.get_connections(machine, Channel::Bank);
                 while connections.read_frame(node).is_some() {}
                 return;
@@ -250,8 +253,8 @@ impl Simulation {
         let Some(receiver) = self.find_connection(machine, (Channel::Consensus, peer)) else {
             return;
         };
-        let messages = match &mut self.machines[machine].liar {
-            Some(liar) => liar.rewrite_peer_message(peer, message),
+        let messages = match &mut self.machines[machine].byzantine_replica {
+            Some(byzantine_replica) => byzantine_replica.rewrite_peer_message(peer, message),
             None => vec![(Duration::ZERO, message)],
         };
         for (delay, message) in messages {
@@ -322,8 +325,8 @@ impl Simulation {
         message: TransferMessage,
     ) {
         let receiver = self.find_connection(machine, (Channel::Transfer, peer));
-        let message = match &mut self.machines[machine].liar {
-            Some(liar) => liar.rewrite_transfer_message(message),
+        let message = match &mut self.machines[machine].byzantine_replica {
+            Some(byzantine_replica) => byzantine_replica.rewrite_transfer_message(message),
             None => Some((Duration::ZERO, message)),
         };
         if let Some((receiver, (delay, message))) = receiver.zip(message)
@@ -354,8 +357,8 @@ impl Simulation {
                 _ => "other_refusal",
             });
         }
-        let message = match &mut self.machines[machine].liar {
-            Some(liar) => liar.rewrite_bank_message(message),
+        let message = match &mut self.machines[machine].byzantine_replica {
+            Some(byzantine_replica) => byzantine_replica.rewrite_bank_message(message),
             None => Some(message),
         };
         if let Some(message) = message {
@@ -436,8 +439,8 @@ impl Simulation {
         {
             self.coverage.count_path("loss_reported_by_peer");
         }
-        match &mut machine.liar {
-            Some(liar) => liar.filter_inbound_message(sender, message),
+        match &mut machine.byzantine_replica {
+            Some(byzantine_replica) => byzantine_replica.filter_inbound_message(sender, message),
             None => Some(message),
         }
     }

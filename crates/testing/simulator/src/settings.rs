@@ -39,8 +39,8 @@ pub struct Settings {
     /// The number of honest banks.
     pub bank_count: usize,
     /// Whether one more bank sends invalid, partial and replayed requests.
-    pub has_lying_bank: bool,
-    /// Whether the lying bank also sends bursts of requests that fill blocks.
+    pub has_byzantine_bank: bool,
+    /// Whether the Byzantine bank also sends bursts of requests that fill blocks.
     pub has_full_blocks: bool,
     /// Whether one more bank and the operators send every other kind of operation.
     pub has_settlement_bank: bool,
@@ -102,7 +102,7 @@ impl Settings {
             replica_count,
             twins: Vec::new(),
             bank_count: 3,
-            has_lying_bank: false,
+            has_byzantine_bank: false,
             has_full_blocks: false,
             has_settlement_bank: true,
             has_redated_resends: false,
@@ -252,7 +252,7 @@ impl Settings {
         self.consensus = ConsensusConfig::default();
         self.wal = WalConfig::default();
         self.has_full_blocks = random.draw_bool(0.5);
-        self.has_lying_bank |= self.has_full_blocks;
+        self.has_byzantine_bank |= self.has_full_blocks;
     }
 
     /// Returns the longest round trip between sites plus the hardware's sync time. Either may be absent.
@@ -264,7 +264,7 @@ impl Settings {
 
     fn draw_workload(&mut self, random: &mut Random) {
         self.bank_count = random.draw_item(&[2, 3]);
-        self.has_lying_bank = random.draw_bool(0.3);
+        self.has_byzantine_bank = random.draw_bool(0.3);
         self.has_settlement_bank = random.draw_bool(0.5);
         self.has_redated_resends = random.draw_bool(0.5);
         self.accounts_per_bank = random.draw_item(&[3, 4, 20, 300]);
@@ -299,7 +299,8 @@ impl Settings {
 
     /// Draws the two sizes below which no state transfer can catch up with the load.
     fn draw_transfer_limits(&mut self, random: &mut Random) {
-        let extra_count = usize::from(self.has_lying_bank) + usize::from(self.has_settlement_bank);
+        let extra_count =
+            usize::from(self.has_byzantine_bank) + usize::from(self.has_settlement_bank);
         let request_rate =
             (self.bank_count + extra_count) as f64 / self.call_interval.as_secs_f64();
         let call_rate = request_rate * self.max_calls_per_submission.div_ceil(2) as f64;

@@ -1,7 +1,7 @@
 //! The bank that sends [`SettlementTraffic`].
 //!
 //! It ignores its replies: the model checks them all as the blocks execute. Its partner in groups
-//! is the lying bank, whose accounts no honest bank uses.
+//! is the Byzantine bank, whose accounts no honest bank uses.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

@@ -64,7 +64,7 @@ impl Simulation {
     }
 
     /// Restarts an honest leader whose view has a suspect, so that it hands over. A suspect that a fault has
-    /// caused stays valid for the whole view, and f liars can add theirs at any time.
+    /// caused stays valid for the whole view, and f Byzantine replicas can add theirs at any time.
     fn end_suspected_view(&mut self) {
         let (leader, view) = (self.get_leader(), self.invariants.get_highest_view());
         if !self.machines[leader].is_byzantine && self.invariants.is_suspected(view) {

@@ -35,7 +35,7 @@ fn implies_report(record: &VotingRecord, report: ViewReport) -> bool {
 }
 
 impl Simulation {
-    /// Ends every fault except the lies, and starts every replica. First waits for the pauses and the
+    /// Ends every fault except the Byzantine behaviors, and starts every replica. First waits for the pauses and the
     /// running steps to end, because a step that began during a fault can last for seconds.
     pub fn end_faults(&mut self) {
         tracing::info!(time = ?self.now, "ending the faults");
@@ -145,7 +145,7 @@ impl Simulation {
         let mut checker = HistoryChecker::new(list_opening_accounts(&self.settings));
         let honest_calls = self.banks.iter().flat_map(|bank| &bank.calls);
         honest_calls
-            .chain(&self.lying_bank.calls)
+            .chain(&self.byzantine_bank.calls)
             .chain(&self.settlement_bank.calls)
             .for_each(|call| checker.add_call(call));
         // `check_commits_resume` checks liveness, because it knows when the faults ended.

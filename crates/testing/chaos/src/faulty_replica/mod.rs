@@ -60,7 +60,7 @@ pub fn run_faulty_replica(config_path: &Path) -> Result<()> {
         committee: genesis.build_committee(),
         index: config.index,
         consensus_seed: config.load_keys(&genesis)?.consensus_key.expose_seed(),
-        liar: Default::default(),
+        byzantine_replica: Default::default(),
     };
     let environment = Environment {
         file_system: Arc::new(file_system),

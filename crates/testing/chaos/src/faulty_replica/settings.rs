@@ -8,7 +8,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use heronfield_byzantine::Lie;
+use heronfield_byzantine::ByzantineBehavior;
 use serde::{Deserialize, Serialize};
 
 use super::DiskFault;
@@ -26,7 +26,7 @@ pub struct FaultSettings {
     /// Whether all traffic except status queries is blocked.
     pub is_isolated: bool,
     /// How the replica's messages are rewritten.
-    pub lie: Option<Lie>,
+    pub behavior: Option<ByzantineBehavior>,
     /// How its disk misbehaves.
     pub disk_fault: Option<DiskFault>,
     /// When this becomes true, the running process corrupts balances in its memory.

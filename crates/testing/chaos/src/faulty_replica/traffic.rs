@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use heronfield_byzantine::{Liar, Lie};
+use heronfield_byzantine::{ByzantineBehavior, ByzantineReplica};
 use heronfield_checker::MessageWriter;
 use heronfield_protocol::{
     Committee, PeerMessage, ReplicaIndex, SigningKey, decode_value, encode_value,
@@ -23,32 +23,43 @@ pub(super) struct FaultyTraffic {
     pub committee: Committee,
     pub index: ReplicaIndex,
     pub consensus_seed: [u8; 32],
-    pub liar: Mutex<Option<(Lie, Liar)>>,
+    pub byzantine_replica: Mutex<Option<(ByzantineBehavior, ByzantineReplica)>>,
 }
 
 impl FaultyTraffic {
-    /// Calls `action` with the liar for the current lie, if one is set.
-    fn use_liar<T>(&self, action: impl FnOnce(&mut Liar) -> T) -> Option<T> {
-        let lie = self.settings.load().lie?;
-        let mut current = self.liar.lock();
-        current.take_if(|(old_lie, _)| *old_lie != lie);
-        let (_, liar) = current.get_or_insert_with(|| {
+    /// Calls `action` with the Byzantine replica for the current Byzantine behavior, if one is set.
+    fn use_byzantine_replica<T>(
+        &self,
+        action: impl FnOnce(&mut ByzantineReplica) -> T,
+    ) -> Option<T> {
+        let behavior = self.settings.load().behavior?;
+        let mut current = self.byzantine_replica.lock();
+        current.take_if(|(old_behavior, _)| *old_behavior != behavior);
+        let (_, byzantine_replica) = current.get_or_insert_with(|| {
             let key = SigningKey::from_seed(self.consensus_seed);
             (
-                lie,
-                Liar::new(lie, self.committee.clone(), self.index, key, rand::random()),
+                behavior,
+                ByzantineReplica::new(
+                    behavior,
+                    self.committee.clone(),
+                    self.index,
+                    key,
+                    rand::random(),
+                ),
             )
         });
-        Some(action(liar))
+        Some(action(byzantine_replica))
     }
 
     fn filter_peer_message(&self, sender: ReplicaIndex, message: PeerMessage) -> bool {
         self.messages
             .record_message(sender, &message)
             .expect("the message log must be complete");
-        // A filter cannot edit an inbound frame, so it drops one that the liar would edit.
-        self.use_liar(|liar| liar.filter_inbound_message(sender, message.clone()) == Some(message))
-            .unwrap_or(true)
+        // A filter cannot edit an inbound frame, so it drops one that the Byzantine replica would edit.
+        self.use_byzantine_replica(|byzantine_replica| {
+            byzantine_replica.filter_inbound_message(sender, message.clone()) == Some(message)
+        })
+        .unwrap_or(true)
     }
 }
 
@@ -59,7 +70,7 @@ impl TrafficFilter for FaultyTraffic {
                 decode_value(frame).map_or(true, |message| self.filter_peer_message(peer, message))
             }
             Endpoint::Bank(bank_id, _) => self
-                .use_liar(|liar| liar.accepts_bank(bank_id))
+                .use_byzantine_replica(|byzantine_replica| byzantine_replica.accepts_bank(bank_id))
                 .unwrap_or(true),
             Endpoint::StateTransfer(_) | Endpoint::Status | Endpoint::Archive(_) => true,
         }
@@ -72,10 +83,10 @@ impl TrafficFilter for FaultyTraffic {
         output: &mut Vec<(Duration, Bytes)>,
     ) {
         let first_index = output.len();
-        let rewritten = self.use_liar(|liar| match receiver {
+        let rewritten = self.use_byzantine_replica(|byzantine_replica| match receiver {
             Endpoint::Consensus(peer) => {
-                let messages =
-                    liar.rewrite_peer_message(peer, decode_value(&frame).expect(OWN_FRAME));
+                let messages = byzantine_replica
+                    .rewrite_peer_message(peer, decode_value(&frame).expect(OWN_FRAME));
                 output.extend(
                     messages
                         .iter()
@@ -83,12 +94,14 @@ impl TrafficFilter for FaultyTraffic {
                 );
             }
             Endpoint::StateTransfer(_) => {
-                let message = liar.rewrite_transfer_message(decode_value(&frame).expect(OWN_FRAME));
+                let message = byzantine_replica
+                    .rewrite_transfer_message(decode_value(&frame).expect(OWN_FRAME));
                 output
                     .extend(message.map(|(delay, message)| (delay, encode_value(&message).into())));
             }
             Endpoint::Bank(..) => {
-                let message = liar.rewrite_bank_message(decode_value(&frame).expect(OWN_FRAME));
+                let message =
+                    byzantine_replica.rewrite_bank_message(decode_value(&frame).expect(OWN_FRAME));
                 output
                     .extend(message.map(|message| (Duration::ZERO, encode_value(&message).into())));
             }

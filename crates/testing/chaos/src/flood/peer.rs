@@ -1,7 +1,7 @@
 //! The floods of a replica, sent with its keys while its own process is down.
 
 use anyhow::Result;
-use heronfield_byzantine::{Liar, Lie};
+use heronfield_byzantine::{ByzantineBehavior, ByzantineReplica};
 use heronfield_protocol::peer_message::MAX_PEER_MESSAGE_BYTES;
 use heronfield_protocol::{BankId, Genesis, Height, PeerMessage, View, encode_value};
 use heronfield_replica::{ReplicaConfig, ReplicaKeys};
@@ -36,15 +36,15 @@ impl FloodingPeer {
     pub fn send_future_views(self) -> Result<Flood> {
         let streams = self.build_streams(ConnectionKind::Consensus)?;
         let (committee, key) = (self.genesis.build_committee(), self.keys.consensus_key);
-        let mut liar = Liar::new(
-            Lie::Flood,
+        let mut byzantine_replica = ByzantineReplica::new(
+            ByzantineBehavior::Flood,
             committee,
             self.config.index,
             key,
             rand::random(),
         );
         send_frames(streams, false, move |_| {
-            encode_value(&liar.draw_flood_message(View(0), Height(0)))
+            encode_value(&byzantine_replica.draw_flood_message(View(0), Height(0)))
         })
     }
 

@@ -54,14 +54,14 @@ fn create_prepare(height: u64, digest_byte: u8, key_seed: u8) -> PeerMessage {
 }
 
 /// Records each message at a different receiver, each with a torn last record.
-fn has_conflict(messages: &[PeerMessage], liars: &[u16]) -> bool {
+fn has_conflict(messages: &[PeerMessage], byzantine_replicas: &[u16]) -> bool {
     let directory = tempfile::tempdir().unwrap();
     let genesis_path = directory.path().join("genesis.json");
     create_genesis().write_file(&genesis_path).unwrap();
     let log_path = directory.path().join("messages");
     let log = MessageLog::new(&log_path);
     log.create_directory(&genesis_path).unwrap();
-    log.write_liars(&BTreeSet::from_iter(liars.iter().copied()))
+    log.write_byzantine_replicas(&BTreeSet::from_iter(byzantine_replicas.iter().copied()))
         .unwrap();
     for (receiver, message) in (0..).map(ReplicaIndex).zip(messages) {
         log.create_writer(receiver)

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use heronfield_byzantine::Lie;
+use heronfield_byzantine::ByzantineBehavior;
 use heronfield_protocol::PeerMessage;
 
 use super::trial::Trial;
@@ -25,7 +25,7 @@ pub(super) fn isolate_leader(options: &CaseOptions, seed: u64) -> Trial {
 
 pub(super) fn censor_bank(options: &CaseOptions, seed: u64) -> Trial {
     let (mut trial, _, replaced_after_ms) = fail_leader(options, seed, |cluster, leader| {
-        cluster.set_lie(leader, Some(Lie::Censor));
+        cluster.set_behavior(leader, Some(ByzantineBehavior::Censor));
     });
     trial.require_at_most("replaced_after_ms", replaced_after_ms, 1_000.0);
     trial
@@ -33,8 +33,8 @@ pub(super) fn censor_bank(options: &CaseOptions, seed: u64) -> Trial {
 
 pub(super) fn silence_two_leaders(options: &CaseOptions, seed: u64) -> Trial {
     let (mut trial, report, _) = fail_leader(options, seed, |cluster, leader| {
-        cluster.set_lie(cluster.get_follower(1), Some(Lie::Silent));
-        cluster.set_lie(leader, Some(Lie::Silent));
+        cluster.set_behavior(cluster.get_follower(1), Some(ByzantineBehavior::Silent));
+        cluster.set_behavior(leader, Some(ByzantineBehavior::Silent));
     });
     trial.require_at_most("max_commit_gap_ms", report.max_commit_gap_ms, 600.0);
     trial
@@ -44,7 +44,7 @@ pub(super) fn silence_two_leaders(options: &CaseOptions, seed: u64) -> Trial {
 /// proposals late, so that its followers look congested.
 pub(super) fn feign_overload(options: &CaseOptions, seed: u64) -> Trial {
     let (trial, ..) = fail_leader(options, seed, |cluster, leader| {
-        cluster.set_lie(leader, None);
+        cluster.set_behavior(leader, None);
         cluster
             .network
             .set_pair_enabled(leader, cluster.get_bank_node(0), false);

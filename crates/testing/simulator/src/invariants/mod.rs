@@ -235,7 +235,7 @@ impl Invariants {
         self.machines[machine].erased_position.is_some() || self.machines[machine].has_diverged
     }
 
-    pub fn record_lie(&mut self, machine: NodeId) {
+    pub fn record_behavior(&mut self, machine: NodeId) {
         self.machines[machine].is_byzantine = true;
     }
 
@@ -297,8 +297,10 @@ impl Invariants {
     /// Counts `statement` towards the quorums that the checks rely on.
     pub fn count_vote(&mut self, statement: &SignedStatement) {
         let signer = std::iter::once(statement.get_signer());
-        let liars = self.machines.iter().filter(|facts| facts.is_byzantine);
-        let block_voters = liars.map(|facts| facts.index).chain(signer.clone());
+        let byzantine_replicas = self.machines.iter().filter(|facts| facts.is_byzantine);
+        let block_voters = byzantine_replicas
+            .map(|facts| facts.index)
+            .chain(signer.clone());
         match statement {
             SignedStatement::Prepare(vote) => {
                 let block = vote.statement.0;

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use clap::ValueEnum;
-use heronfield_byzantine::Lie;
+use heronfield_byzantine::ByzantineBehavior;
 use heronfield_protocol::PeerMessage;
 use heronfield_workload::Random;
 
@@ -66,10 +66,13 @@ impl FaultSchedule {
             Fault::DivergeState if simulation.can_become_faulty(machine) => {
                 simulation.diverge_state(machine);
             }
-            Fault::ChangeLie => {
+            Fault::ChangeBehavior => {
                 simulation.reassign_twins();
                 if simulation.machines[machine].is_byzantine {
-                    simulation.set_lie(machine, Some(self.random.draw_item(Lie::value_variants())));
+                    simulation.set_behavior(
+                        machine,
+                        Some(self.random.draw_item(ByzantineBehavior::value_variants())),
+                    );
                 }
             }
             _ => {}

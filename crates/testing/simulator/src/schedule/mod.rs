@@ -50,7 +50,7 @@ enum Fault {
     DamageWal,
     DamageState,
     DivergeState,
-    ChangeLie,
+    ChangeBehavior,
 }
 
 /// Ends an earlier fault.
@@ -94,7 +94,7 @@ impl FaultSchedule {
         }
     }
 
-    /// Injects faults for `duration`, and then ends all of them except the lies.
+    /// Injects faults for `duration`, and then ends all of them except the Byzantine behaviors.
     pub fn run_faults(mut self, simulation: &mut Simulation, duration: Duration) {
         let end_time = simulation.now + duration;
         let mut fault_time = simulation.now + self.random.draw_duration(self.max_fault_interval);

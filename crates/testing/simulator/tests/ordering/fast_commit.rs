@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use heronfield_byzantine::Lie;
+use heronfield_byzantine::ByzantineBehavior;
 use heronfield_protocol::peer_message::Proposal;
 use heronfield_protocol::view_start::StartBlocks;
 use heronfield_protocol::*;
@@ -127,9 +127,10 @@ impl FastCommit {
 
     fn understate_reports(&mut self, distances: &[usize]) {
         for &distance in distances {
-            self.cluster
-                .simulation
-                .set_lie(self.replicas[distance], Some(Lie::UnderstateReports));
+            self.cluster.simulation.set_behavior(
+                self.replicas[distance],
+                Some(ByzantineBehavior::UnderstateReports),
+            );
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use heronfield_byzantine::Lie;
+use heronfield_byzantine::ByzantineBehavior;
 use heronfield_consensus_stage::{ConsensusConfig, OrderingInput};
 use heronfield_protocol::{PeerMessage, ReplicaIndex, Route};
 use heronfield_simulator::{Hardware, Settings};
@@ -26,7 +26,7 @@ fn start_accusers(cluster: &mut Cluster) -> [ReplicaIndex; 2] {
         let follower = get_follower(cluster, distance);
         cluster
             .simulation
-            .set_lie(follower, Some(Lie::AccuseLeader));
+            .set_behavior(follower, Some(ByzantineBehavior::AccuseLeader));
         ReplicaIndex(follower as u16)
     })
 }

@@ -1,5 +1,8 @@
 //! The timing of ordering in the simulator, with 20 ms round trips and all of its checks at every step.
 
+mod byzantine_leaders;
+mod byzantine_monitoring;
+mod byzantine_reports;
 mod catch_up;
 mod censorship;
 mod cluster;
@@ -18,11 +21,8 @@ mod lane_abuse;
 mod lane_saturation;
 mod long_delays;
 mod long_reported_chains;
-mod lying_leaders;
 mod message_sizes;
-mod monitor_lies;
 mod open_bugs;
-mod report_lies;
 mod rival_proposals;
 mod saturated_bank_link;
 mod saturated_uplink;

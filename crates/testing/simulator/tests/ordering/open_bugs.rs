@@ -2,18 +2,23 @@
 
 use std::time::Duration;
 
-use heronfield_byzantine::Lie;
+use heronfield_byzantine::ByzantineBehavior;
 use heronfield_simulator::{Crash, Hardware, Settings};
 
 use crate::SECOND;
-use crate::monitor_lies::{build_load_settings, measure_lie, start_load};
+use crate::byzantine_monitoring::{build_load_settings, measure_behavior, start_load};
 
 /// No peer can disprove the claim, and a replica that has lost its record votes only in a later view.
 #[test]
 #[should_panic(expected = "the honest leader was replaced")]
 fn keep_the_leader_while_a_follower_claims_a_lost_record() {
     let mut simulation = start_load(build_load_settings(4), 50.0);
-    let report = measure_lie(&mut simulation, Lie::UnderstateHandshake, 2, 8 * SECOND);
+    let report = measure_behavior(
+        &mut simulation,
+        ByzantineBehavior::UnderstateHandshake,
+        2,
+        8 * SECOND,
+    );
     assert_eq!(
         report.view_changes, 0,
         "the honest leader was replaced: {report}"
@@ -50,7 +55,7 @@ fn check_wait_under_two_censors(settings: Settings, duration: Duration) {
     let mut simulation = start_load(settings, 50.0);
     simulation.run_for(4 * SECOND);
     let start = simulation.take_snapshot();
-    measure_lie(&mut simulation, Lie::Censor, 0, duration);
+    measure_behavior(&mut simulation, ByzantineBehavior::Censor, 0, duration);
     let report = simulation.measure_load(&(start..simulation.take_snapshot()));
     assert_eq!(report.view_changes, 2, "{report}");
     assert!(
@@ -67,8 +72,11 @@ fn replace_a_leader_that_delays_banks_while_a_follower_pads_the_load() {
     let mut simulation = start_load(build_load_settings(7), 200.0);
     simulation.run_for(2 * SECOND);
     let start = simulation.take_snapshot();
-    simulation.set_lie(simulation.get_follower(3), Some(Lie::PadLoad));
-    simulation.set_lie(simulation.get_leader(), Some(Lie::ThrottleLanes));
+    simulation.set_behavior(simulation.get_follower(3), Some(ByzantineBehavior::PadLoad));
+    simulation.set_behavior(
+        simulation.get_leader(),
+        Some(ByzantineBehavior::ThrottleLanes),
+    );
     simulation.run_for(3 * SECOND);
     let period = simulation.run_period(SECOND);
     simulation.run_for(SECOND);

@@ -98,7 +98,7 @@ fn count_served_bytes(cluster: &mut Cluster) -> Rc<Cell<usize>> {
 
 /// Replaces the heartbeats of replicas 4 and 5 to the slow replica with ones that report `tail_start`,
 /// and drops the answers to its fetches from each sender for which `is_withheld`.
-fn run_with_two_liars(
+fn run_with_two_byzantine_replicas(
     cluster: &mut Cluster,
     tail_start: Height,
     is_withheld: impl Fn(usize) -> bool + Copy + 'static,
@@ -165,8 +165,8 @@ fn wait_for_slow_answers_although_two_peers_deny_having_the_blocks() {
     let mut cluster = start_cluster(96 << 20);
     let transfer_count = count_transfers(&mut cluster);
     restart_after_outage(&mut cluster, 5 * SECOND);
-    run_with_two_liars(&mut cluster, Height(1 << 40), |_| true, 4 * SECOND);
-    run_with_two_liars(&mut cluster, Height(1 << 40), |index| index >= 4, SECOND);
+    run_with_two_byzantine_replicas(&mut cluster, Height(1 << 40), |_| true, 4 * SECOND);
+    run_with_two_byzantine_replicas(&mut cluster, Height(1 << 40), |index| index >= 4, SECOND);
     assert_eq!(transfer_count.get(), 0);
     assert!(is_ready(&cluster));
 }
@@ -178,7 +178,7 @@ fn skip_evicted_blocks_although_two_peers_claim_to_have_them() {
     let transfer_count = count_transfers(&mut cluster);
     restart_after_outage(&mut cluster, 5 * SECOND);
     cluster.cut_power(3);
-    run_with_two_liars(&mut cluster, Height(1), |index| index >= 4, 2 * SECOND);
+    run_with_two_byzantine_replicas(&mut cluster, Height(1), |index| index >= 4, 2 * SECOND);
     assert!(transfer_count.get() > 0);
 }
 

@@ -2,25 +2,29 @@
 
 use std::time::Duration;
 
-use heronfield_byzantine::Lie;
+use heronfield_byzantine::ByzantineBehavior;
 use heronfield_simulator::{LinkConditions, LoadReport, Settings};
 
 use crate::SECOND;
-use crate::monitor_lies::{build_load_settings, measure_lie, start_load};
+use crate::byzantine_monitoring::{build_load_settings, measure_behavior, start_load};
 
 /// A faulty leader may lower a bank's rate for this long.
 const ALLOWED_DURATION: Duration = Duration::from_secs(2);
 
-/// Sets each lie at its distance from the leader, and measures one second after `delay`.
-fn measure_after_lies(bank_count: usize, lies: &[(usize, Lie)], delay: Duration) -> LoadReport {
+/// Sets each Byzantine behavior at its distance from the leader, and measures one second after `delay`.
+fn measure_after_behaviors(
+    bank_count: usize,
+    behaviors: &[(usize, ByzantineBehavior)],
+    delay: Duration,
+) -> LoadReport {
     let settings = Settings {
         bank_count,
         ..build_load_settings(7)
     };
     let mut simulation = start_load(settings, 1_000.0);
     simulation.run_for(2 * SECOND);
-    for &(distance, lie) in lies {
-        simulation.set_lie(simulation.get_follower(distance), Some(lie));
+    for &(distance, behavior) in behaviors {
+        simulation.set_behavior(simulation.get_follower(distance), Some(behavior));
     }
     simulation.run_for(delay);
     let period = simulation.run_period(SECOND);
@@ -40,18 +44,18 @@ fn assert_recovered(report: &LoadReport) {
 
 #[test]
 fn replace_a_leader_that_orders_announced_requests_in_bursts() {
-    assert_recovered(&measure_after_lies(
+    assert_recovered(&measure_after_behaviors(
         4,
-        &[(0, Lie::BurstLanes)],
+        &[(0, ByzantineBehavior::BurstLanes)],
         ALLOWED_DURATION,
     ));
 }
 
 #[test]
 fn recover_when_the_leader_directs_banks_to_a_follower() {
-    assert_recovered(&measure_after_lies(
+    assert_recovered(&measure_after_behaviors(
         4,
-        &[(0, Lie::DenyLeadership)],
+        &[(0, ByzantineBehavior::DenyLeadership)],
         ALLOWED_DURATION,
     ));
 }
@@ -59,7 +63,12 @@ fn recover_when_the_leader_directs_banks_to_a_follower() {
 #[test]
 fn replace_two_leaders_that_send_only_heartbeats() {
     let mut simulation = start_load(build_load_settings(7), 200.0);
-    let report = measure_lie(&mut simulation, Lie::WithholdProposals, 0, 2 * SECOND);
+    let report = measure_behavior(
+        &mut simulation,
+        ByzantineBehavior::WithholdProposals,
+        0,
+        2 * SECOND,
+    );
     assert!(
         report.view_changes == 2 && report.max_commit_gap_ms < 1_300.0,
         "{report}"
@@ -83,7 +92,12 @@ fn resume_commits_after_two_faulty_leaders_while_an_honest_follower_is_distant()
     };
     let mut simulation = start_load(settings, 100.0);
     simulation.run_for(4 * SECOND);
-    let report = measure_lie(&mut simulation, Lie::WithholdProposals, 0, 8 * SECOND);
+    let report = measure_behavior(
+        &mut simulation,
+        ByzantineBehavior::WithholdProposals,
+        0,
+        8 * SECOND,
+    );
     assert!(report.max_commit_gap_ms < 5_000.0, "{report}");
 }
 
@@ -97,7 +111,12 @@ fn replace_a_slow_leader_while_two_followers_never_complain() {
         ..LinkConditions::default()
     };
     simulation.set_link_conditions(|sender, _| sender == leader, conditions);
-    let report = measure_lie(&mut simulation, Lie::BurstLanes, 2, 5 * SECOND);
+    let report = measure_behavior(
+        &mut simulation,
+        ByzantineBehavior::BurstLanes,
+        2,
+        5 * SECOND,
+    );
     assert!(
         report.view_changes > 0,
         "the slow leader has stayed: {report}"
@@ -108,7 +127,12 @@ fn replace_a_slow_leader_while_two_followers_never_complain() {
 fn replace_two_slow_leaders_in_a_row() {
     let mut simulation = start_load(build_load_settings(7), 200.0);
     simulation.run_for(2 * SECOND);
-    let report = measure_lie(&mut simulation, Lie::IgnoreBanks, 0, 8 * SECOND);
+    let report = measure_behavior(
+        &mut simulation,
+        ByzantineBehavior::IgnoreBanks,
+        0,
+        8 * SECOND,
+    );
     assert!(
         report.view_changes >= 2,
         "the second slow leader has stayed: {report}"

@@ -8,15 +8,15 @@ use crate::cluster::{Cluster, REPLICA_COUNT};
 use crate::long_delays::{measure_commit_gap, start_cluster};
 use crate::{ALL, SECOND, assert_max_latency, get_follower};
 
-/// Makes the leader and the replica at `liar_distance` from it faulty. Returns two honest replicas that
+/// Makes the leader and the replica at `byzantine_replica_distance` from it faulty. Returns two honest replicas that
 /// get no bodies or votes from them, and that every later quorum needs.
 fn withhold_messages(
     cluster: &mut Cluster,
-    liar_distance: usize,
+    byzantine_replica_distance: usize,
     is_committed: bool,
 ) -> [usize; 2] {
     let view = cluster.get_view();
-    let faulty = [0, liar_distance].map(|distance| get_follower(cluster, distance));
+    let faulty = [0, byzantine_replica_distance].map(|distance| get_follower(cluster, distance));
     let excluded = [5, 6].map(|distance| get_follower(cluster, distance));
     cluster.set_link_filter(move |sender, receiver, message| {
         let is_shown = |block_view| block_view == view && !excluded.contains(&receiver);
@@ -36,9 +36,9 @@ fn withhold_messages(
 
 #[test]
 fn resume_within_5_s_while_faulty_signers_withhold_bodies_and_echoes() {
-    let gaps = [(20, 3), (150, 4), (380, 3)].map(|(round_trip_ms, liar_distance)| {
+    let gaps = [(20, 3), (150, 4), (380, 3)].map(|(round_trip_ms, byzantine_replica_distance)| {
         let mut cluster = start_cluster(round_trip_ms);
-        let [observer, _] = withhold_messages(&mut cluster, liar_distance, false);
+        let [observer, _] = withhold_messages(&mut cluster, byzantine_replica_distance, false);
         let (leader, start_time) = (cluster.get_leader(), cluster.time);
         // Without earlier requests, a replica expects the largest size for each.
         for _ in 0..16 {
@@ -57,9 +57,9 @@ fn resume_within_5_s_while_faulty_signers_withhold_bodies_and_echoes() {
 
 #[test]
 fn catch_up_within_5_s_while_faulty_peers_withhold_bodies_and_echoes() {
-    let gaps = [(150, 4), (380, 3)].map(|(round_trip_ms, liar_distance)| {
+    let gaps = [(150, 4), (380, 3)].map(|(round_trip_ms, byzantine_replica_distance)| {
         let mut cluster = start_cluster(round_trip_ms);
-        let excluded = withhold_messages(&mut cluster, liar_distance, true);
+        let excluded = withhold_messages(&mut cluster, byzantine_replica_distance, true);
         let receivers = Vec::from_iter(ALL.into_iter().filter(|index| !excluded.contains(index)));
         for bank_id in 1..=48 {
             cluster.submit_sized(bank_id, 1, 250_000, &receivers);

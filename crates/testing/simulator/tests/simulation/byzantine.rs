@@ -1,20 +1,20 @@
-//! Lying replicas, twins and lying banks.
+//! Byzantine replicas, twins and Byzantine banks.
 
 use std::time::Duration;
 
 use clap::ValueEnum;
-use heronfield_byzantine::Lie;
+use heronfield_byzantine::ByzantineBehavior;
 use heronfield_protocol::{PeerMessage, ReplicaIndex, Request};
 use heronfield_simulator::{Crash, Settings};
 
 use crate::scenario::{SECOND, Scenario, start_cluster, start_cluster_with};
 
 #[test]
-fn keep_promises_when_two_leaders_in_a_row_tell_any_lie() {
-    for (seed, &lie) in (0..).zip(Lie::value_variants()) {
+fn keep_promises_under_any_behavior_of_two_byzantine_leaders_in_a_row() {
+    for (seed, &behavior) in (0..).zip(ByzantineBehavior::value_variants()) {
         let mut cluster = start_cluster(seed);
         for distance in [0, 1] {
-            cluster.set_lie(cluster.get_follower(distance), Some(lie));
+            cluster.set_behavior(cluster.get_follower(distance), Some(behavior));
         }
         cluster.check_commits_resume();
         cluster.restart_replicas([cluster.get_follower(6)], Crash::PowerLoss);
@@ -25,12 +25,12 @@ fn keep_promises_when_two_leaders_in_a_row_tell_any_lie() {
 
 #[test]
 fn replace_a_slow_or_censoring_leader() {
-    for lie in [Lie::SlowLeader, Lie::Censor] {
+    for behavior in [ByzantineBehavior::SlowLeader, ByzantineBehavior::Censor] {
         let mut cluster = start_cluster(1);
         let leader = cluster.get_leader();
-        cluster.set_lie(leader, Some(lie));
+        cluster.set_behavior(leader, Some(behavior));
         let is_replaced = cluster.run_until(2 * SECOND, |cluster| cluster.get_leader() != leader);
-        assert!(is_replaced, "{lie:?}");
+        assert!(is_replaced, "{behavior:?}");
         cluster.verify_promises();
     }
 }
@@ -42,7 +42,7 @@ fn keep_requests_whose_stored_signatures_are_invalid() {
     let mut cluster = start_cluster(1);
     let (view, leader) = (cluster.get_view(), cluster.get_leader());
     let absent = cluster.get_follower(4);
-    cluster.set_lie(leader, Some(Lie::InvalidRequestSignatures));
+    cluster.set_behavior(leader, Some(ByzantineBehavior::InvalidRequestSignatures));
     let (messages, answered_count) = (cluster.record_messages(), cluster.count_answered_calls());
     cluster.run_for(SECOND);
     cluster.crash_replica(absent, Crash::Kill);
@@ -63,7 +63,10 @@ fn keep_requests_whose_stored_signatures_are_invalid() {
 fn answer_banks_when_the_leader_hides_proposals_and_two_replicas_send_no_replies() {
     let mut cluster = start_cluster(1);
     for distance in [0, 6] {
-        cluster.set_lie(cluster.get_follower(distance), Some(Lie::HideProposals));
+        cluster.set_behavior(
+            cluster.get_follower(distance),
+            Some(ByzantineBehavior::HideProposals),
+        );
     }
     let victims = [1, 2].map(|distance| cluster.get_follower(distance));
     cluster.run_for(2 * SECOND);
@@ -91,9 +94,9 @@ fn keep_promises_when_two_leaders_have_twins() {
 }
 
 #[test]
-fn keep_the_view_despite_a_lying_bank() {
+fn keep_the_view_despite_a_byzantine_bank() {
     let mut settings = Settings::new(7);
-    settings.has_lying_bank = true;
+    settings.has_byzantine_bank = true;
     let mut cluster = start_cluster_with(settings, 1);
     let view = cluster.get_view();
     cluster.run_for(15 * SECOND);
@@ -106,14 +109,14 @@ fn keep_the_view_despite_a_lying_bank() {
 fn refuse_a_new_leader_that_drops_a_block_which_one_replica_has_committed() {
     for seed in 0..4 {
         let mut cluster = start_cluster(seed);
-        let (liar, witness) = (cluster.get_follower(1), cluster.get_follower(3));
-        cluster.set_lie(liar, Some(Lie::RevertChain));
+        let (byzantine_replica, witness) = (cluster.get_follower(1), cluster.get_follower(3));
+        cluster.set_behavior(byzantine_replica, Some(ByzantineBehavior::RevertChain));
         cluster.run_for(SECOND / 2);
         cluster.drop_messages(move |sender, receiver, message| match message {
             PeerMessage::Commit(_) | PeerMessage::FastVote(_) => receiver != witness,
             _ => sender == witness,
         });
-        cluster.wait_until(|cluster| cluster.get_leader() == liar);
+        cluster.wait_until(|cluster| cluster.get_leader() == byzantine_replica);
         cluster.run_for(SECOND / 4);
         cluster.set_message_filter(None);
         cluster.verify_promises();
@@ -129,7 +132,7 @@ fn change_branch_only_to_a_certificate_as_high_as_the_last_vote() {
     let mut cluster = start_cluster_with(settings, 1);
     let leader = cluster.get_leader();
     let victims = [1, 2].map(|distance| cluster.get_follower(distance));
-    cluster.set_lie(leader, Some(Lie::AlternateChains));
+    cluster.set_behavior(leader, Some(ByzantineBehavior::AlternateChains));
     let fork_height = (cluster.require_status(leader).voted_height.0 + 1).next_multiple_of(8);
     cluster.drop_messages(move |_, receiver, message| {
         !victims.contains(&receiver)
@@ -146,10 +149,13 @@ fn change_branch_only_to_a_certificate_as_high_as_the_last_vote() {
 }
 
 #[test]
-fn execute_everywhere_although_two_liars_evict_their_commit_votes() {
+fn execute_everywhere_although_two_byzantine_replicas_evict_their_commit_votes() {
     let mut cluster = start_cluster(1);
     for distance in [0, 1] {
-        cluster.set_lie(cluster.get_follower(distance), Some(Lie::EvictCommitVotes));
+        cluster.set_behavior(
+            cluster.get_follower(distance),
+            Some(ByzantineBehavior::EvictCommitVotes),
+        );
     }
     let [included, excluded] = [2, 3].map(|distance| cluster.get_follower(distance));
     for _ in 0..10 {

@@ -1,6 +1,6 @@
 //! How long calls wait when the leader changes.
 
-use heronfield_byzantine::Lie;
+use heronfield_byzantine::ByzantineBehavior;
 use heronfield_simulator::{
     Crash, Hardware, LoadReport, MONTH_END_EXPONENT, NodeId, Settings, Simulation,
 };
@@ -57,7 +57,7 @@ fn answer_every_call_soon_after_the_leader_pauses() {
 #[test]
 fn answer_every_call_soon_after_two_silent_leaders() {
     assert_max_wait(200.0, |cluster, leader| {
-        cluster.set_lie(cluster.get_follower(1), Some(Lie::Silent));
-        cluster.set_lie(leader, Some(Lie::Silent));
+        cluster.set_behavior(cluster.get_follower(1), Some(ByzantineBehavior::Silent));
+        cluster.set_behavior(leader, Some(ByzantineBehavior::Silent));
     });
 }

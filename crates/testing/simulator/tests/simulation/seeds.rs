@@ -1,6 +1,6 @@
 //! The fixed set of random seeds.
 
-use heronfield_byzantine::Lie;
+use heronfield_byzantine::ByzantineBehavior;
 use heronfield_simulator::command::Summary;
 use heronfield_simulator::{
     Crash, Hardware, Profile, Settings, Simulation, run_faults_of_seed, run_final_checks, run_seed,
@@ -68,7 +68,10 @@ fn resume_within_5_s_after_a_power_loss_and_two_faulty_leaders_with_syncs_of_300
     cluster.check_commits_resume();
     cluster.check_replicas_recover();
     for distance in [1, 2] {
-        cluster.set_lie(cluster.get_follower(distance), Some(Lie::WithholdProposals));
+        cluster.set_behavior(
+            cluster.get_follower(distance),
+            Some(ByzantineBehavior::WithholdProposals),
+        );
     }
     cluster.restart_replicas(cluster.list_machines(), Crash::PowerLoss);
     let resume_time = cluster.check_commits_resume();

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use heronfield_byzantine::Lie;
+use heronfield_byzantine::ByzantineBehavior;
 use heronfield_protocol::PeerMessage;
 use heronfield_simulator::{Crash, Damage, DiskArea, Settings, Simulation};
 use heronfield_state::{StageId, StateCounter};
@@ -19,26 +19,29 @@ fn get_checkpoint_number(cluster: &Simulation, machine: usize) -> u64 {
 }
 
 #[test]
-fn finish_a_transfer_despite_two_lying_peers_and_repeated_kills() {
+fn finish_a_transfer_despite_two_byzantine_peers_and_repeated_kills() {
     // About a hundred segments, so that the transfer outlasts the kills.
     let mut settings = Settings::new(7);
     settings.parameters.segment_record_count = 16;
     settings.parameters.retention_bytes = 192 << 10;
     let mut cluster = start_cluster_with(settings, 1);
     let machine = cluster.get_follower(6);
-    let liars = [3, 4].map(|distance| cluster.get_follower(distance));
+    let byzantine_replicas = [3, 4].map(|distance| cluster.get_follower(distance));
     cluster.crash_replica(machine, Crash::Kill);
     cluster.wait_for_path(StateCounter::SegmentExpired.get_name(), 30);
-    for liar in liars {
-        cluster.set_lie(liar, Some(Lie::BadState));
+    for byzantine_replica in byzantine_replicas {
+        cluster.set_behavior(byzantine_replica, Some(ByzantineBehavior::BadState));
     }
     for _ in 0..3 {
         cluster.restart_replicas([machine], Crash::Kill);
         cluster.wait_for_path(StateCounter::SegmentFetched.get_name(), 1);
         assert!(!cluster.is_ready(machine));
     }
-    // The fetcher prefers fast peers, so make sure that it has to ask the liars.
-    for honest in cluster.list_machines().filter(|peer| !liars.contains(peer)) {
+    // The fetcher prefers fast peers, so make sure that it has to ask the Byzantine replicas.
+    for honest in cluster
+        .list_machines()
+        .filter(|peer| !byzantine_replicas.contains(peer))
+    {
         cluster.cut_direction(honest, machine);
     }
     cluster.wait_for_path(StateCounter::InvalidAnswer.get_name(), 2);
@@ -216,20 +219,24 @@ fn repair_any_damaged_state_file_while_running_or_at_start() {
     assert!(count_state_path(&cluster, StateCounter::Repaired) > 0);
 }
 
-/// A liar that withholds its checkpoint votes holds certificates that nobody else has. It shows one
+/// A Byzantine replica that withholds its checkpoint votes holds certificates that nobody else has. It shows one
 /// to a recovering replica and falls silent, so the cluster needs that replica in order to commit.
 #[test]
-fn finish_a_transfer_to_a_checkpoint_whose_certificate_only_a_liar_held() {
+fn finish_a_transfer_to_a_checkpoint_whose_certificate_only_a_byzantine_replica_held() {
     for delay_ms in (0..160).step_by(8) {
         let mut settings = Settings::new(4);
         settings.parameters.segment_record_count = 16;
         let mut cluster = start_cluster_with(settings, 1);
-        let [other, liar, machine] = [1, 2, 3].map(|distance| cluster.get_follower(distance));
+        let [other, byzantine_replica, machine] =
+            [1, 2, 3].map(|distance| cluster.get_follower(distance));
         cluster.crash_replica(machine, Crash::Kill);
         cluster.run_for(SECOND);
-        cluster.set_lie(liar, Some(Lie::WithholdCheckpoints));
+        cluster.set_behavior(
+            byzantine_replica,
+            Some(ByzantineBehavior::WithholdCheckpoints),
+        );
         cluster.drop_messages(move |sender, _, message| {
-            sender == liar
+            sender == byzantine_replica
                 && matches!(
                     message,
                     PeerMessage::Heartbeat(_) | PeerMessage::HandshakeResponse(_)
@@ -242,7 +249,7 @@ fn finish_a_transfer_to_a_checkpoint_whose_certificate_only_a_liar_held() {
             cluster.cut_direction(honest, machine);
         }
         cluster.run_for(Duration::from_millis(delay_ms));
-        cluster.set_lie(liar, Some(Lie::Silent));
+        cluster.set_behavior(byzantine_replica, Some(ByzantineBehavior::Silent));
         cluster.end_faults();
         cluster.verify_promises();
     }

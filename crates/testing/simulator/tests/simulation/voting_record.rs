@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use heronfield_byzantine::Lie;
+use heronfield_byzantine::ByzantineBehavior;
 use heronfield_protocol::PeerMessage;
 use heronfield_simulator::{Crash, Damage, DiskArea, NodeId, Simulation};
 
@@ -13,7 +13,7 @@ fn sign_no_rival_proposal_after_power_loss_just_after_a_vote() {
     for vote_count in 1..=12 {
         let mut cluster = start_cluster(vote_count);
         let leader = cluster.get_leader();
-        cluster.set_lie(leader, Some(Lie::Equivocate));
+        cluster.set_behavior(leader, Some(ByzantineBehavior::Equivocate));
         cluster.wait_for_path("prepare_vote", vote_count);
         let followers = cluster.list_machines().filter(|&machine| machine != leader);
         cluster.restart_replicas(followers, Crash::PowerLoss);
@@ -112,7 +112,10 @@ fn sign_only_in_later_views_after_a_wipe_or_rollback_although_a_peer_understates
     for is_wiped in [true, false] {
         let mut cluster = start_cluster(1);
         let machine = cluster.get_follower(3);
-        cluster.set_lie(cluster.get_follower(4), Some(Lie::UnderstateHandshake));
+        cluster.set_behavior(
+            cluster.get_follower(4),
+            Some(ByzantineBehavior::UnderstateHandshake),
+        );
         cluster.save_disk(machine);
         cluster.stop_replica(cluster.get_leader());
         cluster.run_for(SECOND);

@@ -4,6 +4,7 @@
 //! and the signed messages against the promises. A failed test keeps its directory and names it.
 
 mod activity;
+mod behaviors;
 mod catch_up;
 mod clocks;
 mod commands;
@@ -12,7 +13,6 @@ mod disk_errors;
 #[cfg(target_os = "linux")]
 mod floods;
 mod harness;
-mod lies;
 mod power_loss;
 mod probes;
 mod reads;

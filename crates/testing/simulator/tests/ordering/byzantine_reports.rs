@@ -1,10 +1,10 @@
-//! Each lie about reports produces its messages, and requests commit within the promised 5 s.
+//! Each Byzantine behavior about reports produces its messages, and requests commit within the promised 5 s.
 
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use heronfield_byzantine::Lie;
+use heronfield_byzantine::ByzantineBehavior;
 use heronfield_protocol::view_start::{ChainReport, MAX_FAST_CHAIN_LENGTH, ViewStart};
 use heronfield_protocol::{Committee, PeerMessage, Suspect};
 
@@ -13,10 +13,12 @@ use crate::false_ancestors::deliver_message;
 use crate::{ALL, SECOND, assert_max_latency, get_follower};
 
 /// Hands over 14 times under load. Returns the valid reports and all view starts that were sent.
-fn rotate_leaders(lie: Lie) -> (Committee, Vec<ChainReport>, Vec<ViewStart>) {
+fn rotate_leaders(behavior: ByzantineBehavior) -> (Committee, Vec<ChainReport>, Vec<ViewStart>) {
     let mut cluster = Cluster::start_replicas();
-    for liar in [1, 2].map(|distance| get_follower(&cluster, distance)) {
-        cluster.simulation.set_lie(liar, Some(lie));
+    for byzantine_replica in [1, 2].map(|distance| get_follower(&cluster, distance)) {
+        cluster
+            .simulation
+            .set_behavior(byzantine_replica, Some(behavior));
     }
     let messages = Rc::new(RefCell::new((Vec::new(), Vec::new())));
     let captured = Rc::clone(&messages);
@@ -68,7 +70,7 @@ fn start_views_from_reports_of_two_branches() {
         let longest = chains.iter().max_by_key(|chain| chain.len()).unwrap();
         chains.iter().any(|chain| !longest.starts_with(chain))
     };
-    let (_, _, starts) = rotate_leaders(Lie::ForkReports);
+    let (_, _, starts) = rotate_leaders(ByzantineBehavior::ForkReports);
     assert!(starts.iter().any(is_forked));
 }
 
@@ -76,7 +78,7 @@ fn start_views_from_reports_of_two_branches() {
 fn start_no_view_from_a_report_of_unserved_blocks() {
     let is_overstated =
         |report: &ChainReport| report.chain.contents_digests.len() == MAX_FAST_CHAIN_LENGTH;
-    let (_, reports, starts) = rotate_leaders(Lie::ReportUnservedBlocks);
+    let (_, reports, starts) = rotate_leaders(ByzantineBehavior::ReportUnservedBlocks);
     assert!(reports.iter().any(is_overstated));
     assert!(
         !starts
@@ -88,7 +90,7 @@ fn start_no_view_from_a_report_of_unserved_blocks() {
 
 #[test]
 fn replace_leaders_that_falsify_their_view_starts() {
-    let (committee, _, starts) = rotate_leaders(Lie::SelectReports);
+    let (committee, _, starts) = rotate_leaders(ByzantineBehavior::SelectReports);
     assert!(
         starts
             .iter()

@@ -14,14 +14,14 @@ const RECOVERY_TIME_US: u64 = 1_000_000;
 
 /// See the module documentation. Times are those of this replica's heartbeats.
 #[derive(Debug, Default)]
-pub(super) struct Provocation {
+pub(super) struct DeferredSuspect {
     view: View,
     time_us: u64,
     /// When a peer first suspected the leader of `view`.
     suspected_at_us: Option<u64>,
 }
 
-impl Provocation {
+impl DeferredSuspect {
     pub(super) fn record_suspect(&mut self, suspect: Suspect) {
         if suspect.0 == self.view {
             self.suspected_at_us.get_or_insert(self.time_us);

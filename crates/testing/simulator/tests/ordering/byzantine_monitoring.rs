@@ -1,8 +1,8 @@
-//! What banks see through the SDK while f replicas lie about delays, complaints and acknowledgements.
+//! What banks see through the SDK while f replicas misreport delays, complaints and acknowledgements.
 
 use std::time::Duration;
 
-use heronfield_byzantine::Lie;
+use heronfield_byzantine::ByzantineBehavior;
 use heronfield_simulator::{Crash, Hardware, LoadReport, MONTH_END_EXPONENT, Settings, Simulation};
 
 use crate::SECOND;
@@ -38,15 +38,15 @@ pub fn start_load(settings: Settings, transfers_per_second: f64) -> Simulation {
     simulation
 }
 
-/// Sets `lie` on f consecutive replicas, the first at `distance` from the leader, and measures `duration`.
-pub fn measure_lie(
+/// Sets `behavior` on f consecutive replicas, the first at `distance` from the leader, and measures `duration`.
+pub fn measure_behavior(
     simulation: &mut Simulation,
-    lie: Lie,
+    behavior: ByzantineBehavior,
     distance: usize,
     duration: Duration,
 ) -> LoadReport {
     for offset in 0..simulation.get_settings().get_fault_limit() {
-        simulation.set_lie(simulation.get_follower(distance + offset), Some(lie));
+        simulation.set_behavior(simulation.get_follower(distance + offset), Some(behavior));
     }
     let period = simulation.run_period(duration);
     simulation.run_for(SECOND);
@@ -56,32 +56,36 @@ pub fn measure_lie(
 }
 
 #[test]
-fn keep_the_leader_and_the_latency_while_followers_lie() {
+fn keep_the_leader_and_the_latency_despite_byzantine_followers() {
     for replica_count in [4, 7] {
-        for lie in [
-            Lie::AccuseLeader,
-            Lie::OverstateDelays,
-            Lie::SkewRoundTrips,
-            Lie::FloodLanes,
+        for behavior in [
+            ByzantineBehavior::AccuseLeader,
+            ByzantineBehavior::OverstateDelays,
+            ByzantineBehavior::SkewRoundTrips,
+            ByzantineBehavior::FloodLanes,
         ] {
             let mut simulation = start_load(build_load_settings(replica_count), 200.0);
-            let report = measure_lie(&mut simulation, lie, 2, 5 * SECOND);
+            let report = measure_behavior(&mut simulation, behavior, 2, 5 * SECOND);
             assert!(
                 report.view_changes == 0 && report.p99_ms < 150.0,
-                "{lie:?}, replica_count={replica_count}: {report}"
+                "{behavior:?}, replica_count={replica_count}: {report}"
             );
         }
     }
 }
 
 #[test]
-fn keep_the_leader_of_31_replicas_while_ten_followers_lie() {
+fn keep_the_leader_of_31_replicas_despite_ten_byzantine_followers() {
     let mut simulation = start_load(build_load_settings(31), 10.0);
-    for lie in [Lie::AccuseLeader, Lie::SkewRoundTrips, Lie::FloodLanes] {
-        let report = measure_lie(&mut simulation, lie, 2, SECOND);
+    for behavior in [
+        ByzantineBehavior::AccuseLeader,
+        ByzantineBehavior::SkewRoundTrips,
+        ByzantineBehavior::FloodLanes,
+    ] {
+        let report = measure_behavior(&mut simulation, behavior, 2, SECOND);
         assert!(
             report.view_changes == 0 && report.p99_ms < 200.0,
-            "{lie:?}: {report}"
+            "{behavior:?}: {report}"
         );
     }
 }
@@ -90,7 +94,12 @@ fn keep_the_leader_of_31_replicas_while_ten_followers_lie() {
 fn replace_censoring_leaders_that_overstate_delays_and_withhold_acknowledgements() {
     for replica_count in [4, 7] {
         let mut simulation = start_load(build_load_settings(replica_count), 200.0);
-        let report = measure_lie(&mut simulation, Lie::OverstateDelays, 0, 4 * SECOND);
+        let report = measure_behavior(
+            &mut simulation,
+            ByzantineBehavior::OverstateDelays,
+            0,
+            4 * SECOND,
+        );
         let fault_limit = replica_count / 3;
         assert_eq!(report.view_changes, fault_limit as u64, "{report}");
         assert!(
@@ -103,7 +112,7 @@ fn replace_censoring_leaders_that_overstate_delays_and_withhold_acknowledgements
 #[test]
 fn keep_every_banks_rate_while_the_leader_throttles_the_lanes() {
     let mut simulation = start_load(build_load_settings(7), 5000.0);
-    measure_lie(&mut simulation, Lie::ThrottleLanes, 0, SECOND);
+    measure_behavior(&mut simulation, ByzantineBehavior::ThrottleLanes, 0, SECOND);
     let period = simulation.run_period(4 * SECOND);
     simulation.run_for(SECOND);
     let report = simulation.measure_load(&period);
@@ -115,24 +124,32 @@ fn keep_every_banks_rate_while_the_leader_throttles_the_lanes() {
 
 #[test]
 fn replace_a_leader_that_delays_banks_within_every_deadline() {
-    for lie in [Lie::IgnoreBanks, Lie::ThrottleLanes] {
+    for behavior in [
+        ByzantineBehavior::IgnoreBanks,
+        ByzantineBehavior::ThrottleLanes,
+    ] {
         let mut simulation = start_load(build_load_settings(7), 200.0);
         simulation.run_for(2 * SECOND);
-        simulation.set_lie(simulation.get_leader(), Some(lie));
+        simulation.set_behavior(simulation.get_leader(), Some(behavior));
         simulation.run_for(2 * SECOND);
         let period = simulation.run_period(SECOND);
         simulation.run_for(SECOND);
         let report = simulation.measure_load(&period);
-        assert!(report.p99_ms < 70.0, "{lie:?}: {report}");
+        assert!(report.p99_ms < 70.0, "{behavior:?}: {report}");
     }
 }
 
 #[test]
-fn keep_the_leader_while_liars_accuse_it_and_one_of_four_banks_avoids_it() {
+fn keep_the_leader_while_byzantine_replicas_accuse_it_and_one_of_four_banks_avoids_it() {
     let mut simulation = start_load(build_load_settings(7), 200.0);
     simulation.run_for(2 * SECOND);
     simulation.cut_direction(simulation.get_bank_node(0), simulation.get_leader());
-    let report = measure_lie(&mut simulation, Lie::AccuseLeader, 2, 4 * SECOND);
+    let report = measure_behavior(
+        &mut simulation,
+        ByzantineBehavior::AccuseLeader,
+        2,
+        4 * SECOND,
+    );
     assert!(
         report.view_changes == 0 && report.p99_ms > 100.0,
         "{report}"
@@ -156,9 +173,9 @@ fn keep_the_leader_while_no_quorum_runs() {
 
 #[test]
 fn keep_the_latency_while_followers_skew_round_trips_between_unequal_sites() {
-    let report = measure_lie(
+    let report = measure_behavior(
         &mut start_load(build_ring_settings(), 100.0),
-        Lie::SkewRoundTrips,
+        ByzantineBehavior::SkewRoundTrips,
         5,
         12 * SECOND,
     );
@@ -169,12 +186,17 @@ fn keep_the_latency_while_followers_skew_round_trips_between_unequal_sites() {
 }
 
 #[test]
-fn answer_banks_while_liars_hide_that_the_quorum_needs_slow_disks() {
+fn answer_banks_while_byzantine_replicas_hide_that_the_quorum_needs_slow_disks() {
     let mut simulation = start_load(build_load_settings(7), 100.0);
     simulation.change_hardware(simulation.get_follower(4), |hardware| {
         hardware.sync_time = Duration::from_millis(600)
     });
-    let report = measure_lie(&mut simulation, Lie::AccuseLeader, 5, 20 * SECOND);
+    let report = measure_behavior(
+        &mut simulation,
+        ByzantineBehavior::AccuseLeader,
+        5,
+        20 * SECOND,
+    );
     assert!(report.max_commit_gap_ms < 5000.0, "{report}");
 }
 

@@ -16,7 +16,7 @@ use super::bank::{SESSION_ID, build_operation, draw_id, get_bank_id, read_bank_c
 use super::cluster_keys::ClusterKeys;
 use super::settings::Settings;
 
-pub struct LyingBank {
+pub struct ByzantineBank {
     bank_id: BankId,
     cluster_id: ClusterId,
     key: SigningKey,
@@ -30,7 +30,7 @@ pub struct LyingBank {
     pub calls: Vec<Call>,
 }
 
-impl LyingBank {
+impl ByzantineBank {
     pub fn new(settings: &Settings, keys: &ClusterKeys) -> Self {
         let bank_index = settings.bank_count;
         Self {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use heronfield_byzantine::Lie;
+use heronfield_byzantine::ByzantineBehavior;
 use heronfield_simulator::{Hardware, MONTH_END_EXPONENT, Settings, Simulation};
 
 use crate::{SECOND, assert_max_latency};
@@ -17,15 +17,15 @@ fn build_settings(round_trip_ms: u64, bank_count: usize, hardware: Hardware) -> 
 }
 
 /// Returns the longest time in which an honest replica commits no block.
-fn measure_commit_gap(lie: Lie, settings: Settings, seed: u64) -> Duration {
+fn measure_commit_gap(behavior: ByzantineBehavior, settings: Settings, seed: u64) -> Duration {
     let mut cluster = Simulation::start_cluster(settings, seed);
     cluster.run_for(5 * SECOND);
     cluster.set_total_rate(100.0, MONTH_END_EXPONENT);
     cluster.run_for(3 * SECOND);
     let [first, second, observer] = [0, 1, 3].map(|distance| cluster.get_follower(distance));
     let first_view = cluster.get_status(observer).unwrap().view;
-    cluster.set_lie(first, Some(lie));
-    cluster.set_lie(second, Some(lie));
+    cluster.set_behavior(first, Some(behavior));
+    cluster.set_behavior(second, Some(behavior));
     let (mut height, mut gap, mut max_gap) = (None, Duration::ZERO, Duration::ZERO);
     for _ in 0..1_000 {
         cluster.run_for(STEP);
@@ -39,7 +39,7 @@ fn measure_commit_gap(lie: Lie, settings: Settings, seed: u64) -> Duration {
     let violations = cluster.get_violations();
     assert!(violations.is_empty(), "{violations}");
     let view = cluster.get_status(observer).unwrap().view;
-    println!("{lie:?}, seed={seed}: max_gap={max_gap:?}, view={view}");
+    println!("{behavior:?}, seed={seed}: max_gap={max_gap:?}, view={view}");
     assert!(
         view.0 <= first_view.0 + 2,
         "an honest leader was replaced: view={view}"
@@ -48,9 +48,14 @@ fn measure_commit_gap(lie: Lie, settings: Settings, seed: u64) -> Duration {
 }
 
 #[track_caller]
-fn assert_commits_resume(lie: Lie, round_trip_ms: u64, bank_count: usize, seed_count: u64) {
+fn assert_commits_resume(
+    behavior: ByzantineBehavior,
+    round_trip_ms: u64,
+    bank_count: usize,
+    seed_count: u64,
+) {
     let settings = build_settings(round_trip_ms, bank_count, Hardware::default());
-    let gaps = (0..seed_count).map(|seed| measure_commit_gap(lie, settings.clone(), seed));
+    let gaps = (0..seed_count).map(|seed| measure_commit_gap(behavior, settings.clone(), seed));
     assert_max_latency(&Vec::from_iter(gaps), 5_000);
 }
 
@@ -62,26 +67,30 @@ fn resume_within_5_s_after_withheld_proposals_with_syncs_of_280_ms() {
         sync_time: Duration::from_millis(280),
         ..Hardware::default()
     };
-    let gap = measure_commit_gap(Lie::WithholdProposals, build_settings(100, 6, hardware), 0);
+    let gap = measure_commit_gap(
+        ByzantineBehavior::WithholdProposals,
+        build_settings(100, 6, hardware),
+        0,
+    );
     assert_max_latency(&[gap], 5_000);
 }
 
 #[test]
 fn resume_within_5_s_after_corrupt_messages_at_350_ms() {
-    assert_commits_resume(Lie::Corrupt, 350, 6, 6);
+    assert_commits_resume(ByzantineBehavior::Corrupt, 350, 6, 6);
 }
 
 #[test]
 fn resume_within_5_s_after_corrupt_messages_at_395_ms() {
-    assert_commits_resume(Lie::Corrupt, 395, 6, 6);
+    assert_commits_resume(ByzantineBehavior::Corrupt, 395, 6, 6);
 }
 
 #[test]
 fn resume_within_5_s_after_corrupt_bodies_at_395_ms() {
-    assert_commits_resume(Lie::BadState, 395, 6, 6);
+    assert_commits_resume(ByzantineBehavior::BadState, 395, 6, 6);
 }
 
 #[test]
 fn resume_within_5_s_after_corrupt_messages_with_1800_banks() {
-    assert_commits_resume(Lie::Corrupt, 380, 1_800, 2);
+    assert_commits_resume(ByzantineBehavior::Corrupt, 380, 1_800, 2);
 }

@@ -1,4 +1,4 @@
-//! Two lying replicas, one of them the leader.
+//! Two Byzantine replicas, one of them the leader.
 
 use std::collections::BTreeSet;
 
@@ -8,9 +8,9 @@ use heronfield_checker::ViolationKind;
 
 use crate::harness::{ScenarioSteps, check_scenario};
 
-/// Makes the leader and the next leader tell `lie`, and returns the leader's view.
-fn start_lying(cluster: &mut ChaosCluster, lie: &str) -> Result<u64> {
-    let (step, view) = (format!("lie {lie}"), cluster.get_view());
+/// Makes the leader and the next leader adopt `behavior`, and returns the leader's view.
+fn start_byzantine_behavior(cluster: &mut ChaosCluster, behavior: &str) -> Result<u64> {
+    let (step, view) = (format!("lie {behavior}"), cluster.get_view());
     cluster.inject_at(&step, Target::NextLeader)?;
     cluster.inject_at(&step, Target::Leader)?;
     Ok(view)
@@ -19,8 +19,8 @@ fn start_lying(cluster: &mut ChaosCluster, lie: &str) -> Result<u64> {
 #[test]
 fn replace_leaders_that_obstruct_commits() {
     let report = check_scenario("", |cluster, _| {
-        for lie in ["silent", "censor", "slow_leader"] {
-            let view = start_lying(cluster, lie)?;
+        for behavior in ["silent", "censor", "slow_leader"] {
+            let view = start_byzantine_behavior(cluster, behavior)?;
             cluster
                 .wait_for_condition("two view changes", |cluster| cluster.get_view() >= view + 2)?;
             cluster.wait_for_checkpoints(2)?;
@@ -35,7 +35,7 @@ fn replace_leaders_that_obstruct_commits() {
 fn keep_evidence_against_equivocating_leader() {
     check_scenario("", |cluster, _| {
         let leader = cluster.resolve_target(Target::Leader)?[0];
-        start_lying(cluster, "equivocate")?;
+        start_byzantine_behavior(cluster, "equivocate")?;
         cluster.wait_for_condition("evidence in a status", |cluster| {
             let mut evidence = (0..7)
                 .filter_map(|index| cluster.get_status(index))
@@ -43,31 +43,31 @@ fn keep_evidence_against_equivocating_leader() {
             evidence.any(|pair| usize::from(pair.0.get_signer()) == leader)
         })?;
         cluster.wait_for_checkpoints(5)?;
-        // The check of P3 finds the same conflict once the liars are not exempt.
+        // The check of P3 finds the same conflict once the Byzantine replicas are not exempt.
         let log = cluster.get_message_log();
-        log.write_liars(&BTreeSet::new())?;
+        log.write_byzantine_replicas(&BTreeSet::new())?;
         assert!(
             log.check_signatures()?
                 .violations
                 .contains_kind(ViolationKind::ConflictingSignatures)
         );
-        log.write_liars(&[leader, (leader + 1) % 7].map(|index| index as u16).into())
+        log.write_byzantine_replicas(&[leader, (leader + 1) % 7].map(|index| index as u16).into())
     });
 }
 
 #[test]
 fn answer_correctly_despite_wrong_replies() {
     let report = check_scenario("", |cluster, _| {
-        start_lying(cluster, "wrong_reply")?;
+        start_byzantine_behavior(cluster, "wrong_reply")?;
         cluster.wait_for_checkpoints(10)
     });
     assert_eq!(report.bench.unanswered, 0);
 }
 
 #[test]
-fn keep_committing_despite_other_lies() {
+fn keep_committing_despite_other_behaviors() {
     check_scenario("", |cluster, _| {
-        for lie in [
+        for behavior in [
             "hide_proposals",
             "wrong_checkpoint",
             "replay",
@@ -77,7 +77,7 @@ fn keep_committing_despite_other_lies() {
             "alternate_prepares",
             "future_ancestors",
         ] {
-            start_lying(cluster, lie)?;
+            start_byzantine_behavior(cluster, behavior)?;
             cluster.wait_for_checkpoints(6)?;
             cluster.restore_replicas()?;
         }
@@ -87,11 +87,11 @@ fn keep_committing_despite_other_lies() {
 
 /// The small run-ahead bound stops commits within seconds unless the excluded replicas execute.
 #[test]
-fn keep_checkpoints_stable_although_liars_evict_their_commit_votes() {
+fn keep_checkpoints_stable_although_byzantine_replicas_evict_their_commit_votes() {
     let options =
         "--parameter checkpoint_block_count=16 --replica-setting consensus.run_ahead_bytes=1";
     let report = check_scenario(options, |cluster, _| {
-        start_lying(cluster, "evict_commit_votes")?;
+        start_byzantine_behavior(cluster, "evict_commit_votes")?;
         cluster.wait_for_checkpoints(20)
     });
     assert_eq!(report.bench.unanswered, 0);

@@ -64,7 +64,8 @@ pub fn validate_block(
 /// Returns the lowest calendar time of a child of `parent`, unless the clocks have stepped back. Rules
 /// before version 3 had none.
 pub fn find_min_calendar_time(parent: &BlockContext) -> Option<Timestamp> {
-    (parent.rules >= RulesVersion::V3).then_some(parent.calendar_time)
+    let rules = parent.rules.get_switches();
+    rules.orders_calendar_time.then_some(parent.calendar_time)
 }
 
 /// Checks that `block` revives no request that had expired at `parent`. Only a `clock` that has stepped back

@@ -1,27 +1,9 @@
-//! The versions of the ledger's rules and of the JSON files that members exchange.
+//! The version of the JSON files that members exchange.
 //!
-//! The wire, the genesis file, the data directory, the WAL and the state files each have their own
-//! version, beside the code that defines them.
+//! The rules, the wire, the genesis file, the data directory, the WAL and the state files each have
+//! their own version, beside the code that defines them.
 
 use serde::{Deserialize, Serialize};
-
-/// The rules by which a block is executed. Each block names its own, so a stored block always
-/// replays to the outcomes that it first had.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum RulesVersion {
-    /// The rules of release 0.1. No new block uses them.
-    V1 = 1,
-    /// The rules of the second release. No new block uses them.
-    V2 = 2,
-    /// The rules in `docs/ledger.md`, which also lists the differences from the earlier versions.
-    #[default]
-    V3 = 3,
-}
-
-impl RulesVersion {
-    /// The rules of the blocks that this program proposes and votes for.
-    pub const CURRENT: Self = Self::V3;
-}
 
 /// The version of receipts, proposals and member descriptors that this program reads and writes.
 const FORMAT_VERSION: u32 = 1;

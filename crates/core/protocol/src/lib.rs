@@ -31,6 +31,7 @@ pub mod record;
 mod replica_mask;
 pub mod request;
 pub mod route;
+pub mod rules;
 pub mod state_summary;
 pub mod statement;
 pub mod status;
@@ -49,7 +50,7 @@ pub use delivery_window::DeliveryWindow;
 pub use digest::Digest;
 pub use directory::{BankName, Bic, DirectoryEntry};
 pub use encoding::{DecodeError, decode_value, encode_value};
-pub use format_version::{RulesVersion, SupportedVersion};
+pub use format_version::SupportedVersion;
 pub use genesis::{Genesis, GenesisBank, GenesisReplica};
 pub use identifiers::{BankId, ClusterId, Height, ReplicaIndex, SessionId, View};
 pub use keys::{PublicKey, Signature, SigningKey};
@@ -69,6 +70,7 @@ pub use record::{
 pub use replica_mask::ReplicaMask;
 pub use request::{AuthenticatedRequest, InlineRequests, Request, RequestHeader, VerifiedRequest};
 pub use route::Route;
+pub use rules::{RuleSwitches, RulesVersion};
 pub use state_summary::{ImageRef, StateSummary};
 pub use statement::{
     Checkpoint, Commit, FastVote, Prepare, Signed, SignedStatement, Statement, Suspect, Timeout,

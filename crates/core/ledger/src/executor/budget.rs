@@ -33,7 +33,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use heronfield_protocol::record::DigestPrefix;
 use heronfield_protocol::{
     ActivityQuery, BankId, BlockContext, Event, Operation, Parameters, PublicKey, RequestHeader,
-    RulesVersion, Timestamp,
+    RuleSwitches, Timestamp,
 };
 
 use super::RequestContent;
@@ -102,7 +102,7 @@ struct Charge {
 #[derive(Clone)]
 pub(super) struct ReadBudgets {
     parameters: Parameters,
-    rules: RulesVersion,
+    rules: RuleSwitches,
     timestamp: Timestamp,
     /// The first of the newest `recent_record_count` records.
     first_counted_index: u64,
@@ -129,7 +129,7 @@ impl ReadBudgets {
             .map_or(0, |(_, row)| row.reads_refilled_at);
         Self {
             parameters,
-            rules: context.rules,
+            rules: context.rules.get_switches(),
             timestamp: context.timestamp,
             first_counted_index,
             first_recent_index: first_counted_index,
@@ -152,9 +152,7 @@ impl ReadBudgets {
     #[inline]
     pub fn select_bucket(&self, operation: &Operation<'_>) -> Bucket {
         match operation {
-            Operation::GetTransfer { .. } | Operation::Query(_)
-                if self.rules >= RulesVersion::V3 =>
-            {
+            Operation::GetTransfer { .. } | Operation::Query(_) if self.rules.has_lookup_bucket => {
                 Bucket::Lookups
             }
             _ => Bucket::Main,
@@ -167,7 +165,7 @@ impl ReadBudgets {
         let lookup_us = self.get_bucket_debt(tables, bank_index, Bucket::Lookups);
         Debt {
             total_us: main_us.saturating_add(lookup_us),
-            lookup_us: match self.rules >= RulesVersion::V3 {
+            lookup_us: match self.rules.has_lookup_bucket {
                 true => lookup_us,
                 false => main_us,
             },
@@ -208,7 +206,7 @@ impl ReadBudgets {
 
     /// Ends a request that has raised the debt of its bank to `debt_us`.
     pub fn finish_charged_request(&mut self, requester: Requester<'_>, debt_us: u64) {
-        if self.rules >= RulesVersion::V3
+        if self.rules.limits_request_copies
             && requester.header.bank_id != BankId::OPERATORS
             && !requester.is_copy
             && debt_us >= self.get_max_copy_debt()
@@ -261,7 +259,7 @@ impl ReadBudgets {
         let is_admitted = digest_prefixes.len() < MAX_OPERATOR_OPERATIONS;
         if is_admitted {
             digest_prefixes.push(requester.digest_prefix);
-        } else if self.rules >= RulesVersion::V3 && !requester.is_copy {
+        } else if self.rules.limits_request_copies && !requester.is_copy {
             self.charged_requests.extend(digest_prefixes.iter());
         }
         is_admitted
@@ -269,7 +267,7 @@ impl ReadBudgets {
 
     /// A subscription reads no history, and a live feed ends unless it is renewed.
     pub fn is_charged(&self, query: &ActivityQuery) -> bool {
-        self.rules < RulesVersion::V3 || !matches!(query, ActivityQuery::Subscribe { .. })
+        !self.rules.has_free_subscriptions || !matches!(query, ActivityQuery::Subscribe { .. })
     }
 
     /// Returns whether [`Self::admit_operation`] would admit any number of operations of any kind.
@@ -295,7 +293,7 @@ impl ReadBudgets {
             });
         let cost_us = if is_same_page {
             self.parameters.recent_read_cost_us / SAME_PAGE_COST_DIVISOR
-        } else if self.rules < RulesVersion::V3 {
+        } else if !self.rules.charges_old_pages_by_size {
             match record_index >= self.first_counted_index {
                 true => self.parameters.recent_read_cost_us,
                 false => self.parameters.old_read_cost_us,

@@ -12,7 +12,7 @@ mod transfers;
 
 use heronfield_protocol::{
     AccountId, BankId, ClusterId, Command, Detail, Event, Operation, PublicKey, RequestHeader,
-    ResultCode, RulesVersion, Timestamp, Write,
+    ResultCode, RuleSwitches, Timestamp, Write,
 };
 
 use crate::Tables;
@@ -30,7 +30,7 @@ pub(super) struct Sender<'a> {
 pub(super) struct Decider<'a> {
     pub tables: &'a Tables,
     pub sender: Sender<'a>,
-    pub rules: RulesVersion,
+    pub rules: RuleSwitches,
     pub timestamp: Timestamp,
     pub calendar_time: Timestamp,
     pub cluster_id: &'a ClusterId,

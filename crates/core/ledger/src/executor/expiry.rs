@@ -1,6 +1,6 @@
 //! The events that block time and the growth of the history cause, without any request.
 
-use heronfield_protocol::{BankId, BlockContext, Event, Parameters, ReleaseReason, RulesVersion};
+use heronfield_protocol::{BankId, BlockContext, Event, Parameters, ReleaseReason};
 
 use super::proposals::copy_proposals;
 use super::recorder::Recorder;
@@ -37,6 +37,7 @@ pub(super) fn expire_segments(
     parameters: &Parameters,
     context: BlockContext,
 ) -> Result<(), ApplyError> {
+    let rules = context.rules.get_switches();
     // Expiry appends records. Counting only the earlier ones guarantees that the loop ends.
     let record_count = recorder.get_tables().get_record_count();
     let segment_record_count = parameters.segment_record_count;
@@ -59,7 +60,7 @@ pub(super) fn expire_segments(
             .expect("the index covers the retained records");
         let age_us = recorder.timestamp.0.saturating_sub(oldest.last_timestamp.0);
         // Counting the copies of proposals would let them expire the banks' records, and each other.
-        let count_permanent_bytes = || match context.rules >= RulesVersion::V3 {
+        let count_permanent_bytes = || match rules.keeps_proposals {
             true => summaries
                 .get_operator_records()
                 .values()
@@ -71,7 +72,7 @@ pub(super) fn expire_segments(
             .checked_sub(parameters.retention_bytes)
             .is_some_and(|surplus_bytes| surplus_bytes >= count_permanent_bytes())
             && age_us >= parameters.min_retention_us
-            && (context.rules == RulesVersion::V1
+            && (!rules.limits_horizon_to_calendar
                 || oldest
                     .horizons
                     .iter()
@@ -81,7 +82,7 @@ pub(super) fn expire_segments(
         }
         let mut horizons = oldest.horizons.to_vec();
         let first_retained_index = first_retained_index + segment_record_count;
-        if context.rules >= RulesVersion::V3 {
+        if rules.keeps_proposals {
             horizons.retain(|horizon| { horizon.bank_id } != BankId::OPERATORS);
             copy_proposals(recorder, first_retained_index)?;
         }

@@ -1,6 +1,6 @@
 //! The earliest date of a write. An earlier one may have been paid by the network's predecessor.
 
-use heronfield_protocol::{BankId, Event, Parameters, RulesVersion, Timestamp};
+use heronfield_protocol::{BankId, Event, Parameters, Timestamp};
 
 use super::plan::BlockPlan;
 use super::recorder::Recorder;
@@ -17,7 +17,7 @@ pub(super) fn resolve_genesis_time(
     genesis_time: Timestamp,
     parameters: &Parameters,
 ) -> Result<Timestamp, ApplyError> {
-    if plan.context.rules == RulesVersion::V1 {
+    if !plan.context.rules.get_switches().checks_genesis_time {
         return Ok(Timestamp(0));
     }
     let genesis_time = recorder

@@ -132,7 +132,11 @@ impl<'a> BlockPlan<'a> {
                         self.budgets
                             .charge_read(summaries, bank_index, bucket, record_index);
                         if let Operation::Write(write) = operation
-                            && needs_record(self.context.rules, write.created_at, created_at)
+                            && needs_record(
+                                self.context.rules.get_switches(),
+                                write.created_at,
+                                created_at,
+                            )
                         {
                             let byte_count = self.found_records.len() - offset;
                             self.budgets.charge_repeat(bank_index, byte_count);

@@ -6,7 +6,7 @@
 //! dates. The operators' horizon covers only what left under earlier rules.
 
 use heronfield_protocol::{
-    BankId, Command, Compact, Record, RepeatEvent, RulesVersion, Timestamp, Write,
+    BankId, Command, Compact, Record, RepeatEvent, RuleSwitches, Timestamp, Write,
 };
 
 use super::recorder::Recorder;
@@ -18,12 +18,12 @@ use crate::ApplyError;
 /// is that of no such proposal, but of an id that only resembles a UUIDv7.
 #[inline]
 pub(super) fn get_earliest_date(
-    rules: RulesVersion,
+    rules: RuleSwitches,
     genesis_time: Timestamp,
     write: &Write<'_>,
 ) -> Timestamp {
     match write.command {
-        Command::Govern(_) if rules >= RulesVersion::V3 => write
+        Command::Govern(_) if rules.keeps_proposals => write
             .id
             .get_created_at()
             .filter(|&time| time >= genesis_time)

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use heronfield_protocol::{
     BankId, Compact, Event, OperationId, Outcome, Record, RecordedWrite, RepeatEvent, ResultCode,
-    RulesVersion, Timestamp, Write,
+    RuleSwitches, Timestamp, Write,
 };
 
 use super::recorder::Recorder;
@@ -16,11 +16,11 @@ use crate::ApplyError;
 
 /// Returns whether a repeat with `created_at` needs a record, given the highest recorded date of its id.
 pub(super) fn needs_record(
-    rules: RulesVersion,
+    rules: RuleSwitches,
     created_at: Timestamp,
     max_created_at: Timestamp,
 ) -> bool {
-    rules >= RulesVersion::V2 && created_at > max_created_at
+    rules.records_later_repeats && created_at > max_created_at
 }
 
 /// The newest record of an id.
@@ -49,16 +49,16 @@ impl<'a> IdRecord<'a> {
         })
     }
 
-    pub fn answer_repeat(&self, rules: RulesVersion, repeat: &Write<'_>) -> Outcome {
+    pub fn answer_repeat(&self, rules: RuleSwitches, repeat: &Write<'_>) -> Outcome {
         let RecordedWrite {
             write, sequence, ..
         } = &self.first;
-        match rules {
-            RulesVersion::V1 if write.command.has_same_core_terms(&repeat.command) => {
-                Outcome::new(write.result, *sequence)
-            }
-            RulesVersion::V1 => Outcome::new(ResultCode::IdConflict, *sequence),
-            _ => self.first.answer_repeat(repeat),
+        if rules.compares_all_terms {
+            self.first.answer_repeat(repeat)
+        } else if write.command.has_same_core_terms(&repeat.command) {
+            Outcome::new(write.result, *sequence)
+        } else {
+            Outcome::new(ResultCode::IdConflict, *sequence)
         }
     }
 }

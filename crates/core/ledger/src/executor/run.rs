@@ -8,8 +8,8 @@ use bytes::Bytes;
 use heronfield_prefetch::{PREFETCH_BURST_SIZE, prefetch_lines};
 use heronfield_protocol::outcome::OutcomeEncoder;
 use heronfield_protocol::{
-    ActivityQuery, BlockContext, ClusterId, Command, Operation, Outcome, ResultCode, RulesVersion,
-    Timestamp, WriteEvent,
+    ActivityQuery, BlockContext, ClusterId, Command, Operation, Outcome, ResultCode, Timestamp,
+    WriteEvent,
 };
 
 use super::decide::{Decider, Sender};
@@ -186,7 +186,8 @@ impl Runner<'_, '_> {
                 };
                 // A skipped requirement is not met, so its own dependents are skipped too.
                 let mut offset = 1;
-                while self.context.rules >= RulesVersion::V3 && offset <= skipped_count {
+                let rules = self.context.rules.get_switches();
+                while rules.skips_nested_dependents && offset <= skipped_count {
                     let count = self.operations[operation_index + offset].get_dependent_count();
                     skipped_count = offset
                         .saturating_add(count)
@@ -306,7 +307,7 @@ impl Runner<'_, '_> {
         Decider {
             tables: self.recorder.get_tables(),
             sender,
-            rules: self.context.rules,
+            rules: self.context.rules.get_switches(),
             timestamp: self.recorder.timestamp,
             calendar_time: self.context.calendar_time,
             cluster_id: self.cluster_id,

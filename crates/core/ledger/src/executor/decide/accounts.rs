@@ -1,6 +1,6 @@
 //! Opening, blocking and closing accounts.
 
-use heronfield_protocol::{AccountId, Currency, ResultCode, RulesVersion};
+use heronfield_protocol::{AccountId, Currency, ResultCode};
 
 use super::{Decider, Verdict, require_condition};
 use crate::tables::rows::AccountRow;
@@ -26,7 +26,7 @@ impl<'a> Decider<'a> {
     pub(super) fn decide_closing(&self, account_id: AccountId) -> Verdict<()> {
         let account = self.find_open_account(account_id)?;
         let has_incoming_hold =
-            self.rules >= RulesVersion::V3 && self.tables.has_incoming_hold(account_id);
+            self.rules.counts_incoming_holds && self.tables.has_incoming_hold(account_id);
         require_condition(
             account.balance == 0 && account.held == 0 && !has_incoming_hold,
             ResultCode::AccountNotEmpty,

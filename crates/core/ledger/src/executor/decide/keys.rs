@@ -1,7 +1,7 @@
 //! A bank's rotation of its own keys.
 
 use heronfield_protocol::operation::MAX_BANK_KEYS;
-use heronfield_protocol::{NewKey, PublicKey, ResultCode, RulesVersion};
+use heronfield_protocol::{NewKey, PublicKey, ResultCode};
 
 use super::{Decider, Verdict, require_condition};
 
@@ -23,7 +23,7 @@ impl Decider<'_> {
         bank_index: u32,
         public_keys: impl IntoIterator<Item = PublicKey>,
     ) -> Vec<PublicKey> {
-        if self.rules < RulesVersion::V3 {
+        if !self.rules.keeps_revoked_keys {
             return Vec::new();
         }
         let mut keys = self.tables.list_unmarked_keys(bank_index);

@@ -19,7 +19,8 @@ impl Runner<'_, '_> {
         write: Write<'_>,
         operation_index: usize,
     ) -> Result<Outcome, ApplyError> {
-        let (step, rules) = (self.steps[operation_index], self.context.rules);
+        let step = self.steps[operation_index];
+        let rules = self.context.rules.get_switches();
         let verdict = match find_record(self.recorder, self.found_records, sender, write.id, step) {
             Ok(Some(record)) => {
                 let mut verdict = self.check_not_expired(&record, operation_index);

@@ -8,6 +8,7 @@ use borsh::BorshSerialize;
 use heronfield_files::{Access, replace_file};
 use serde::{Deserialize, Serialize};
 
+pub use crate::MAX_REPLICA_COUNT;
 use crate::merkle::FAN_OUT;
 use crate::{
     AccountId, BankId, Checkpoint, ClusterId, Committee, Currency, Digest, Parameters, PublicKey,
@@ -16,8 +17,6 @@ use crate::{
 
 /// The newest format of the genesis file. Version 1 differs only in having no `time_zone`.
 const FORMAT_VERSION: u32 = 2;
-/// The largest supported number of replicas.
-pub const MAX_REPLICA_COUNT: usize = 100;
 /// The most Merkle levels between a record and its segment.
 const MAX_SEGMENT_HEIGHT: u32 = 9;
 

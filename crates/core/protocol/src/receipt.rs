@@ -6,15 +6,12 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::compact::{Compact, FormatError, Output, decode_length, take_bytes};
+use crate::compact::{Compact, FormatError};
 use crate::merkle::{MerklePath, compute_height, hash_leaf};
 use crate::{
-    CertificateError, Committee, Parameters, Record, StableCertificate, StateSummary,
-    SupportedVersion,
+    CertificateError, Committee, DecodeError, EncodedReceipt, Parameters, Record,
+    StableCertificate, StateSummary, SupportedVersion, decode_value, encode_value,
 };
-
-/// Above the size of a receipt with the largest record and committee.
-const MAX_RECEIPT_BYTES: usize = 32 << 10;
 
 /// Why a receipt proves nothing.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -85,17 +82,16 @@ impl Receipt {
     }
 }
 
-/// `byte count ‖ borsh encoding`.
-impl Compact<'_> for Receipt {
-    fn encode_into(&self, output: &mut impl Output) {
-        let bytes = crate::encode_value(self);
-        (bytes.len() as u64).encode_into(output);
-        output.write_bytes(&bytes);
+impl From<Receipt> for EncodedReceipt {
+    fn from(receipt: Receipt) -> Self {
+        Self(encode_value(&receipt).into())
     }
+}
 
-    fn decode_from(input: &mut &[u8]) -> Result<Self, FormatError> {
-        let length = decode_length(input, "receipt size", MAX_RECEIPT_BYTES)?;
-        let result = crate::decode_value(take_bytes(input, length)?);
-        result.or_else(|_| FormatError::reject_value("receipt of this size", length as u64))
+impl TryFrom<&EncodedReceipt> for Receipt {
+    type Error = DecodeError;
+
+    fn try_from(encoded: &EncodedReceipt) -> Result<Self, DecodeError> {
+        decode_value(&encoded.0)
     }
 }

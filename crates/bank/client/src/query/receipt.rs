@@ -21,16 +21,23 @@ impl Client {
             receipt.certificate.statement.block.view.get_reset_number() >= reset_number
         };
         let verify_payload = |payload: &[u8]| {
-            decode_detail(payload)
-                .ok()
-                .filter(|detail| matches!(detail, Detail::Receipt(receipt) if is_current(receipt) && is_valid(receipt)))
+            decode_detail(payload).ok().filter(|detail| {
+                decode_receipt(detail)
+                    .is_some_and(|receipt| is_current(&receipt) && is_valid(&receipt))
+            })
         };
-        match client
+        let detail = client
             .run_query(ActivityQuery::GetReceipt { record_index }, verify_payload)
-            .await?
-        {
-            Detail::Receipt(receipt) if is_valid(&receipt) => Ok(*receipt),
-            _ => Err(QueryError::MalformedReply),
-        }
+            .await?;
+        decode_receipt(&detail)
+            .filter(is_valid)
+            .ok_or(QueryError::MalformedReply)
+    }
+}
+
+fn decode_receipt(detail: &Detail) -> Option<Receipt> {
+    match detail {
+        Detail::Receipt(encoded) => encoded.try_into().ok(),
+        _ => None,
     }
 }

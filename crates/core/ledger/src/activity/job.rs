@@ -210,7 +210,7 @@ impl PageJob {
         if !Record::decode_exact(&receipt.record)?.is_visible_to(self.address.bank_id) {
             return Ok(Detail::None);
         }
-        Ok(Detail::Receipt(Box::new(receipt)))
+        Ok(Detail::Receipt(receipt.into()))
     }
 
     fn compute_detail<S: PageSource>(

@@ -29,7 +29,7 @@ fn run_query(cluster: &mut Cluster, query: ActivityQuery) -> Vec<Outcome> {
 fn get_receipt(cluster: &mut Cluster, record_index: u64) -> Option<Receipt> {
     let outcome = run_query(cluster, ActivityQuery::GetReceipt { record_index }).remove(0);
     match outcome.detail {
-        Detail::Receipt(receipt) => Some(*receipt),
+        Detail::Receipt(receipt) => Some(Receipt::try_from(&receipt).unwrap()),
         _ => {
             assert_eq!(outcome.result, ResultCode::NotFound);
             None

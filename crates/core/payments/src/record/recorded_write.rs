@@ -2,11 +2,11 @@
 //!
 //! The ledger and a bank's own id index both answer with these functions.
 
+use heronfield_primitives::Timestamp;
+use heronfield_primitives::compact::implement_compact_struct;
+
 use super::{Event, Record, WriteEvent};
-use crate::compact::implement_compact_struct;
-use crate::{
-    Command, Detail, GovernanceAction, Outcome, ResultCode, StoredWrite, Timestamp, Write,
-};
+use crate::{Command, Detail, GovernanceAction, Outcome, ResultCode, StoredWrite, Write};
 
 /// A write with the position of its record.
 #[derive(Clone, Debug, PartialEq, Eq)]

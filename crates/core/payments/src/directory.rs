@@ -4,12 +4,13 @@ use std::fmt;
 use std::str::FromStr;
 
 use borsh::BorshSerialize;
-use serde::{Deserialize, Serialize};
-
-use crate::compact::{
+use heronfield_primitives::BankId;
+use heronfield_primitives::compact::{
     Compact, FormatError, Output, implement_compact_enum, implement_compact_struct,
 };
-use crate::{AccountId, BankId};
+use serde::{Deserialize, Serialize};
+
+use crate::AccountId;
 
 /// The characters that name an institution; the other three name a branch.
 const INSTITUTION_LENGTH: usize = 8;

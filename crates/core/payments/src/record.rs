@@ -1,6 +1,6 @@
 //! History records: the ledger's audit trail and the redo log of its tables.
 //!
-//! A record is `length ‖ sequence ‖ timestamp ‖ event` in the [compact encoding](crate::compact),
+//! A record is `length ‖ sequence ‖ timestamp ‖ event` in the [compact encoding](heronfield_primitives::compact),
 //! where `length` counts the bytes after it. Records are therefore self-delimiting, and a run of
 //! zeros is not a record. A record holds no balance, so a receipt reveals none.
 //! A write that posts or voids a hold, or is a group, is followed by one record per effect.
@@ -8,20 +8,19 @@
 //! Two numbers locate a record. Its *index* counts all records, from 0, and is implicit. Its
 //! *sequence* counts only writes, from 1; a record that is not a write repeats the last write's.
 
-mod meaning;
+mod movement;
 mod recorded_write;
 
-pub use meaning::Movement;
+pub use movement::Movement;
 pub use recorded_write::{RecordedWrite, RepeatEvent};
 
-use crate::compact::{
+use heronfield_primitives::compact::{
     Compact, FormatError, Output, SliceOutput, decode_length, implement_compact_enum,
     implement_compact_struct, take_bytes,
 };
-use crate::{
-    BankId, Command, HoldState, OperationId, PublicKey, ResultCode, TermsDigest, Timestamp,
-    Transfer,
-};
+use heronfield_primitives::{BankId, PublicKey, Timestamp};
+
+use crate::{Command, HoldState, OperationId, ResultCode, TermsDigest, Transfer};
 
 /// An upper bound on the size of one record, with its length prefix.
 pub const MAX_RECORD_BYTES: usize = 8 << 10;

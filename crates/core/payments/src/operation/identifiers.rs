@@ -6,13 +6,12 @@ use std::num::ParseIntError;
 use std::str::FromStr;
 
 use borsh::BorshSerialize;
-use serde::{Deserialize, Serialize};
-use uuid::Uuid;
-
-use crate::Timestamp;
-use crate::compact::{
+use heronfield_primitives::Timestamp;
+use heronfield_primitives::compact::{
     Compact, FormatError, Output, decode_length, implement_compact_newtypes, take_bytes,
 };
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
 
 /// The largest size of a [`Reference`], in UTF-8 bytes.
 pub const MAX_REFERENCE_BYTES: usize = 175;

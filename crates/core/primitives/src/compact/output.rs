@@ -36,7 +36,7 @@ impl Output for Vec<u8> {
 
 /// The unwritten rest of a buffer that is known to be large enough. Unlike a `Vec`, it never grows,
 /// so it stays in registers.
-pub(crate) struct SliceOutput<'a>(pub &'a mut [u8]);
+pub struct SliceOutput<'a>(pub &'a mut [u8]);
 
 impl SliceOutput<'_> {
     #[inline(always)]

@@ -7,12 +7,14 @@
 //! A statement starts with [`ActivityQuery::OpenStatement`], which fixes the index range and gives
 //! both balances and the first page. [`ActivityQuery::ReadPage`] reads the rest of that range.
 
-use crate::compact::{
+use heronfield_primitives::compact::{
     Compact, FormatError, Output, decode_length, implement_compact_enum, implement_compact_struct,
     take_bytes,
 };
+use heronfield_primitives::{ReplicaMask, Timestamp};
+
 use crate::record::MAX_RECORD_BYTES;
-use crate::{AccountId, AccountState, Amount, Record, ReplicaMask, Timestamp};
+use crate::{AccountId, AccountState, Amount, Record};
 
 /// The most entries in a page that is read. A page of a subscription is limited only in bytes.
 pub const MAX_PAGE_ENTRIES: u32 = 4000;
@@ -62,7 +64,7 @@ pub enum ActivityQuery {
         /// The last page of a batch is not delayed. The other replicas send each page immediately.
         standby_replicas: ReplicaMask,
     },
-    /// Gets the [`Receipt`](crate::Receipt) of a record that the bank may see; otherwise `not_found`.
+    /// Gets the [receipt](crate::EncodedReceipt) of a record that the bank may see; otherwise `not_found`.
     ///
     /// Each replica uses its newest certificate, so their receipts differ. One valid one is enough.
     GetReceipt {

@@ -1,9 +1,10 @@
-//! What a record means to a bank: whether it is a party, and which money moved.
+//! The money that a record moves, and the banks that are its parties.
+
+use heronfield_primitives::BankId;
 
 use super::{Event, Record};
 use crate::{
-    AccountId, Amount, BankId, Command, Currency, GovernanceAction, OperationId, ResultCode,
-    Transfer,
+    AccountId, Amount, Command, Currency, GovernanceAction, OperationId, ResultCode, Transfer,
 };
 
 /// One movement of money, whichever command caused it: an entry of a statement.

@@ -21,7 +21,7 @@ mod output;
 
 pub use list::{BoundedList, ListLengthError};
 pub use output::Output;
-pub(crate) use output::SliceOutput;
+pub use output::SliceOutput;
 
 use crate::{BankId, Digest, PublicKey, Signature, Timestamp};
 
@@ -48,7 +48,8 @@ pub enum FormatError {
 }
 
 impl FormatError {
-    pub(crate) fn reject_value<T>(field: &'static str, value: u64) -> Result<T, Self> {
+    /// Returns [`Self::Invalid`] as an error.
+    pub fn reject_value<T>(field: &'static str, value: u64) -> Result<T, Self> {
         Err(Self::Invalid { field, value })
     }
 }
@@ -77,22 +78,24 @@ pub trait Compact<'a>: Sized {
     }
 }
 
+/// Fails unless `input` is empty.
 #[inline]
-pub(crate) fn require_end(input: &[u8]) -> Result<(), FormatError> {
+pub fn require_end(input: &[u8]) -> Result<(), FormatError> {
     match input.len() {
         0 => Ok(()),
         length => Err(FormatError::TrailingBytes(length)),
     }
 }
 
+/// Removes the first `length` bytes from `input` and returns them.
 #[inline]
-pub(crate) fn take_bytes<'a>(input: &mut &'a [u8], length: usize) -> Result<&'a [u8], FormatError> {
+pub fn take_bytes<'a>(input: &mut &'a [u8], length: usize) -> Result<&'a [u8], FormatError> {
     input.split_off(..length).ok_or(FormatError::Truncated)
 }
 
 /// Decodes the length of a text or list that may be at most `max_length`.
 #[inline(always)]
-pub(crate) fn decode_length(
+pub fn decode_length(
     input: &mut &[u8],
     field: &'static str,
     max_length: usize,
@@ -173,6 +176,7 @@ impl<'a, T: Compact<'a>> Compact<'a> for Box<T> {
 }
 
 /// Implements [`Compact`] for tuple structs with one field.
+#[macro_export]
 macro_rules! implement_compact_newtypes {
     ($($name:ty),*) => {$(
         impl $crate::compact::Compact<'_> for $name {
@@ -190,6 +194,7 @@ macro_rules! implement_compact_newtypes {
 }
 
 /// Implements [`Compact`] for a struct, given its fields in the order of the encoding.
+#[macro_export]
 macro_rules! implement_compact_struct {
     (<$input:lifetime> $name:ty { $($field:ident),* $(,)? }) => {
         impl<$input> $crate::compact::Compact<$input> for $name {
@@ -207,6 +212,7 @@ macro_rules! implement_compact_struct {
 }
 
 /// Implements [`Compact`] for an enum, given each variant's tag and fields.
+#[macro_export]
 macro_rules! implement_compact_enum {
     (<$input:lifetime> $name:ty {
         $($tag:literal => $variant:ident $(($value:ident))? $({ $($field:ident),* })?),* $(,)?
@@ -241,6 +247,6 @@ macro_rules! implement_compact_enum {
     };
 }
 
-pub(crate) use {implement_compact_enum, implement_compact_newtypes, implement_compact_struct};
+pub use crate::{implement_compact_enum, implement_compact_newtypes, implement_compact_struct};
 
 implement_compact_newtypes!(BankId, Digest, PublicKey, Signature, Timestamp);

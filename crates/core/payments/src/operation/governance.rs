@@ -3,14 +3,16 @@
 //! Operators sign a [`Proposal`] offline. Any one of them then submits it with the approvals, as a
 //! write of [`BankId::OPERATORS`] under the proposal's id, so it takes effect at most once.
 
-use super::{AccountId, Command, OperationId, Write};
-use crate::compact::{BoundedList, Compact, implement_compact_enum, implement_compact_struct};
-use crate::genesis::MAX_REPLICA_COUNT;
-use crate::keys::{Message, SignatureClaim};
-use crate::{
-    Amount, BankId, ClusterId, Currency, Digest, DirectoryEntry, PublicKey, Signature, SigningKey,
-    Timestamp,
+use heronfield_primitives::compact::{
+    BoundedList, Compact, implement_compact_enum, implement_compact_struct,
 };
+use heronfield_primitives::keys::{Message, SignatureClaim};
+use heronfield_primitives::{
+    BankId, ClusterId, Digest, MAX_REPLICA_COUNT, PublicKey, Signature, SigningKey, Timestamp,
+};
+
+use super::{AccountId, Command, OperationId, Write};
+use crate::{Amount, Currency, DirectoryEntry};
 
 /// The largest number of approvals in one write, which is the quorum of the largest cluster.
 pub const MAX_APPROVALS: usize = compute_approval_quorum(MAX_REPLICA_COUNT);

@@ -1,8 +1,12 @@
 //! The changes that a bank can ask for.
 
+use heronfield_primitives::compact::{
+    BoundedList, Compact, implement_compact_enum, implement_compact_struct,
+};
+use heronfield_primitives::{Digest, PublicKey};
+
 use super::{AccountId, Governance, NewKey, OperationId, Reference};
-use crate::compact::{BoundedList, Compact, implement_compact_enum, implement_compact_struct};
-use crate::{Amount, Currency, Digest, PublicKey};
+use crate::{Amount, Currency};
 
 /// The largest number of legs in a [`Group`].
 pub const MAX_GROUP_LEGS: usize = 16;

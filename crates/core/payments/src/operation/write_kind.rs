@@ -1,7 +1,8 @@
 //! The kind of a command, without its fields.
 
+use heronfield_primitives::compact::implement_compact_enum;
+
 use super::Command;
-use crate::compact::implement_compact_enum;
 
 macro_rules! define_write_kinds {
     ($($variant:ident = $tag:literal $name:literal,)*) => {

@@ -1,8 +1,8 @@
 //! The proof that the holder of a key agrees to its registration by one bank.
 
-use crate::compact::implement_compact_struct;
-use crate::keys::{Message, SignatureClaim};
-use crate::{BankId, ClusterId, Digest, PublicKey, Signature, SigningKey};
+use heronfield_primitives::compact::implement_compact_struct;
+use heronfield_primitives::keys::{Message, SignatureClaim};
+use heronfield_primitives::{BankId, ClusterId, Digest, PublicKey, Signature, SigningKey};
 
 const DOMAIN: &str = "heronfield/new-key";
 

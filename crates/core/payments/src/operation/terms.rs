@@ -2,9 +2,10 @@
 
 use std::fmt;
 
+use heronfield_primitives::Digest;
+use heronfield_primitives::compact::{BoundedList, Compact, FormatError, Output};
+
 use super::{Command, Reference, Transfer};
-use crate::Digest;
-use crate::compact::{BoundedList, Compact, FormatError, Output};
 
 /// Precedes a [`TermsDigest`] without fingerprints. No command has this tag or the next.
 const DIGEST_TAG: u8 = 128;

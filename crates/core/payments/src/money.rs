@@ -6,10 +6,10 @@ use std::fmt;
 use std::str::FromStr;
 
 use borsh::BorshSerialize;
+use heronfield_primitives::compact::{Compact, FormatError, Output, implement_compact_newtypes};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use self::exponents::find_exponent;
-use crate::compact::{Compact, FormatError, Output, implement_compact_newtypes};
 
 /// Why text is not a currency or an amount.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -4,10 +4,11 @@
 //! Close times then take one to three bytes instead of eight.
 
 use heronfield_prefetch::{LINE_BYTES, prefetch_address};
+use heronfield_primitives::Timestamp;
+use heronfield_primitives::compact::{Compact, FormatError, Output, require_end};
 
 use super::Operation;
-use crate::compact::{Compact, FormatError, Output, require_end};
-use crate::{RulesVersion, Timestamp};
+use crate::RulesVersion;
 
 /// How far decoding prefetches ahead.
 const PREFETCH_BYTES: usize = 768;

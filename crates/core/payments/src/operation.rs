@@ -1,5 +1,5 @@
 //! What a bank asks of the ledger. A request's payload is its operations, one after the other, in
-//! the [compact encoding](crate::compact).
+//! the [compact encoding](heronfield_primitives::compact).
 //!
 //! A decoded operation borrows its text from the payload; one that a client builds is `'static`.
 
@@ -27,8 +27,10 @@ pub use payload::{
 pub use terms::{Fingerprint, MAX_FINGERPRINTS, TermsDigest};
 pub use write_kind::WriteKind;
 
-use crate::compact::{Compact, FormatError, Output, implement_compact_enum};
-use crate::{ActivityQuery, BankName, Currency, RulesVersion, Timestamp};
+use heronfield_primitives::Timestamp;
+use heronfield_primitives::compact::{Compact, FormatError, Output, implement_compact_enum};
+
+use crate::{ActivityQuery, BankName, Currency, RulesVersion};
 
 /// One ordered step.
 #[derive(Clone, Debug, PartialEq, Eq)]

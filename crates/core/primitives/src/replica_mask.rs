@@ -4,7 +4,9 @@ use std::ops::Sub;
 
 use crate::ReplicaIndex;
 use crate::compact::{Compact, FormatError, Output};
-use crate::genesis::MAX_REPLICA_COUNT;
+
+/// The largest supported number of replicas.
+pub const MAX_REPLICA_COUNT: usize = 100;
 
 const _: () = assert!(MAX_REPLICA_COUNT <= u128::BITS as usize);
 

@@ -3,9 +3,8 @@
 use std::fmt;
 use std::str::FromStr;
 
+use heronfield_primitives::compact::implement_compact_enum;
 use serde::{Deserialize, Serialize};
-
-use crate::compact::implement_compact_enum;
 
 macro_rules! define_result_codes {
     ($($(#[$documentation:meta])* $variant:ident = $tag:literal $name:literal,)*) => {

@@ -1,7 +1,8 @@
 //! Decimal parsing and formatting.
 
-use heronfield_protocol::money::MoneyError;
-use heronfield_protocol::{Amount, Currency, Digest};
+use heronfield_payments::money::MoneyError;
+use heronfield_payments::{Amount, Currency};
+use heronfield_primitives::Digest;
 
 fn parse_amount(text: &str, code: &str) -> Result<i64, MoneyError> {
     Amount::parse_decimal(text, code.parse()?).map(|amount| amount.0)

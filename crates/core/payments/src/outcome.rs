@@ -1,5 +1,5 @@
 //! What the ledger answers. A reply's payload is one outcome per operation, in order, in the
-//! [compact encoding](crate::compact).
+//! [compact encoding](heronfield_primitives::compact).
 //!
 //! An outcome is `result ‖ sequence ‖ detail`, with `sequence` as the signed difference from the
 //! previous outcome's (from 0 for the first), so that a transfer usually costs three bytes.
@@ -8,16 +8,19 @@ mod result_code;
 
 pub use result_code::{ResultCode, UnknownResultError};
 
-use crate::activity::StatementStart;
-use crate::compact::{
-    Compact, FormatError, Output, implement_compact_enum, implement_compact_struct, require_end,
+use heronfield_primitives::compact::{
+    Compact, FormatError, Output, decode_length, implement_compact_enum, implement_compact_struct,
+    require_end, take_bytes,
 };
+use heronfield_primitives::{BankId, Digest, Timestamp};
+
+use crate::activity::StatementStart;
 use crate::{
-    AccountId, Amount, BankId, Currency, Digest, DirectoryEntry, HistoryRange, OperationId, Page,
-    Receipt, TermsDigest, Timestamp, Transfer, WriteKind,
+    AccountId, Amount, Currency, DirectoryEntry, HistoryRange, OperationId, Page, TermsDigest,
+    Transfer, WriteKind,
 };
 
-/// An upper bound on the encoded size of one outcome, other than a [`Page`] or a [`Receipt`].
+/// An upper bound on the encoded size of one outcome, other than a [`Page`] or a receipt.
 pub const MAX_OUTCOME_BYTES: usize = 376;
 
 /// The answer to one operation.
@@ -63,7 +66,7 @@ pub enum Detail {
     /// The answer to a [query](crate::ActivityQuery) that reads or subscribes to pages.
     Page(Box<Page>),
     /// The answer to [`ActivityQuery::GetReceipt`](crate::ActivityQuery::GetReceipt).
-    Receipt(Box<Receipt>),
+    Receipt(EncodedReceipt),
     /// The answer to [`ActivityQuery::OpenStatement`](crate::ActivityQuery::OpenStatement).
     Statement(Box<StatementStart>),
     /// The answer to [`Operation::FindBank`](crate::Operation::FindBank).
@@ -95,6 +98,25 @@ implement_compact_enum!(<'a> Detail {
     9 => Bank(entry),
     10 => Repeat { first_created_at },
 });
+
+/// Above the size of a receipt with the largest record and committee.
+const MAX_RECEIPT_BYTES: usize = 32 << 10;
+
+/// The borsh encoding of a receipt. It holds a certificate, so `heronfield-protocol` decodes it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct EncodedReceipt(pub Box<[u8]>);
+
+impl Compact<'_> for EncodedReceipt {
+    fn encode_into(&self, output: &mut impl Output) {
+        (self.0.len() as u64).encode_into(output);
+        output.write_bytes(&self.0);
+    }
+
+    fn decode_from(input: &mut &[u8]) -> Result<Self, FormatError> {
+        let length = decode_length(input, "receipt size", MAX_RECEIPT_BYTES)?;
+        Ok(Self(take_bytes(input, length)?.into()))
+    }
+}
 
 /// An account as its bank sees it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

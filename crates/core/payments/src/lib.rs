@@ -1,0 +1,29 @@
+//! The data types of the ledger: money, the [`Operation`]s that banks send, their [`Outcome`]s, and
+//! the [`Record`]s of the history.
+//!
+//! This crate performs no I/O and knows nothing of blocks or votes. `heronfield-protocol`, whose
+//! messages carry these types, re-exports all of it.
+
+pub mod activity;
+pub mod directory;
+pub mod money;
+pub mod operation;
+pub mod outcome;
+pub mod record;
+pub mod rules;
+
+pub use activity::{ActivityQuery, HistoryRange, Page};
+pub use directory::{BankName, Bic, DirectoryEntry};
+pub use money::{Amount, Currency};
+pub use operation::{
+    AccountAmount, AccountId, Approval, Command, Governance, GovernanceAction, Group, GroupLeg,
+    Hold, HoldPosting, NewKey, Operation, OperationId, Proposal, Reference, TermsDigest, Transfer,
+    Write, WriteKind,
+};
+pub use outcome::{
+    AccountState, Detail, EncodedReceipt, HoldState, Outcome, ResultCode, StoredWrite,
+};
+pub use record::{
+    Event, Movement, Posting, Record, RecordedWrite, ReleaseReason, RepeatEvent, WriteEvent,
+};
+pub use rules::{RuleSwitches, RulesVersion};

@@ -85,7 +85,7 @@ fn replace_indexes_of_a_dropped_history() {
 #[test]
 fn replace_indexes_that_a_release_wrote_for_another_history() {
     let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tools/cli/tests/fixtures");
-    for name in ["format-1-network", "format-2-network"] {
+    for name in ["format-1-network", "format-2-network", "format-3-network"] {
         let data_directory = fixtures.join(name).join("replica-1/data");
         let entries = ["state", "archive"].map(|name| data_directory.join(name).read_dir());
         let files = entries

@@ -97,11 +97,11 @@ fn assert_load(cluster: &TestCluster, expected: &Value) {
     );
 }
 
-fn assert_feed(cluster: &TestCluster, expected: &Value) {
-    let feed = cluster.run_command("feed --cursor 0 --config bank-1/bank.toml");
+fn assert_feed(cluster: &TestCluster, cursor: u64, expected_events: &[Value]) {
+    let feed = cluster.run_command(&format!("feed --cursor {cursor} --config bank-1/bank.toml"));
     feed.expect_success();
     let mut lines = feed.stdout.lines();
-    for event in get_list(expected, "feed") {
+    for event in expected_events {
         assert_fields(&serde_json::from_str(lines.next().unwrap()).unwrap(), event);
     }
 }
@@ -135,7 +135,11 @@ fn keep_answers_from_blocks_beyond_stored_checkpoint(fixture_name: &str) {
     }
     cluster.restart_replicas(0..4);
     assert_load(&cluster, &expected);
-    assert_feed(&cluster, &expected);
+    assert_feed(&cluster, 0, get_list(&expected, "feed"));
+    if let Some(cursor) = expected.get("stored_cursor") {
+        let expected_events = get_list(&expected, "resumed_feed");
+        assert_feed(&cluster, cursor.as_u64().unwrap(), expected_events);
+    }
 
     let stored_record_count = expected["offline"][1]["answer"]["record_count"].as_u64();
     let minimum = stored_record_count.unwrap() + CHECKPOINT_OPERATION_COUNT as u64;
@@ -169,18 +173,19 @@ fn expire_hold_and_key_from_blocks_beyond_stored_checkpoint(fixture_name: &str) 
 fn pay_nothing_for_files_that_were_paid(fixture_name: &str) {
     let (mut cluster, expected) = copy_network(fixture_name);
     cluster.restart_replicas(0..4);
+    let commands = get_list(&expected, "writes").iter();
+    let commands = commands.map(|write| write["command"].as_str().unwrap());
+    let submit_commands = Vec::from_iter(commands.filter(|command| command.starts_with("submit")));
+    assert!(submit_commands.len() >= 6, "commands={submit_commands:?}");
     let submit_files = |retained_names: &[&str]| {
-        for name in ["expired", "retained", "logged"] {
-            for extension in ["csv", "xml"] {
-                let submit = format!("submit {name}.{extension} --config bank-1/bank.toml");
-                let summary = cluster.run_command(&submit).parse_json();
-                assert_fields(
-                    &summary,
-                    &json!({ "transfer_count": 3, "rejected_count": 0 }),
-                );
-                if retained_names.contains(&name) {
-                    assert_fields(&summary, &json!({ "applied_count": 3 }));
-                }
+        for submit in &submit_commands {
+            let summary = cluster.run_command(submit).parse_json();
+            assert_fields(
+                &summary,
+                &json!({ "transfer_count": 3, "rejected_count": 0 }),
+            );
+            if retained_names.iter().any(|name| submit.contains(name)) {
+                assert_fields(&summary, &json!({ "applied_count": 3 }));
             }
         }
         assert_balances(&cluster, &expected);
@@ -332,6 +337,11 @@ macro_rules! test_each_release {
             #[test]
             fn open_format_2() {
                 super::$function("format-2-network");
+            }
+
+            #[test]
+            fn open_format_3() {
+                super::$function("format-3-network");
             }
         }
     )*};

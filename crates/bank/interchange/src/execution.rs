@@ -13,7 +13,7 @@ use heronfield_protocol::{Detail, Operation, Outcome, ResultCode, StoredWrite, T
 use serde::Serialize;
 
 use self::batch::PendingBatch;
-pub(crate) use self::markers::{Marker, write_markers};
+pub(crate) use self::markers::{Marker, generate_undated_id, write_markers};
 use self::window::RequestWindow;
 use crate::id_index::IndexedClient;
 

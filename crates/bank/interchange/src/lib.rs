@@ -4,6 +4,7 @@
 //! a random source. Repeating an input therefore repeats the same writes, which the ledger applies
 //! at most once. The only state is the [index of ids](id_index), which is derived from the history.
 
+pub mod duplicates;
 pub mod execution;
 pub mod governance;
 pub mod id_index;

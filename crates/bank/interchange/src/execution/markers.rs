@@ -26,7 +26,7 @@ const PROBE_COUNT: u64 = 1024;
 pub(crate) type Marker = (OperationId, Option<TermsDigest>);
 
 /// Unlike a generated UUIDv7, the id contains no time, and so suits any `created_at`.
-pub(super) fn generate_undated_id() -> OperationId {
+pub(crate) fn generate_undated_id() -> OperationId {
     let unique_id = WriteId::generate_unique().id;
     convert_to_id(Digest::hash_bytes("heronfield/undated-id", &unique_id.0))
 }

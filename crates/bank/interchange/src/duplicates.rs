@@ -18,7 +18,7 @@ use crate::table::is_digits;
 
 /// The units in microseconds to which a spreadsheet may truncate a time.
 pub(crate) const TIME_UNITS_US: [u64; 3] = [1, 1_000_000, MINUTE_US];
-const MINUTE_US: u64 = 60_000_000;
+pub(crate) const MINUTE_US: u64 = 60_000_000;
 /// A spreadsheet rounds an integer with more digits.
 const MAX_EXACT_DIGIT_COUNT: usize = 15;
 /// How often the history is read if its oldest records expire during the read.

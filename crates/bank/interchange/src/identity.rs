@@ -11,8 +11,8 @@ use heronfield_protocol::{BankId, Digest, OperationId, PublicKey};
 pub(crate) use simplification::{
     list_lookup_spellings, list_simplified_spellings, may_be_simplified,
 };
+pub(crate) use spelling::is_placeholder;
 pub use spelling::{SpellingError, check_id_characters, check_spreadsheet_id};
-pub(crate) use spelling::{is_placeholder, is_placeholder_uuid};
 
 /// Returns the UUID that `text` spells, or else the hash of `text`.
 pub fn derive_id(text: &str) -> OperationId {

@@ -62,7 +62,7 @@ pub(super) async fn submit_iso20022(
     .await?;
     let statuses = process_document(
         &gateway.indexed_client,
-        &gateway.directory,
+        &gateway.ledger_cache,
         &document,
         |_| {},
     )

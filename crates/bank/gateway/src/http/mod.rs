@@ -30,7 +30,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use heronfield_client::Client;
 use heronfield_interchange::id_index::IndexedClient;
-use heronfield_interchange::iso20022::DirectoryCache;
+use heronfield_interchange::iso20022::LedgerCache;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -52,7 +52,7 @@ struct Gateway {
     indexed_client: Arc<IndexedClient>,
     /// Off by default: a key that the holder of a stolen token adds would outlast that token.
     can_change_keys: bool,
-    directory: DirectoryCache,
+    ledger_cache: LedgerCache,
     stream_permits: Arc<Semaphore>,
     is_stopping: watch::Receiver<bool>,
 }
@@ -139,14 +139,14 @@ fn build_router(
     let indexed_client = Arc::new(client.with_update_timeout(timeout));
     let follower = indexed_client.clone();
     tokio::spawn(async move { follower.follow_history().await });
-    let directory = DirectoryCache::default();
+    let ledger_cache = LedgerCache::default();
     Router::from(list_routes())
         .route("/openapi.json", get(|| async { Json(build_openapi()) }))
         .with_state(Arc::new(Gateway {
             client: indexed_client.get_client().clone(),
             indexed_client,
             can_change_keys,
-            directory,
+            ledger_cache,
             stream_permits: Arc::new(Semaphore::new(MAX_STREAM_COUNT)),
             is_stopping,
         }))

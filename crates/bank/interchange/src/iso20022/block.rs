@@ -17,9 +17,6 @@ pub(super) struct Block {
     pub(super) name: String,
     /// Describes the first element or attribute that the schema does not allow.
     pub(super) violation: Option<String>,
-    /// Whether the values do not show their bytes: non-ASCII white space was trimmed, or a character
-    /// reference was resolved to a non-ASCII character.
-    pub(super) has_transformed_text: bool,
     /// The concatenated paths and values.
     text: String,
     leaves: Vec<(Range<usize>, Range<usize>)>,
@@ -74,7 +71,6 @@ impl Block {
     ) -> Result<(), IsoError> {
         self.name.clone_from(&reader.tag.name);
         self.violation = None;
-        self.has_transformed_text = false;
         self.text.clear();
         self.leaves.clear();
         self.read_element(reader, content, namespace)
@@ -126,8 +122,6 @@ impl Block {
             let is_child = reader.read_token()? == Token::Start;
             has_children |= is_child;
             let text = reader.text.trim();
-            self.has_transformed_text |=
-                reader.has_non_ascii_reference || text.len() != reader.text.trim_ascii().len();
             if !text.is_empty() && !is_informational {
                 if has_children {
                     return Err(

@@ -17,13 +17,11 @@ use crate::time::format_time;
 
 /// Why a payment is not sent to the ledger.
 #[derive(Debug)]
-pub(super) struct Denial<'a> {
+pub(super) struct Denial {
     pub(super) status: TransactionStatus,
-    /// What an earlier submission may have written, for example before the payment's deadline.
-    pub(super) transfer: Option<Transfer<'a>>,
 }
 
-impl Denial<'_> {
+impl Denial {
     /// Returns `true` for a rejection and `false` for a refusal.
     pub(super) fn is_final(&self) -> bool {
         !self.status.is_refused
@@ -35,18 +33,22 @@ pub(super) fn decide_payment<'a>(
     payment: &'a Payment,
     directory: &BankDirectory,
     now: Timestamp,
-) -> Result<Transfer<'a>, Box<Denial<'a>>> {
+) -> Result<Transfer<'a>, Box<Denial>> {
     let resolver = Resolver { payment, directory };
-    let validation = check_conditions(payment, now)
+    check_conditions(payment, now)
         .and_then(|()| resolver.check_routing_numbers())
         .and_then(|()| resolver.check_payer())
-        .and_then(|()| resolver.check_payee());
-    let (status, transfer) = match (validation, resolver.build_transfer()) {
-        (Ok(()), Ok(transfer)) => return Ok(transfer),
-        (Ok(()), Err(status)) => (status, None),
-        (Err(status), transfer) => (status, transfer.ok()),
-    };
-    Err(Box::new(Denial { status, transfer }))
+        .and_then(|()| resolver.check_payee())
+        .and_then(|()| resolver.build_transfer())
+        .map_err(|status| Box::new(Denial { status }))
+}
+
+/// Returns the transfer that an earlier submission of `payment` may have written, even if it is denied now.
+pub(super) fn resolve_transfer<'a>(
+    payment: &'a Payment,
+    directory: &BankDirectory,
+) -> Option<Transfer<'a>> {
+    Resolver { payment, directory }.build_transfer().ok()
 }
 
 pub(super) fn refuse_payment(reason_code: &'static str, reason: &str) -> TransactionStatus {

@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 use heronfield_client::{Client, ClientError};
 use heronfield_protocol::{BankId, BankName, Currency, Detail, DirectoryEntry, Operation};
 
-use super::document::Document;
+use super::document::{Document, Instruction};
+use super::incoming::LOOKUP_CURRENCY;
 use crate::execution::execute_in_order;
 
 /// How long an entry is used without reading it again, which saves a payment one commit latency.
@@ -17,7 +18,7 @@ pub(super) type Entries = HashMap<(BankName, Currency), DirectoryEntry>;
 
 /// The directory entries with a settlement account that were read recently.
 #[derive(Debug, Default)]
-pub struct DirectoryCache(Mutex<Option<(Instant, Entries)>>);
+pub(super) struct DirectoryCache(Mutex<Option<(Instant, Entries)>>);
 
 impl DirectoryCache {
     /// Returns the entries of the banks that `document` names.
@@ -85,6 +86,16 @@ pub(super) fn list_keys(document: &Document) -> BTreeSet<(BankName, Currency)> {
                 .flat_map(|party| party.list_names())
                 .map(|name| (name, payment.currency)),
         );
+    }
+    for transaction in &document.transactions {
+        if let Instruction::StatusRequest(terms) = &transaction.instruction {
+            keys.extend(
+                terms
+                    .agents
+                    .list_names()
+                    .map(|name| (name, LOOKUP_CURRENCY)),
+            );
+        }
     }
     keys
 }

@@ -11,11 +11,8 @@ use super::envelope::MessageReader;
 use super::fields::Fields;
 use super::payment::read_payments;
 use super::status_request::read_status_requests;
-use super::{BusinessTimeZone, IsoError, OriginalTerms, Payment};
-use crate::identity::{
-    check_id_characters, derive_end_to_end_id, derive_id, is_placeholder, is_placeholder_uuid,
-};
-use crate::text::{Encoding, Quoted};
+use super::{BusinessTimeZone, IsoError, OriginalTerms, Payment, is_not_provided};
+use crate::identity::{derive_end_to_end_id, derive_id};
 use crate::transfer_file::MAX_TRANSFER_COUNT;
 
 /// The transactions of all messages in a document, in order.
@@ -25,8 +22,6 @@ pub struct Document {
     pub transactions: Vec<Transaction>,
     /// Group totals that differ from their transactions. Such a document is never executed.
     pub inconsistencies: Vec<String>,
-    /// The encoding from which the caller has converted the text. `None` is UTF-8.
-    pub encoding: Option<&'static Encoding>,
 }
 
 /// One `CdtTrfTxInf` or `TxInf`.
@@ -125,11 +120,21 @@ impl Document {
 
 /// The ledger would pay only the first of two payments with one id, even if both were intended.
 fn check_unique_ids(transactions: &[Transaction]) -> Result<(), IsoError> {
-    let mut numbers = HashMap::with_capacity(transactions.len());
+    let mut first_payments = HashMap::with_capacity(transactions.len());
+    let mut agent_numbers = HashMap::new();
     for (number, transaction) in (1_usize..).zip(transactions) {
-        if transaction.get_payment().is_some()
-            && let Some(first_number) = numbers.insert(transaction.id, number)
-        {
+        let Some(&Payment { origin, .. }) = transaction.get_payment() else {
+            continue;
+        };
+        let (mut first_number, first_origin) = *first_payments
+            .entry(transaction.id)
+            .or_insert((number, origin));
+        if transaction.references.uetr.is_none() && origin.has_other_id_space(first_origin) {
+            first_number = *agent_numbers
+                .entry((transaction.id, origin.debtor_agent))
+                .or_insert(number);
+        }
+        if first_number != number {
             return Err(IsoError::Inconsistent(format!(
                 "transaction {number} has the id of transaction {first_number}; give each its own UETR or TxId"
             )));
@@ -146,15 +151,24 @@ impl Transaction {
             Instruction::StatusRequest(_) => None,
         }
     }
+
+    pub(super) fn get_message_id(&self) -> Option<&str> {
+        Some(&self.references.message.as_ref()?.id)
+    }
+
+    /// Returns whether the id is the hash of a text, and not a UUID that the message states.
+    pub(super) fn has_hashed_id(&self) -> bool {
+        self.references.uetr.is_none()
+            && uuid::Uuid::from(self.id).get_version() == Some(uuid::Version::Custom)
+    }
 }
 
-/// Returns whether `text` may be a word or two, as `KEINE` and `notProvided` are. A random identifier has
-/// a digit, or changes its letter case more often.
-pub(super) fn is_word(text: &str) -> bool {
-    let is_case_change =
-        |(first, second): &(char, char)| first.is_lowercase() && second.is_uppercase();
-    let pairs = text.chars().zip(text.chars().skip(1));
-    !text.contains(char::is_numeric) && pairs.filter(is_case_change).count() <= 1
+/// Returns whether all digits of `id` are equal, apart from its version and variant, as in the nil UUID.
+fn is_placeholder_uuid(id: OperationId) -> bool {
+    const VALUE_MASK: u128 = 0xffffffff_ffff_0fff_0fff_ffffffffffff;
+    let value = uuid::Uuid::from(id).as_u128();
+    let repeated_digit = (value & 0xf) * (u128::MAX / 0xf);
+    value & VALUE_MASK == repeated_digit & VALUE_MASK
 }
 
 impl References {
@@ -169,58 +183,60 @@ impl References {
             })
     }
 
-    /// Returns the `MsgId`, if it is a source of [`Self::derive_id`], and the `TxId` or `EndToEndId`.
-    pub(super) fn get_id_texts(&self) -> Option<(Option<&str>, &str)> {
-        match (self.uetr, &self.transaction_id) {
-            (Some(_), _) => None,
-            (None, Some(text)) => Some((None, text)),
-            (None, None) => Some((
-                Some(&self.message.as_ref()?.id),
-                self.end_to_end_id.as_ref()?,
-            )),
-        }
+    /// Returns the name and the value of each text from which [`Self::derive_id`] derives the id.
+    fn list_id_texts(&self) -> impl Iterator<Item = (&'static str, &str)> {
+        let texts = match (self.uetr, self.transaction_id.as_deref()) {
+            (Some(_), _) => [None, None],
+            (None, Some(text)) => [Some(("TxId", text)), None],
+            (None, None) => [
+                self.message.as_ref().map(|message| ("MsgId", &*message.id)),
+                self.end_to_end_id
+                    .as_deref()
+                    .map(|text| ("EndToEndId", text)),
+            ],
+        };
+        texts.into_iter().flatten()
     }
 
     /// Returns the name of the source of [`Self::derive_id`] if it stands for a missing value. Its id
     /// then tells nothing about a payment.
     pub(super) fn find_placeholder(&self) -> Option<&'static str> {
-        let is_missing =
-            |text: &str| is_placeholder(text) || text.bytes().all(|byte| b"0-".contains(&byte));
-        match (self.uetr, &self.transaction_id) {
-            (Some(uetr), _) => is_placeholder_uuid(uetr).then_some("UETR"),
-            (None, Some(text)) => is_missing(text).then_some("TxId"),
-            (None, None) => (is_missing(&self.message.as_ref()?.id)
-                && is_missing(self.end_to_end_id.as_ref()?))
-            .then_some("MsgId"),
+        if let Some(uetr) = self.uetr {
+            return is_placeholder_uuid(uetr).then_some("UETR");
+        }
+        let (name, _) = self.list_id_texts().next()?;
+        self.list_id_texts()
+            .all(|(_, text)| is_not_provided(text))
+            .then_some(name)
+    }
+
+    /// Returns whether the sender may give this id to every payment, as it may any text without a digit from 1 to 9,
+    /// such as `KEINE` or `000`. Equal terms in another message may then be another payment.
+    pub(super) fn may_be_placeholder(&self) -> bool {
+        let has_digit = |text: &str| text.contains(|character| matches!(character, '1'..='9'));
+        match self.uetr {
+            Some(uetr) => is_placeholder_uuid(uetr),
+            None => !self.list_id_texts().any(|(_, text)| has_digit(text)),
         }
     }
 
-    /// Returns whether the id comes from a bare word such as `KEINE`, and no other identifier has a
-    /// number. Equal terms in another message may then be another payment.
-    pub(super) fn has_only_words(&self) -> bool {
-        self.uetr.is_none()
-            && self.transaction_id.as_deref().is_some_and(is_word)
-            && self.end_to_end_id.as_deref().is_none_or(is_word)
-    }
-
-    /// Describes why the source of [`Self::derive_id`] may be another payment's, or may stand for
-    /// another text.
+    /// Describes why the source of [`Self::derive_id`] does not identify one payment. Programs convert text
+    /// outside ASCII, often to `?`, and the converted id would be paid again.
     pub(super) fn find_ambiguous_id(&self) -> Option<String> {
         if let Some(name) = self.find_placeholder() {
             return Some(format!(
                 "{name} is the placeholder of a missing value; expected a unique one"
             ));
         }
-        let check_text = |name, text: &str| {
-            let error = check_id_characters(text).err()?;
-            Some(format!("{name} {} {error}", Quoted(text)))
-        };
-        match (self.uetr, &self.transaction_id) {
-            (Some(_), _) => None,
-            (None, Some(text)) => check_text("TxId", text),
-            (None, None) => check_text("MsgId", &self.message.as_ref()?.id)
-                .or_else(|| check_text("EndToEndId", self.end_to_end_id.as_ref()?)),
-        }
+        self.list_id_texts().find_map(|(name, text)| {
+            let character = text
+                .chars()
+                .find(|&character| character == '?' || !matches!(character, ' '..='~'))?;
+            Some(format!(
+                "{name} contains U+{:04X}; expected printable ASCII without \"?\", or a UETR",
+                u32::from(character)
+            ))
+        })
     }
 
     pub(super) fn into_transaction(self, id: OperationId, instruction: Instruction) -> Transaction {

@@ -10,7 +10,9 @@ use heronfield_protocol::{Amount, Currency, Digest, StoredWrite, TermsDigest};
 
 use super::block::Block;
 use super::document::{MessageIdentity, References};
+use super::origin::Origin;
 use super::terms::{is_master_data, normalize_leaf};
+use crate::duplicates::is_row_digest;
 use crate::table::remove_trailing_zeros;
 use crate::time::format_time;
 
@@ -35,6 +37,19 @@ const SKIPPED_ELEMENTS: [&str; 4] = ["PmtTpInf", "PmtMtd", "ReqdExctnDt", "IntrB
 
 /// The name of an element of a pacs.028, and the fingerprint of its value.
 pub(super) type Element<'a> = (&'a str, Fingerprint);
+
+/// Returns the digest of `write`, if that describes an ISO 20022 payment.
+pub(super) fn get_message_digest(write: &StoredWrite) -> Option<&TermsDigest> {
+    write
+        .terms_digest
+        .as_ref()
+        .filter(|digest| !is_row_digest(digest))
+}
+
+/// Returns the fingerprints of the elements of the payment in `write`, if it has any.
+pub(super) fn get_element_fingerprints(write: &StoredWrite) -> &[Fingerprint] {
+    get_message_digest(write).map_or(&[], |digest| Origin::split_fingerprints(digest).1)
+}
 
 fn hash_element<'a>(name: &'a str, leaves: &[(&str, &str)]) -> Element<'a> {
     let digest = Digest::compute_encoded("heronfield/fingerprint", &(name, leaves));
@@ -76,7 +91,7 @@ pub(super) fn add_fingerprint(
     digest.with_fingerprints(
         fingerprints
             .try_into()
-            .expect("a payment has at most 20 elements"),
+            .expect("a payment has at most 22 fingerprints"),
     )
 }
 
@@ -134,6 +149,7 @@ pub(super) fn hash_payment(
     block: &Block,
     header: &Block,
     references: &References,
+    origin: Origin,
 ) -> BoundedList<Fingerprint, MAX_FINGERPRINTS> {
     let date = [block, header]
         .into_iter()
@@ -149,9 +165,13 @@ pub(super) fn hash_payment(
     let composites = COMPOSITE_ELEMENTS.map(|name| hash_composite(block, name, name));
     let elements =
         hash_references(references).chain(values.into_iter().chain(composites).flatten());
-    Vec::from_iter(elements.map(|(_, fingerprint)| fingerprint))
-        .try_into()
-        .expect("a payment has a message, and at most 20 elements")
+    Vec::from_iter(
+        origin
+            .encode_fingerprints()
+            .chain(elements.map(|(_, fingerprint)| fingerprint)),
+    )
+    .try_into()
+    .expect("a payment has an origin, and at most 20 elements")
 }
 
 /// Hashes what the `TxInf` in `block` states beyond its references. An element that no payment has

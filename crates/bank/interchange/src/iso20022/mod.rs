@@ -10,18 +10,22 @@ mod conditions;
 mod decision;
 mod directory;
 mod document;
+mod earlier_releases;
 mod envelope;
 mod fields;
 mod fingerprints;
+mod incoming;
+mod origin;
 mod party;
 mod passes;
 mod payment;
 mod processing;
 mod refused_ids;
-mod respelled_ids;
 mod reused_ids;
 mod schema;
+mod shared_ids;
 mod statement;
+mod status;
 mod status_report;
 mod status_request;
 mod terms;
@@ -31,12 +35,12 @@ mod time_zone;
 mod xml_reader;
 mod xml_writer;
 
-pub use directory::DirectoryCache;
 pub use document::{Document, Instruction, Transaction, read_document};
 pub use party::Party;
 pub use payment::Payment;
-pub use processing::{TransactionStatus, process_document};
+pub use processing::{LedgerCache, process_document};
 pub(crate) use statement::StatementWriter;
+pub use status::TransactionStatus;
 pub use status_report::{read_status_report, write_status_report};
 pub use terms::OriginalTerms;
 pub use time_zone::{BusinessTimeZone, TimeZoneError};
@@ -44,6 +48,11 @@ pub use time_zone::{BusinessTimeZone, TimeZoneError};
 const NAMESPACE_PREFIX: &str = "urn:iso:std:iso:20022:tech:xsd:";
 /// The proprietary scheme name that marks a ledger account number or a member id.
 const SCHEME_NAME: &str = "HERONFIELD";
+
+/// Returns whether `text` is the code with which ISO 20022 messages fill a required element that has no value.
+fn is_not_provided(text: &str) -> bool {
+    text.eq_ignore_ascii_case("NOTPROVIDED")
+}
 
 /// Why a document was refused. None of its transactions was sent.
 #[derive(Debug, thiserror::Error)]

@@ -4,8 +4,8 @@ use heronfield_protocol::{AccountId, BankId, BankName, Bic, Currency};
 
 use super::conditions::Condition;
 use super::fields::Fields;
-use super::{IsoError, SCHEME_NAME};
-use crate::identity::is_placeholder;
+use super::origin::AgentKey;
+use super::{IsoError, SCHEME_NAME, is_not_provided};
 use crate::text::Quoted;
 
 /// The clearing system code of United States routing numbers.
@@ -74,6 +74,8 @@ pub(super) struct Agent {
     pub(super) has_ledger_scheme: bool,
     /// It is a member id only in a network that numbers its members so.
     pub(super) routing_number: Option<BankId>,
+    /// Identifies the agent even if it is no member.
+    pub(super) key: Option<AgentKey>,
 }
 
 impl Agent {
@@ -207,7 +209,18 @@ fn names_institution(fields: Fields, name: &str) -> bool {
     fields
         .block
         .list_descendants(name)
-        .any(|(path, value)| path.starts_with("FinInstnId/") && !is_placeholder(value))
+        .any(|(path, value)| path.starts_with("FinInstnId/") && !is_not_provided(value))
+}
+
+/// Reads the first of the elements `names` that has a financial institution in one of `sources`.
+pub(super) fn find_agent(sources: &[Fields], names: &[&str]) -> Result<Option<Agent>, IsoError> {
+    let mut elements = names
+        .iter()
+        .flat_map(|name| sources.iter().map(move |source| (*source, *name)));
+    elements
+        .find(|&(source, name)| names_institution(source, name))
+        .map(|(source, name)| Ok(read_agent(source, name)?.0))
+        .transpose()
 }
 
 /// Also returns why the element `name` cannot identify a member, whatever the directory holds.
@@ -222,8 +235,18 @@ fn read_agent(fields: Fields, name: &str) -> Result<(Agent, Option<String>), Iso
     let number = fields.find_child(name, "FinInstnId/ClrSysMmbId/MmbId")?;
     // No bank has the highest id, so a malformed number resolves to no member.
     let parse_number = |text: &str| BankId(text.parse().unwrap_or(u32::MAX));
+    let parsed_bic: Option<Bic> = bic.and_then(|text| text.parse().ok());
     let agent = Agent {
-        bic: bic.and_then(|text| text.parse().ok()),
+        bic: parsed_bic,
+        key: match parsed_bic {
+            Some(bic) => Some(AgentKey::hash_identifier(
+                true,
+                &bic.to_institution().to_string(),
+            )),
+            None => {
+                number.map(|text| AgentKey::hash_identifier(false, text.trim_start_matches('0')))
+            }
+        },
         member_id: number
             .filter(|_| system.is_none() || is_system(SCHEME_NAME))
             .map(parse_number),

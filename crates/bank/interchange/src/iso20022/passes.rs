@@ -3,7 +3,6 @@
 //! A *pass* sends the unanswered transactions in requests that expire at their earliest deadline. If
 //! that stops it, the next pass postpones the payments whose deadlines are too near to be met.
 
-use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use heronfield_client::session::REQUEST_LIFETIME;
@@ -12,10 +11,8 @@ use heronfield_protocol::{Command, Operation, OperationId, ResultCode, Timestamp
 
 use super::decision::{Denial, decide_payment};
 use super::directory::BankDirectory;
-use super::processing::{build_lookup, build_operation};
-use super::respelled_ids::SpellingChecker;
 use super::{Payment, Transaction, TransactionStatus};
-use crate::execution::get_result_code;
+use crate::execution::{get_first_created_at, get_result_code};
 use crate::id_index::IndexedClient;
 
 /// The time that the second pass has at least. It doubles after each pass without an answer.
@@ -25,105 +22,125 @@ const MAX_PASS_DURATION: Duration = Duration::from_secs(4);
 /// A request may time out this long before the wall clock shows its deadline.
 const CLOCK_TOLERANCE: Duration = Duration::from_millis(50);
 
-/// The refusals of the payments that may be settled under another decoding or spelling of their ids, or that
-/// were too early to leave markers, by their present ids.
-pub(super) type WithheldPayments = HashMap<OperationId, TransactionStatus>;
+/// A transaction with the id under which it is executed.
+pub(super) struct Attempt<'a> {
+    pub(super) id: OperationId,
+    pub(super) transaction: &'a Transaction,
+    /// Why the payment is only looked up, if it may be settled under another id.
+    pub(super) withheld_status: Option<Box<TransactionStatus>>,
+}
+
+impl<'a> Attempt<'a> {
+    pub(super) fn new(transaction: &'a Transaction) -> Self {
+        Self {
+            id: transaction.id,
+            transaction,
+            withheld_status: None,
+        }
+    }
+
+    pub(super) fn withhold_payment(&mut self, status: TransactionStatus) {
+        self.withheld_status = Some(Box::new(TransactionStatus {
+            is_refused: true,
+            ..status
+        }));
+    }
+
+    pub(super) fn build_lookup(&self) -> Operation<'static> {
+        Operation::GetTransfer {
+            id: self.id,
+            created_at: self.transaction.created_at,
+        }
+    }
+
+    /// Returns the transfer of a payment, or the look-up of a status request.
+    pub(super) fn build_operation(
+        &self,
+        directory: &BankDirectory,
+        now: Timestamp,
+    ) -> Result<Operation<'a>, Box<Denial>> {
+        let Some(payment) = self.transaction.get_payment() else {
+            return Ok(self.build_lookup());
+        };
+        if let Some(status) = self.withheld_status.as_deref().cloned() {
+            return Err(Box::new(Denial { status }));
+        }
+        let command = Command::Transfer(decide_payment(payment, directory, now)?);
+        Ok(
+            Operation::build_write(self.id, self.transaction.created_at, command)
+                .with_terms_digest(Some(payment.terms_digest.clone())),
+        )
+    }
+}
 
 /// One transaction as it is decided at the start of a pass.
 struct Step<'a> {
     index: usize,
     operation: Operation<'a>,
-    denial: Option<Box<Denial<'a>>>,
+    denial: Option<Box<Denial>>,
     /// Only a transfer has one.
     deadline: Option<Timestamp>,
 }
 
 /// The answer to each transaction, and why it was no transfer, if it was denied.
-type Answers<'a> = (Vec<CallResult>, Vec<Option<Box<Denial<'a>>>>);
+type Answers = (Vec<CallResult>, Vec<Option<Box<Denial>>>);
 
-/// Executes `transactions` under the dates of their messages. Under any later date, the bank's horizon
+/// Executes `attempts` under the dates of their messages. Under any later date, the bank's horizon
 /// would not keep an unchanged message from being paid again.
-pub(super) async fn execute_transactions<'a>(
+pub(super) async fn execute_attempts(
     client: &IndexedClient,
     directory: &BankDirectory,
-    withheld: &mut WithheldPayments,
-    transactions: &'a [Transaction],
+    attempts: &[Attempt<'_>],
     report_progress: impl Fn(usize),
-) -> Answers<'a> {
-    let mut checker = SpellingChecker::new(directory, transactions);
-    let (mut results, mut postponed_indexes) = (Answers::default(), Vec::new());
-    while results.0.len() < transactions.len() {
-        let start = results.0.len();
-        let interruption = match checker.check_next_part(client, withheld).await {
-            Ok(end) => {
-                let answered_count = start - postponed_indexes.len();
-                let passes = Passes {
-                    client,
-                    directory,
-                    withheld,
-                    transactions,
-                    is_last: false,
-                };
-                let report_part_progress = |count| report_progress(answered_count + count);
-                let indexes = Vec::from_iter(start..end);
-                postponed_indexes.extend(
-                    passes
-                        .execute_indexes(&indexes, &mut results, report_part_progress)
-                        .await,
-                );
-                indexes
-                    .into_iter()
-                    .filter(|index| postponed_indexes.binary_search(index).is_err())
-                    .map(|index| &results.0[index])
-                    .find(|answer| {
-                        matches!(get_result_code(answer), None | Some(ResultCode::Throttled))
-                    })
-                    .cloned()
-            }
-            Err(error) => Some(Err(error)),
-        };
-        // Nothing is executed after a transaction that stays unanswered or throttled.
-        if let Some(answer) = interruption {
-            results.0.resize(transactions.len(), answer);
-            results.1.resize_with(transactions.len(), || None);
-            postponed_indexes.clear();
-        }
+) -> Answers {
+    let (mut answers, denials) = run_passes(client, directory, attempts, report_progress).await;
+    confirm_late_refusals(client, attempts, &mut answers).await;
+    look_up_differing_writes(client, attempts, &mut answers).await;
+    (answers, denials)
+}
+
+/// Replaces each `id_conflict` among `answers` with the look-up of the earlier write. So it does with a repeat under
+/// the same date, which differs only in its [origin](super::origin) if an earlier release has sent the same message.
+async fn look_up_differing_writes(
+    client: &IndexedClient,
+    attempts: &[Attempt<'_>],
+    answers: &mut [CallResult],
+) {
+    let (differing_answers, lookups): (Vec<_>, Vec<_>) = answers
+        .iter_mut()
+        .zip(attempts)
+        .filter(|(answer, attempt)| {
+            get_result_code(answer) == Some(ResultCode::IdConflict)
+                || get_first_created_at(answer) == Some(attempt.transaction.created_at)
+        })
+        .map(|(answer, attempt)| (answer, attempt.build_lookup()))
+        .unzip();
+    let earlier_writes = client.execute_in_order(&lookups, |_| {}).await;
+    for (answer, earlier_write) in differing_answers.into_iter().zip(earlier_writes) {
+        *answer = earlier_write;
     }
-    if !postponed_indexes.is_empty() {
-        let answered_count = transactions.len() - postponed_indexes.len();
-        let passes = Passes {
-            client,
-            directory,
-            withheld,
-            transactions,
-            is_last: true,
-        };
-        let report_last_progress = |count| report_progress(answered_count + count);
-        passes
-            .execute_indexes(&postponed_indexes, &mut results, report_last_progress)
-            .await;
-    }
-    confirm_late_refusals(client, transactions, &mut results.0).await;
-    results
 }
 
 /// A request for a payment whose deadline has passed by the bank's clock can execute until the ledger's
 /// time has passed it too. Only a look-up after that shows that the payment is not settled.
 async fn confirm_late_refusals(
     client: &IndexedClient,
-    transactions: &[Transaction],
+    attempts: &[Attempt<'_>],
     answers: &mut [CallResult],
 ) {
     let (now, mut last_deadline) = (Timestamp::read_clock(), None);
     let (mut refusals, mut lookups) = (Vec::new(), Vec::new());
-    for (transaction, answer) in transactions.iter().zip(answers) {
-        let deadline = transaction.get_payment().and_then(Payment::get_deadline);
+    for (attempt, answer) in attempts.iter().zip(answers) {
+        let deadline = attempt
+            .transaction
+            .get_payment()
+            .and_then(Payment::get_deadline);
         if deadline.is_some_and(|deadline| deadline < now)
             && get_result_code(answer) == Some(ResultCode::NotFound)
         {
             last_deadline = last_deadline.max(deadline);
             refusals.push(answer);
-            lookups.push(build_lookup(transaction));
+            lookups.push(attempt.build_lookup());
         }
     }
     let Some(deadline) = last_deadline else {
@@ -139,94 +156,73 @@ async fn confirm_late_refusals(
     }
 }
 
-/// The passes over one part of a document, or over the payments that all parts have postponed.
-struct Passes<'a, 'b> {
-    client: &'b IndexedClient,
-    directory: &'b BankDirectory,
-    withheld: &'b WithheldPayments,
-    transactions: &'a [Transaction],
-    /// Whether nothing follows, so that postponed payments get their last chance.
-    is_last: bool,
-}
-
-impl<'a> Passes<'a, '_> {
-    /// Executes the transactions at the ascending `indexes`, and returns the indexes that stay postponed.
-    async fn execute_indexes(
-        &self,
-        indexes: &[usize],
-        (answers, denials): &mut Answers<'a>,
-        report_progress: impl Fn(usize),
-    ) -> Vec<usize> {
-        let &Self {
-            client,
-            directory,
-            withheld,
-            transactions,
-            is_last,
-        } = self;
-        let mut is_first_pass = true;
-        let (mut pass_duration, mut progressed_at) = (Duration::ZERO, Instant::now());
-        // It is ahead of the bank's clock if that is behind the ledger's time.
-        let mut expired_deadline = Timestamp(0);
-        loop {
-            let now = Timestamp::read_clock();
-            let steps = indexes
-                .iter()
-                .filter(|&&index| answers.get(index).is_none_or(Result::is_err))
-                .map(|&index| decide_step(index, &transactions[index], directory, withheld, now));
-            let mut steps = Vec::from_iter(steps);
-            let answered_count = indexes.len() - steps.len();
-            let min_deadline = Timestamp::read_clock()
-                .max(expired_deadline)
-                .saturating_add(pass_duration);
-            let is_due = |step: &Step| {
-                step.deadline
-                    .is_none_or(|deadline| deadline >= min_deadline)
-            };
-            let can_postpone = !is_first_pass && (!is_last || steps.iter().any(is_due));
-            let postponed_steps = steps.extract_if(.., |step| can_postpone && !is_due(step));
-            let postponed_indexes = Vec::from_iter(postponed_steps.map(|step| step.index));
-            if steps.is_empty() {
-                return postponed_indexes;
-            }
-            is_first_pass = false;
-            let deadline = steps.iter().filter_map(|step| step.deadline).min();
-            let (operations, decisions): (Vec<_>, Vec<_>) = steps
-                .into_iter()
-                .map(|step| (step.operation, (step.index, step.denial)))
-                .unzip();
-            let mut new_answers = client
-                .execute_with_deadline(&operations, deadline, |count| {
-                    report_progress(answered_count + count)
-                })
-                .await;
-            repeat_reordered_lookups(client, &operations, &mut new_answers).await;
-            let is_complete = new_answers.iter().all(Result::is_ok);
-            if new_answers.iter().any(Result::is_ok) {
-                progressed_at = Instant::now();
+async fn run_passes(
+    client: &IndexedClient,
+    directory: &BankDirectory,
+    attempts: &[Attempt<'_>],
+    report_progress: impl Fn(usize),
+) -> Answers {
+    let (mut answers, mut denials) = Answers::default();
+    let mut is_first_pass = true;
+    let (mut pass_duration, mut progressed_at) = (Duration::ZERO, Instant::now());
+    // It is ahead of the bank's clock if that is behind the ledger's time.
+    let mut expired_deadline = Timestamp(0);
+    loop {
+        let now = Timestamp::read_clock();
+        let steps = (0..attempts.len())
+            .filter(|&index| answers.get(index).is_none_or(Result::is_err))
+            .map(|index| decide_step(index, &attempts[index], directory, now));
+        let mut steps = Vec::from_iter(steps);
+        let answered_count = attempts.len() - steps.len();
+        let min_deadline = Timestamp::read_clock()
+            .max(expired_deadline)
+            .saturating_add(pass_duration);
+        let is_due = |step: &Step| {
+            step.deadline
+                .is_none_or(|deadline| deadline >= min_deadline)
+        };
+        let can_postpone = !is_first_pass && steps.iter().any(is_due);
+        let postponed_count = steps
+            .extract_if(.., |step| can_postpone && !is_due(step))
+            .count();
+        if steps.is_empty() {
+            return (answers, denials);
+        }
+        is_first_pass = false;
+        let deadline = steps.iter().filter_map(|step| step.deadline).min();
+        let (operations, decisions): (Vec<_>, Vec<_>) = steps
+            .into_iter()
+            .map(|step| (step.operation, (step.index, step.denial)))
+            .unzip();
+        let mut new_answers = client
+            .execute_with_deadline(&operations, deadline, |count| {
+                report_progress(answered_count + count)
+            })
+            .await;
+        repeat_reordered_lookups(client, &operations, &mut new_answers).await;
+        let is_complete = new_answers.iter().all(Result::is_ok);
+        if new_answers.iter().any(Result::is_ok) {
+            progressed_at = Instant::now();
+        } else {
+            pass_duration *= 2;
+        }
+        pass_duration = pass_duration.clamp(MIN_PASS_DURATION, MAX_PASS_DURATION);
+        for ((index, denial), answer) in decisions.into_iter().zip(new_answers) {
+            if index < answers.len() {
+                (answers[index], denials[index]) = (answer, denial);
             } else {
-                pass_duration *= 2;
+                answers.push(answer);
+                denials.push(denial);
             }
-            pass_duration = pass_duration.clamp(MIN_PASS_DURATION, MAX_PASS_DURATION);
-            for ((index, denial), answer) in decisions.into_iter().zip(new_answers) {
-                if index < answers.len() {
-                    (answers[index], denials[index]) = (answer, denial);
-                } else {
-                    answers.push(answer);
-                    denials.push(denial);
-                }
+        }
+        let has_time = progressed_at.elapsed() < client.get_client().get_limits().timeout;
+        match deadline {
+            _ if is_complete && postponed_count > 0 => {}
+            Some(deadline) if !is_complete && has_time && has_expired(client, deadline).await => {
+                expired_deadline = expired_deadline.max(deadline);
+                tokio::time::sleep(CLOCK_TOLERANCE).await;
             }
-            let has_time = progressed_at.elapsed() < client.get_client().get_limits().timeout;
-            match deadline {
-                _ if is_complete && !postponed_indexes.is_empty() => {}
-                Some(deadline)
-                    if !is_complete && has_time && has_expired(client, deadline).await =>
-                {
-                    expired_deadline = expired_deadline.max(deadline);
-                    tokio::time::sleep(CLOCK_TOLERANCE).await;
-                }
-                _ => return postponed_indexes,
-            }
+            _ => return (answers, denials),
         }
     }
 }
@@ -261,27 +257,23 @@ async fn repeat_reordered_lookups(
 
 fn decide_step<'a>(
     index: usize,
-    transaction: &'a Transaction,
+    attempt: &Attempt<'a>,
     directory: &BankDirectory,
-    withheld: &WithheldPayments,
     now: Timestamp,
 ) -> Step<'a> {
-    let &Transaction { id, created_at, .. } = transaction;
-    let decision = match (transaction.get_payment(), withheld.get(&id)) {
-        (Some(payment), Some(status)) => Err(Box::new(Denial {
-            status: status.clone(),
-            transfer: decide_payment(payment, directory, now)
-                .map_or_else(|denial| denial.transfer, Some),
-        })),
-        _ => build_operation(transaction, directory, now),
-    };
-    let (operation, denial) = match decision {
+    let transaction = attempt.transaction;
+    let (operation, denial) = match attempt.build_operation(directory, now) {
         Ok(operation) => (operation, None),
-        Err(denial) if !denial.is_final() => (build_lookup(transaction), Some(denial)),
+        Err(denial) if !denial.is_final() => (attempt.build_lookup(), Some(denial)),
         // A rejection by the gateway cancels the payment's id on the ledger. Otherwise an attempt with
         // another directory or clock, later or already in flight, could still settle the payment.
         Err(denial) => (
-            Operation::build_write(id, created_at, Command::CancelId),
+            Operation::build_write(attempt.id, transaction.created_at, Command::CancelId)
+                .with_terms_digest(
+                    transaction
+                        .get_payment()
+                        .map(|payment| payment.terms_digest.clone()),
+                ),
             Some(denial),
         ),
     };

@@ -3,6 +3,7 @@
 use std::io::BufRead;
 use std::sync::Arc;
 
+use heronfield_protocol::operation::MAX_REFERENCE_BYTES;
 use heronfield_protocol::{Amount, Currency, Reference, TermsDigest, Timestamp};
 
 use super::block::Block;
@@ -11,9 +12,10 @@ use super::document::{MessageIdentity, References};
 use super::envelope::MessageReader;
 use super::fields::Fields;
 use super::fingerprints::hash_payment;
+use super::origin::Origin;
 use super::party::{PAYEE_ELEMENTS, PAYER_ELEMENTS, find_foreign_member_id};
 use super::schema::PAYMENT_MESSAGE;
-use super::terms::{build_reference, list_digest_fields};
+use super::terms::{join_reference, list_digest_fields, truncate_reference};
 use super::{BusinessTimeZone, Document, Instruction, IsoError, Party, Transaction};
 use crate::table::remove_trailing_zeros;
 
@@ -29,17 +31,12 @@ pub struct Payment {
     pub amount: Amount,
     /// Its `Ccy`.
     pub currency: Currency,
-    /// `EndToEndId` and the unstructured remittance information, shortened to fit.
+    /// `EndToEndId` and the unstructured remittance information. If they do not fit, the payment is refused.
     pub reference: Reference<'static>,
     /// The digest of the end-to-end id, the parties, their accounts and the remittance information,
     /// with the fingerprint of each element that a pacs.028 can state.
     pub terms_digest: TermsDigest,
-    /// Whether the id may depend on the encoding. A trimmed space may be a letter in another.
-    pub(super) has_non_ascii_id: bool,
-    /// The inputs of `terms_digest`, if `has_non_ascii_id` holds and they determine their bytes.
-    pub(super) digest_fields: Option<Box<[Box<str>]>>,
-    /// Whether `terms_digest` may depend on the encoding.
-    pub(super) has_non_ascii_terms: bool,
+    pub(super) origin: Origin,
     pub(super) conditions: Box<[Condition]>,
     /// The debited side.
     pub payer: Party,
@@ -84,11 +81,7 @@ pub(super) fn read_payments(
             "{message_name} does not start with GrpHdr"
         )));
     }
-    if header_block.list_leaves().count() > MAX_HEADER_VALUE_COUNT {
-        return Err(IsoError::Inconsistent(format!(
-            "GrpHdr has more than {MAX_HEADER_VALUE_COUNT} values"
-        )));
-    }
+    check_header_size(&header_block)?;
     let header = Fields::new(&header_block, time_zone);
     let message = Arc::new(MessageIdentity {
         id: header.require_element("MsgId", header.find_owned_text("MsgId")?)?,
@@ -109,6 +102,15 @@ pub(super) fn read_payments(
     }
     let inconsistency = find_inconsistency(header, &document.transactions[first_index..])?;
     document.inconsistencies.extend(inconsistency);
+    Ok(())
+}
+
+pub(super) fn check_header_size(header_block: &Block) -> Result<(), IsoError> {
+    if header_block.list_leaves().count() > MAX_HEADER_VALUE_COUNT {
+        return Err(IsoError::Inconsistent(format!(
+            "GrpHdr has more than {MAX_HEADER_VALUE_COUNT} values"
+        )));
+    }
     Ok(())
 }
 
@@ -134,25 +136,26 @@ fn parse_payment(
     conditions.extend(find_foreign_member_id(header, &payer, &payee)?.map(Condition::from));
     conditions.extend(references.find_ambiguous_id().map(Condition::from));
     let end_to_end_id = references.end_to_end_id.as_deref();
-    let is_transformed = fields.block.has_transformed_text;
-    let has_non_ascii_id = references.get_id_texts().is_some_and(|(message_id, text)| {
-        is_transformed || !text.is_ascii() || !message_id.is_none_or(str::is_ascii)
-    });
+    let reference = join_reference(fields.block, end_to_end_id, "RmtInf");
+    if reference.len() > MAX_REFERENCE_BYTES {
+        let byte_count = reference.len();
+        conditions.push(
+            format!("EndToEndId and RmtInf/Ustrd have {byte_count} bytes, the maximum is {MAX_REFERENCE_BYTES}").into(),
+        );
+    }
+    let origin = Origin::read_fields(fields, header, &message.name)?;
     let digest_fields = list_digest_fields(fields.block, end_to_end_id);
-    let has_non_ascii_terms = is_transformed || !digest_fields.iter().all(|field| field.is_ascii());
     let payment = Payment {
         amount,
         currency,
-        reference: build_reference(fields.block, end_to_end_id, "RmtInf"),
+        reference: truncate_reference(reference),
         terms_digest: TermsDigest::hash_fields(&digest_fields).with_fingerprints(hash_payment(
             fields.block,
             header.block,
             &references,
+            origin,
         )),
-        has_non_ascii_id,
-        has_non_ascii_terms,
-        digest_fields: (has_non_ascii_id && !is_transformed)
-            .then(|| digest_fields.into_iter().map(Box::from).collect()),
+        origin,
         payer,
         payee,
         conditions: conditions.as_slice().into(),

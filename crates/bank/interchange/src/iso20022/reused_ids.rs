@@ -7,26 +7,25 @@ use std::collections::BTreeSet;
 
 use heronfield_client::CallResult;
 use heronfield_protocol::{
-    Amount, Digest, Operation, OperationId, ResultCode, StoredWrite, TermsDigest, Timestamp,
+    Amount, Digest, Operation, OperationId, ResultCode, StoredWrite, Timestamp,
 };
 
 use super::refused_ids::{
     SLOT_COUNT, derive_refusal_id, find_min_payment_date, matches_other_refusal,
 };
+use super::terms::MICROSECONDS_PER_SECOND;
 use super::{Instruction, OriginalTerms, Transaction, TransactionStatus};
 use crate::execution::{WriteStatus, get_result_code, get_stored_write, write_markers};
 use crate::id_index::IndexedClient;
 use crate::identity::convert_to_id;
 
-const MICROSECONDS_PER_SECOND: u64 = 1_000_000;
-
-fn get_message_id(transaction: &Transaction) -> Option<&str> {
-    Some(&transaction.references.message.as_ref()?.id)
-}
-
 /// Returns the id of the marker which says that the message had another payment under a used id.
 fn derive_conflict_id(transaction: &Transaction, end_to_end_id: Option<&str>) -> OperationId {
-    let fields = (transaction.id.0, get_message_id(transaction), end_to_end_id);
+    let fields = (
+        transaction.id.0,
+        transaction.get_message_id(),
+        end_to_end_id,
+    );
     convert_to_id(Digest::compute_encoded("heronfield/conflict-id", &fields))
 }
 
@@ -44,7 +43,7 @@ fn derive_ambiguity_id(
 /// conflicts have markers.
 fn derive_repeat_id(transaction: &Transaction) -> OperationId {
     let fields = (
-        get_message_id(transaction),
+        transaction.get_message_id(),
         transaction.created_at.0 / MICROSECONDS_PER_SECOND,
     );
     convert_to_id(Digest::compute_encoded("heronfield/repeat-id", &fields))
@@ -52,7 +51,7 @@ fn derive_repeat_id(transaction: &Transaction) -> OperationId {
 
 /// Returns the id of the marker that has the fingerprints of a payment in a message that repeats it.
 fn derive_fingerprints_id(transaction: &Transaction) -> OperationId {
-    let fields = (transaction.id.0, get_message_id(transaction));
+    let fields = (transaction.id.0, transaction.get_message_id());
     convert_to_id(Digest::compute_encoded(
         "heronfield/fingerprints-id",
         &fields,
@@ -70,7 +69,7 @@ pub(super) async fn record_reused_ids(
     statuses: &mut [TransactionStatus],
 ) {
     let is_conflict = |index: usize, status: &TransactionStatus| {
-        (status.status, status.reason_code) == (WriteStatus::Rejected, Some("AM05"))
+        status.is_conflict
             || (status.is_refused && get_stored_write(&answers[index]).is_some())
             || unrecorded_indexes.binary_search(&index).is_ok()
     };
@@ -85,7 +84,8 @@ pub(super) async fn record_reused_ids(
             markers
                 .extend(end_to_end_ids.map(|id| build_marker(derive_conflict_id(transaction, id))));
             // A refused announcement shares the UETR of its cover, and is not another payment.
-            if !status.is_refused || transaction.references.uetr.is_none() {
+            let is_refused = status.is_refused || payment.get_refusal().is_some();
+            if !is_refused || transaction.references.uetr.is_none() {
                 for amount in [None, Some(payment.amount)] {
                     let ids =
                         end_to_end_ids.map(|id| derive_ambiguity_id(transaction.id, id, amount));
@@ -100,7 +100,7 @@ pub(super) async fn record_reused_ids(
     }
     if statuses
         .iter()
-        .all(|status| status.status != WriteStatus::Unknown)
+        .all(|status| status.status != WriteStatus::Unknown || status.is_conflict)
     {
         markers.extend(repeat_ids.into_iter().map(build_marker));
     }
@@ -154,7 +154,7 @@ async fn verify_chunk(
                 let end_to_end_id = transaction.references.end_to_end_id.as_deref();
                 let amount = terms.amount.map(|(amount, _)| amount);
                 let ids = [
-                    match get_message_id(transaction) {
+                    match transaction.get_message_id() {
                         Some(_) => derive_conflict_id(transaction, end_to_end_id),
                         None => derive_ambiguity_id(transaction.id, end_to_end_id, amount),
                     },
@@ -194,21 +194,7 @@ fn verify_settlement(
     ]: &[CallResult; 3 + SLOT_COUNT],
     status: &mut TransactionStatus,
 ) {
-    // A request may drop the fraction of a second.
-    let truncated_time = write.created_at.0 - write.created_at.0 % MICROSECONDS_PER_SECOND;
-    let is_other_date =
-        |time: Timestamp| ![0, write.created_at.0, truncated_time].contains(&time.0);
-    let stored = write
-        .terms_digest
-        .as_ref()
-        .map_or(&[][..], TermsDigest::get_fingerprints);
-    let has_other_date = is_other_date(request.created_at)
-        || terms.messages.as_ref().is_some_and(|messages| {
-            messages
-                .iter()
-                .filter(|(fingerprint, _)| stored.is_empty() || stored.contains(fingerprint))
-                .all(|&(_, created_at)| created_at.is_some_and(is_other_date))
-        });
+    let has_other_date = terms.has_other_date(request.created_at, write);
     // Unlike a `TxId`, a UETR names one payment in any message.
     let is_repeat = request.references.uetr.is_some() || get_stored_write(repeat_marker).is_some();
     let find_element = |source| terms.find_unconfirmed_element(&request.references, write, source);
@@ -230,8 +216,10 @@ fn verify_settlement(
         .filter_map(get_stored_write)
         .any(|marker| matches_other_refusal(request, terms, write, marker));
     // Earlier releases took each further payment under a placeholder for a repeat.
-    let may_be_dropped = request.references.find_placeholder().is_some()
-        && (get_message_id(request).is_none() || has_other_date || other_element.is_some());
+    let references = &request.references;
+    let may_be_dropped = (references.may_be_placeholder()
+        && (has_other_date || other_element.is_some()))
+        || (references.find_placeholder().is_some() && request.get_message_id().is_none());
     let reason = match element.or((has_other_date && !is_repeat).then_some("OrgnlCreDtTm")) {
         Some(name) => format!("with another {name:.20}"),
         None if may_be_refused
@@ -249,9 +237,5 @@ fn verify_settlement(
     let description = format!(
         "this id is settled, but possibly {reason}; send the original again for its outcome"
     );
-    *status = TransactionStatus {
-        status: WriteStatus::Unknown,
-        description: description.into(),
-        ..TransactionStatus::from_conflict(write.sequence)
-    };
+    *status = TransactionStatus::from_ambiguity(Some(write.sequence), description);
 }

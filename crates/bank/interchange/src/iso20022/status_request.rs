@@ -8,6 +8,7 @@ use super::document::{MessageIdentity, References};
 use super::envelope::MessageReader;
 use super::fields::Fields;
 use super::fingerprints::hash_message;
+use super::payment::check_header_size;
 use super::schema::STATUS_REQUEST_MESSAGE;
 use super::{BusinessTimeZone, Document, Instruction, IsoError, OriginalTerms};
 
@@ -21,13 +22,16 @@ pub(super) fn read_status_requests(
     document: &mut Document,
 ) -> Result<(), IsoError> {
     let (mut groups, mut requests) = (Vec::new(), Vec::new());
-    let mut block = Block::default();
+    let (mut block, mut header) = (Block::default(), Block::default());
     while reader.read_block(STATUS_REQUEST_MESSAGE, &mut block)? {
         if let Some(violation) = block.violation {
             return Err(IsoError::Inconsistent(violation));
         }
         let fields = Fields::new(&block, time_zone);
-        if block.name == "OrgnlGrpInf" {
+        if block.name == "GrpHdr" {
+            header = block.clone();
+            check_header_size(&header)?;
+        } else if block.name == "OrgnlGrpInf" {
             groups.extend(parse_original_message(fields, "")?);
             if groups.len() > MAX_GROUP_COUNT {
                 return Err(IsoError::Inconsistent(format!(
@@ -38,7 +42,7 @@ pub(super) fn read_status_requests(
             let fields = document.start_transaction(fields, requests.len())?;
             requests.push((
                 parse_references(fields)?,
-                OriginalTerms::parse_fields(fields)?,
+                OriginalTerms::parse_fields(fields, Fields::new(&header, time_zone))?,
             ));
         }
     }

@@ -6,15 +6,20 @@
 use std::sync::Arc;
 
 use heronfield_protocol::operation::{Fingerprint, MAX_REFERENCE_BYTES};
-use heronfield_protocol::{
-    Amount, Currency, Reference, StoredWrite, TermsDigest, Timestamp, Transfer,
-};
+use heronfield_protocol::{Amount, Currency, Reference, StoredWrite, Timestamp, Transfer};
 
 use super::IsoError;
 use super::block::Block;
 use super::document::References;
 use super::fields::Fields;
-use super::fingerprints::{hash_references, hash_settlement, hash_status_request};
+use super::fingerprints::{
+    get_element_fingerprints, hash_references, hash_settlement, hash_status_request,
+};
+use super::incoming::RequestAgents;
+
+/// Releases before 0.4 truncated a reference to this length.
+const TRUNCATED_REFERENCE_BYTES: usize = 175;
+pub(super) const MICROSECONDS_PER_SECOND: u64 = 1_000_000;
 
 /// The children of `CdtTrfTxInf` that the digest covers, besides `EndToEndId`.
 const DIGEST_ELEMENTS: [&str; 14] = [
@@ -77,17 +82,31 @@ pub(super) fn normalize_leaf<'a>((path, value): (&'a str, &'a str)) -> (&'a str,
     }
 }
 
-/// Joins `end_to_end_id` and each `Ustrd` of the element `remittance_path`, shortened to fit.
-pub(super) fn build_reference(
+/// Joins `end_to_end_id` and each `Ustrd` of the element `remittance_path`.
+pub(super) fn join_reference(
     block: &Block,
     end_to_end_id: Option<&str>,
     remittance_path: &str,
-) -> Reference<'static> {
+) -> String {
     let parts: Vec<_> = end_to_end_id
         .into_iter()
         .chain(block.list_values(remittance_path, "Ustrd"))
         .collect();
-    let mut text = parts.join(" ");
+    parts.join(" ")
+}
+
+/// Returns whether `stored` is `reference`, or what an earlier release has stored of it.
+pub(super) fn is_same_reference(reference: &Reference<'_>, stored: &Reference<'_>) -> bool {
+    let text = reference.as_str();
+    [
+        text,
+        &text[..text.floor_char_boundary(TRUNCATED_REFERENCE_BYTES)],
+    ]
+    .contains(&stored.as_str())
+}
+
+/// A truncated reference is never sent. It is only compared with stored ones.
+pub(super) fn truncate_reference(mut text: String) -> Reference<'static> {
     text.truncate(text.floor_char_boundary(MAX_REFERENCE_BYTES));
     Reference::new(text).expect("the text was shortened to the limit")
 }
@@ -105,11 +124,13 @@ pub struct OriginalTerms {
     /// If the request lists several messages for all its transactions, the fingerprint and the
     /// `OrgnlCreDtTm` of each. The payment must be of one of them.
     pub(super) messages: Option<Arc<[ListedMessage]>>,
+    pub(super) agents: Box<RequestAgents>,
 }
 
 impl OriginalTerms {
-    pub(super) fn parse_fields(fields: Fields) -> Result<Self, IsoError> {
-        let build_prefix = |id| build_reference(fields.block, Some(id), "OrgnlTxRef/RmtInf");
+    pub(super) fn parse_fields(fields: Fields, header: Fields) -> Result<Self, IsoError> {
+        let build_prefix =
+            |id| truncate_reference(join_reference(fields.block, Some(id), "OrgnlTxRef/RmtInf"));
         Ok(Self {
             amount: fields.find_amount("OrgnlTxRef/IntrBkSttlmAmt")?,
             reference_prefix: fields.find_text("OrgnlEndToEndId")?.map(build_prefix),
@@ -117,7 +138,32 @@ impl OriginalTerms {
                 .map(|(name, fingerprint)| (name.into(), fingerprint))
                 .collect(),
             messages: None,
+            agents: Box::new(RequestAgents::read_fields(fields, header)?),
         })
+    }
+
+    /// Returns whether `write` has the first of the elements `names` that the request states.
+    pub(super) fn has_stored_agent(&self, names: [&str; 2], write: &StoredWrite) -> bool {
+        names
+            .into_iter()
+            .find_map(|name| self.elements.iter().find(|element| *element.0 == *name))
+            .is_some_and(|(_, fingerprint)| get_element_fingerprints(write).contains(fingerprint))
+    }
+
+    /// Returns whether the request, whose `OrgnlCreDtTm` is `created_at` or 0, states another date than `write` has.
+    pub(super) fn has_other_date(&self, created_at: Timestamp, write: &StoredWrite) -> bool {
+        // A request may drop the fraction of a second.
+        let truncated_time = write.created_at.0 - write.created_at.0 % MICROSECONDS_PER_SECOND;
+        let is_other_date =
+            |time: Timestamp| ![0, write.created_at.0, truncated_time].contains(&time.0);
+        let stored = get_element_fingerprints(write);
+        is_other_date(created_at)
+            || self.messages.as_ref().is_some_and(|messages| {
+                messages
+                    .iter()
+                    .filter(|(fingerprint, _)| stored.is_empty() || stored.contains(fingerprint))
+                    .all(|&(_, created_at)| created_at.is_some_and(is_other_date))
+            })
     }
 
     /// Returns whether `transfer` has the amount and the reference that the request states.
@@ -130,7 +176,8 @@ impl OriginalTerms {
                 .reference
                 .as_str()
                 .strip_prefix(prefix.as_str())
-                .is_some_and(|suffix| suffix.is_empty() || suffix.starts_with(' '))
+                .is_some_and(|suffix| suffix.starts_with(' '))
+                || is_same_reference(prefix, &transfer.reference)
         };
         self.amount.is_none_or(has_amount) && self.reference_prefix.as_ref().is_none_or(has_prefix)
     }
@@ -143,8 +190,7 @@ impl OriginalTerms {
         write: &StoredWrite,
         message_write: &StoredWrite,
     ) -> Option<&str> {
-        let digest = message_write.terms_digest.as_ref();
-        let stored = digest.map_or(&[][..], TermsDigest::get_fingerprints);
+        let stored = get_element_fingerprints(message_write);
         // Without fingerprints, as from release 0.1, an identifier that the ledger stores must do.
         let is_identified = stored.is_empty()
             && (references.uetr.is_some()
@@ -163,7 +209,7 @@ impl OriginalTerms {
             .transfer
             .as_ref()
             .zip(self.reference_prefix.as_ref())
-            .is_some_and(|(transfer, prefix)| transfer.reference == *prefix);
+            .is_some_and(|(transfer, prefix)| is_same_reference(prefix, &transfer.reference));
         if stored.is_empty()
             && !(has_hashed_id || is_whole_reference)
             && references

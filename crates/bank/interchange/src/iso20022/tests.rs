@@ -4,7 +4,8 @@ use heronfield_protocol::{
     Outcome, ResultCode, StoredWrite, Transfer,
 };
 
-use super::processing::{build_operation, build_status};
+use super::passes::Attempt;
+use super::status::build_status;
 use super::*;
 use crate::execution::WriteStatus;
 use crate::time::parse_time;
@@ -44,7 +45,7 @@ fn resolve_payments(text: &str) -> Vec<Result<(u64, u64), &'static str>> {
         .filter_map(find_entry);
     let directory = directory::BankDirectory::new(entries.collect(), BankId(1));
     let now = parse_time("2026-12-01T12:00:00Z", None).unwrap();
-    let resolve = |transaction| match build_operation(transaction, &directory, now) {
+    let resolve = |transaction| match Attempt::new(transaction).build_operation(&directory, now) {
         Ok(Operation::Write(heronfield_protocol::Write {
             command: Command::Transfer(transfer),
             ..
@@ -281,7 +282,7 @@ fn report_no_settlement_for_id_of_hold() {
         };
         let detail = Detail::StoredWrite(Box::new(write));
         let status = build_status(
-            Ok(Outcome {
+            &Ok(Outcome {
                 detail,
                 ..Outcome::new(ResultCode::Ok, 9)
             }),

@@ -34,8 +34,6 @@ pub(super) struct XmlReader<R> {
     pub(super) tag: StartTag,
     /// The text between the two most recent tags.
     pub(super) text: String,
-    /// Whether a non-ASCII character of `text` was written as a character reference.
-    pub(super) has_non_ascii_reference: bool,
 }
 
 #[derive(PartialEq, Eq)]
@@ -71,7 +69,6 @@ impl<R: BufRead> XmlReader<R> {
             depth: 0,
             tag: StartTag::default(),
             text: String::new(),
-            has_non_ascii_reference: false,
         }
     }
 
@@ -85,7 +82,6 @@ impl<R: BufRead> XmlReader<R> {
 
     pub(super) fn read_token(&mut self) -> Result<Token, IsoError> {
         self.text.clear();
-        self.has_non_ascii_reference = false;
         loop {
             // The parser buffers a whole node, so the limit must apply to its input.
             self.reader.get_mut().set_limit(MAX_NODE_BYTES as u64 + 1);
@@ -123,8 +119,6 @@ impl<R: BufRead> XmlReader<R> {
             Ok(Event::DocType(_)) => Err("a document type declaration is not allowed".into()),
             Ok(event) => {
                 append_text(&event, &mut self.text)?;
-                self.has_non_ascii_reference |= matches!(event, Event::GeneralRef(_))
-                    && self.text.ends_with(|last: char| !last.is_ascii());
                 Ok(None)
             }
             Err(quick_xml::Error::Encoding(_)) => {

@@ -8,7 +8,7 @@ use heronfield_client::{BankConfig, Client, Limits, WriteId};
 use heronfield_console::system::run_async;
 use heronfield_interchange::id_index::IndexedClient;
 use heronfield_interchange::iso20022::{
-    BusinessTimeZone, DirectoryCache, process_document, read_document,
+    BusinessTimeZone, LedgerCache, process_document, read_document,
 };
 use heronfield_interchange::time::format_time;
 use heronfield_protocol::status::Phase;
@@ -146,7 +146,7 @@ fn execute_no_request_for_a_payment_after_it_is_refused_as_late() {
             .replace("<ChrgBr>", &request);
         let document = read_document(text.as_bytes(), &BusinessTimeZone::UTC)?;
         let statuses = run_async(async {
-            let cache = DirectoryCache::default();
+            let cache = LedgerCache::default();
             Ok(process_document(indexed_client, &cache, &document, |_| {}).await?)
         })?;
         assert!(statuses[0].is_refused, "statuses={statuses:?}");
@@ -182,7 +182,7 @@ fn settle_the_other_payments_if_only_the_ledger_has_passed_a_deadline() {
         );
         let document = read_document(text.as_bytes(), &BusinessTimeZone::UTC)?;
         let statuses = run_async(async {
-            let cache = DirectoryCache::default();
+            let cache = LedgerCache::default();
             Ok(process_document(indexed_client, &cache, &document, |_| {}).await?)
         })?;
         let reason_codes = Vec::from_iter(statuses.iter().map(|status| status.reason_code));
@@ -220,7 +220,7 @@ fn settle_later_parts_of_a_document_before_a_postponed_payment() {
         let text = format!("<E>{messages}</E>");
         let document = read_document(text.as_bytes(), &BusinessTimeZone::UTC)?;
         let statuses = run_async(async {
-            let cache = DirectoryCache::default();
+            let cache = LedgerCache::default();
             Ok(process_document(indexed_client, &cache, &document, |_| {}).await?)
         })?;
         let refusals = statuses

@@ -17,7 +17,7 @@ use heronfield_console::system::run_async;
 use heronfield_console::{Output, TextFormat};
 use heronfield_interchange::execution::{WriteStatus, get_first_created_at, get_result_name};
 use heronfield_interchange::id_index::IndexedClient;
-use heronfield_interchange::iso20022::{self, BusinessTimeZone, DirectoryCache, Document};
+use heronfield_interchange::iso20022::{self, BusinessTimeZone, Document, LedgerCache};
 use heronfield_interchange::table::TableOptions;
 use heronfield_interchange::text::decode_text;
 use heronfield_interchange::time::DateOrder;
@@ -127,8 +127,7 @@ fn read_content(arguments: &SubmitArguments, time_zone: &BusinessTimeZone) -> Re
         .map_or(prefix.len() == READ_BUFFER_BYTES, |&byte| byte == b'<');
     let text = BufReader::with_capacity(READ_BUFFER_BYTES, prefix.as_slice().chain(decoder));
     if is_xml {
-        let mut document = iso20022::read_document(text, time_zone)?;
-        document.encoding = arguments.format.encoding;
+        let document = iso20022::read_document(text, time_zone)?;
         return Ok(Content::Iso20022(document));
     }
     let options = TableOptions {
@@ -219,9 +218,9 @@ async fn submit_document(
     document: &Document,
     result_file: ResultFile,
 ) -> Result<Summary> {
-    let directory = DirectoryCache::default();
+    let cache = LedgerCache::default();
     let progress = start_item_progress("Submitting", document.transactions.len() as u64);
-    let statuses = iso20022::process_document(client, &directory, document, |count| {
+    let statuses = iso20022::process_document(client, &cache, document, |count| {
         progress.set_position(count as u64)
     })
     .await

@@ -3,7 +3,6 @@
 pub mod expired_ids;
 mod index_history;
 pub mod redated_writes;
-mod reencoded_terms;
 mod reused_ids;
 
 use serde_json::json;

@@ -2,7 +2,9 @@
 
 mod csv;
 mod iso20022;
+mod iso_agents;
 mod iso_dates;
+mod iso_ids;
 mod iso_statuses;
 
 use std::fmt::Write;

@@ -1,6 +1,6 @@
 //! Each case edits one valid message of bank 1, and checks the decision at [`NOW`].
 
-mod misdirection;
+mod agents_and_ids;
 
 use super::*;
 use crate::iso20022::directory::list_keys;

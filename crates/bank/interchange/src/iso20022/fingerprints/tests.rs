@@ -130,6 +130,7 @@ fn keep_fingerprints_stable() {
     let digest = build_settled_write().terms_digest.unwrap();
     assert_eq!(
         hex::encode(digest.get_fingerprints().as_flattened()),
-        "0688ad6e65fe28873beef119ef2c7834d864a960a66c469dbf42f5bbc9f2195906915f17e81b332a041570ae88ac01dc"
+        "48463405c2d85158\
+         0688ad6e65fe28873beef119ef2c7834d864a960a66c469dbf42f5bbc9f2195906915f17e81b332a041570ae88ac01dc"
     );
 }

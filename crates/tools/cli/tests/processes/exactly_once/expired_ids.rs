@@ -166,13 +166,13 @@ fn settle_no_expired_id_again_without_its_diacritics() {
     let original = IsoPayment::FIRST
         .format_payment()
         .replace("TILL01", "Łódź-1");
-    let converted = IsoPayment::REGENERATED
+    let converted = IsoPayment::FIRST
         .format_payment()
         .replace("TILL01", "Lodz-1");
-    cluster.expect_status_report(&original, 0, &["ACSC"]);
     cluster.expect_status_report(&IsoPayment::FIRST.format_payment(), 0, &["ACSC"]);
+    cluster.settle_as_earlier_release(&original);
     expire_records(&cluster);
-    cluster.expect_status_report(&converted, 3, &["PDNG", "AM05", "diacritics"]);
+    cluster.expect_status_report(&converted, 3, &["PDNG", "AM05", "under another id"]);
     cluster.expect_status_report(&original, 0, &["ACSC"]);
     // With a gap in the index no marker can be excluded, but known ids get their outcomes.
     delete_records(&mut cluster);
@@ -324,7 +324,7 @@ fn pay_later_file_after_the_markers_of_messages_have_expired() {
     for message_id in ["M-3", "M-4"] {
         let conflict = IsoPayment {
             message_id,
-            creditor: "Shop Three",
+            amount: "9.00",
             ..IsoPayment::FIRST
         };
         cluster.expect_status_report(&conflict.format_payment(), 1, &["RJCT", "AM05"]);

@@ -136,7 +136,11 @@ fn confirm_no_status_request_that_also_matches_an_unpaid_payment() {
     cluster.expect_status_report(&format_request("8.50"), 0, &["ACSC"]);
     cluster.expect_status_report(&format_request(""), 3, &["PDNG", "AM05"]);
 
-    cluster.expect_status_report(&build_payment("M-4", "8.50").format_payment(), 1, &["AM05"]);
+    cluster.expect_status_report(
+        &build_payment("M-4", "8.50").format_payment(),
+        3,
+        &["PDNG", "AM05"],
+    );
     cluster.expect_status_report(&format_request("8.50"), 3, &["PDNG", "AM05"]);
     cluster.expect_status_report(
         &IsoPayment::FIRST.format_status_request(false),

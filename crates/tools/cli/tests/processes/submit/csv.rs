@@ -1,16 +1,9 @@
 //! CSV files that would pay other than they say.
 
-use std::sync::Once;
-
-use heronfield_interchange::id_index::IndexedClient;
 use heronfield_interchange::identity::derive_id;
-use heronfield_interchange::iso20022::{
-    BusinessTimeZone, DirectoryCache, process_document, read_document,
-};
-use tokio::runtime::Runtime;
 
 use super::{format_balance, write_file};
-use crate::support::{CommandResult, IsoPayment, TestCluster};
+use crate::support::{CommandResult, TestCluster};
 
 const HEADER: &str = "id,created_at,debit_account,credit_account,amount";
 const TERMS: &str = "2026-12-15,1,2";
@@ -379,57 +372,6 @@ fn pay_no_id_again_whose_diacritics_left_no_marker() {
     );
 }
 
-fn format_payment(transaction_id: &str) -> String {
-    IsoPayment::FIRST
-        .format_payment()
-        .replace("TILL01", transaction_id)
-}
-
-#[test]
-fn settle_no_payment_again_under_another_spelling_of_its_id() {
-    let cluster = TestCluster::start_cluster("");
-    let format_without_transaction_id = |message_id, end_to_end_id| {
-        let payment = IsoPayment {
-            message_id,
-            end_to_end_id,
-            ..IsoPayment::FIRST
-        };
-        payment.format_payment().replace("<TxId>TILL01</TxId>", "")
-    };
-    for [first, second] in [
-        ["Łódź-1", "Lodz-1"].map(format_payment),
-        ["Mueller-2", "Müller-2"].map(format_payment),
-        ["Łódź-3", "Lodz-3"].map(|id| format_without_transaction_id("M-1", id)),
-        ["Lodz-4", "Łódź-4"].map(|id| format_without_transaction_id(id, id)),
-    ] {
-        cluster.expect_status_report(&first, 0, &["ACSC"]);
-        cluster.expect_status_report(&second, 3, &["PDNG", "AM05", "diacritics"]);
-        cluster.expect_status_report(&first, 0, &["ACSC"]);
-    }
-    let table = format!("{HEADER}\nLodz-1,{TERMS},8.50\n");
-    cluster
-        .submit_content("rows.csv", &table)
-        .expect_failure("differs only in diacritics");
-    assert_eq!(cluster.read_balance(2), format_balance(4 * 850));
-}
-
-#[test]
-fn settle_distinct_payments_whose_ids_differ_in_diacritics() {
-    let cluster = TestCluster::start_cluster("");
-    let [first, second] = ["Å-1", "A-1"].map(format_payment);
-    cluster.expect_status_report(&format!("<E>{first}{second}</E>"), 0, &["ACSC"]);
-    // A used id keeps its outcome and its conflicts.
-    cluster.expect_status_report(&second, 0, &["ACSC"]);
-    cluster.expect_status_report(&second.replace("Shop Two", "Farm"), 1, &["RJCT", "AM05"]);
-    let other_amount = format_payment("Aa-1").replace("8.50", "1.00");
-    cluster.expect_status_report(&other_amount, 0, &["ACSC"]);
-    // A refused payment leaves no marker for its spellings.
-    let refused = format_payment("Å-2").replace("CLRG", "COVE");
-    cluster.expect_status_report(&refused, 1, &["PDNG", "refused"]);
-    cluster.expect_status_report(&format_payment("A-2"), 0, &["ACSC"]);
-    assert_eq!(cluster.read_balance(2), format_balance(3 * 850 + 100));
-}
-
 #[test]
 fn pay_no_id_again_that_has_lost_its_only_letter() {
     let cluster = TestCluster::start_cluster("");
@@ -486,76 +428,4 @@ fn pay_an_unknown_word_with_the_year_of_a_numeric_month() {
         format_balance(200),
         "the unknown word is taken for a month"
     );
-}
-
-#[test]
-fn settle_no_id_again_whose_simplification_has_outer_spaces() {
-    let cluster = TestCluster::start_cluster("");
-    for (message_id, end_to_end_id) in [("M-1", "№ 1001"), ("M-2 Č", "E-2")] {
-        let payment = IsoPayment {
-            message_id,
-            end_to_end_id,
-            ..IsoPayment::FIRST
-        };
-        let original = payment.format_payment().replace("<TxId>TILL01</TxId>", "");
-        cluster.expect_status_report(&original, 0, &["ACSC"]);
-        let converted = original.replace(|next: char| !next.is_ascii(), "");
-        cluster.expect_status_report(&converted, 3, &["PDNG", "AM05", "diacritics"]);
-    }
-    assert_eq!(cluster.read_balance(2), format_balance(2 * 850));
-}
-
-fn format_early_payment(transaction_id: &str) -> String {
-    format_payment(transaction_id).replace(
-        "<ChrgBr>",
-        "<IntrBkSttlmDt>2072-01-09</IntrBkSttlmDt><ChrgBr>",
-    )
-}
-
-#[test]
-fn settle_only_the_respelled_correction_of_an_early_payment() {
-    let cluster = TestCluster::start_cluster("");
-    cluster.expect_status_report(&format_early_payment("Müller-2"), 1, &["PDNG", "DT01"]);
-    cluster.expect_status_report(&format_payment("Mueller-2"), 0, &["ACSC"]);
-    cluster.expect_status_report(&format_payment("Müller-2"), 3, &["PDNG", "AM05"]);
-    assert_eq!(cluster.read_balance(2), format_balance(850));
-}
-
-/// The ledger does not record that the two spellings were in one document.
-#[test]
-#[should_panic(expected = "the early payment is taken for a repetition")]
-fn settle_an_early_payment_that_was_sent_beside_another_spelling() {
-    let cluster = TestCluster::start_cluster("");
-    let (first, second) = (format_payment("Å-1"), format_early_payment("A-1"));
-    cluster.expect_status_report(&format!("<E>{first}{second}</E>"), 1, &["ACSC", "DT01"]);
-    cluster.submit_content("resent.xml", &format_payment("A-1"));
-    assert_eq!(
-        cluster.read_balance(2),
-        format_balance(2 * 850),
-        "the early payment is taken for a repetition"
-    );
-}
-
-#[test]
-fn send_the_first_payments_before_looking_up_the_spellings_of_the_last() {
-    let cluster = TestCluster::start_cluster("");
-    let index_directories = vec![cluster.directory.get_root().join("id-index")];
-    let client = IndexedClient::new(cluster.connect_bank(1), index_directories, || false);
-    let payments = String::from_iter((0..4200).map(|index| format_payment(&format!("TX-{index}"))));
-    let [first, sibling, last] = ["Å-1", "A-1", "Lodz-1"].map(format_payment);
-    let text = format!("<E>{first}{payments}{sibling}{last}</E>");
-    let document = read_document(text.as_bytes(), &BusinessTimeZone::UTC).unwrap();
-    let (cache, original_submission) = (DirectoryCache::default(), Once::new());
-    // Only a look-up that follows the first answers finds this marker.
-    let submit_original = |_| {
-        original_submission.call_once(|| {
-            cluster.expect_status_report(&format_payment("Łódź-1"), 0, &["ACSC"]);
-        })
-    };
-    let processing = process_document(&client, &cache, &document, submit_original);
-    let mut statuses = Runtime::new().unwrap().block_on(processing).unwrap();
-    assert_eq!(statuses.pop().unwrap().reason_code, Some("AM05"));
-    assert!(statuses.iter().all(|status| status.reason_code.is_none()));
-    assert!(statuses.is_sorted_by_key(|status| status.sequence));
-    assert_eq!(cluster.read_balance(2), format_balance(4203 * 850));
 }

@@ -6,7 +6,7 @@ use std::{fs, thread};
 use heronfield_interchange::execution::WriteStatus;
 use heronfield_interchange::id_index::IndexedClient;
 use heronfield_interchange::iso20022::{
-    BusinessTimeZone, DirectoryCache, process_document, read_document,
+    BusinessTimeZone, LedgerCache, process_document, read_document,
 };
 use heronfield_interchange::time::format_time;
 use heronfield_protocol::{Amount, Currency, Timestamp};
@@ -118,7 +118,7 @@ fn reject_a_payment_whose_deadline_passes_during_an_outage() {
     let index_directories = vec![cluster.directory.get_root().join("id-index")];
     let client = IndexedClient::new(cluster.connect_bank(1), index_directories, || false);
     // As in a gateway, the cache lets the second document be sent without a read.
-    let (cache, runtime) = (DirectoryCache::default(), Runtime::new().unwrap());
+    let (cache, runtime) = (LedgerCache::default(), Runtime::new().unwrap());
     let process_text = |text: &str| {
         let document = read_document(text.as_bytes(), &BusinessTimeZone::UTC).unwrap();
         let statuses = runtime.block_on(process_document(&client, &cache, &document, |_| {}));

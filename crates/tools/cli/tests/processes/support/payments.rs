@@ -2,6 +2,10 @@
 
 use std::fs;
 
+use heronfield_interchange::iso20022::{BusinessTimeZone, read_document};
+use heronfield_protocol::{AccountId, Command, Operation, Reference, ResultCode, Transfer};
+use pollster::block_on;
+
 use super::{CommandResult, TestCluster};
 
 pub const CSV_HEADER: &str = "id,created_at,debit_account,credit_account,amount,reference\n";
@@ -83,6 +87,31 @@ impl TestCluster {
     pub fn submit_content(&self, name: &str, content: &str) -> CommandResult {
         fs::write(self.directory.get_root().join(name), content).unwrap();
         self.run_command(&format!("submit {name} --config bank-1/bank.toml"))
+    }
+
+    /// Settles `text` as releases before 0.4 did: under any id, without an origin, and with a reference of at most 175 bytes.
+    pub fn settle_as_earlier_release(&self, text: &str) {
+        const ORIGIN_LENGTH: usize = 2;
+        let document = read_document(text.as_bytes(), &BusinessTimeZone::UTC).unwrap();
+        let transaction = &document.transactions[0];
+        let payment = transaction.get_payment().unwrap();
+        let reference = payment.reference.as_str();
+        let command = Command::Transfer(Transfer {
+            debit_account: AccountId(1),
+            credit_account: AccountId(2),
+            amount: payment.amount,
+            currency: Some(payment.currency),
+            reference: Reference::new(&reference[..reference.floor_char_boundary(175)]).unwrap(),
+        });
+        let fingerprints = payment.terms_digest.get_fingerprints()[ORIGIN_LENGTH..].to_vec();
+        let digest = payment
+            .terms_digest
+            .clone()
+            .with_fingerprints(fingerprints.try_into().unwrap());
+        let write = Operation::build_write(transaction.id, transaction.created_at, command)
+            .with_terms_digest(Some(digest));
+        let outcome = block_on(self.connect_bank(1).execute_operation(write)).unwrap();
+        assert_eq!(outcome.result, ResultCode::Ok);
     }
 
     /// Submits `document`, and asserts the exit code and that the pacs.002 contains `expected_texts`.

@@ -231,24 +231,33 @@ fn refuse_a_placeholder_as_the_source_of_the_id() {
         let text = append_to_element("PmtId", &format!("<UETR>{uetr}</UETR>"));
         assert_decision(&text, "refused: UETR is the placeholder");
     }
-    for id in [
-        "NOTPROVIDED",
-        "Not provided",
-        "NONREF",
-        "N/A",
-        "-",
-        "000000",
-        "XXXX",
-        "${txId}",
-    ] {
+    for id in ["NOTPROVIDED", "notprovided"] {
         assert_decision(&edit_message("T-1", id), "refused: TxId is the placeholder");
     }
     let text = edit_message("T-1", "").replace("E-1", "NOTPROVIDED");
     assert_decision(&text, SETTLED);
     assert_decision(
-        &text.replace("M-1", "NONE"),
+        &text.replace("M-1", "NOTPROVIDED"),
         "refused: MsgId is the placeholder",
     );
+}
+
+#[test]
+fn require_a_uetr_unless_the_source_of_the_id_is_printable_ascii() {
+    let uetr = "<UETR>3f1c2a9e-7b4d-4e6a-9c1f-5d8e2b7a4c60</UETR></PmtId>";
+    for (id, code_point) in [("Müller-1", "00FC"), ("M?ller-1", "003F"), ("T\t1", "0009")] {
+        let text = edit_message("T-1", id);
+        assert_decision(&text, &format!("refused: TxId contains U+{code_point}"));
+        assert_decision(&text.replace("</PmtId>", uetr), SETTLED);
+        for (name, original) in [("MsgId", "M-1"), ("EndToEndId", "E-1")] {
+            let text = edit_message(original, id);
+            assert_decision(&text, SETTLED);
+            assert_decision(
+                &text.replace("T-1", ""),
+                &format!("refused: {name} contains"),
+            );
+        }
+    }
 }
 
 #[test]

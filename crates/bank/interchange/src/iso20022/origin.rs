@@ -1,0 +1,143 @@
+//! The *origin* of a payment: its message type and its debtor agent.
+//!
+//! The ledger stores it before the fingerprints of the payment's elements, so its encoding is part of the format.
+//! Writes of releases before 0.4 have none.
+
+use heronfield_protocol::operation::Fingerprint;
+use heronfield_protocol::{Digest, StoredWrite, TermsDigest};
+
+use super::IsoError;
+use super::fields::Fields;
+use super::party::{Agent, find_agent};
+
+/// The first three bytes of an encoded origin. The fourth has the flags.
+const ORIGIN_PREFIX: [u8; 3] = *b"HF4";
+const CUSTOMER_FLAG: u8 = 1;
+const INDIRECT_FLAG: u8 = 2;
+const BIC_FLAG: u8 = 4;
+const MEMBER_ID_FLAG: u8 = 8;
+
+/// The hash of the BIC of an agent's institution, or else of its `MmbId`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct AgentKey {
+    pub(super) is_bic: bool,
+    pub(super) hash: Fingerprint,
+}
+
+impl AgentKey {
+    pub(super) fn hash_identifier(is_bic: bool, identifier: &str) -> Self {
+        let digest = Digest::hash_bytes("heronfield/agent-key", identifier.as_bytes());
+        Self {
+            is_bic,
+            hash: digest.0.as_chunks().0[0],
+        }
+    }
+
+    /// Returns whether the keys are known to name different agents. A BIC and a `MmbId` may name the same one.
+    pub(super) fn is_other_agent(first: Option<Self>, second: Option<Self>) -> bool {
+        first
+            .zip(second)
+            .is_some_and(|(first, second)| first.is_bic == second.is_bic && first != second)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Origin {
+    /// Whether the message is a pacs.008, and not a pacs.009.
+    pub(super) is_customer_payment: bool,
+    /// Whether `InstgAgt` sends the payment for another debtor agent.
+    pub(super) is_indirect: bool,
+    pub(super) debtor_agent: Option<AgentKey>,
+}
+
+impl Origin {
+    pub(super) fn read_fields(
+        fields: Fields,
+        header: Fields,
+        message_name: &str,
+    ) -> Result<Self, IsoError> {
+        let get_key = |agent: Agent| agent.key;
+        let instructing_agent = find_agent(&[fields, header], &["InstgAgt"])?.and_then(get_key);
+        let debtor_agent = find_agent(&[fields], &["DbtrAgt", "Dbtr"])?.and_then(get_key);
+        Ok(Self {
+            is_customer_payment: message_name.starts_with("pacs.008"),
+            is_indirect: instructing_agent.is_some() && instructing_agent != debtor_agent,
+            debtor_agent,
+        })
+    }
+
+    pub(super) fn encode_fingerprints(self) -> impl Iterator<Item = Fingerprint> {
+        let agent_flag = self.debtor_agent.map_or(0, |key| match key.is_bic {
+            true => BIC_FLAG,
+            false => MEMBER_ID_FLAG,
+        });
+        let flags = (u8::from(self.is_customer_payment) * CUSTOMER_FLAG)
+            | (u8::from(self.is_indirect) * INDIRECT_FLAG)
+            | agent_flag;
+        let [first, second, third] = ORIGIN_PREFIX;
+        std::iter::once([first, second, third, flags]).chain(self.debtor_agent.map(|key| key.hash))
+    }
+
+    /// Splits the fingerprints of `digest` into its origin and those of the payment's elements.
+    pub(super) fn split_fingerprints(digest: &TermsDigest) -> (Option<Self>, &[Fingerprint]) {
+        let fingerprints = digest.get_fingerprints();
+        let (flags, rest) = match fingerprints {
+            [[prefix @ .., flags], rest @ ..] if *prefix == ORIGIN_PREFIX => (flags, rest),
+            _ => return (None, fingerprints),
+        };
+        let (debtor_agent, elements) = match (flags & !(CUSTOMER_FLAG | INDIRECT_FLAG), rest) {
+            (0, elements) => (None, elements),
+            (flag @ (BIC_FLAG | MEMBER_ID_FLAG), &[hash, ref elements @ ..]) => {
+                let is_bic = flag == BIC_FLAG;
+                (Some(AgentKey { is_bic, hash }), elements)
+            }
+            _ => return (None, fingerprints),
+        };
+        let origin = Self {
+            is_customer_payment: flags & CUSTOMER_FLAG != 0,
+            is_indirect: flags & INDIRECT_FLAG != 0,
+            debtor_agent,
+        };
+        (Some(origin), elements)
+    }
+
+    pub(super) fn from_digest(digest: Option<&TermsDigest>) -> Option<Self> {
+        Self::split_fingerprints(digest?).0
+    }
+
+    pub(super) fn from_write(write: &StoredWrite) -> Option<Self> {
+        Self::from_digest(write.terms_digest.as_ref())
+    }
+
+    /// Returns whether different agents have assigned the ids of the two payments. The bank's own BIC may change
+    /// between two renderings of one payment, so one of them must be indirect.
+    pub(super) fn has_other_id_space(self, other: Self) -> bool {
+        (self.is_indirect || other.is_indirect)
+            && AgentKey::is_other_agent(self.debtor_agent, other.debtor_agent)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn decode_each_origin_and_keep_its_encoding_stable() {
+        let keys = [true, false].map(|is_bic| Some(AgentKey::hash_identifier(is_bic, "7")));
+        for (debtor_agent, flags) in [(None, 3), (keys[0], 7), (keys[1], 11)] {
+            let origin = Origin {
+                is_customer_payment: true,
+                is_indirect: true,
+                debtor_agent,
+            };
+            let fingerprints = Vec::from_iter(origin.encode_fingerprints().chain([[9; 4]]));
+            assert_eq!(fingerprints[0], [b'H', b'F', b'4', flags]);
+            let digest =
+                TermsDigest::hash_fields(&[]).with_fingerprints(fingerprints.try_into().unwrap());
+            assert_eq!(
+                Origin::split_fingerprints(&digest),
+                (Some(origin), &[[9; 4]][..])
+            );
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! Equal ids that different agents have assigned: indirect participants, and the senders of incoming payments.
+
+use super::{format_balance, list_values, write_file};
+use crate::support::{IsoPayment, TestCluster};
+
+/// `identifier` is a BIC or a member id.
+fn format_agent(name: &str, identifier: &str) -> String {
+    let content = match identifier.parse::<u32>() {
+        Ok(number) => format!("<ClrSysMmbId><MmbId>{number}</MmbId></ClrSysMmbId>"),
+        Err(_) => format!("<BICFI>{identifier}</BICFI>"),
+    };
+    format!("<{name}><FinInstnId>{content}</FinInstnId></{name}>")
+}
+
+fn format_payment(payment: IsoPayment, debtor_agent: &str, creditor_agent: &str) -> String {
+    payment
+        .format_payment()
+        .replace(
+            &format_agent("DbtrAgt", "1"),
+            &format_agent("DbtrAgt", debtor_agent),
+        )
+        .replace(
+            &format_agent("CdtrAgt", "2"),
+            &format_agent("CdtrAgt", creditor_agent),
+        )
+}
+
+/// Returns a payment to bank 2 that bank 1 sends for `debtor_agent`.
+fn format_sponsored_payment(debtor_agent: &str, amount: &'static str) -> String {
+    format_payment(
+        IsoPayment {
+            amount,
+            ..IsoPayment::FIRST
+        },
+        debtor_agent,
+        "2",
+    )
+    .replace(
+        "<Dbtr>",
+        &format!("{}<Dbtr>", format_agent("InstgAgt", "1")),
+    )
+}
+
+fn format_request(payment: IsoPayment, agents: &str) -> String {
+    let details = format!(
+        "<OrgnlTxRef><IntrBkSttlmAmt Ccy='EUR'>{}</IntrBkSttlmAmt>{agents}</OrgnlTxRef></TxInf>",
+        payment.amount
+    );
+    payment
+        .format_status_request(true)
+        .replace("</TxInf>", &details)
+}
+
+/// Submits `text` as `bank_id`, and returns its statuses, reason codes and sequence numbers.
+fn submit_document(cluster: &TestCluster, bank_id: u32, text: &str) -> String {
+    write_file(cluster, "message.xml", text);
+    let result = cluster.run_command(&format!(
+        "submit message.xml --config bank-{bank_id}/bank.toml"
+    ));
+    let report = cluster.read_file(result.parse_json()["result_file"].as_str().unwrap());
+    ["TxSts", "Cd", "ClrSysRef"]
+        .map(|name| list_values(&report, name))
+        .concat()
+        .join(" ")
+}
+
+#[test]
+fn settle_equal_ids_of_different_debtor_agents_once_each() {
+    let cluster = TestCluster::start_cluster("");
+    let payments = [
+        ("AAAADEFF", "1.00"),
+        ("BBBBDEFF", "1.00"),
+        ("CCCCDEFF", "4.00"),
+        ("DDDDDEFF", "8.00"),
+    ];
+    let texts = payments.map(|(agent, amount)| format_sponsored_payment(agent, amount));
+    let statuses = submit_document(&cluster, 1, &format!("<E>{}</E>", texts[..3].concat()));
+    assert!(
+        statuses.starts_with("ACSC ACSC ACSC "),
+        "statuses={statuses}"
+    );
+    for ((agent, amount), text) in payments.into_iter().zip(&texts) {
+        let status = submit_document(&cluster, 1, text);
+        assert!(status.starts_with("ACSC "), "agent={agent} status={status}");
+        let redated = text.replace(
+            IsoPayment::FIRST.created_at,
+            IsoPayment::REGENERATED.created_at,
+        );
+        assert_eq!(submit_document(&cluster, 1, &redated), status);
+        let payment = IsoPayment {
+            amount,
+            ..IsoPayment::FIRST
+        };
+        let request = format_request(payment, &format_agent("DbtrAgt", agent));
+        assert_eq!(submit_document(&cluster, 1, &request), status);
+        cluster.expect_status_report(&format_request(payment, ""), 3, &["PDNG", "state DbtrAgt"]);
+    }
+    cluster.expect_status_report(
+        &format_sponsored_payment("BBBBDEFFXXX", "5.00"),
+        1,
+        &["RJCT", "AM05"],
+    );
+    cluster
+        .submit_content(
+            "message.xml",
+            &format!("<E>{}{}</E>", texts.concat(), texts[1]),
+        )
+        .expect_failure("transaction 5 has the id of transaction 2");
+    assert_eq!(cluster.read_balance(2), format_balance(1400));
+}
+
+#[test]
+fn settle_an_id_that_is_cancelled_for_another_debtor_agent() {
+    let cluster = TestCluster::start_cluster("");
+    let text = format_sponsored_payment("AAAADEFF", "1.00").replace("<MmbId>2<", "<MmbId>999<");
+    cluster.expect_status_report(&text, 1, &["RJCT", "CNOR"]);
+    cluster.expect_status_report(&format_sponsored_payment("BBBBDEFF", "1.00"), 0, &["ACSC"]);
+    cluster.expect_status_report(
+        &format_sponsored_payment("AAAADEFF", "1.00"),
+        1,
+        &["RJCT", "cancelled"],
+    );
+    assert_eq!(cluster.read_balance(2), format_balance(100));
+}
+
+#[test]
+fn answer_a_receiver_from_its_incoming_payments() {
+    let cluster = TestCluster::start_cluster("");
+    for identifier in [
+        ("TxId", "TX-0001"),
+        ("UETR", "3f1c2a9e-7b4d-4e6a-9c1f-5d8e2b7a4c60"),
+    ] {
+        let payment = IsoPayment {
+            identifier,
+            ..IsoPayment::FIRST
+        };
+        let request_status = |bank_id, payment, debtor_agent, creditor_agent| {
+            let agents =
+                format_agent("DbtrAgt", debtor_agent) + &format_agent("CdtrAgt", creditor_agent);
+            submit_document(&cluster, bank_id, &format_request(payment, &agents))
+        };
+        let incoming_status = submit_document(&cluster, 1, &format_payment(payment, "1", "2"));
+        assert!(
+            incoming_status.starts_with("ACSC "),
+            "incoming_status={incoming_status}"
+        );
+        assert_eq!(request_status(2, payment, "1", "2"), incoming_status);
+
+        let own_payment = IsoPayment {
+            amount: "7.00",
+            ..payment
+        };
+        let own_status = submit_document(&cluster, 2, &format_payment(own_payment, "2", "3"));
+        assert_eq!(request_status(2, own_payment, "2", "3"), own_status);
+        for bank_id in [1, 2] {
+            assert_eq!(request_status(bank_id, payment, "1", "2"), incoming_status);
+        }
+        assert_eq!(request_status(2, own_payment, "1", "2"), "PDNG AG09");
+        assert_eq!(request_status(2, payment, "3", "2"), "PDNG AG09");
+        assert_eq!(request_status(3, payment, "1", "2"), "PDNG AG09");
+    }
+}

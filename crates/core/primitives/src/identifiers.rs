@@ -79,6 +79,11 @@ impl View {
         self.0 / Self::RESET_STRIDE
     }
 
+    /// Returns whether a view reset lies between this view and `later`.
+    pub fn precedes_reset_of(self, later: Self) -> bool {
+        self.get_reset_number() < later.get_reset_number()
+    }
+
     /// Returns the lowest view with the same reset number.
     pub fn get_reset_view(self) -> Self {
         Self(self.get_reset_number() * Self::RESET_STRIDE)

@@ -71,7 +71,7 @@ impl BlockRef {
     /// Returns whether this block, which is certified, shows that a view reset has dropped `other`: it is
     /// from a later reset, and is too low to extend `other`.
     pub fn proves_dropped(&self, other: &Self) -> bool {
-        self.view.get_reset_number() > other.view.get_reset_number() && self.height <= other.height
+        other.view.precedes_reset_of(self.view) && self.height <= other.height
     }
 
     /// Returns the slot of the block.

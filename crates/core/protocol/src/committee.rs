@@ -45,9 +45,39 @@ impl Committee {
         self.keys.len() / 3
     }
 
-    /// Returns q = 2f+1.
+    /// Returns n-1 = 3f, the number of peers of one replica.
+    pub fn get_peer_count(&self) -> usize {
+        self.keys.len() - 1
+    }
+
+    /// Returns q = 2f+1. Any two quorums have an honest replica in common.
     pub fn get_quorum_size(&self) -> usize {
         2 * self.get_fault_limit() + 1
+    }
+
+    /// Returns 2f, the number of peers with which a replica forms a quorum.
+    pub fn get_quorum_peer_count(&self) -> usize {
+        self.get_quorum_size() - 1
+    }
+
+    /// Returns f+1. A weak quorum includes an honest replica, and a member of every quorum.
+    pub fn get_weak_quorum_size(&self) -> usize {
+        self.get_fault_limit() + 1
+    }
+
+    /// Returns 3f, the number of fast votes that commit a block.
+    pub fn get_fast_quorum_size(&self) -> usize {
+        3 * self.get_fault_limit()
+    }
+
+    /// Returns whether `replica_count` distinct replicas are at least 2f+1.
+    pub fn is_quorum(&self, replica_count: usize) -> bool {
+        replica_count >= self.get_quorum_size()
+    }
+
+    /// Returns whether `replica_count` distinct replicas are at least f+1.
+    pub fn is_weak_quorum(&self, replica_count: usize) -> bool {
+        replica_count >= self.get_weak_quorum_size()
     }
 
     /// Returns every replica index in order.

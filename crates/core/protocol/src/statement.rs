@@ -101,7 +101,7 @@ impl Statement for FastVote {
     }
 
     fn get_quorum_size(committee: &Committee) -> usize {
-        3 * committee.get_fault_limit()
+        committee.get_fast_quorum_size()
     }
 }
 

@@ -57,7 +57,7 @@ impl Evidence {
                 let signatures = signatures.iter();
                 return verify_signatures(
                     committee,
-                    committee.get_fault_limit() + 1,
+                    committee.get_weak_quorum_size(),
                     signatures.map(|&(signer, signature)| (signer, message, signature)),
                 );
             }

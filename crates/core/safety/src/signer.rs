@@ -133,8 +133,7 @@ impl Signer {
         } else if !self.record.is_fenced() {
             let record = &self.record;
             // A view reset may have dropped the block of an earlier vote.
-            let reset_number = record.get_view().get_reset_number();
-            let is_current = |block: BlockRef| block.view.get_reset_number() >= reset_number;
+            let is_current = |block: BlockRef| !block.view.precedes_reset_of(record.get_view());
             let statements = [
                 record
                     .last_prepare

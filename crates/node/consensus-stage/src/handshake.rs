@@ -41,7 +41,7 @@ impl Handshake {
             nonce,
             answers: peers.map(|peer| (peer, None)).collect(),
             is_own_record_lost,
-            required_count: 2 * committee.get_fault_limit() + usize::from(is_own_record_lost),
+            required_count: committee.get_quorum_peer_count() + usize::from(is_own_record_lost),
             grace_ends_at: None,
             next_request_at: Duration::ZERO,
             is_complete: false,

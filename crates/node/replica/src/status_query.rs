@@ -87,9 +87,8 @@ pub fn find_leader_index(
             .view;
         let ahead_count = views.clone().filter(|&other| other > view).count();
         let member_count = views.clone().filter(|&other| other == view).count();
-        (usize::from(committee.get_leader(view)) == index
-            && ahead_count <= committee.get_fault_limit())
-        .then_some((member_count, view, index))
+        (usize::from(committee.get_leader(view)) == index && !committee.is_weak_quorum(ahead_count))
+            .then_some((member_count, view, index))
     });
     claims.max().map(|(_, _, index)| index)
 }

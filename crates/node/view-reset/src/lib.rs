@@ -148,7 +148,7 @@ impl StoppedReplica {
             .map(|approval| approval.signer)
             .collect();
         let (block, approvals) = select_quorum(approvals, self.committee.get_quorum_size())?;
-        let required_count = self.committee.get_fault_limit() + 1;
+        let required_count = self.committee.get_weak_quorum_size();
         if !accepts_loss && confirmers.len() < required_count {
             return Err(ResetError::PossibleLoss {
                 confirmation_count: confirmers.len(),

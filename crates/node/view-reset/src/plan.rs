@@ -184,7 +184,7 @@ impl Plan {
             intact_record_count,
             dropped_height,
             // Any f+1 replicas include one of the q that voted for a committed block.
-            is_lossless: intact_record_count > committee.get_fault_limit()
+            is_lossless: committee.is_weak_quorum(intact_record_count)
                 && is_highest_lock
                 && dropped_height.is_none()
                 && !may_drop_fast_commit,

@@ -191,10 +191,10 @@ impl Client {
         let (mut send_at, mut retry_timeout) = (Instant::now(), INITIAL_RETRY_TIMEOUT);
         let mut throttle_delay = THROTTLE_DELAY;
         let replica_count = self.get_committee().get_replica_count();
-        let fault_limit = self.get_committee().get_fault_limit();
+        let weak_quorum_size = self.get_committee().get_weak_quorum_size();
         let required_count = match query {
             ActivityQuery::GetReceipt { .. } => 1,
-            _ => fault_limit + 1,
+            _ => weak_quorum_size,
         };
         while Instant::now() < deadline {
             if Instant::now() >= send_at {
@@ -218,9 +218,9 @@ impl Client {
                         return Ok(detail);
                     }
                 }
-                Some(QueryEvent::Lacking(lacking_count)) if lacking_count > fault_limit => {
+                Some(QueryEvent::Lacking(lacking_count)) if lacking_count >= weak_quorum_size => {
                     let remaining_count = replica_count - lacking_count;
-                    error = match remaining_count > fault_limit {
+                    error = match remaining_count >= weak_quorum_size {
                         true => QueryError::HistoryUnavailable {
                             lacking_count,
                             timeout,

@@ -52,7 +52,7 @@ pub(super) struct FeedSources {
     sources: Vec<Source>,
     /// All replica indexes in a random order, which spreads the banks over the replicas.
     preference: Vec<usize>,
-    fault_limit: usize,
+    weak_quorum_size: usize,
     /// The weighted number of pages.
     page_count: u32,
     next_decay_at: Duration,
@@ -60,8 +60,8 @@ pub(super) struct FeedSources {
 
 impl FeedSources {
     /// `spare_count` replicas are active beyond f+1.
-    pub(super) fn new(preference: Vec<usize>, fault_limit: usize, spare_count: usize) -> Self {
-        let active_count = (fault_limit + 1).saturating_add(spare_count);
+    pub(super) fn new(preference: Vec<usize>, weak_quorum_size: usize, spare_count: usize) -> Self {
+        let active_count = weak_quorum_size.saturating_add(spare_count);
         let mut sources = vec![Source::default(); preference.len()];
         for &index in preference.iter().take(active_count) {
             sources[index].is_active = true;
@@ -69,7 +69,7 @@ impl FeedSources {
         Self {
             sources,
             preference,
-            fault_limit,
+            weak_quorum_size,
             page_count: 0,
             next_decay_at: Duration::ZERO,
         }
@@ -124,7 +124,7 @@ impl FeedSources {
         if earlier_senders.contains_replica(replica) {
             return false;
         }
-        let is_quorum = earlier_senders.count_replicas() == self.fault_limit;
+        let is_quorum = earlier_senders.count_replicas() + 1 == self.weak_quorum_size;
         if is_quorum {
             self.record_quorum(earlier_senders, first_copy_at, now);
         }
@@ -200,7 +200,7 @@ mod tests {
 
     /// Replicas 0, 1 and 2 are active.
     fn build_sources() -> FeedSources {
-        let mut sources = FeedSources::new((0..7).collect(), 2, 0);
+        let mut sources = FeedSources::new((0..7).collect(), 3, 0);
         (0..7).for_each(|index| sources.set_connected(ReplicaIndex(index), true));
         sources
     }

@@ -50,8 +50,8 @@ struct Attempt {
 }
 
 impl Attempt {
-    fn needs_replies(&self, fault_limit: usize) -> bool {
-        self.answering_replicas.count_replicas() <= fault_limit
+    fn needs_replies(&self, weak_quorum_size: usize) -> bool {
+        self.answering_replicas.count_replicas() < weak_quorum_size
     }
 }
 
@@ -113,7 +113,7 @@ impl QueryTable {
             entries: Vec::new(),
             sources: FeedSources::new(
                 replicas,
-                committee.get_fault_limit(),
+                committee.get_weak_quorum_size(),
                 spare_feed_replica_count,
             ),
             committee,
@@ -178,7 +178,7 @@ impl QueryTable {
             .iter()
             .filter_map(|entry| entry.attempts.front());
         newest_attempts
-            .filter(|attempt| attempt.needs_replies(self.committee.get_fault_limit()))
+            .filter(|attempt| attempt.needs_replies(self.committee.get_weak_quorum_size()))
             .map(|attempt| &attempt.request)
     }
 
@@ -195,11 +195,11 @@ impl QueryTable {
         replica: ReplicaIndex,
         digest: Digest,
     ) -> Option<&Request> {
-        let fault_limit = self.committee.get_fault_limit();
+        let weak_quorum_size = self.committee.get_weak_quorum_size();
         let attempt = self.find_newest_attempt(digest)?;
         attempt.refusing_replicas.remove_replica(replica);
         attempt
-            .needs_replies(fault_limit)
+            .needs_replies(weak_quorum_size)
             .then_some(&attempt.request)
     }
 

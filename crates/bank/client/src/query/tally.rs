@@ -37,7 +37,7 @@ pub(super) struct PayloadStatus {
 pub(super) struct Tally {
     /// By replica index, oldest first.
     recent_digests: Vec<VecDeque<ReplyDigest>>,
-    fault_limit: usize,
+    weak_quorum_size: usize,
     votes: HashMap<ReplyDigest, Votes>,
 }
 
@@ -45,7 +45,7 @@ impl Tally {
     pub(super) fn new(committee: &Committee) -> Self {
         Self {
             recent_digests: vec![VecDeque::new(); committee.get_replica_count()],
-            fault_limit: committee.get_fault_limit(),
+            weak_quorum_size: committee.get_weak_quorum_size(),
             votes: HashMap::new(),
         }
     }
@@ -61,7 +61,7 @@ impl Tally {
         payload: &[u8],
         now: Duration,
     ) -> PayloadStatus {
-        let quorum_size = self.fault_limit + 1;
+        let quorum_size = self.weak_quorum_size;
         let digest = (
             reset_number,
             Digest::hash_bytes("heronfield/reply", payload),
@@ -90,7 +90,7 @@ impl Tally {
     /// tally in the CPU cache. The caller must then discard late copies of those pages.
     pub(super) fn evict_digests_before(&mut self, digest: ReplyDigest) {
         let senders = self.votes[&digest].senders;
-        if senders.count_replicas() <= self.fault_limit {
+        if senders.count_replicas() < self.weak_quorum_size {
             return;
         }
         let replicas = (0..).map(ReplicaIndex).take(self.recent_digests.len());

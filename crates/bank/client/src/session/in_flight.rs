@@ -79,8 +79,8 @@ impl Attempt {
     }
 
     /// Makes the request due at the followers, and again at the replicas that have refused it.
-    pub(super) fn record_retry(&mut self, fault_limit: usize, now: Duration) {
-        if std::mem::take(&mut self.is_for_leader) || self.refusals.len() > fault_limit {
+    pub(super) fn record_retry(&mut self, weak_quorum_size: usize, now: Duration) {
+        if std::mem::take(&mut self.is_for_leader) || self.refusals.len() >= weak_quorum_size {
             self.queued_at = now;
         }
         for (replica, _) in self.refusals.drain(..) {
@@ -114,9 +114,9 @@ impl Attempt {
     }
 
     /// Returns whether the bank's clock or an honest replica finds the request's `expires_at` invalid.
-    fn is_expired(&self, fault_limit: usize, now: Now) -> bool {
+    fn is_expired(&self, weak_quorum_size: usize, now: Now) -> bool {
         self.request.get_header().expires_at <= now.wall
-            || self.count_refusals(RefusalReason::InvalidExpiry) > fault_limit
+            || self.count_refusals(RefusalReason::InvalidExpiry) >= weak_quorum_size
     }
 }
 
@@ -170,14 +170,15 @@ impl<Token> InFlightBatch<Token> {
         &mut self,
         replica: ReplicaIndex,
         has_replied: bool,
-        fault_limit: usize,
+        weak_quorum_size: usize,
         now: Duration,
     ) {
         let (route, attempt) = (self.attempt.get_route(), &mut self.attempt);
         if route.has_replier(replica) && !attempt.may_lack_replies {
             attempt.finished_replicas.insert_replica(replica);
             // A direct request may have only one spare replier, so one reply is evidence.
-            attempt.may_lack_replies = attempt.finished_replicas.count_replicas() > fault_limit
+            attempt.may_lack_replies = attempt.finished_replicas.count_replicas()
+                >= weak_quorum_size
                 || has_replied && route.is_direct();
             if attempt.may_lack_replies && !attempt.is_for_leader {
                 self.retry_at = now + attempt.get_first_interval() / 2;
@@ -198,7 +199,7 @@ impl<Token> InFlightBatch<Token> {
         attempt.refusals.retain(|refusal| refusal.0 != replica);
         let connected = leaders.get_connected().list_replicas();
         let repliers = connected.filter(|&replica| route.has_replier(replica));
-        if route.is_direct() && repliers.count() <= leaders.get_committee().get_fault_limit() {
+        if route.is_direct() && repliers.count() < leaders.get_committee().get_weak_quorum_size() {
             attempt.may_lack_replies = true;
             attempt.timeout = Duration::ZERO;
             self.retry_at = now;
@@ -207,15 +208,20 @@ impl<Token> InFlightBatch<Token> {
 
     /// Returns whether the newest request cannot be expected to get its reply quorum. The newest
     /// answered request of the session was signed at `answered_until`.
-    pub(super) fn is_lost(&self, fault_limit: usize, answered_until: Duration, now: Now) -> bool {
+    pub(super) fn is_lost(
+        &self,
+        weak_quorum_size: usize,
+        answered_until: Duration,
+        now: Now,
+    ) -> bool {
         let attempt = &self.attempt;
         // Replicas order the requests that they accept from one bank first in, first out.
         let is_overtaken = !attempt.is_for_leader
             && attempt.queued_at < answered_until
-            && attempt.refusals.len() <= fault_limit;
+            && attempt.refusals.len() < weak_quorum_size;
         is_overtaken
             || attempt.may_lack_replies && attempt.get_route().is_direct()
-            || attempt.is_expired(fault_limit, now)
+            || attempt.is_expired(weak_quorum_size, now)
     }
 
     /// Returns whether to sign the oldest batch again although it may be queued, when nothing has been
@@ -233,11 +239,11 @@ impl<Token> InFlightBatch<Token> {
     }
 
     /// Returns whether `max_expires_at` has passed, so that no new request could execute.
-    pub(super) fn is_past_max_expiry(&self, fault_limit: usize, now: Now) -> bool {
+    pub(super) fn is_past_max_expiry(&self, weak_quorum_size: usize, now: Now) -> bool {
         self.max_expires_at.is_some_and(|time| {
             time < now.wall
                 || time == self.attempt.request.get_header().expires_at
-                    && self.attempt.is_expired(fault_limit, now)
+                    && self.attempt.is_expired(weak_quorum_size, now)
         })
     }
 

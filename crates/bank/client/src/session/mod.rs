@@ -194,7 +194,7 @@ impl<Token> Session<Token> {
             .filter(|&replica| count_undelivered_bytes(replica) >= min_bytes)
             .collect();
         // Faulty replicas may simply not read.
-        if replicas.count_replicas() <= self.get_fault_limit() {
+        if replicas.count_replicas() < self.get_weak_quorum_size() {
             return ReplicaMask::default();
         }
         self.in_flight
@@ -260,8 +260,8 @@ impl<Token> Session<Token> {
         self.request_count
     }
 
-    fn get_fault_limit(&self) -> usize {
-        self.cluster.committee.get_fault_limit()
+    fn get_weak_quorum_size(&self) -> usize {
+        self.cluster.committee.get_weak_quorum_size()
     }
 
     fn send_copies(&mut self, actions: &mut Vec<Action<Token>>) {
@@ -281,9 +281,9 @@ impl<Token> Session<Token> {
             // It may have lost its view while this session was idle.
             self.router.forget_route();
         }
-        let fault_limit = self.get_fault_limit();
+        let weak_quorum_size = self.get_weak_quorum_size();
         for batch in &mut self.in_flight {
-            batch.record_finished_replica(replica, false, fault_limit, now);
+            batch.record_finished_replica(replica, false, weak_quorum_size, now);
         }
         self.send_copies(actions);
     }
@@ -325,7 +325,7 @@ impl<Token> Session<Token> {
         reason: RefusalReason,
         now: Duration,
     ) {
-        let fault_limit = self.get_fault_limit();
+        let weak_quorum_size = self.get_weak_quorum_size();
         let Some(batch) = self
             .in_flight
             .iter_mut()
@@ -336,7 +336,7 @@ impl<Token> Session<Token> {
         batch.last_refusal = Some(reason);
         let refusal_count = batch.attempt.record_refusal(replica, reason);
         if reason == RefusalReason::Busy {
-            if refusal_count > fault_limit {
+            if refusal_count >= weak_quorum_size {
                 self.window.record_busy_refusal();
             }
         } else if batch.attempt.is_for_leader && self.leaders.get_leader() == Some(replica) {
@@ -359,14 +359,14 @@ impl<Token> Session<Token> {
         else {
             return;
         };
-        let fault_limit = self.get_fault_limit();
+        let weak_quorum_size = self.get_weak_quorum_size();
         let batch = &mut self.in_flight[index];
         let is_newest_attempt = reply.request_digest == batch.attempt.request.get_digest();
         if is_newest_attempt {
-            batch.record_finished_replica(replica, true, fault_limit, now);
+            batch.record_finished_replica(replica, true, weak_quorum_size, now);
         }
         let answer = (reply.view.get_reset_number(), reply.payload);
-        if batch.quorum.add_reply(replica, &answer) <= fault_limit {
+        if batch.quorum.add_reply(replica, &answer) < weak_quorum_size {
             return;
         }
         let batch = self.in_flight.remove(index);
@@ -436,7 +436,7 @@ impl<Token> Session<Token> {
     }
 
     fn retry_batch(&mut self, index: usize, now: Now, actions: &mut Vec<Action<Token>>) {
-        let (fault_limit, silence) = (self.get_fault_limit(), self.get_silence());
+        let (weak_quorum_size, silence) = (self.get_weak_quorum_size(), self.get_silence());
         let retry_timeout = self.retry_timer.get_timeout();
         let batch = &mut self.in_flight[index];
         batch.retry_at = now.monotonic + MAX_RETRY_INTERVAL;
@@ -449,13 +449,13 @@ impl<Token> Session<Token> {
         } else if batch.attempt.is_for_leader {
             self.router.forget_route();
         }
-        let needs_new_request = batch.is_lost(fault_limit, self.answered_until, now)
+        let needs_new_request = batch.is_lost(weak_quorum_size, self.answered_until, now)
             || index == 0 && batch.needs_probe(silence, retry_timeout, now.monotonic);
         let (request, max_expires_at) = (batch.attempt.request.clone(), batch.max_expires_at);
         if !needs_new_request {
-            batch.attempt.record_retry(fault_limit, now.monotonic);
+            batch.attempt.record_retry(weak_quorum_size, now.monotonic);
             batch.attempt.send_copies(&self.leaders, actions);
-        } else if batch.is_past_max_expiry(fault_limit, now) {
+        } else if batch.is_past_max_expiry(weak_quorum_size, now) {
             batch.deadline = now.monotonic;
         } else {
             if batch.attempt.get_route().is_direct() && !batch.quorum.is_empty() {

@@ -81,7 +81,9 @@ impl Router {
         } else if let Some(repliers) = self.repliers.filter(|set| set.contains_replica(replica)) {
             let mut repliers = self.add_spare_replier(repliers, leaders);
             repliers.remove_replica(replica);
-            let has_quorum = repliers.count_replicas() > leaders.get_committee().get_fault_limit();
+            let has_quorum = leaders
+                .get_committee()
+                .is_weak_quorum(repliers.count_replicas());
             self.repliers = has_quorum.then_some(repliers);
         }
     }

@@ -33,8 +33,9 @@ impl CheckpointPoll {
     /// Returns whether more than f peers have shown a checkpoint, so that an honest one has, or 2f have
     /// answered at all. The others may be down, so no further answer can be expected.
     pub fn has_honest_answer(&self, context: &Context) -> bool {
-        let fault_limit = context.committee.get_fault_limit();
-        self.answered_peers.len() > fault_limit || self.count_answers() >= 2 * fault_limit
+        let committee = &context.committee;
+        committee.is_weak_quorum(self.answered_peers.len())
+            || self.count_answers() >= committee.get_quorum_peer_count()
     }
 
     /// Returns whether f peers have answered. With this replica they are more than can have missed a

@@ -176,7 +176,7 @@ fn find_endangered_segment(
         .filter(|replica| replica.index != own_index);
     let has_unlisted_peer = others.clone().any(is_unlisted);
     let archives = Vec::from_iter(others.filter_map(ReplicaReport::get_current_archive));
-    let required_count = committee.get_fault_limit() + 1 + spare_count;
+    let required_count = committee.get_weak_quorum_size() + spare_count;
     let listings = || archives.iter().chain(&own_archive);
     let expired_count = listings().map(|archive| archive.expired_count).max()?;
     // The holders change only at the bounds of a range.

@@ -141,8 +141,8 @@ impl FaultySender<'_> {
                 view_proof,
                 view_start,
             } => {
-                let parent = get_block(parent)
-                    .map_or(self.keys.committee.get_genesis_block(), Block::get_ref);
+                let parent =
+                    get_block(parent).map_or(self.keys.committee.get_start_block(), Block::get_ref);
                 let block = Block::new(BlockHeader {
                     rules: RulesVersion::CURRENT,
                     view: self.view,

@@ -7,7 +7,9 @@ use heronfield_consensus_stage::{
     WalStage, create_voting_record,
 };
 use heronfield_pipeline::StateCommand;
-use heronfield_protocol::{Block, Committee, Genesis, Now, PeerMessage, ReplicaIndex, SigningKey};
+use heronfield_protocol::{
+    Block, Committee, EpochConfig, Genesis, Now, PeerMessage, ReplicaIndex, SigningKey,
+};
 use heronfield_simulated_disk::SimulatedDisk;
 use heronfield_storage::WalConfig;
 
@@ -81,8 +83,7 @@ impl Replica {
         )
         .expect("the disk has no faults");
         let setup = ConsensusSetup {
-            genesis: &keys.genesis,
-            committee: keys.committee.clone(),
+            epoch: EpochConfig::from_genesis(&keys.genesis, &keys.committee),
             index,
             consensus_key: keys.consensus_keys[usize::from(index)].clone(),
             // Limits that a short scenario can reach.

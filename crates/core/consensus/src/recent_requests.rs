@@ -83,7 +83,7 @@ fn get_prefix(digest: &Digest) -> Prefix {
 
 #[cfg(test)]
 mod tests {
-    use heronfield_protocol::{Block, BlockHeader, Height, RulesVersion, View};
+    use heronfield_protocol::{Block, BlockHeader, Epoch, Height, RulesVersion, View};
 
     use super::*;
     use crate::request_pool::tests::build_request;
@@ -95,7 +95,7 @@ mod tests {
         other.0[8] ^= 1;
         let block = Block::new(BlockHeader {
             rules: RulesVersion::CURRENT,
-            epoch: 0,
+            epoch: Epoch(0),
             view: View(1),
             height: Height(1),
             parent_digest: Digest::default(),

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use heronfield_protocol::block::{MAX_BLOCK_BYTES, MAX_BLOCK_OPERATIONS};
-use heronfield_protocol::committee::EPOCH;
-use heronfield_protocol::{Block, BlockContext, BlockRef, Request, RulesVersion, Timestamp};
+use heronfield_protocol::{
+    Block, BlockContext, BlockRef, EpochConfig, Request, RulesVersion, Timestamp,
+};
 
 use crate::config::{IDLE_BLOCK_INTERVAL, TICK_INTERVAL};
 use crate::{FullBlock, MAX_CLOCK_SKEW};
@@ -15,7 +16,7 @@ use crate::{FullBlock, MAX_CLOCK_SKEW};
 pub enum InvalidBlock {
     #[error("the epoch, view, height or parent digest does not follow the parent")]
     Parent,
-    #[error("a new block has the obsolete rules {0:?}")]
+    #[error("a new block has rules={0:?}, which are not those of the epoch")]
     Rules(RulesVersion),
     #[error("timestamp {0} is not after the parent's")]
     TimestampOrder(Timestamp),
@@ -37,10 +38,10 @@ pub fn validate_block(
     full: &FullBlock,
     parent: &BlockRef,
     parent_timestamp: Timestamp,
-    max_request_lifetime: Duration,
+    epoch: &EpochConfig,
 ) -> Result<(), InvalidBlock> {
     let block = &full.block;
-    if block.epoch != EPOCH || !block.is_child_of(parent) {
+    if block.epoch != epoch.committee.get_epoch() || !block.is_child_of(parent) {
         return Err(InvalidBlock::Parent);
     }
     if block.timestamp <= parent_timestamp {
@@ -53,6 +54,7 @@ pub fn validate_block(
             byte_count,
         });
     }
+    let max_request_lifetime = epoch.parameters.get_max_request_lifetime();
     let mut requests = full.requests.iter();
     match requests.find(|request| !is_valid_at(request, block.calendar_time, max_request_lifetime))
     {

@@ -40,6 +40,11 @@ define_identifier! {
 }
 
 define_identifier! {
+    /// A period with one committee. The genesis file defines epoch 0.
+    Epoch(u32)
+}
+
+define_identifier! {
     /// A period with one leader.
     View(u64)
 }

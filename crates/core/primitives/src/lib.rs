@@ -15,7 +15,7 @@ pub mod time;
 pub use compact::{Compact, FormatError};
 pub use digest::Digest;
 pub use encoding::{DecodeError, decode_value, encode_value};
-pub use identifiers::{BankId, ClusterId, Height, ReplicaIndex, SessionId, View};
+pub use identifiers::{BankId, ClusterId, Epoch, Height, ReplicaIndex, SessionId, View};
 pub use keys::{PublicKey, Signature, SigningKey};
 pub use replica_mask::{MAX_REPLICA_COUNT, ReplicaMask};
 pub use time::{Now, Timestamp};

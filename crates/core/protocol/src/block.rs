@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Digest, Height, RulesVersion, Timestamp, View};
+use crate::{Digest, Epoch, Height, RulesVersion, Timestamp, View};
 
 /// The largest number of operations in one block.
 pub const MAX_BLOCK_OPERATIONS: usize = 8192;
@@ -99,8 +99,8 @@ fn compute_link_digest(slot: Slot, parent_digest: Digest, contents_digest: Diges
 pub struct BlockHeader {
     /// The rules under which the block is executed.
     pub rules: RulesVersion,
-    /// The generation of the replica set.
-    pub epoch: u32,
+    /// The epoch of the committee that orders the block.
+    pub epoch: Epoch,
     /// The view in which the block was proposed.
     pub view: View,
     /// The parent's height plus one.
@@ -150,7 +150,7 @@ impl BorshDeserialize for BlockHeader {
             BorshDeserialize::deserialize_reader(reader)?;
         Ok(Self {
             rules,
-            epoch,
+            epoch: Epoch(epoch),
             view,
             height,
             parent_digest,

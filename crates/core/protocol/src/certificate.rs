@@ -86,7 +86,7 @@ impl Certificate<Prepare> {
     /// Returns the certificate of the genesis block, which needs no signatures.
     pub fn for_genesis(committee: &Committee) -> Self {
         Self {
-            statement: Prepare(committee.get_genesis_block()),
+            statement: Prepare(committee.get_start_block()),
             signatures: Vec::new(),
         }
     }

@@ -4,21 +4,19 @@ use std::sync::Arc;
 
 use crate::keys::{Message, SignatureClaim};
 use crate::{
-    BlockRef, ClusterId, Digest, Height, PublicKey, ReplicaIndex, Signature, Statement, View,
+    BlockRef, ClusterId, Digest, Epoch, Height, PublicKey, ReplicaIndex, Signature, Statement, View,
 };
 
-/// The generation of the replica set. The set is fixed at genesis.
-pub const EPOCH: u32 = 0;
-
-/// The consensus keys of n = 3f+1 replicas. Cloning is cheap.
+/// The consensus keys of the n = 3f+1 replicas of one epoch. Cloning is cheap.
 #[derive(Clone, Debug)]
 pub struct Committee {
     cluster_id: ClusterId,
+    epoch: Epoch,
     keys: Arc<[PublicKey]>,
 }
 
 impl Committee {
-    /// Creates a committee from the consensus keys in replica order.
+    /// Creates the committee of epoch 0 from the consensus keys in replica order.
     ///
     /// # Panics
     /// If the number of keys is not 3f+1. [`crate::Genesis::validate_fields`] checks that.
@@ -26,6 +24,7 @@ impl Committee {
         assert_eq!(keys.len() % 3, 1, "replica_count must be 3f+1");
         Self {
             cluster_id,
+            epoch: Epoch(0),
             keys: keys.into(),
         }
     }
@@ -33,6 +32,11 @@ impl Committee {
     /// Returns the digest of the genesis file.
     pub fn get_cluster_id(&self) -> ClusterId {
         self.cluster_id
+    }
+
+    /// Returns the epoch, which every block names and every signature covers.
+    pub fn get_epoch(&self) -> Epoch {
+        self.epoch
     }
 
     /// Returns n.
@@ -95,8 +99,8 @@ impl Committee {
         self.keys.get(usize::from(replica)).copied()
     }
 
-    /// Returns the block at height 0, whose digest is the cluster id.
-    pub fn get_genesis_block(&self) -> BlockRef {
+    /// Returns the parent of the epoch's first block: height 0, with the cluster id as its digest.
+    pub fn get_start_block(&self) -> BlockRef {
         BlockRef {
             view: View(0),
             height: Height(0),
@@ -106,7 +110,7 @@ impl Committee {
 
     /// Returns what a replica signs for `statement`: its kind, the cluster, the epoch and its fields.
     pub fn build_message<S: Statement>(&self, statement: &S) -> Message {
-        let digest = Digest::compute_encoded(S::DOMAIN, &(EPOCH, statement));
+        let digest = Digest::compute_encoded(S::DOMAIN, &(self.epoch, statement));
         Message::new(S::DOMAIN, self.cluster_id, digest)
     }
 

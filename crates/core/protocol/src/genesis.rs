@@ -259,7 +259,7 @@ impl Genesis {
     pub fn build_checkpoint(&self, committee: &Committee) -> Checkpoint {
         Checkpoint {
             number: 0,
-            block: committee.get_genesis_block(),
+            block: committee.get_start_block(),
             timestamp: self.timestamp,
             state_root: self.state_root,
         }

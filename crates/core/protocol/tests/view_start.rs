@@ -178,7 +178,7 @@ fn count_only_chains_that_extend_the_high_certificate() {
     assert_blocks(&start, "a", "a");
     start.reports[4] = build_report(5, View(1), derive_block("a"), "b");
     assert_blocks(&start, "ab", "ab");
-    let genesis_block = build_committee().get_genesis_block();
+    let genesis_block = build_committee().get_start_block();
     start.reports[2] = build_report(3, View(1), genesis_block, &"x".repeat(20));
     start.reports[3] = build_report(4, View(1), genesis_block, &"x".repeat(20));
     assert_blocks(&start, "ab", "ab");

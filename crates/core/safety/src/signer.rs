@@ -341,7 +341,7 @@ impl Signer {
             Anchor::LastVote => last_vote.is_some_and(|last_vote| first.is_child_of(&last_vote)),
             Anchor::ViewStart(_) if last_vote.is_some() => false,
             Anchor::ViewStart(None) => {
-                view == View(0) && first.is_child_of(&self.identity.committee.get_genesis_block())
+                view == View(0) && first.is_child_of(&self.identity.committee.get_start_block())
             }
             Anchor::ViewStart(Some(proof)) => {
                 let blocks = proof.derive_blocks(&self.identity.committee);

@@ -28,7 +28,7 @@ fn sign_statement<S: Statement>(statement: S, index: u16) -> Signed<S> {
 fn build_child(parent: &BlockRef, view: u64, branch: u64) -> Block {
     Block::new(BlockHeader {
         rules: heronfield_protocol::RulesVersion::CURRENT,
-        epoch: 0,
+        epoch: heronfield_protocol::Epoch(0),
         view: View(view),
         height: parent.height.get_next(),
         parent_digest: parent.digest,
@@ -40,7 +40,7 @@ fn build_child(parent: &BlockRef, view: u64, branch: u64) -> Block {
 
 /// Returns `length` blocks of view 0 on top of genesis. Each `branch` gives different blocks.
 fn build_chain(length: usize, branch: u64) -> Vec<Block> {
-    let first = build_child(&build_committee().get_genesis_block(), 0, branch);
+    let first = build_child(&build_committee().get_start_block(), 0, branch);
     let children = std::iter::successors(Some(first), |block| {
         Some(build_child(&block.get_ref(), 0, branch))
     });

@@ -65,7 +65,7 @@ pub struct OrderingStage {
 
 impl OrderingStage {
     /// Resumes from what the WAL held. `nonce` is a random number, new at every start.
-    pub fn new(setup: ConsensusSetup<'_>, log: RecoveredLog, nonce: u64, now: Now) -> Self {
+    pub fn new(setup: ConsensusSetup, log: RecoveredLog, nonce: u64, now: Now) -> Self {
         let (index, config) = (setup.index, setup.config);
         let is_record_lost = log.record.is_lost();
         let consensus = Consensus::new(setup, log.record, log.entry, now);

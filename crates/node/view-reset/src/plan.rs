@@ -9,11 +9,10 @@ use std::collections::BTreeMap;
 
 use heronfield_consensus::validation::get_min_timestamp;
 use heronfield_consensus::{FullBlock, LogEntry, MAX_CLOCK_SKEW};
-use heronfield_protocol::committee::EPOCH;
 use heronfield_protocol::peer_message::LatestCertificates;
 use heronfield_protocol::{
-    Block, BlockContext, BlockHeader, BlockRef, Checkpoint, Committee, Genesis, Height,
-    ReplicaIndex, RulesVersion, Statement, Timestamp, View,
+    Block, BlockContext, BlockHeader, BlockRef, Checkpoint, Committee, EpochConfig, Genesis,
+    Height, ReplicaIndex, Statement, Timestamp, View,
 };
 use heronfield_state::SplitState;
 
@@ -126,8 +125,8 @@ impl Plan {
             .fold(View(0), View::max);
         let reset_view = choose_reset_view(last_view, reset_number)?;
 
-        let tree =
-            ReportedTree::build_tree(genesis, committee.get_cluster_id(), checkpoint, reports);
+        let epoch = EpochConfig::from_genesis(genesis, committee);
+        let tree = ReportedTree::build_tree(&epoch, checkpoint, reports);
         let (locked, is_highest_lock) = choose_locked_block(locks, checkpoint.block, &tree);
         check_report_times(
             reports,
@@ -148,7 +147,7 @@ impl Plan {
             .unwrap_or(voted);
 
         let last_context = tree.get_context(&last_block.digest);
-        let reset = build_reset_block(reset_view, last_block, &last_context);
+        let reset = build_reset_block(&epoch, reset_view, last_block, &last_context);
         let mut blocks = tree.list_chain(&last_block);
         let is_kept = |block: &BlockRef| {
             *block == checkpoint.block || blocks.iter().any(|full| full.block.get_ref() == *block)
@@ -305,11 +304,16 @@ fn select_certificates(
     }
 }
 
-fn build_reset_block(view: View, parent: BlockRef, parent_context: &BlockContext) -> FullBlock {
+fn build_reset_block(
+    epoch: &EpochConfig,
+    view: View,
+    parent: BlockRef,
+    parent_context: &BlockContext,
+) -> FullBlock {
     FullBlock {
         block: Block::new(BlockHeader {
-            rules: RulesVersion::CURRENT,
-            epoch: EPOCH,
+            rules: epoch.rules,
+            epoch: epoch.committee.get_epoch(),
             view,
             height: parent.height.get_next(),
             parent_digest: parent.digest,

@@ -7,7 +7,7 @@ use heronfield_consensus::validation::{
 };
 use heronfield_consensus::{FullBlock, MAX_CLOCK_SKEW};
 use heronfield_protocol::{
-    Block, BlockContext, BlockRef, Checkpoint, ClusterId, Digest, Genesis, Timestamp,
+    Block, BlockContext, BlockRef, Checkpoint, ClusterId, Digest, EpochConfig, Timestamp,
     VerifiedRequest, View,
 };
 
@@ -22,12 +22,7 @@ pub(crate) struct ReportedTree<'a> {
 }
 
 impl<'a> ReportedTree<'a> {
-    pub fn build_tree(
-        genesis: &Genesis,
-        cluster_id: ClusterId,
-        checkpoint: Checkpoint,
-        reports: &'a [Report],
-    ) -> Self {
+    pub fn build_tree(epoch: &EpochConfig, checkpoint: Checkpoint, reports: &'a [Report]) -> Self {
         let mut blocks = reports.iter().flat_map(|report| &report.blocks);
         let checkpoint_context = blocks
             .find(|full| full.block.get_ref() == checkpoint.block)
@@ -35,19 +30,18 @@ impl<'a> ReportedTree<'a> {
                 full.block.get_context()
             });
         let mut tree = Self {
-            cluster_id,
+            cluster_id: epoch.committee.get_cluster_id(),
             checkpoint,
             checkpoint_context,
             blocks: HashMap::new(),
         };
-        let lifetime = genesis.parameters.get_max_request_lifetime();
         // No digest covers a signature, so a faulty replica's copy must not replace a valid one.
         let mut signed_digests = HashSet::new();
         for full in sort_by_height(reports.iter().flat_map(|report| &report.blocks)) {
             if let Some((parent, timestamp)) = tree.get_parent(&full.block)
                 && !signed_digests.contains(&full.block.get_digest())
                 && full.has_matching_requests()
-                && validate_block(full, &parent, timestamp, lifetime).is_ok()
+                && validate_block(full, &parent, timestamp, epoch).is_ok()
             {
                 tree.blocks.insert(full.block.get_digest(), full);
                 signed_digests.extend(

@@ -2,7 +2,7 @@
 
 use heronfield_protocol::peer_message::Proposal;
 use heronfield_protocol::{
-    Block, BlockHeader, Certificate, Checkpoint, Commit, Digest, Evidence, FastVote, Height,
+    Block, BlockHeader, Certificate, Checkpoint, Commit, Digest, Epoch, Evidence, FastVote, Height,
     PeerMessage, Prepare, RulesVersion, Suspect, Timeout, TimeoutMessage, Timestamp, View,
 };
 use rand::RngExt;
@@ -43,7 +43,7 @@ impl ByzantineReplica {
         let signer = &self.signer;
         let block = Block::new(BlockHeader {
             rules: RulesVersion::CURRENT,
-            epoch: 0,
+            epoch: Epoch(0),
             view,
             height,
             parent_digest: Digest(self.random.random()),

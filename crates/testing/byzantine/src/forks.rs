@@ -137,7 +137,7 @@ impl Forks {
             6 => header.calendar_time = Timestamp(u64::MAX),
             7 => header.calendar_time = Timestamp(0),
             8 => (header.rules, header.calendar_time) = (RulesVersion::V1, header.timestamp),
-            _ => header.epoch += 1,
+            _ => header.epoch.0 += 1,
         }
     }
 }

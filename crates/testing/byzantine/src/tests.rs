@@ -1,5 +1,7 @@
 use heronfield_protocol::peer_message::Proposal;
-use heronfield_protocol::{Block, BlockHeader, BlockRef, ClusterId, RulesVersion, Timestamp};
+use heronfield_protocol::{
+    Block, BlockHeader, BlockRef, ClusterId, Epoch, RulesVersion, Timestamp,
+};
 
 use super::*;
 
@@ -21,7 +23,7 @@ fn propose_child(
 ) -> (BlockRef, Proposal) {
     let block = Block::new(BlockHeader {
         rules: RulesVersion::CURRENT,
-        epoch: 0,
+        epoch: Epoch(0),
         view: parent.view,
         height: parent.height.get_next(),
         parent_digest: parent.digest,
@@ -64,7 +66,7 @@ fn vote_for_block(
 fn propose_two_validly_signed_chains() {
     let mut byzantine_replica = create_byzantine_replica(ByzantineBehavior::Equivocate);
     let committee = byzantine_replica.signer.committee.clone();
-    let genesis_block = committee.get_genesis_block();
+    let genesis_block = committee.get_start_block();
     let (honest_block, forked) = propose_child(&mut byzantine_replica, genesis_block, 1);
     let (_, unchanged) = propose_child(&mut byzantine_replica, genesis_block, 3);
     let votes =

@@ -10,7 +10,7 @@ use heronfield_consensus_stage::{
     VerificationResult, WalCommand, WalStage,
 };
 use heronfield_protocol::authenticator::SessionCredential;
-use heronfield_protocol::{BankId, BankMessage, Now, ReplicaIndex, VerifiedRequest};
+use heronfield_protocol::{BankId, BankMessage, EpochConfig, Now, ReplicaIndex, VerifiedRequest};
 use heronfield_replica::policy::{Charge, KeyDirectory, TransferStage, compute_bank_loop_count};
 use heronfield_safety::VotingRecord;
 use heronfield_state::{StageId, StateAction, StateConfig, StateInput, StateStage, build_stages};
@@ -147,8 +147,7 @@ impl Process {
             coverage.count_path("loss_reported_by_wal");
         }
         let setup = ConsensusSetup {
-            genesis: &keys.genesis,
-            committee: keys.committee.clone(),
+            epoch: EpochConfig::from_genesis(&keys.genesis, &keys.committee),
             index,
             consensus_key: keys.consensus_keys[usize::from(index)].clone(),
             config: settings.consensus,

@@ -1,4 +1,4 @@
-use heronfield_protocol::{BlockHeader, Digest, Height, RulesVersion, View};
+use heronfield_protocol::{BlockHeader, Digest, Epoch, Height, RulesVersion, View};
 
 use super::*;
 
@@ -70,7 +70,7 @@ impl TestReplica {
         let now = self.read_clocks();
         let block = Block::new(BlockHeader {
             rules: RulesVersion::CURRENT,
-            epoch: 0,
+            epoch: Epoch(0),
             view: View(1),
             height: Height(1),
             parent_digest: Digest::default(),

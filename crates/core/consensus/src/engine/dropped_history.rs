@@ -92,7 +92,7 @@ impl Consensus {
         tracing::warn!(height = %self.commit_target.height, "discarding the chain from before a view reset");
         (self.commit_certificate, self.fast_certificate) = (None, None);
         self.checkpoints.clear_stable_certificate();
-        self.commit_target = self.committee.get_genesis_block();
+        self.commit_target = self.committee.get_start_block();
         self.tail
             .reset_to_tip(self.commit_target, self.genesis_timestamp);
         self.tree = BlockTree::default();

@@ -31,9 +31,9 @@ use heronfield_protocol::statement::Equivocation;
 use heronfield_protocol::status::Phase;
 use heronfield_protocol::view_start::{ReportMessage, StartBlocks, ViewStart};
 use heronfield_protocol::{
-    BankId, BlockRef, Certificate, Commit, Committee, Digest, Evidence, FastVote, Genesis, Height,
-    InlineRequests, Now, PeerMessage, Prepare, ReplicaIndex, ReplicaStatus, Signed, SigningKey,
-    Suspect, Timeout, Timestamp, View,
+    BankId, BlockRef, Certificate, Commit, Committee, Digest, EpochConfig, Evidence, FastVote,
+    Height, InlineRequests, Now, PeerMessage, Prepare, ReplicaIndex, ReplicaStatus, Signed,
+    SigningKey, Suspect, Timeout, Timestamp, View,
 };
 use heronfield_safety::{Signer, Verified, VotingRecord};
 
@@ -64,12 +64,10 @@ const VIEW_VOTE_CAPACITY: usize = 8;
 
 /// The identity and settings of one replica.
 #[derive(Debug)]
-pub struct ConsensusSetup<'a> {
-    /// The genesis file.
-    pub genesis: &'a Genesis,
-    /// Its replica set.
-    pub committee: Committee,
-    /// This replica's index in it.
+pub struct ConsensusSetup {
+    /// The epoch whose blocks it orders.
+    pub epoch: EpochConfig,
+    /// This replica's index in the committee.
     pub index: ReplicaIndex,
     /// This replica's consensus key.
     pub consensus_key: SigningKey,
@@ -170,6 +168,7 @@ pub struct Consensus {
     outbox: Outbox,
     index: ReplicaIndex,
     committee: Committee,
+    epoch: EpochConfig,
     config: ConsensusConfig,
     max_request_lifetime: Duration,
     genesis_timestamp: Timestamp,
@@ -242,29 +241,29 @@ pub struct Consensus {
 
 impl Consensus {
     /// Resumes from the voting record and the merged entries of the WAL.
-    pub fn new(setup: ConsensusSetup<'_>, record: VotingRecord, log: LogEntry, now: Now) -> Self {
+    pub fn new(setup: ConsensusSetup, record: VotingRecord, log: LogEntry, now: Now) -> Self {
         let ConsensusSetup {
-            genesis,
-            committee,
+            epoch,
             index,
             consensus_key,
             mut config,
         } = setup;
+        let committee = epoch.committee.clone();
         // Half of the bound must hold a checkpoint interval of empty blocks, or ordering could stop
         // before the checkpoint that would let it continue.
-        let block_count = genesis.parameters.checkpoint_block_count + 3 * config.window_block_count;
+        let block_count = epoch.parameters.checkpoint_block_count + 3 * config.window_block_count;
         config.run_ahead_bytes = config
             .run_ahead_bytes
             .max(2 * WAL_BYTES_PER_BLOCK * block_count as usize);
         let block_vote_capacity = 4 * config.window_block_count as usize;
-        let checkpoint_interval = Duration::from_micros(genesis.parameters.checkpoint_interval_us);
+        let checkpoint_interval = Duration::from_micros(epoch.parameters.checkpoint_interval_us);
         let leader = committee.get_leader(record.get_view());
         let mut consensus = Self {
             outbox: Outbox::default(),
             index,
             config,
-            max_request_lifetime: genesis.parameters.get_max_request_lifetime(),
-            genesis_timestamp: genesis.timestamp,
+            max_request_lifetime: epoch.parameters.get_max_request_lifetime(),
+            genesis_timestamp: epoch.start_timestamp,
             participation: Participation::Following,
             signer: Signer::new(index, committee.clone(), consensus_key, record),
             peers: Peers::new(index, &committee),
@@ -277,7 +276,7 @@ impl Consensus {
             connected_banks: HashSet::new(),
             session_keys: SessionKeys::default(),
             tree: BlockTree::default(),
-            tail: CommittedTail::new(committee.get_genesis_block(), genesis.timestamp),
+            tail: CommittedTail::new(committee.get_start_block(), epoch.start_timestamp),
             checkpoints: CheckpointTracker::new(&committee, checkpoint_interval),
             wal_queue: WalQueue::default(),
             fetcher: Fetcher::default(),
@@ -299,7 +298,7 @@ impl Consensus {
             last_sent: BTreeMap::new(),
             commit_certificate: None,
             fast_certificate: None,
-            commit_target: committee.get_genesis_block(),
+            commit_target: committee.get_start_block(),
             stalled_since: None,
             next_block_held_at: Duration::ZERO,
             is_catch_up_paused: false,
@@ -314,6 +313,7 @@ impl Consensus {
             next_pool_scan_at: now.monotonic,
             next_proposal_at: None,
             committee,
+            epoch,
         };
         consensus.restore_from_log(log, now);
         consensus

@@ -1,9 +1,8 @@
 //! The leader's part: when to propose, and what.
 
-use heronfield_protocol::committee::EPOCH;
 use heronfield_protocol::peer_message::Proposal;
 use heronfield_protocol::{
-    Block, BlockHeader, Height, InlineRequests, Now, PeerMessage, ReplicaIndex, RulesVersion,
+    Block, BlockHeader, Height, InlineRequests, Now, PeerMessage, ReplicaIndex,
 };
 use heronfield_safety::Anchor;
 
@@ -42,8 +41,8 @@ impl Consensus {
             .clock
             .choose_timestamp(parent.context.timestamp, elapsed, now);
         let block = Block::new(BlockHeader {
-            rules: RulesVersion::CURRENT,
-            epoch: EPOCH,
+            rules: self.epoch.rules,
+            epoch: self.committee.get_epoch(),
             view,
             height: parent.block.height.get_next(),
             parent_digest: parent.block.digest,

@@ -3,8 +3,7 @@
 
 use heronfield_protocol::peer_message::Proposal;
 use heronfield_protocol::{
-    Block, BlockContext, BlockRef, Evidence, Height, Now, Prepare, ReplicaIndex, RulesVersion,
-    Signed,
+    Block, BlockContext, BlockRef, Evidence, Height, Now, Prepare, ReplicaIndex, Signed,
 };
 use heronfield_safety::{Anchor, Verified};
 
@@ -271,12 +270,7 @@ impl Consensus {
         else {
             return Ok(None);
         };
-        validate_block(
-            full,
-            &parent.block,
-            parent.context.timestamp,
-            self.max_request_lifetime,
-        )?;
+        validate_block(full, &parent.block, parent.context.timestamp, &self.epoch)?;
         if is_reported && !is_certified {
             if !has_steady_times(&full.block, &parent.context) {
                 return Err(InvalidBlock::ClockSkew(full.block.timestamp));
@@ -284,7 +278,7 @@ impl Consensus {
         } else if !is_certified {
             let is_logged = self.tree.get_node(key).is_some_and(|node| node.is_logged);
             let is_rival = !is_logged && key.0 <= self.view.uncertified_logged_height;
-            if full.block.rules != RulesVersion::CURRENT {
+            if full.block.rules != self.epoch.rules {
                 return Err(InvalidBlock::Rules(full.block.rules));
             }
             if !self

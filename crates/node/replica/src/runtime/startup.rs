@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, bounded, unbounded};
 use heronfield_consensus_stage::{ConsensusSetup, OrderingStage, WalCommand, WalStage};
-use heronfield_protocol::{Committee, Genesis, SigningKey};
+use heronfield_protocol::{Committee, EpochConfig, Genesis, SigningKey};
 use heronfield_state::{FeedInput, StageId, StateConfig};
 use heronfield_storage::{FileSystem, TimeoutFileSystem};
 use heronfield_transport::{
@@ -264,8 +264,7 @@ impl Replica {
             run,
         )?);
         let setup = ConsensusSetup {
-            genesis,
-            committee: router.committee.clone(),
+            epoch: EpochConfig::from_genesis(genesis, &router.committee),
             index: router.index,
             consensus_key,
             config: config.consensus,

@@ -137,10 +137,10 @@ impl Chain {
         let parent = self.blocks.last().map(|parent| parent.block.get_ref());
         let block = Block::new(BlockHeader {
             rules: heronfield_protocol::RulesVersion::CURRENT,
-            epoch: 0,
+            epoch: heronfield_protocol::Epoch(0),
             view: self.view,
             height,
-            parent_digest: parent.unwrap_or(self.committee.get_genesis_block()).digest,
+            parent_digest: parent.unwrap_or(self.committee.get_start_block()).digest,
             timestamp,
             calendar_time: timestamp,
             request_digests,

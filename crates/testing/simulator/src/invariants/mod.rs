@@ -179,7 +179,7 @@ impl Invariants {
             violations: Violations::default(),
             machines: machines.iter().map(create_facts).collect(),
             highest_view: View(0),
-            genesis_block: committee.get_genesis_block(),
+            genesis_block: committee.get_start_block(),
             proposed_blocks: BTreeMap::new(),
             prepare_votes: VoteCounts::new(committee.get_quorum_size()),
             commit_votes: VoteCounts::new(committee.get_quorum_size()),

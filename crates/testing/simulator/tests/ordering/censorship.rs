@@ -62,7 +62,7 @@ fn send_spurious_proposal(cluster: &mut Cluster, leader: usize, digest: Digest, 
     let sender = ReplicaIndex(leader as u16);
     let block = Block::new(BlockHeader {
         rules: heronfield_protocol::RulesVersion::CURRENT,
-        epoch: committee::EPOCH,
+        epoch: heronfield_protocol::Epoch(0),
         view: cluster.get_view(),
         height: Height(cluster.get_status(leader).height.0 + 60),
         parent_digest: Digest::default(),

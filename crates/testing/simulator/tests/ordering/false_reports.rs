@@ -90,7 +90,7 @@ fn build_chain(
     let mut header = build_child_header(parent);
     let default_lifetime = std::mem::replace(&mut cluster.request_lifetime, SECOND);
     match kind {
-        ReportedChain::WrongEpoch => header.epoch += 1,
+        ReportedChain::WrongEpoch => header.epoch.0 += 1,
         ReportedChain::RepeatedTimestamp => header.timestamp = parent.timestamp,
         ReportedChain::ExcessiveTimestampStep => {
             header.timestamp = header.timestamp.saturating_add(MAX_TIMESTAMP_STEP)

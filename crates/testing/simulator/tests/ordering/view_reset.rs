@@ -9,7 +9,7 @@ use heronfield_consensus_stage::OrderingInput;
 use heronfield_pipeline::StateEvent;
 use heronfield_protocol::peer_message::{Heartbeat, LatestCertificates};
 use heronfield_protocol::{
-    Block, BlockHeader, ClusterId, Height, PeerMessage, ReplicaIndex, Request, RulesVersion,
+    Block, BlockHeader, ClusterId, Epoch, Height, PeerMessage, ReplicaIndex, Request, RulesVersion,
     SigningKey, View,
 };
 use heronfield_view_reset::{Plan, PlanError, Report, ResetApproval};
@@ -113,7 +113,7 @@ fn drop_forged_request_that_a_report_appends() {
         let parent = expected_plan.last_block;
         let block = Block::new(BlockHeader {
             rules: RulesVersion::CURRENT,
-            epoch: 0,
+            epoch: Epoch(0),
             view: parent.view,
             height: parent.height.get_next(),
             parent_digest: parent.digest,

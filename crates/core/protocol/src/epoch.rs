@@ -1,0 +1,28 @@
+//! What all replicas must agree on before they order the blocks of an epoch.
+
+use crate::{Committee, Genesis, Parameters, RulesVersion, Timestamp};
+
+/// The constants of one epoch. Ordering reads these instead of the genesis file.
+#[derive(Clone, Debug)]
+pub struct EpochConfig {
+    /// The voters. It also names the epoch and its start block.
+    pub committee: Committee,
+    /// The block time of the start block.
+    pub start_timestamp: Timestamp,
+    /// The rules of every block that is proposed, or voted for without a certificate.
+    pub rules: RulesVersion,
+    /// The cluster's limits.
+    pub parameters: Parameters,
+}
+
+impl EpochConfig {
+    /// Returns the configuration of epoch 0. `committee` is that of `genesis`.
+    pub fn from_genesis(genesis: &Genesis, committee: &Committee) -> Self {
+        Self {
+            committee: committee.clone(),
+            start_timestamp: genesis.timestamp,
+            rules: RulesVersion::CURRENT,
+            parameters: genesis.parameters,
+        }
+    }
+}

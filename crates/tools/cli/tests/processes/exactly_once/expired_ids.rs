@@ -153,7 +153,7 @@ fn pay_no_expired_id_again_without_its_diacritics() {
     expire_records(&cluster);
     submit_ids(&cluster, &["Lodz-1"], LATER_DATE).expect_failure("differs only in diacritics");
     submit_ids(&cluster, &["Łódź-1", "rent-1"], FIRST_DATE).expect_success();
-    // With a gap in the index no marker can be excluded, but known ids get their outcomes.
+    // With a gap in the index, known ids get their outcomes.
     delete_records(&mut cluster);
     let summary = submit_ids(&cluster, &["rent-1", "rent-2"], LATER_DATE).parse_json();
     assert_eq!(summary["results"], json!({ "ok": 1, "index_behind": 1 }));
@@ -172,9 +172,9 @@ fn settle_no_expired_id_again_without_its_diacritics() {
     cluster.expect_status_report(&IsoPayment::FIRST.format_payment(), 0, &["ACSC"]);
     cluster.settle_as_earlier_release(&original);
     expire_records(&cluster);
-    cluster.expect_status_report(&converted, 3, &["PDNG", "AM05", "under another id"]);
+    cluster.expect_status_report(&converted, 3, &["PDNG", "too_old"]);
     cluster.expect_status_report(&original, 0, &["ACSC"]);
-    // With a gap in the index no marker can be excluded, but known ids get their outcomes.
+    // With a gap in the index, known ids get their outcomes.
     delete_records(&mut cluster);
     cluster.expect_status_report(&IsoPayment::FIRST.format_payment(), 0, &["ACSC"]);
     cluster.expect_status_report(&converted.replace("Lodz-1", "Lodz-2"), 3, &["PDNG", "NARR"]);

@@ -9,13 +9,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use heronfield_ledger::Span;
+use heronfield_state_files::directory::{Directory, StateFile};
 use heronfield_storage::{
     ChecksummedFile, DataDirectory, FileSystem, IoError, read_checksummed_file,
     replace_checksummed_file,
 };
 use rangemap::RangeSet;
-
-use crate::directory::{Directory, StateFile};
 
 const PRUNED_LIST_NAME: &str = "pruned-segments";
 const PRUNED_LIST_VERSION: u32 = 1;

@@ -10,20 +10,21 @@ use heronfield_protocol::status::ArchiveStatus;
 use heronfield_protocol::{
     Checkpoint, Committee, Genesis, ImageRef, Parameters, ReplicaIndex, StateSummary,
 };
+use heronfield_state_files::bulk_io::IoSize;
+use heronfield_state_files::certified::CertifiedState;
+use heronfield_state_files::directory::Directory;
+use heronfield_state_files::history::{Geometry, HistoryStore, SegmentTarget};
+use heronfield_state_files::image::ImageLayout;
+use heronfield_state_files::index_file::IndexFiles;
+use heronfield_state_files::read_pool::ReadPool;
+use heronfield_state_files::run_both;
+use heronfield_state_files::spare_files::SpareFiles;
 use heronfield_storage::{FileSystem, IoError};
 use parking_lot::RwLock;
 use rangemap::RangeSet;
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
 use crate::StateConfig;
-use crate::bulk_io::IoSize;
-use crate::certified::CertifiedState;
-use crate::directory::Directory;
-use crate::history::{Geometry, HistoryStore, SegmentTarget};
-use crate::image::ImageLayout;
-use crate::query::IndexFiles;
-use crate::read_pool::ReadPool;
-use crate::spare_files::SpareFiles;
 
 /// The settings, and the description of what is verified on disk.
 #[derive(Debug)]
@@ -88,7 +89,7 @@ impl Context {
                 directory.clone(),
                 archive.clone(),
             ),
-            block_read_pool: ReadPool::new("block_read", &config),
+            block_read_pool: ReadPool::new("block_read", config.is_parallel),
             activity_collector: RwLock::default(),
             archive,
             archive_status: RwLock::default(),
@@ -269,18 +270,5 @@ impl Context {
         second: impl FnOnce() -> B + Send,
     ) -> (A, B) {
         run_both(self.config.is_parallel, first, second)
-    }
-}
-
-/// Runs both functions, on the thread pool if `is_parallel`.
-pub fn run_both<A: Send, B: Send>(
-    is_parallel: bool,
-    first: impl FnOnce() -> A + Send,
-    second: impl FnOnce() -> B + Send,
-) -> (A, B) {
-    if is_parallel {
-        rayon::join(first, second)
-    } else {
-        (first(), second())
     }
 }

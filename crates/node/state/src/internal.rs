@@ -6,11 +6,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use heronfield_ledger::{HistoryIndex, Mirror, PageJob, RowChanges, Tables};
 use heronfield_protocol::{BlockRef, Height, StateSummary, Timestamp, View};
+use heronfield_state_files::certified::CertifiedState;
+use heronfield_state_files::directory::StateFile;
+use heronfield_state_files::history::HistoryWriter;
+use heronfield_state_files::image::NewImage;
 
-use crate::certified::CertifiedState;
-use crate::directory::StateFile;
-use crate::history::HistoryWriter;
-use crate::image::NewImage;
 use crate::{StageId, StateAction, StateInput};
 
 /// A message between state stages, opaque to the runtime.

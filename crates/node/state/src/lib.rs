@@ -12,25 +12,17 @@
 //! runtime drives the stages, and `docs/state.md` describes the files and the recovery.
 
 mod archive_inventory;
-mod bulk_io;
-mod certified;
+mod block_reader;
 mod config;
 mod context;
 mod counter;
-mod directory;
-mod error;
-mod history;
-mod image;
 mod internal;
 mod message;
 mod offline;
 mod opening;
-mod pacer;
 mod query;
-mod read_pool;
 mod recovery;
 mod replies;
-mod spare_files;
 mod stage;
 mod stages;
 
@@ -42,12 +34,11 @@ use heronfield_storage::FileSystem;
 pub use archive_inventory::ArchiveInventory;
 pub use config::StateConfig;
 pub use counter::StateCounter;
-pub use error::StateError;
-pub use history::ReadError;
+pub use heronfield_state_files::StateError;
 pub use internal::InternalMessage;
 pub use message::{MAX_TRANSFER_MESSAGE_BYTES, TransferMessage, TransferRequest};
 pub use offline::{
-    AuditReport, MissingFiles, OfflineError, PageHasher, SplitState, StateInventory, StoredState,
+    AuditReport, MissingFiles, OfflineError, SplitState, StateInventory, StoredState,
     format_index_name, format_segment_name, parse_segment_name, withdraw_checkpoint,
 };
 pub use opening::{

@@ -15,7 +15,7 @@ use heronfield_protocol::merkle::{FAN_OUT, MerklePath, compute_height};
 use heronfield_protocol::{Digest, ImageRef};
 
 /// The largest encoding of a [`TransferMessage`].
-pub const MAX_TRANSFER_MESSAGE_BYTES: usize = 4 << 20;
+pub const MAX_TRANSFER_MESSAGE_BYTES: usize = heronfield_state_files::image::MAX_MANIFEST_BYTES;
 /// The most requests that a replica has outstanding at one peer.
 pub const MAX_REQUESTS_IN_FLIGHT: usize = 24;
 /// The most pages in one [`TransferRequest::Records`].

@@ -12,14 +12,14 @@ use heronfield_ledger::{
 };
 use heronfield_protocol::block::MAX_BLOCK_OPERATIONS;
 use heronfield_protocol::{ClusterId, Digest, ImageRef, Parameters, StateSummary, Timestamp};
+use heronfield_state_files::certified::{CheckpointWriter, ClaimedState};
+use heronfield_state_files::directory::{Directory, StateFile};
+use heronfield_state_files::history::{Geometry, HistoryStore, HistoryWriter, ReadError};
+use heronfield_state_files::image::NewImage;
 use heronfield_storage::{FileSystem, IoError};
 
 use self::indexes::OpeningIndexer;
 use self::prefill::{GeneratedBlock, TRANSFER_INTERVAL_US, TransferGenerator};
-use crate::certified::{CheckpointWriter, ClaimedState};
-use crate::directory::{Directory, StateFile};
-use crate::history::{Geometry, HistoryStore, HistoryWriter, ReadError};
-use crate::image::NewImage;
 
 /// The transfers that a prefill writes at once.
 const BATCH_TRANSFER_COUNT: u64 = 16 * MAX_BLOCK_OPERATIONS as u64;

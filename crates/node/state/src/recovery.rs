@@ -23,20 +23,20 @@ mod segment_download;
 mod segment_task;
 mod stall_alarm;
 
-pub use checkpoint_poll::POLL_REQUEST_ID;
-pub use downloads::Downloads;
-pub use loader::Loader;
-pub use maintenance::Maintenance;
-pub use segment_task::complete_seal;
-
 use std::sync::Arc;
 
+pub use checkpoint_poll::POLL_REQUEST_ID;
+pub use downloads::Downloads;
 use heronfield_protocol::StateSummary;
+use heronfield_state_files::certified::{
+    CertifiedState, CheckpointWriter, get_expired_checkpoint_path,
+};
+use heronfield_state_files::directory::StateFile;
 use heronfield_storage::IoError;
+pub use loader::Loader;
+pub use maintenance::Maintenance;
 
-use crate::certified::{CertifiedState, CheckpointWriter, get_expired_checkpoint_path};
 use crate::context::Context;
-use crate::directory::StateFile;
 
 /// What the loader and the maintenance pass back and forth.
 pub struct Resources {

@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use heronfield_protocol::merkle::compute_root;
 use heronfield_protocol::{StateSummary, Statement};
+use heronfield_state_files::certified::{CertifiedState, read_certified_state};
+use heronfield_state_files::directory::{Directory, StateFile};
+use heronfield_state_files::history::Segment;
+use heronfield_state_files::image::{PartialImage, open_image};
 
 use super::inventory::{build_open_target, list_stored_segments};
 use super::{OfflineError, StoredState};
-use crate::certified::{CertifiedState, read_certified_state};
-use crate::directory::{Directory, StateFile};
-use crate::history::Segment;
-use crate::image::{PartialImage, open_image};
 
 impl StoredState {
     /// Writes a verified copy of the state to the directory `path`, which a replica can then load.

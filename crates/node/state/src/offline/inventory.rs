@@ -11,19 +11,18 @@ use heronfield_protocol::record::take_record;
 use heronfield_protocol::{
     Checkpoint, Committee, Digest, Genesis, ImageRef, StableCertificate, StateSummary, Statement,
 };
+use heronfield_state_files::certified::{
+    CheckpointWriter, ClaimedState, get_withdrawn_checkpoint_path, read_certificate_file,
+    read_certified_state, read_segment_roots, read_unverified_roots,
+};
+use heronfield_state_files::directory::{Directory, StateFile};
+use heronfield_state_files::history::{Geometry, Segment, SegmentTarget, complete_seal};
+use heronfield_state_files::image::ImageLayout;
 use heronfield_storage::{FileSystem, IoError};
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
 use super::verification::has_intact_image;
 use super::{OfflineError, StoredState, withdraw_checkpoint};
-use crate::certified::{
-    CheckpointWriter, ClaimedState, get_withdrawn_checkpoint_path, read_certificate_file,
-    read_certified_state, read_segment_roots, read_unverified_roots,
-};
-use crate::directory::{Directory, StateFile};
-use crate::history::{Geometry, Segment, SegmentTarget};
-use crate::image::ImageLayout;
-use crate::recovery::complete_seal;
 
 /// Bounds the hashes of single records in an inventory: nine segments of the default size, 75 MB.
 const MAX_HASHED_RECORD_COUNT: u64 = 9 << 18;

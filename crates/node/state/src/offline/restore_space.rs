@@ -1,10 +1,10 @@
 //! Makes room for a restore on a volume that cannot hold the expired state too.
 
+use heronfield_state_files::directory::{Directory, StateFile};
+use heronfield_state_files::history::Segment;
 use heronfield_storage::IoError;
 
 use super::{OfflineError, StoredState};
-use crate::directory::{Directory, StateFile};
-use crate::history::Segment;
 
 impl StoredState {
     /// Moves the files that this state has left behind out of `destination`, if the copy would take

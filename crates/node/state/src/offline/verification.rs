@@ -1,12 +1,12 @@
 //! Verifies single files against the certificate, and that a replica can load the state.
 
 use heronfield_protocol::ImageRef;
+use heronfield_state_files::directory::{Directory, StateFile};
+use heronfield_state_files::history::{Geometry, Segment};
+use heronfield_state_files::image::open_image;
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
 use super::{OfflineError, StoredState};
-use crate::directory::{Directory, StateFile};
-use crate::history::{Geometry, Segment};
-use crate::image::open_image;
 
 impl StoredState {
     /// Verifies what a replica needs to load this state without a peer: one image and every

@@ -4,12 +4,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use heronfield_ledger::{ActivityCollector, Span};
+use heronfield_state_files::directory::Directory;
+use heronfield_state_files::history::{Geometry, HistoryStore};
+use heronfield_state_files::index_file::IndexFiles;
 use heronfield_storage::IoError;
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
-
-use crate::directory::Directory;
-use crate::history::{Geometry, HistoryStore};
-use crate::query::IndexFiles;
 
 pub struct OpeningIndexer {
     geometry: Geometry,

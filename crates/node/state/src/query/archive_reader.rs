@@ -6,11 +6,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use heronfield_ledger::{IndexSource, Span};
+use heronfield_state_files::directory::StateFile;
+use heronfield_state_files::history::{SegmentIndex, read_verified_records};
 use parking_lot::Mutex;
 
 use crate::context::Context;
-use crate::directory::StateFile;
-use crate::history::{SegmentIndex, read_verified_records};
 
 /// The page tables that stay in memory, about 150 kB each.
 const CACHED_TABLE_COUNT: usize = 64;

@@ -4,9 +4,9 @@ use heronfield_ledger::PageSource;
 use heronfield_protocol::merkle::{FAN_OUT, MerklePath, hash_level, hash_records};
 use heronfield_protocol::record::split_records;
 use heronfield_protocol::{Digest, Receipt};
+use heronfield_state_files::history::ReadError;
 
 use super::HistorySource;
-use crate::history::ReadError;
 
 /// Returns `None` if the record is not stored, or no certificate covers it yet.
 pub fn build_receipt(

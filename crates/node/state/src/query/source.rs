@@ -6,12 +6,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use heronfield_ledger::{Activity, IndexSource, PageSource, Span, Subject};
 use heronfield_protocol::{Digest, Receipt};
+use heronfield_state_files::history::{ReadError, SegmentIndex};
+use heronfield_state_files::read_pool::ReadPool;
 
 use super::ArchiveReader;
 use super::receipt::build_receipt;
 use crate::context::Context;
-use crate::history::{ReadError, SegmentIndex};
-use crate::read_pool::ReadPool;
 
 /// See the module documentation. A missing index of a segment is written when a query needs it.
 #[derive(Debug)]
@@ -25,7 +25,7 @@ impl HistorySource {
     pub fn new(context: Arc<Context>) -> Self {
         Self {
             archive: ArchiveReader::new(Arc::clone(&context)),
-            read_pool: ReadPool::new("query_read", &context.config),
+            read_pool: ReadPool::new("query_read", context.config.is_parallel),
             context,
         }
     }

@@ -15,6 +15,7 @@ use std::time::Duration;
 use heronfield_pipeline::StateEvent;
 use heronfield_protocol::StateSummary;
 use heronfield_protocol::status::ArchiveStatus;
+use heronfield_state_files::directory::{Directory, StateFile};
 use heronfield_storage::IoError;
 use rangemap::RangeSet;
 
@@ -24,7 +25,6 @@ use self::scrubber::{ArchiveScrubber, ScrubResult};
 use super::Downloads;
 use crate::archive_inventory::{ArchiveInventory, build_unit_range};
 use crate::context::Context;
-use crate::directory::{Directory, StateFile};
 use crate::{StateAction, StateCounter};
 
 const ALARM_KIND: &str = "archive_incomplete";

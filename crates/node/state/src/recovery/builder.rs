@@ -22,18 +22,20 @@ use std::time::Duration;
 use heronfield_ledger::Tables;
 use heronfield_protocol::merkle::compute_root;
 use heronfield_protocol::{ImageRef, StateSummary};
+use heronfield_state_files::bulk_io::IoSize;
+use heronfield_state_files::certified::{
+    CertifiedState, read_segment_roots, remove_expired_checkpoint,
+};
+use heronfield_state_files::directory::read_buffered_range;
+use heronfield_state_files::history::{HistoryWriter, Segment, SegmentTarget};
+use heronfield_state_files::image::{ImageLayout, import_tables, open_image};
 use heronfield_storage::{AlignedBuffer, File, IoError};
 
 use super::Resources;
 use super::replay::{Replay, get_first_stored_index};
 use super::roots_download::RootsDownload;
-use crate::bulk_io::IoSize;
-use crate::certified::{CertifiedState, read_segment_roots, remove_expired_checkpoint};
 use crate::context::Context;
 use crate::counter::report_divergence;
-use crate::directory::read_buffered_range;
-use crate::history::{HistoryWriter, Segment, SegmentTarget};
-use crate::image::{ImageLayout, import_tables, open_image};
 use crate::{StateAction, StateCounter, StateError};
 
 /// Small reads lengthen the load of an image of this many chunks by about half a second.

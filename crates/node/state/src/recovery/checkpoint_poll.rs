@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use heronfield_protocol::{Checkpoint, ReplicaIndex, decode_value};
+use heronfield_state_files::certified::{CertifiedState, ClaimedState};
 
-use crate::certified::{CertifiedState, ClaimedState};
 use crate::context::Context;
 use crate::{StateAction, TransferMessage, TransferRequest};
 

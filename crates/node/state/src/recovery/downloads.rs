@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use heronfield_protocol::{Digest, ImageRef, ReplicaIndex};
+use heronfield_state_files::history::{Segment, SegmentIndex, SegmentTarget};
+use heronfield_state_files::pacer::Pacer;
 use heronfield_storage::IoError;
 
 use super::fetcher::{Answer, Fetcher};
@@ -13,8 +15,6 @@ use super::image_download::ImageDownload;
 use super::roots_download::RootsDownload;
 use super::segment_download::SegmentDownload;
 use crate::context::Context;
-use crate::history::{Segment, SegmentIndex, SegmentTarget};
-use crate::pacer::Pacer;
 use crate::{StateAction, StateCounter, TransferRequest};
 
 /// Enough to fill the windows of six peers while as many answers await verification.

@@ -4,11 +4,11 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use heronfield_protocol::StateSummary;
+use heronfield_state_files::directory::{Directory, StateFile};
+use heronfield_state_files::history::Segment;
 use heronfield_storage::IoError;
 
 use crate::context::Context;
-use crate::directory::{Directory, StateFile};
-use crate::history::Segment;
 use crate::{StateAction, StateCounter, StateError};
 
 /// The files that one step removes.

@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use heronfield_protocol::{Digest, ImageRef};
+use heronfield_state_files::directory::{Directory, StateFile};
+use heronfield_state_files::image::{ImageLayout, PartialImage};
 use heronfield_storage::{File, IoError};
 
 use crate::TransferRequest;
 use crate::context::Context;
-use crate::directory::{Directory, StateFile};
-use crate::image::{ImageLayout, PartialImage};
 
 /// The download of one image.
 #[derive(Debug)]

@@ -11,6 +11,9 @@ use std::time::Duration;
 use heronfield_pipeline::StateEvent;
 use heronfield_protocol::status::{Phase, RecoveryProgress};
 use heronfield_protocol::{BlockRef, Checkpoint, Height, ReplicaIndex, Statement};
+use heronfield_state_files::certified::{CertifiedState, read_certified_state};
+use heronfield_state_files::history::HistoryWriter;
+use heronfield_state_files::image::NewImage;
 
 use super::Resources;
 use super::builder::{StateBuilder, Step};
@@ -18,10 +21,7 @@ use super::checkpoint_poll::CheckpointPoll;
 use super::progress::ProgressMeter;
 use super::replay::Replay;
 use super::stall_alarm::StallAlarm;
-use crate::certified::{CertifiedState, read_certified_state};
 use crate::context::Context;
-use crate::history::HistoryWriter;
-use crate::image::NewImage;
 use crate::internal::{LoadedState, Suspension};
 use crate::{StateAction, StateCounter, StateError};
 

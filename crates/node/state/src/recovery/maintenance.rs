@@ -5,6 +5,10 @@ use std::time::Duration;
 
 use heronfield_pipeline::StateEvent;
 use heronfield_protocol::ReplicaIndex;
+use heronfield_state_files::certified::{CertifiedState, CheckpointWriter};
+use heronfield_state_files::directory::StateFile;
+use heronfield_state_files::image::{ImageWriter, NewImage};
+use heronfield_state_files::pacer::Pacer;
 use heronfield_storage::IoError;
 
 use super::Resources;
@@ -14,11 +18,7 @@ use super::disk_monitor::DiskMonitor;
 use super::expiry::{Expiry, check_backlog, list_expired_files};
 use super::repair::Repair;
 use super::scrubber::Scrubber;
-use crate::certified::{CertifiedState, CheckpointWriter};
 use crate::context::Context;
-use crate::directory::StateFile;
-use crate::image::{ImageWriter, NewImage};
-use crate::pacer::Pacer;
 use crate::{StateAction, StateCounter, StateError};
 
 /// See the module documentation.

@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use heronfield_pipeline::StateEvent;
 use heronfield_protocol::StateSummary;
+use heronfield_state_files::directory::StateFile;
+use heronfield_state_files::history::Segment;
 use heronfield_storage::{AlignedBuffer, IoError};
 
 use super::Resources;
 use crate::context::Context;
-use crate::directory::StateFile;
-use crate::history::Segment;
 use crate::{StateAction, StateCounter};
 
 /// Repairs one file at a time, in rotation. The open segment waits until it is sealed and certified.

@@ -4,10 +4,10 @@ use std::ops::Range;
 
 use heronfield_ledger::{ApplyError, HistoryIndex, Tables};
 use heronfield_protocol::{Digest, ImageRef, StateSummary};
+use heronfield_state_files::history::{Geometry, Segment, SegmentIndex, skip_records};
+use heronfield_state_files::image::NewImage;
 
 use crate::context::Context;
-use crate::history::{Geometry, Segment, SegmentIndex, skip_records};
-use crate::image::NewImage;
 
 /// A quarter of a segment, so that several threads index even a single one.
 const PIECE_PAGE_COUNT: usize = 1024;

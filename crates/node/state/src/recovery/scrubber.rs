@@ -5,14 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use heronfield_protocol::{ImageRef, StateSummary};
+use heronfield_state_files::certified::read_segment_roots;
+use heronfield_state_files::directory::StateFile;
+use heronfield_state_files::history::ReadError;
+use heronfield_state_files::image::{ImageLayout, open_image};
+use heronfield_state_files::pacer::Pacer;
 use heronfield_storage::IoError;
 
-use crate::certified::read_segment_roots;
 use crate::context::Context;
-use crate::directory::StateFile;
-use crate::history::ReadError;
-use crate::image::{ImageLayout, open_image};
-use crate::pacer::Pacer;
 
 /// The records that one step verifies.
 const STEP_RECORD_COUNT: u64 = 4096;

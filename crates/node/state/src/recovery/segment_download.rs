@@ -7,11 +7,13 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use heronfield_protocol::Digest;
+use heronfield_state_files::directory::{Directory, StateFile};
+use heronfield_state_files::history::{
+    Geometry, Segment, SegmentIndex, SegmentTarget, compute_segment_root,
+};
 use heronfield_storage::{AlignedBuffer, IoError};
 
 use crate::TransferRequest;
-use crate::directory::{Directory, StateFile};
-use crate::history::{Geometry, Segment, SegmentIndex, SegmentTarget, compute_segment_root};
 use crate::message::{FULL_ANSWER_BYTES, MAX_REQUEST_PAGES};
 
 /// Small segments are still split into this many requests, so that several peers share the work.

@@ -2,13 +2,12 @@
 
 use std::sync::Arc;
 
+use heronfield_state_files::bulk_io::IoSize;
+use heronfield_state_files::history::{Segment, SegmentTarget, complete_seal};
 use heronfield_storage::{AlignedBuffer, IoError};
 
 use super::segment_download::SegmentDownload;
-use crate::bulk_io::IoSize;
 use crate::context::Context;
-use crate::directory::{Directory, StateFile};
-use crate::history::{Segment, SegmentTarget};
 
 /// A unit of work on one segment.
 pub enum SegmentTask {
@@ -57,14 +56,5 @@ impl SegmentTask {
                 .publish_segment(number, Arc::new(segment.index.clone()));
         }
         Ok(Verdict::Verified(number, segment))
-    }
-}
-
-/// A killed process may have left a full segment unsynced, or with the padding of its last write.
-pub fn complete_seal(directory: &Directory, number: u64, segment: &Segment) -> Result<(), IoError> {
-    let name = StateFile::Segment(number);
-    match directory.open_file(name)? {
-        Some(file) if file.get_length()? == segment.bytes.len() as u64 => file.sync_data(),
-        _ => directory.replace_file(name, &segment.bytes).map(drop),
     }
 }

@@ -13,9 +13,9 @@ use std::time::Duration;
 
 use heronfield_ledger::Mirror;
 use heronfield_protocol::{ImageRef, Now, Parameters};
+use heronfield_state_files::image::NewImage;
 
 use crate::context::Context;
-use crate::image::NewImage;
 use crate::internal::{Batch, Message};
 use crate::{StageId, StateAction, StateCounter, StateError, StateInput, StateStage};
 

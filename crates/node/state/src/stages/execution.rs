@@ -8,8 +8,8 @@ use heronfield_ledger::Executor;
 use heronfield_pipeline::{CommittedBlock, StateCommand, StateEvent};
 use heronfield_protocol::{Height, Now, StateSummary, Timestamp};
 
+use crate::block_reader::{BatchMap, BlockReader};
 use crate::context::Context;
-use crate::history::{BatchMap, BlockReader};
 use crate::internal::{Batch, LoadedState, Message, PendingCheckpoint, Suspension};
 use crate::replies::{FeedInput, build_messages, list_request_contents};
 use crate::{BankKeys, StageId, StateAction, StateError, StateInput, StateStage};

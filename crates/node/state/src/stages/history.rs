@@ -11,11 +11,11 @@ use std::time::Duration;
 
 use heronfield_pipeline::{StateCommand, StateEvent};
 use heronfield_protocol::{Checkpoint, Height, Now, StableCertificate, StateSummary};
+use heronfield_state_files::certified::CertifiedState;
+use heronfield_state_files::history::HistoryWriter;
 
-use crate::certified::CertifiedState;
 use crate::context::Context;
 use crate::counter::report_divergence;
-use crate::history::HistoryWriter;
 use crate::internal::{Batch, LoadedState, Message, Suspension};
 use crate::{StageId, StateAction, StateError, StateInput, StateStage};
 

@@ -13,11 +13,11 @@ use std::time::Duration;
 
 use heronfield_ledger::{ActivityCollector, ApplyError, Span};
 use heronfield_protocol::{Now, StateSummary};
+use heronfield_state_files::directory::StateFile;
+use heronfield_state_files::pacer::Pacer;
 
 use crate::context::Context;
-use crate::directory::StateFile;
 use crate::internal::Message;
-use crate::pacer::Pacer;
 use crate::{StateAction, StateError, StateInput, StateStage};
 
 /// The most records that the collector takes in one step, during which queries wait for it.

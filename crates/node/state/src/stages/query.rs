@@ -11,10 +11,10 @@ use std::time::Duration;
 
 use heronfield_ledger::{PageError, PageJob, PageSource};
 use heronfield_protocol::{BankId, Now, View};
+use heronfield_state_files::directory::StateFile;
+use heronfield_state_files::history::ReadError;
 
 use crate::context::Context;
-use crate::directory::StateFile;
-use crate::history::ReadError;
 use crate::internal::Message;
 use crate::query::HistorySource;
 use crate::replies::build_messages;

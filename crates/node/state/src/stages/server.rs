@@ -10,13 +10,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use heronfield_protocol::{Digest, Now, ReplicaIndex, encode_value};
+use heronfield_state_files::directory::StateFile;
+use heronfield_state_files::history::ReadError;
+use heronfield_state_files::pacer::Pacer;
 
 use crate::context::Context;
-use crate::directory::StateFile;
-use crate::history::ReadError;
 use crate::internal::Message;
 use crate::message::{FULL_ANSWER_BYTES, MAX_REQUEST_PAGES, MAX_REQUESTS_IN_FLIGHT, RootGroup};
-use crate::pacer::Pacer;
 use crate::query::ArchiveReader;
 use crate::{
     StageId, StateAction, StateError, StateInput, StateStage, TransferMessage, TransferRequest,

@@ -8,9 +8,10 @@ use heronfield_ledger::HashSeed;
 use heronfield_protocol::record::MAX_RECORD_BYTES;
 use heronfield_protocol::{Parameters, View};
 use heronfield_state::{
-    OfflineError, PageHasher, SplitState, StateInventory, StoredState, parse_segment_name,
+    OfflineError, SplitState, StateInventory, StoredState, parse_segment_name,
     share_state_directory, withdraw_checkpoint,
 };
+use heronfield_state_files::history::PageHasher;
 use heronfield_storage::OpenMode;
 
 use crate::cluster::Cluster;

@@ -4,10 +4,9 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use heronfield_state_files::directory::{Directory, StateFile};
 use heronfield_storage::{IoError, OpenMode};
 use rangemap::RangeSet;
-
-use crate::directory::{Directory, StateFile};
 
 /// The most files that one step opens, which bounds the delay of the stage's other jobs.
 const BATCH_FILE_COUNT: usize = 64;

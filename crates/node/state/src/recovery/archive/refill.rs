@@ -13,12 +13,12 @@ use heronfield_ledger::build_activity_index;
 use heronfield_protocol::record::MAX_RECORD_BYTES;
 use heronfield_protocol::status::ArchiveStatus;
 use heronfield_protocol::{ReplicaIndex, decode_value};
+use heronfield_state_files::directory::{Directory, StateFile};
+use heronfield_state_files::history::{Segment, SegmentTarget};
 use heronfield_storage::{AlignedBuffer, IoError};
 use rangemap::RangeSet;
 
 use crate::context::Context;
-use crate::directory::{Directory, StateFile};
-use crate::history::{Segment, SegmentTarget};
 use crate::recovery::Downloads;
 use crate::{StateAction, TransferMessage, TransferRequest};
 

@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use heronfield_protocol::Digest;
+use heronfield_state_files::bulk_io::IoSize;
+use heronfield_state_files::directory::{Directory, StateFile};
+use heronfield_state_files::history::PageHasher;
+use heronfield_state_files::pacer::Pacer;
 use heronfield_storage::{IoError, OpenMode};
 use rangemap::RangeSet;
 
-use crate::PageHasher;
-use crate::bulk_io::IoSize;
 use crate::context::Context;
-use crate::directory::{Directory, StateFile};
-use crate::pacer::Pacer;
 
 /// What one step reads at most, and is charged.
 const STEP_BYTES: usize = IoSize::Small as usize;

@@ -6,12 +6,12 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use heronfield_protocol::Parameters;
+use heronfield_state_files::bulk_io::IoSize;
+use heronfield_state_files::history::{Segment, SegmentTarget};
 use heronfield_storage::AlignedBuffer;
 
 use super::{StateBuilder, Step, get_mean_record_size};
-use crate::bulk_io::IoSize;
 use crate::context::Context;
-use crate::history::{Segment, SegmentTarget};
 use crate::recovery::Resources;
 use crate::recovery::replay::ReplayError;
 use crate::recovery::segment_task::{SegmentTask, Verdict};

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
+use heronfield_state_files::certified::{get_withdrawn_checkpoint_path, read_certificate_file};
+use heronfield_state_files::directory::StateFile;
 use heronfield_storage::IoError;
 
 use super::segments::get_window_size;
 use super::{StateBuilder, get_mean_record_size};
-use crate::certified::{get_withdrawn_checkpoint_path, read_certificate_file};
-use crate::directory::StateFile;
 use crate::recovery::Resources;
 use crate::recovery::expiry::{
     FileReuse, check_backlog, list_expired_files, probe_segment_expiry, remove_expired_files,

@@ -17,6 +17,7 @@ pub struct RecordBatch {
 }
 
 impl RecordBatch {
+    /// Wraps consecutive encoded records.
     pub fn new(first_index: u64, bytes: Bytes) -> Arc<Self> {
         Arc::new(Self {
             first_index,

@@ -10,9 +10,11 @@ use crate::directory::{Directory, StateFile};
 /// The certified content of a segment.
 #[derive(Clone, Copy, Debug)]
 pub struct SegmentTarget {
+    /// The number of the segment.
     pub number: u64,
     /// Less than a full segment's only for the open one.
     pub record_count: u64,
+    /// The Merkle root of those records.
     pub root: Digest,
 }
 
@@ -31,7 +33,9 @@ impl SegmentTarget {
 /// Records with their index.
 #[derive(Debug)]
 pub struct Segment {
+    /// The encoded records.
     pub bytes: AlignedBuffer,
+    /// The page table of `bytes`.
     pub index: SegmentIndex,
 }
 
@@ -58,5 +62,14 @@ impl Segment {
     pub fn matches_target(&self, target: SegmentTarget) -> bool {
         self.index.get_record_count() == target.record_count
             && self.index.compute_root() == target.root
+    }
+}
+
+/// A killed process may have left a full segment unsynced, or with the padding of its last write.
+pub fn complete_seal(directory: &Directory, number: u64, segment: &Segment) -> Result<(), IoError> {
+    let name = StateFile::Segment(number);
+    match directory.open_file(name)? {
+        Some(file) if file.get_length()? == segment.bytes.len() as u64 => file.sync_data(),
+        _ => directory.replace_file(name, &segment.bytes).map(drop),
     }
 }

@@ -14,11 +14,13 @@ use heronfield_ledger::{
 use heronfield_protocol::{Digest, ImageRef, decode_value, encode_value};
 use heronfield_storage::{AlignedBuffer, File, IoError};
 
-use crate::MAX_TRANSFER_MESSAGE_BYTES;
-use crate::context::run_both;
 use crate::directory::{Directory, StateFile};
 use crate::history::Geometry;
+use crate::run_both;
 use crate::spare_files::SpareFiles;
+
+/// The largest manifest of an image. It must fit into one transfer message.
+pub const MAX_MANIFEST_BYTES: usize = 4 << 20;
 
 /// Chunks written between two syncs, which bound what a power loss takes from a fetch.
 const SYNC_CHUNK_COUNT: usize = 64;
@@ -68,7 +70,7 @@ impl ImageLayout {
     pub fn read_file(file: &dyn File, geometry: Geometry) -> Option<Self> {
         let mut prefix = [0; size_of::<u32>()];
         file.read_at(0, &mut prefix).ok()?;
-        let length = MAX_TRANSFER_MESSAGE_BYTES.min(u32::from_le_bytes(prefix) as usize);
+        let length = MAX_MANIFEST_BYTES.min(u32::from_le_bytes(prefix) as usize);
         let mut bytes = vec![0; length];
         file.read_at(prefix.len() as u64, &mut bytes).ok()?;
         Self::decode_manifest(&bytes, geometry)

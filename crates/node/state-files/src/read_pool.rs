@@ -5,8 +5,6 @@ use std::sync::OnceLock;
 use rayon::iter::{IntoParallelRefIterator, ParallelIterator};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
-use crate::StateConfig;
-
 /// The disk reads of one query or block that overlap.
 const READ_THREAD_COUNT: usize = 8;
 
@@ -20,10 +18,11 @@ pub struct ReadPool {
 }
 
 impl ReadPool {
-    pub fn new(thread_name: &'static str, config: &StateConfig) -> Self {
+    /// Without `is_parallel` the pool never starts a thread.
+    pub fn new(thread_name: &'static str, is_parallel: bool) -> Self {
         Self {
             thread_name,
-            is_parallel: config.is_parallel,
+            is_parallel,
             pool: OnceLock::new(),
         }
     }

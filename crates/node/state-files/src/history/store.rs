@@ -41,7 +41,7 @@ pub struct HistoryStore {
     segments: RwLock<BTreeMap<u64, Arc<SegmentIndex>>>,
     recent: Mutex<RecentRecords>,
     /// The files that new segments overwrite.
-    pub(crate) spare_files: SpareFiles,
+    pub spare_files: SpareFiles,
 }
 
 impl HistoryStore {

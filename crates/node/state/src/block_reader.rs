@@ -10,9 +10,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use heronfield_ledger::HistoryReader;
+use heronfield_state_files::history::{ReadError, RecordBatch};
 
-use super::ReadError;
-use super::recent::RecordBatch;
 use crate::context::Context;
 
 /// The most records in one read from disk, about 45 kB.

@@ -18,7 +18,6 @@ mod context;
 mod counter;
 mod internal;
 mod message;
-mod offline;
 mod opening;
 mod query;
 mod recovery;
@@ -37,10 +36,6 @@ pub use counter::StateCounter;
 pub use heronfield_state_files::StateError;
 pub use internal::InternalMessage;
 pub use message::{MAX_TRANSFER_MESSAGE_BYTES, TransferMessage, TransferRequest};
-pub use offline::{
-    AuditReport, MissingFiles, OfflineError, SplitState, StateInventory, StoredState,
-    format_index_name, format_segment_name, parse_segment_name, withdraw_checkpoint,
-};
 pub use opening::{
     OpeningState, OpeningWriteError, OpeningWriter, compute_opening_root, share_state_directory,
 };

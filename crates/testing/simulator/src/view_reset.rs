@@ -1,15 +1,15 @@
 //! The operators' steps of a view reset, on the disks of stopped replicas.
 
+use heronfield_admin::StoredState;
+use heronfield_admin::view_reset::{Report, StoppedReplica};
 use heronfield_consensus::LogEntry;
 use heronfield_consensus_stage::{RecoveredLog, WalStage};
 use heronfield_protocol::peer_message::LatestCertificates;
 use heronfield_protocol::{Committee, Height};
 use heronfield_safety::DurableLog;
-use heronfield_state::StoredState;
 use heronfield_storage::{
     DataDirectory, IoError, create_directory_durably, read_file, replace_file,
 };
-use heronfield_view_reset::{Report, StoppedReplica};
 
 use super::machine::{DATA_PATH, STATE_PATH};
 use super::{NodeId, Simulation};

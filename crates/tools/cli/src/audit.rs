@@ -6,6 +6,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use clap::Args;
+use heronfield_admin::{OfflineError, StoredState};
 use heronfield_console::parsers::parse_id;
 use heronfield_console::progress::start_item_progress;
 use heronfield_console::{Output, TextFormat, format_table};
@@ -16,7 +17,6 @@ use heronfield_protocol::record::decode_records;
 use heronfield_protocol::{Command, Currency, Digest, Event, Genesis, OperationId};
 use heronfield_setup::accounts_file::read_accounts;
 use heronfield_setup::build_opening_tables;
-use heronfield_state::{OfflineError, StoredState};
 use serde::Serialize;
 use serde_json::Value;
 

@@ -7,13 +7,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
+use heronfield_admin::{OfflineError, StoredState};
 use heronfield_console::Output;
 use heronfield_console::progress::start_item_progress;
 use heronfield_files::restrict_directory;
 use heronfield_interchange::time::format_time;
 use heronfield_protocol::Checkpoint;
 use heronfield_replica::{ArchivePolicy, ReplicaConfig, open_data_directory};
-use heronfield_state::{OfflineError, StoredState};
 use heronfield_storage::{FileSystem, OsFileSystem, create_directory_durably};
 use serde_json::json;
 

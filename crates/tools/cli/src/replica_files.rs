@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use heronfield_admin::{OfflineError, StoredState};
 use heronfield_protocol::{Committee, Genesis};
 use heronfield_replica::ReplicaConfig;
-use heronfield_state::{OfflineError, StoredState};
 use heronfield_storage::{FileSystem, OsFileSystem, TimeoutFileSystem};
 
 /// How often a read is attempted while a running replica replaces the files.

@@ -9,6 +9,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
+use heronfield_admin::view_reset::{Plan, Report, ResetApproval, StoppedReplica};
+use heronfield_admin::{StateInventory, withdraw_checkpoint};
 use heronfield_consensus_stage::WalStage;
 use heronfield_console::Output;
 use heronfield_console::json_file::{create_json_file, read_json_file};
@@ -17,9 +19,7 @@ use heronfield_files::{Access, create_file};
 use heronfield_interchange::time::format_time;
 use heronfield_protocol::{Checkpoint, Genesis, ReplicaIndex, SigningKey, Timestamp};
 use heronfield_replica::{ReplicaConfig, open_data_directory};
-use heronfield_state::{StateInventory, withdraw_checkpoint};
 use heronfield_storage::{DataDirectory, FileSystem, OsFileSystem};
-use heronfield_view_reset::{Plan, Report, ResetApproval, StoppedReplica};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 

@@ -8,8 +8,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use heronfield_admin::format_segment_name;
 use heronfield_protocol::{Parameters, decode_value, encode_value};
-use heronfield_state::format_segment_name;
 use heronfield_state_files::history::PageHasher;
 use heronfield_storage::{DataDirectory, FileSystem, IoError, OpenMode};
 use heronfield_transport::{CloseReason, ConnectionId, Connections, Handler, Peer};

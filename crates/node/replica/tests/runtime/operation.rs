@@ -1,9 +1,9 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
+use heronfield_admin::format_segment_name;
 use heronfield_protocol::ReplicaIndex;
 use heronfield_replica::{Environment, PeerArchive, Replica, ReplicaConfig};
-use heronfield_state::format_segment_name;
 
 use crate::support::{SingleReplica, TIMEOUT, build_bank_key, build_tls_key};
 

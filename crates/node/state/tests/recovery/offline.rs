@@ -4,13 +4,13 @@ use std::convert::Infallible;
 use std::path::Path;
 use std::time::Duration;
 
+use heronfield_admin::{
+    OfflineError, SplitState, StateInventory, StoredState, parse_segment_name, withdraw_checkpoint,
+};
 use heronfield_ledger::HashSeed;
 use heronfield_protocol::record::MAX_RECORD_BYTES;
 use heronfield_protocol::{Parameters, View};
-use heronfield_state::{
-    OfflineError, SplitState, StateInventory, StoredState, parse_segment_name,
-    share_state_directory, withdraw_checkpoint,
-};
+use heronfield_state::share_state_directory;
 use heronfield_state_files::history::PageHasher;
 use heronfield_storage::OpenMode;
 
@@ -234,7 +234,7 @@ fn assert_split_state_is_found(was_withdrawn: bool, has_checkpoint_file: bool) {
         genesis.parameters.segment_record_count,
     );
     assert_ne!(record_count % segment_size, 0);
-    let open_name = heronfield_state::format_segment_name(record_count / segment_size);
+    let open_name = heronfield_admin::format_segment_name(record_count / segment_size);
     file_systems[1]
         .remove_file(&state_path.join(open_name))
         .unwrap();

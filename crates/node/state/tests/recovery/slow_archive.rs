@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use heronfield_admin::format_segment_name;
 use heronfield_protocol::Parameters;
-use heronfield_state::{StateCounter, format_segment_name};
+use heronfield_state::StateCounter;
 
 use crate::cluster::Cluster;
 use crate::workload::{ARCHIVE_PATH, STATE_PATH, build_parameters};

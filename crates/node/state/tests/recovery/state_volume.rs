@@ -2,10 +2,9 @@
 
 use std::path::Path;
 
+use heronfield_admin::{OfflineError, StoredState, format_segment_name, withdraw_checkpoint};
 use heronfield_protocol::Parameters;
-use heronfield_state::{
-    OfflineError, StateCounter, StoredState, format_segment_name, withdraw_checkpoint,
-};
+use heronfield_state::StateCounter;
 
 use crate::cluster::Cluster;
 use crate::offline::open_state;

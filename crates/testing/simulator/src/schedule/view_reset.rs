@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
+use heronfield_admin::view_reset::Plan;
 use heronfield_checker::ViolationKind;
 use heronfield_protocol::status::Phase;
-use heronfield_view_reset::Plan;
 use heronfield_workload::Random;
 use rand::seq::SliceRandom;
 

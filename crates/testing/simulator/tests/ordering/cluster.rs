@@ -6,11 +6,11 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use heronfield_admin::view_reset::{Plan, PlanError, Report};
 use heronfield_consensus_stage::{ConsensusConfig, OrderingAction, OrderingInput};
 use heronfield_pipeline::{StateCommand, StateEvent};
 use heronfield_protocol::*;
 use heronfield_simulator::{Crash, DialTiming, Settings, Simulation};
-use heronfield_view_reset::{Plan, PlanError, Report};
 
 pub const REPLICA_COUNT: usize = 7;
 const ONE_WAY_DELAY: Duration = Duration::from_millis(10);

@@ -4,10 +4,10 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use heronfield_admin::view_reset::Plan;
 use heronfield_consensus_stage::OrderingInput;
 use heronfield_protocol::peer_message::{Heartbeat, LatestCertificates};
 use heronfield_protocol::{PeerMessage, ReplicaIndex};
-use heronfield_view_reset::Plan;
 
 use crate::cluster::Cluster;
 use crate::view_reset::{approve_plan, complete_reset, lose_disks};

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use heronfield_admin::view_reset::{Plan, PlanError, Report, ResetApproval};
 use heronfield_consensus::FullBlock;
 use heronfield_consensus_stage::OrderingInput;
 use heronfield_pipeline::StateEvent;
@@ -12,7 +13,6 @@ use heronfield_protocol::{
     Block, BlockHeader, ClusterId, Epoch, Height, PeerMessage, ReplicaIndex, Request, RulesVersion,
     SigningKey, View,
 };
-use heronfield_view_reset::{Plan, PlanError, Report, ResetApproval};
 
 use crate::cluster::Cluster;
 use crate::{ALL, SECOND, assert_max_latency};

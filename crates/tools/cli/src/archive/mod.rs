@@ -22,11 +22,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::{Args, Subcommand};
+use heronfield_admin::{StoredState, format_segment_name};
 use heronfield_console::Output;
 use heronfield_console::parsers::parse_seconds;
 use heronfield_console::progress::start_item_progress;
 use heronfield_replica::ReplicaConfig;
-use heronfield_state::{StateConfig, StoredState, format_segment_name};
+use heronfield_state::StateConfig;
 use heronfield_storage::{FileSystem, OsFileSystem, is_media_error};
 use serde::Serialize;
 

@@ -4,9 +4,9 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use heronfield_admin::StoredState;
 use heronfield_protocol::{Committee, Genesis, ReplicaIndex};
 use heronfield_replica::{ArchiveQueryError, PeerArchive, ReplicaConfig};
-use heronfield_state::StoredState;
 
 /// A peer that takes longer for a segment is asked last for the next one.
 const SLOW_SEGMENT_TIME: Duration = Duration::from_secs(5);

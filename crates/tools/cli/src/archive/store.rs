@@ -9,9 +9,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use clap::Args;
+use heronfield_admin::{format_segment_name, parse_segment_name};
 use heronfield_files::{restrict_directory, restrict_files};
 use heronfield_protocol::Digest;
-use heronfield_state::{format_segment_name, parse_segment_name};
 use heronfield_storage::{FileSystem, OpenMode, OsFileSystem, create_directory_durably};
 
 use super::overlap::{ensure_outside, get_file_id};

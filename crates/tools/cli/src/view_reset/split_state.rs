@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use heronfield_admin::{SplitState, StoredState};
 use heronfield_protocol::{decode_value, encode_value};
-use heronfield_state::{SplitState, StoredState};
 use heronfield_storage::{FileSystem, OsFileSystem};
 use serde::{Deserialize, Serialize};
 

@@ -9,10 +9,10 @@ mod statement_start;
 
 use std::fs;
 
+use heronfield_admin::parse_segment_name;
 use heronfield_interchange::time::parse_time;
 use heronfield_protocol::{Command, Operation};
 use heronfield_replica::ReplicaConfig;
-use heronfield_state::parse_segment_name;
 use serde_json::json;
 
 use crate::support::{BackgroundCommand, Load, TestCluster, flip_bit, list_entries, wait_until};

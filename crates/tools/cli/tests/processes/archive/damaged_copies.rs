@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::{MetadataExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 
-use heronfield_state::{format_segment_name, parse_segment_name};
+use heronfield_admin::{format_segment_name, parse_segment_name};
 use serde_json::json;
 
 use super::{CONFIG, FIRST_SEGMENT_NAME, count_archived_segments, start_expiring_cluster};

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use heronfield_state::parse_segment_name;
+use heronfield_admin::parse_segment_name;
 
 use super::{CONFIG, count_archived_segments, start_expiring_cluster};
 use crate::support::{TestCluster, list_entries};

@@ -17,6 +17,7 @@ pub use audit::AuditReport;
 use heronfield_protocol::{
     Checkpoint, Committee, Digest, Genesis, StableCertificate, StateSummary,
 };
+use heronfield_state_files::StateError;
 use heronfield_state_files::certified::{
     CertifiedState, get_expired_checkpoint_path, get_withdrawn_checkpoint_path,
     read_certificate_file, read_segment_roots, remove_expired_checkpoint,
@@ -25,8 +26,6 @@ use heronfield_state_files::directory::{Directory, StateFile};
 use heronfield_state_files::history::{Geometry, Segment, SegmentIndex, SegmentTarget};
 use heronfield_storage::{FileSystem, IoError, OpenMode};
 pub use inventory::{MissingFiles, SplitState, StateInventory};
-
-use crate::StateError;
 
 /// Why a stored state cannot be copied or audited.
 #[derive(Debug, thiserror::Error)]

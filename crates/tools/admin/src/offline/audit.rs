@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use heronfield_ledger::{HashSeed, Tables};
+use heronfield_state_files::StateError;
 use heronfield_state_files::certified::read_certified_state;
 use heronfield_state_files::directory::{Directory, StateFile};
 use heronfield_state_files::history::{Segment, skip_records};
@@ -11,7 +12,6 @@ use heronfield_state_files::image::{import_tables, open_image};
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
 use super::{OfflineError, StoredState};
-use crate::StateError;
 
 /// The segments that are read and verified at once.
 const BATCH_SEGMENT_COUNT: u64 = 8;

@@ -21,11 +21,11 @@ use heronfield_protocol::{
 };
 pub use heronfield_safety::ResetApproval;
 use heronfield_safety::{ResetRefusal, ResetSigner, Verified};
-use heronfield_state::StateInventory;
 use heronfield_storage::WalError;
 
 pub use self::plan::{Plan, PlanError};
 pub use self::report::{Report, ReportError};
+use crate::StateInventory;
 
 /// Why a step of the procedure failed.
 #[derive(Debug, thiserror::Error)]

@@ -14,11 +14,11 @@ use heronfield_protocol::{
     Block, BlockContext, BlockHeader, BlockRef, Checkpoint, Committee, EpochConfig, Genesis,
     Height, ReplicaIndex, Statement, Timestamp, View,
 };
-use heronfield_state::SplitState;
 
-use crate::Report;
-use crate::fast_votes::FastVotes;
-use crate::reported_tree::ReportedTree;
+use super::Report;
+use super::fast_votes::FastVotes;
+use super::reported_tree::ReportedTree;
+use crate::SplitState;
 
 /// Why the reports give no plan.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]

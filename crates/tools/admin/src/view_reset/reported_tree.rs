@@ -11,7 +11,7 @@ use heronfield_protocol::{
     VerifiedRequest, View,
 };
 
-use crate::Report;
+use super::Report;
 
 /// The complete, well-formed blocks that descend from the checkpoint without a gap.
 pub(crate) struct ReportedTree<'a> {

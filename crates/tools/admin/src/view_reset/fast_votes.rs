@@ -2,7 +2,7 @@
 
 use heronfield_protocol::{BlockRef, Committee};
 
-use crate::Report;
+use super::Report;
 
 /// The blocks above the certified one that each intact record has a fast vote for.
 pub(crate) struct FastVotes {

@@ -12,7 +12,8 @@ use heronfield_protocol::{
     Signature, SigningKey, StableCertificate, TimeoutCertificate, Timestamp, decode_value,
     encode_value,
 };
-use heronfield_state::StateInventory;
+
+use crate::StateInventory;
 
 const DOMAIN: &str = "heronfield/reset-report";
 

@@ -1,0 +1,9 @@
+//! What operators do to a replica's files from outside its process: backup, restore, audit and view reset.
+
+mod offline;
+pub mod view_reset;
+
+pub use offline::{
+    AuditReport, MissingFiles, OfflineError, SplitState, StateInventory, StoredState,
+    format_index_name, format_segment_name, parse_segment_name, withdraw_checkpoint,
+};

@@ -7,9 +7,9 @@ use heronfield_protocol::ResultCode::{
 };
 use heronfield_protocol::{AccountId, AccountState, Amount, BankId, Currency, Transfer};
 
-use crate::books::{Books, Verdict, require_condition};
+use crate::ledger_state::{LedgerState, Verdict, require_condition};
 
-impl Books {
+impl LedgerState {
     pub fn get_account(&self, id: AccountId) -> Verdict<(BankId, AccountState)> {
         self.accounts
             .get(&id)

@@ -12,9 +12,9 @@ use heronfield_protocol::{
     DirectoryEntry, GovernanceAction, Proposal, Write,
 };
 
-use crate::books::{Bank, Books, Verdict, require_condition};
+use crate::ledger_state::{Bank, LedgerState, Verdict, require_condition};
 
-impl Books {
+impl LedgerState {
     pub fn enact_proposal(
         &mut self,
         cluster_id: ClusterId,

@@ -11,9 +11,9 @@ use heronfield_protocol::{
     Amount, BankId, Group, Hold, HoldState, OperationId, Reference, Timestamp, Transfer,
 };
 
-use crate::books::{Books, Verdict, require_condition};
+use crate::ledger_state::{LedgerState, Verdict, require_condition};
 
-impl Books {
+impl LedgerState {
     pub fn get_hold(&self, bank_id: BankId, hold_id: OperationId) -> Verdict<HoldState> {
         self.holds
             .get(&(bank_id, hold_id))

@@ -4,7 +4,7 @@ use heronfield_protocol::ResultCode::{KeyInUse, LastKey, QuotaExceeded, UnknownK
 use heronfield_protocol::operation::MAX_BANK_KEYS;
 use heronfield_protocol::{BankId, PublicKey, RulesVersion, Timestamp};
 
-use crate::books::{Bank, Books, Verdict, require_condition};
+use crate::ledger_state::{Bank, LedgerState, Verdict, require_condition};
 
 #[derive(Clone, Copy)]
 pub struct Key {
@@ -29,7 +29,7 @@ impl Key {
     }
 }
 
-impl Books {
+impl LedgerState {
     pub fn list_usable_keys(&self) -> impl Iterator<Item = (BankId, PublicKey)> {
         self.banks.iter().flat_map(move |(&bank_id, bank)| {
             let keys = bank.keys.iter().filter(move |key| key.is_usable(self.now));

@@ -6,10 +6,10 @@
 //! and the caller reports which records have left the retention.
 
 mod accounts;
-mod books;
 mod governance;
 mod holds;
 mod keys;
+mod ledger_state;
 mod reads;
 mod terms;
 mod writes;
@@ -22,7 +22,7 @@ use heronfield_protocol::{
     Outcome, Parameters, PublicKey, RequestHeader, ResultCode, RulesVersion, Timestamp,
 };
 
-use self::books::{Books, Verdict, require_condition};
+use self::ledger_state::{LedgerState, Verdict, require_condition};
 use self::reads::Movements;
 use self::writes::FirstWrite;
 
@@ -40,7 +40,7 @@ pub struct Mismatch {
 #[derive(Clone)]
 pub struct Model {
     cluster_id: ClusterId,
-    books: Books,
+    state: LedgerState,
     movements: Movements,
     /// The keys that were valid when the block began.
     block_keys: BTreeSet<(BankId, PublicKey)>,
@@ -68,7 +68,7 @@ impl Model {
     ) -> Self {
         Self {
             cluster_id,
-            books: Books::new(parameters, operator_keys, banks, accounts),
+            state: LedgerState::new(parameters, operator_keys, banks, accounts),
             movements: Movements::default(),
             block_keys: BTreeSet::new(),
             sequence: 0,
@@ -92,17 +92,17 @@ impl Model {
 
     /// Returns every account with its bank, by ascending id.
     pub fn iterate_accounts(&self) -> impl Iterator<Item = (BankId, AccountState)> {
-        self.books.accounts.values().copied()
+        self.state.accounts.values().copied()
     }
 
     /// Starts a block, which ends the holds and keys whose time has passed.
     pub fn start_block(&mut self, context: impl Into<BlockContext>) {
         let context = context.into();
-        (self.books.rules, self.books.now) = (context.rules, context.timestamp);
-        self.books.calendar_time = context.calendar_time;
-        self.books.expire_holds();
-        self.books.expire_keys();
-        self.block_keys = self.books.list_usable_keys().collect();
+        (self.state.rules, self.state.now) = (context.rules, context.timestamp);
+        self.state.calendar_time = context.calendar_time;
+        self.state.expire_holds();
+        self.state.expire_keys();
+        self.block_keys = self.state.list_usable_keys().collect();
     }
 
     /// Sets the sequence of the last write, for a caller that omits the writes of unrelated accounts.
@@ -118,7 +118,7 @@ impl Model {
         outcomes: &[Outcome],
     ) -> Result<(), Mismatch> {
         let operations = self.admit_request(header, payload);
-        if operations.is_ok() && self.books.rules > RulesVersion::V1 && self.sequence == 0 {
+        if operations.is_ok() && self.state.rules > RulesVersion::V1 && self.sequence == 0 {
             self.genesis_time = self.get_min_created_at();
         }
         (self.skipped_count, self.unindexed_count) = (0, 0);
@@ -148,13 +148,13 @@ impl Model {
         let (key, mut operations) = ((header.bank_id, header.public_key), Vec::new());
         require_condition(self.block_keys.contains(&key), ResultCode::Unauthorized)?;
         decode_versioned_operations(
-            self.books.rules,
+            self.state.rules,
             payload,
             header.operation_count.into(),
             &mut operations,
         )
         .or(Err(ResultCode::Malformed))?;
-        let is_usable = self.books.list_usable_keys().any(|other| other == key);
+        let is_usable = self.state.list_usable_keys().any(|other| other == key);
         require_condition(is_usable, ResultCode::Unauthorized).map(|()| operations)
     }
 
@@ -170,7 +170,7 @@ impl Model {
         self.is_unindexed = self.unindexed_count > 0;
         self.unindexed_count = self.unindexed_count.saturating_sub(1);
         if let Some(count) = self.skipped_count.checked_sub(1) {
-            self.skipped_count = match self.books.rules >= RulesVersion::V3 {
+            self.skipped_count = match self.state.rules >= RulesVersion::V3 {
                 true => count.max(operation.get_dependent_count() as u32),
                 false => count,
             };
@@ -219,23 +219,23 @@ impl Model {
             }
             Operation::Query(query) => return self.check_query(bank_id, query, actual),
             Operation::GetAccount(id) => {
-                self.books.get_own_account(bank_id, id).map(Detail::Account)
+                self.state.get_own_account(bank_id, id).map(Detail::Account)
             }
             Operation::GetHold(id) => self
-                .books
+                .state
                 .get_hold(bank_id, id)
                 .map(Box::new)
                 .map(Detail::Hold),
             Operation::GetPosition(currency) => self
-                .books
+                .state
                 .sum_position(bank_id, currency)
                 .map(Detail::Position),
             Operation::CheckTime(time) => {
-                require_condition(time <= self.books.calendar_time, ResultCode::Throttled)
+                require_condition(time <= self.state.calendar_time, ResultCode::Throttled)
                     .map(|()| Detail::None)
             }
             Operation::FindBank { name, currency } => self
-                .books
+                .state
                 .find_bank(name, currency)
                 .map(Box::new)
                 .map(Detail::Bank),

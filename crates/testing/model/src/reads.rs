@@ -111,7 +111,7 @@ impl Model {
     ) -> Result<(), String> {
         let account = query
             .get_account_id()
-            .map(|id| self.books.get_own_account(bank_id, id));
+            .map(|id| self.state.get_own_account(bank_id, id));
         let account = match account.transpose() {
             Ok(account) => account,
             Err(result) => return require_equal(actual, &Outcome::new(result, self.sequence)),

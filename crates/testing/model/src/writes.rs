@@ -7,7 +7,7 @@ use heronfield_protocol::{
 };
 
 use crate::Model;
-use crate::books::{Verdict, require_condition};
+use crate::ledger_state::{Verdict, require_condition};
 use crate::terms::Terms;
 
 /// The first execution of an id.
@@ -38,7 +38,7 @@ impl Model {
 
     /// Notes that the record of `id` with `created_at` has left the retention.
     pub fn expire_id(&mut self, bank_id: BankId, id: OperationId, created_at: Timestamp) {
-        if bank_id == BankId::OPERATORS && self.books.rules >= RulesVersion::V3 {
+        if bank_id == BankId::OPERATORS && self.state.rules >= RulesVersion::V3 {
             return;
         }
         let max_created_at = self.writes[&(bank_id, id)].max_created_at;
@@ -51,8 +51,8 @@ impl Model {
 
     /// Returns the genesis time, or its replacement while it is in the future.
     pub(crate) fn get_min_created_at(&self) -> Timestamp {
-        let lifetime = self.books.parameters.get_max_request_lifetime();
-        match self.books.calendar_time {
+        let lifetime = self.state.parameters.get_max_request_lifetime();
+        match self.state.calendar_time {
             time if time < self.genesis_time => time.saturating_sub(lifetime),
             _ => self.genesis_time,
         }
@@ -74,7 +74,7 @@ impl Model {
             .horizons
             .get(&bank_id)
             .is_none_or(|&horizon| created_at > Some(horizon))
-            && (self.books.rules == RulesVersion::V1
+            && (self.state.rules == RulesVersion::V1
                 || created_at.is_none_or(|time| time >= self.get_min_created_at()));
         require_condition(write.is_some() || is_new, ResultCode::TooOld).map(|()| write)
     }
@@ -90,7 +90,7 @@ impl Model {
 
     pub(crate) fn execute_write(&mut self, header: &RequestHeader, write: &Write<'_>) -> Outcome {
         let mut created_at = write.created_at;
-        if matches!(write.command, Command::Govern(_)) && self.books.rules >= RulesVersion::V3 {
+        if matches!(write.command, Command::Govern(_)) && self.state.rules >= RulesVersion::V3 {
             let id_time = write
                 .id
                 .get_created_at()
@@ -108,13 +108,13 @@ impl Model {
     fn answer_repeat(&mut self, header: &RequestHeader, write: &Write<'_>) -> Verdict<Outcome> {
         let (key, has_dates) = (
             (header.bank_id, write.id),
-            self.books.rules >= RulesVersion::V2,
+            self.state.rules >= RulesVersion::V2,
         );
         let created_at = write.created_at;
         if has_dates && created_at > self.writes[&key].max_created_at {
             check_sender(header, write)?;
             if let Command::Govern(governance) = &write.command {
-                self.books
+                self.state
                     .check_approvals(self.cluster_id, write, governance)?;
             }
             self.writes
@@ -125,7 +125,7 @@ impl Model {
         let mut outcome = Outcome::new(first.result, first.sequence);
         if !first
             .terms
-            .is_repeated_by(&Terms::new(write), self.books.rules)
+            .is_repeated_by(&Terms::new(write), self.state.rules)
         {
             outcome.result = ResultCode::IdConflict;
         } else if has_dates
@@ -140,14 +140,14 @@ impl Model {
 
     fn execute_first_write(&mut self, header: &RequestHeader, write: &Write<'_>) -> Outcome {
         let (bank_id, mut terms) = (header.bank_id, Terms::new(write));
-        terms.infer_currency(|id| Some(self.books.get_own_account(bank_id, id).ok()?.currency));
+        terms.infer_currency(|id| Some(self.state.get_own_account(bank_id, id).ok()?.currency));
         let result = self
             .execute_command(header, write)
             .err()
             .unwrap_or(ResultCode::Ok);
-        let has_moved_money = !self.books.changes.is_empty();
+        let has_moved_money = !self.state.changes.is_empty();
         self.movements
-            .append_changes(self.books.now, self.books.changes.drain(..));
+            .append_changes(self.state.now, self.state.changes.drain(..));
         if result.is_recorded() {
             self.sequence += 1;
             let first = FirstWrite {
@@ -167,13 +167,13 @@ impl Model {
     fn execute_command(&mut self, header: &RequestHeader, write: &Write<'_>) -> Verdict {
         let bank_id = header.bank_id;
         check_sender(header, write)?;
-        // A transfer changes nothing before its last check, and is too frequent to copy the books for.
+        // A transfer changes nothing before its last check, and is too frequent to copy the state for.
         if let Command::Transfer(transfer) = &write.command {
-            return self.books.execute_transfer(bank_id, transfer);
+            return self.state.execute_transfer(bank_id, transfer);
         }
-        let mut books = self.books.clone();
-        books.execute_command(self.cluster_id, bank_id, write)?;
-        self.books = books;
+        let mut state = self.state.clone();
+        state.execute_command(self.cluster_id, bank_id, write)?;
+        self.state = state;
         Ok(())
     }
 }

@@ -28,7 +28,7 @@ pub struct Bank {
 }
 
 #[derive(Clone, Default)]
-pub struct Books {
+pub struct LedgerState {
     pub parameters: Parameters,
     pub rules: RulesVersion,
     pub now: Timestamp,
@@ -43,31 +43,31 @@ pub struct Books {
     pub changes: Vec<(AccountId, i64)>,
 }
 
-impl Books {
+impl LedgerState {
     pub fn new(
         parameters: Parameters,
         operator_keys: &[PublicKey],
         banks: &[GenesisBank],
         accounts: impl IntoIterator<Item = (BankId, AccountState)>,
     ) -> Self {
-        let mut books = Self {
+        let mut state = Self {
             parameters,
             ..Self::default()
         };
-        books.add_bank(BankId::OPERATORS, operator_keys);
+        state.add_bank(BankId::OPERATORS, operator_keys);
         for founder in banks {
-            let bank = books.add_bank(founder.bank_id, &[founder.public_key]);
+            let bank = state.add_bank(founder.bank_id, &[founder.public_key]);
             (bank.bic, bank.settlement_accounts) =
                 (founder.bic, founder.settlement_accounts.clone());
         }
         for (bank_id, account) in accounts {
-            books.get_bank_mut(bank_id).account_quota += 1;
-            books.currencies.insert(account.currency);
-            books
+            state.get_bank_mut(bank_id).account_quota += 1;
+            state.currencies.insert(account.currency);
+            state
                 .accounts
                 .insert(account.account_id, (bank_id, account));
         }
-        books
+        state
     }
 
     pub fn add_bank(&mut self, bank_id: BankId, keys: &[PublicKey]) -> &mut Bank {
@@ -83,7 +83,7 @@ impl Books {
         self.banks.get_mut(&bank_id).expect("the bank exists")
     }
 
-    /// After a rejection the books must be discarded.
+    /// After a rejection the state must be discarded.
     pub fn execute_command(
         &mut self,
         cluster_id: ClusterId,

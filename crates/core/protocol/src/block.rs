@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Digest, Epoch, Height, RulesVersion, Timestamp, View};
+use crate::{Digest, Epoch, Height, RulesVersion, Timestamp, View, compat};
 
 /// The largest number of operations in one block.
 pub const MAX_BLOCK_OPERATIONS: usize = 8192;
@@ -93,8 +93,8 @@ fn compute_link_digest(slot: Slot, parent_digest: Digest, contents_digest: Diges
 
 /// The content of a block.
 ///
-/// The encoding is the fields in order, with `rules` as a `u32`. A header of [`RulesVersion::V1`] starts
-/// at its `epoch`, which is 0 and so no rules version, and has no `calendar_time`.
+/// The encoding is the fields in order, with `rules` as a `u32`. That of
+/// [`RulesVersion::V1`] is in the `compat` module.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct BlockHeader {
     /// The rules under which the block is executed.
@@ -129,24 +129,30 @@ impl BlockHeader {
 
 impl BorshSerialize for BlockHeader {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        if self.rules == RulesVersion::V1 {
+            return compat::serialize_v1_header(self, writer);
+        }
         let position = (self.epoch, self.view, self.height, self.parent_digest);
-        match self.rules {
-            RulesVersion::V1 => (position, self.timestamp).serialize(writer),
-            rules => (rules as u32, position, self.timestamp, self.calendar_time).serialize(writer),
-        }?;
+        (
+            self.rules as u32,
+            position,
+            self.timestamp,
+            self.calendar_time,
+        )
+            .serialize(writer)?;
         self.request_digests.serialize(writer)
     }
 }
 
 impl BorshDeserialize for BlockHeader {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (rules, epoch) = match u32::deserialize_reader(reader)? {
-            0 => (RulesVersion::V1, 0),
-            2 => (RulesVersion::V2, u32::deserialize_reader(reader)?),
-            3 => (RulesVersion::V3, u32::deserialize_reader(reader)?),
+        let rules = match u32::deserialize_reader(reader)? {
+            compat::V1_HEADER_PREFIX => return compat::deserialize_v1_header(reader),
+            2 => RulesVersion::V2,
+            3 => RulesVersion::V3,
             other => return Err(io::Error::other(format!("unknown rules version {other}"))),
         };
-        let (view, height, parent_digest, timestamp) =
+        let (epoch, view, height, parent_digest, timestamp, calendar_time) =
             BorshDeserialize::deserialize_reader(reader)?;
         Ok(Self {
             rules,
@@ -155,10 +161,7 @@ impl BorshDeserialize for BlockHeader {
             height,
             parent_digest,
             timestamp,
-            calendar_time: match rules {
-                RulesVersion::V1 => timestamp,
-                _ => Timestamp::deserialize_reader(reader)?,
-            },
+            calendar_time,
             request_digests: Vec::deserialize_reader(reader)?,
         })
     }

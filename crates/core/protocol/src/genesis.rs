@@ -78,14 +78,8 @@ pub struct Genesis {
     pub banks: Vec<GenesisBank>,
     /// The IANA name of the business time zone, in which gateways read ISO 20022 dates and times.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    #[borsh(serialize_with = "serialize_if_present")]
+    #[borsh(serialize_with = "crate::compat::serialize_if_present")]
     pub time_zone: Option<String>,
-}
-
-/// Writes nothing for `None`, so that a version 1 file keeps its fingerprint.
-fn serialize_if_present(text: &Option<String>, writer: &mut impl io::Write) -> io::Result<()> {
-    text.iter()
-        .try_for_each(|text| BorshSerialize::serialize(text, writer))
 }
 
 /// Why a genesis file cannot be used.

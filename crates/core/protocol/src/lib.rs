@@ -8,6 +8,7 @@ pub mod bank_message;
 pub mod block;
 pub mod certificate;
 pub mod committee;
+mod compat;
 pub mod delivery_window;
 mod epoch;
 pub mod format_version;

@@ -8,9 +8,11 @@ pub enum RulesVersion {
     V1 = 1,
     /// The rules of the second release. No new block uses them.
     V2 = 2,
+    /// The rules of the third release. No new block uses them.
+    V3 = 3,
     /// The rules in `docs/ledger.md`.
     #[default]
-    V3 = 3,
+    V4 = 4,
 }
 
 /// The rules that some [`RulesVersion`] lacks. Code tests a switch and never compares versions.
@@ -48,7 +50,7 @@ pub struct RuleSwitches {
 
 impl RulesVersion {
     /// The rules of the blocks that this program proposes and votes for.
-    pub const CURRENT: Self = Self::V3;
+    pub const CURRENT: Self = Self::V4;
 
     /// Returns the rules that this version has.
     #[inline(always)]

@@ -150,6 +150,7 @@ impl BorshDeserialize for BlockHeader {
             compat::V1_HEADER_PREFIX => return compat::deserialize_v1_header(reader),
             2 => RulesVersion::V2,
             3 => RulesVersion::V3,
+            4 => RulesVersion::V4,
             other => return Err(io::Error::other(format!("unknown rules version {other}"))),
         };
         let (epoch, view, height, parent_digest, timestamp, calendar_time) =

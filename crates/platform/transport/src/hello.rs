@@ -9,10 +9,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// The version of the wire format, including the messages inside frames.
-pub const FORMAT_VERSION: u16 = 3;
-
-/// The oldest version that a bank may offer. Later ones only add operations and their outcomes.
-const MIN_BANK_FORMAT_VERSION: u16 = 2;
+pub const FORMAT_VERSION: u16 = 4;
 
 /// The largest accepted [`Hello::injected_delay_us`].
 pub const MAX_INJECTED_DELAY: Duration = Duration::from_secs(1);
@@ -128,18 +125,13 @@ impl Hello {
     /// Decodes `frame` and checks its version, its delay and that it names `cluster_id`.
     pub(crate) fn decode_frame(mut frame: &[u8], cluster_id: &[u8; 32]) -> Result<Self, Refusal> {
         let offered = u16::deserialize(&mut frame).map_err(|_| Refusal::MalformedHello)?;
-        let hello = Self::try_from_slice(frame).map_err(|_| Refusal::MalformedHello);
-        let min_version = match hello.as_ref().map(|hello| hello.kind) {
-            Ok(ConnectionKind::Bank { .. }) => MIN_BANK_FORMAT_VERSION,
-            _ => FORMAT_VERSION,
-        };
-        if !(min_version..=FORMAT_VERSION).contains(&offered) {
+        if offered != FORMAT_VERSION {
             return Err(Refusal::UnsupportedVersion {
                 offered,
                 supported: FORMAT_VERSION,
             });
         }
-        let hello = hello?;
+        let hello = Self::try_from_slice(frame).map_err(|_| Refusal::MalformedHello)?;
         if hello.cluster_id != *cluster_id {
             return Err(Refusal::WrongCluster(*cluster_id));
         }
@@ -164,21 +156,19 @@ mod tests {
     }
 
     #[test]
-    fn accept_version_2_from_bank_only() {
-        let decode_hello = |kind| {
-            let frame = borsh::to_vec(&(2_u16, Hello::new([1; 32], kind))).unwrap();
-            Hello::decode_frame(&frame, &[1; 32]).map(|hello| hello.kind)
-        };
+    fn refuse_previous_version_from_bank_and_replica() {
         let bank = ConnectionKind::Bank {
             bank_id: 1,
             session_id: 2,
         };
-        assert_eq!(decode_hello(bank), Ok(bank));
-        let expected = Refusal::UnsupportedVersion {
-            offered: 2,
-            supported: FORMAT_VERSION,
-        };
-        assert_eq!(decode_hello(ConnectionKind::Consensus), Err(expected));
+        for kind in [bank, ConnectionKind::Consensus] {
+            let frame = borsh::to_vec(&(3_u16, Hello::new([1; 32], kind))).unwrap();
+            let expected = Refusal::UnsupportedVersion {
+                offered: 3,
+                supported: FORMAT_VERSION,
+            };
+            assert_eq!(Hello::decode_frame(&frame, &[1; 32]), Err(expected));
+        }
     }
 
     /// Every version must read these bytes, so that any two can refuse each other.

@@ -30,6 +30,11 @@ fn agree_with_the_model_under_rules_version_2() {
     compare_with_model(RulesVersion::V2);
 }
 
+#[test]
+fn agree_with_the_model_under_rules_version_3() {
+    compare_with_model(RulesVersion::V3);
+}
+
 fn compare_with_model(final_rules: RulesVersion) {
     let mut results = BTreeSet::new();
     let mut consented_group_count = 0;
@@ -46,10 +51,11 @@ fn compare_with_model(final_rules: RulesVersion) {
         );
         for block_index in 0..150 {
             let requests = workload.generate_block(&ledger);
-            // A quarter of the ledgers are upgraded after 50 blocks, and again after 100.
+            // A quarter of the ledgers are upgraded every 30 blocks.
             ledger.rules = match (seed % 4, block_index) {
-                (1, ..50) => RulesVersion::V1,
-                (1, ..100) => RulesVersion::V2,
+                (1, ..30) => RulesVersion::V1,
+                (1, ..60) => RulesVersion::V2,
+                (1, ..90) => RulesVersion::V3.min(final_rules),
                 _ => final_rules,
             };
             model.start_block(BlockContext {

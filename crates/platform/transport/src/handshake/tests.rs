@@ -65,7 +65,7 @@ fn refuse_replica_and_client_of_wire_version_1() {
         let answer: Result<(), Refusal> = borsh::from_slice(&frame).unwrap();
         assert_eq!(
             answer.unwrap_err().to_string(),
-            "unsupported format_version=1; the listener supports format_version=3"
+            "unsupported format_version=1; the listener supports format_version=4"
         );
     }
 }

@@ -1,8 +1,8 @@
 //! Streams a statement as CSV or camt.053, one page of entries at a time.
 
 use std::io;
-use std::time::{Duration, Instant};
 
+use futures_util::future::join_all;
 use heronfield_client::{Client, QueryError, Statement, StatementEntry};
 use heronfield_protocol::{AccountId, ResultCode, Timestamp};
 
@@ -12,6 +12,9 @@ use crate::time::format_time;
 
 const CSV_HEADER: &str = "executed_at,record_index,sequence,id,counterparty_account,\
     counterparty_bank_id,amount,currency,balance,reference\n";
+/// How many starts one round trip of the search tests. With 7, a search takes a third of the round trips of a binary
+/// search, and at most about 130 queries of the bank's read budget.
+const PROBE_COUNT: u32 = 7;
 
 /// Why a statement cannot be opened or exported.
 #[derive(Debug, thiserror::Error)]
@@ -19,6 +22,21 @@ pub enum StatementError {
     /// The period starts at records that the replicas lack.
     #[error("too_old: the replicas no longer hold the start of the period; set `from` to {} or later", format_time(*.0))]
     StartUnavailable(Timestamp),
+    /// Like [`Self::StartUnavailable`], but the search for the earliest start has not finished.
+    #[error(
+        "too_old: the replicas no longer hold the start of the period; the earliest `from` is after {} and at most {}, \
+         but the search for it has not finished: {cause}",
+        format_time(*.refused_start),
+        format_time(*.served_start)
+    )]
+    StartUnknown {
+        /// The latest start that the replicas have refused.
+        refused_start: Timestamp,
+        /// The earliest start that they have served. A statement from there may omit available entries.
+        served_start: Timestamp,
+        /// Why the search has ended.
+        cause: QueryError,
+    },
     /// An amount does not fit the schema of camt.053.
     #[error("{0}; export the statement as CSV")]
     AmountTooLarge(io::Error),
@@ -44,14 +62,13 @@ pub async fn open_statement(
     }
 }
 
-/// Returns the earliest time after `refused_start` from which the replicas open a statement, by binary
-/// search. Only a query shows that: each operator prunes its own archive. At the timeout, returns the
-/// earliest time that was served.
+/// Returns the earliest time after `refused_start` from which the replicas open a statement, by
+/// probing. Only a query shows that: each operator prunes its own archive.
 async fn find_earliest_start(
     client: &Client,
     account_id: AccountId,
     refused_start: Timestamp,
-) -> Result<Timestamp, QueryError> {
+) -> Result<Timestamp, StatementError> {
     let retained_range = client.find_range(Some(account_id), None, None).await?;
     let served_start = Timestamp(retained_range.timestamp.0.saturating_add(1));
     let open_period = |from, to| async move {
@@ -67,25 +84,42 @@ async fn search_start<F: Future<Output = Result<(), QueryError>>>(
     mut refused_start: Timestamp,
     mut served_start: Timestamp,
     open_period: impl Fn(Timestamp, Timestamp) -> F,
-) -> Result<Timestamp, QueryError> {
+) -> Result<Timestamp, StatementError> {
     let origin = served_start.0.saturating_add(1_000_000);
-    let mut max_duration = Duration::ZERO;
     while served_start.0.saturating_sub(refused_start.0) > 1 {
-        // The geometric mean of the ages finds the order of magnitude first.
+        // Ages in geometric progression find the order of magnitude first.
         let [min_age, max_age] =
-            [served_start, refused_start].map(|start| u128::from(origin - start.0));
-        let middle = origin - (min_age * max_age).isqrt() as u64;
-        let middle = Timestamp(middle.clamp(refused_start.0 + 1, served_start.0 - 1));
-        let started_at = Instant::now();
-        match open_period(middle, served_start).await {
-            Ok(()) => served_start = middle,
-            Err(QueryError::Refused(ResultCode::TooOld)) => refused_start = middle,
-            Err(QueryError::Timeout(_)) => break,
-            // The timeout has left this query too little time to show that a replica is silent.
-            Err(error) if error.is_transient() && started_at.elapsed() < 2 * max_duration => break,
-            Err(error) => return Err(error),
+            [served_start, refused_start].map(|start| (origin - start.0) as f64);
+        let mut starts = Vec::from_iter((1..=PROBE_COUNT).map(|step| {
+            let exponent = ((max_age - min_age) / min_age).ln_1p() * f64::from(step)
+                / f64::from(PROBE_COUNT + 1);
+            let start = served_start
+                .0
+                .saturating_sub((min_age * exponent.exp_m1()) as u64);
+            Timestamp(start.clamp(refused_start.0 + 1, served_start.0 - 1))
+        }));
+        starts.dedup();
+        let results = join_all(starts.iter().map(|&start| open_period(start, served_start))).await;
+        let mut failure = None;
+        // The latest start comes first, so that the search ends after the last gap in the archives that it meets.
+        for (start, result) in starts.into_iter().zip(results) {
+            match result {
+                Ok(()) => (served_start, failure) = (start, None),
+                Err(QueryError::Refused(ResultCode::TooOld)) => {
+                    refused_start = start;
+                    break;
+                }
+                Err(error) if error.is_transient() => failure = Some(error),
+                Err(error) => return Err(error.into()),
+            }
         }
-        max_duration = max_duration.max(started_at.elapsed());
+        if let Some(cause) = failure {
+            return Err(StatementError::StartUnknown {
+                refused_start,
+                served_start,
+                cause,
+            });
+        }
     }
     Ok(served_start)
 }
@@ -190,57 +224,63 @@ impl StatementExport {
 mod search_tests {
     use std::cell::Cell;
     use std::future::ready;
+    use std::time::Duration;
 
     use super::*;
 
     const NOW: Timestamp = Timestamp(1_800_000_000_000_000);
 
+    fn open_from(start: Timestamp, earliest_start: Timestamp) -> Result<(), QueryError> {
+        (start >= earliest_start)
+            .then_some(())
+            .ok_or(QueryError::Refused(ResultCode::TooOld))
+    }
+
     #[tokio::test]
-    async fn find_the_exact_start_within_64_queries() {
+    async fn find_the_exact_start_within_19_round_trips() {
         for expected in [1, NOW.0 / 2, NOW.0 - 86_400_000_000, NOW.0].map(Timestamp) {
             let query_count = Cell::new(0);
             let open_period = |from, _| {
                 query_count.set(query_count.get() + 1);
-                ready(
-                    (from >= expected)
-                        .then_some(())
-                        .ok_or(QueryError::Refused(ResultCode::TooOld)),
-                )
+                ready(open_from(from, expected))
             };
-            assert_eq!(
-                search_start(Timestamp(0), NOW, open_period).await,
-                Ok(expected)
+            let actual = search_start(Timestamp(0), NOW, open_period).await.unwrap();
+            assert_eq!(actual, expected);
+            assert!(
+                query_count.get() <= 19 * PROBE_COUNT,
+                "query_count={query_count:?}"
             );
-            assert!(query_count.get() <= 64, "query_count={query_count:?}");
         }
     }
 
     #[tokio::test]
-    async fn name_a_start_if_the_timeout_falls_between_the_replies_to_a_query() {
-        let error = QueryError::HistoryUnavailable {
-            lacking_count: 4,
-            timeout: Duration::from_secs(1),
-        };
-        let is_first = Cell::new(true);
-        let open_period = |_, _| {
-            if !is_first.replace(false) {
-                return ready(Err(error));
+    async fn name_only_bounds_if_queries_stay_unanswered() {
+        let (earliest_start, timeout) =
+            (Timestamp(NOW.0 - 86_400_000_000), Duration::from_secs(10));
+        for error in [
+            QueryError::Timeout(timeout),
+            QueryError::HistoryUnavailable {
+                lacking_count: 4,
+                timeout,
+            },
+        ] {
+            for answered_count in 0..60 {
+                let query_count = Cell::new(0);
+                let open_period = |from, _| {
+                    ready(
+                        match query_count.replace(query_count.get() + 1) < answered_count {
+                            true => open_from(from, earliest_start),
+                            false => Err(error),
+                        },
+                    )
+                };
+                let result = search_start(Timestamp(0), NOW, open_period).await;
+                assert!(
+                    matches!(result, Err(StatementError::StartUnknown { refused_start, served_start, cause })
+                        if refused_start < earliest_start && earliest_start <= served_start && cause == error),
+                    "answered_count={answered_count} result={result:?}"
+                );
             }
-            std::thread::sleep(Duration::from_secs(1));
-            ready(Err(QueryError::Refused(ResultCode::TooOld)))
-        };
-        assert_eq!(search_start(Timestamp(0), NOW, open_period).await, Ok(NOW));
-    }
-
-    #[tokio::test]
-    async fn name_no_start_while_a_holder_of_the_archive_is_down() {
-        let error = QueryError::HistoryUnavailable {
-            lacking_count: 4,
-            timeout: Duration::from_secs(10),
-        };
-        assert_eq!(
-            search_start(Timestamp(0), NOW, |_, _| ready(Err(error))).await,
-            Err(error)
-        );
+        }
     }
 }

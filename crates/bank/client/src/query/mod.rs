@@ -78,12 +78,12 @@ pub enum QueryError {
         /// The number of records in the history.
         record_count: u64,
     },
-    /// The period of a statement does not end within the timeout, so later transfers would change it.
+    /// The period of a statement does not start or end within the timeout, so later transfers would change it.
     #[error(
-        "the period has not ended: `to` is {remaining:?} after the ledger's time; repeat the query then, or omit `to`"
+        "the period has not ended: `to`, or else `from`, is {remaining:?} after the ledger's time; repeat the query then"
     )]
     OpenPeriod {
-        /// The block time until the end of the period.
+        /// The block time until `to`, or until `from` if there is no `to`.
         remaining: Duration,
     },
 }

@@ -5,7 +5,8 @@ use std::time::Duration;
 use futures_timer::Delay;
 use heronfield_protocol::activity::{HistoryRange, StatementStart};
 use heronfield_protocol::{
-    AccountId, ActivityQuery, Amount, BankId, Currency, Detail, OperationId, Record, Timestamp,
+    AccountId, ActivityQuery, Amount, BankId, Currency, Detail, Event, OperationId, Record,
+    TermsDigest, Timestamp,
 };
 
 use super::QueryError;
@@ -18,13 +19,13 @@ const MIN_PERIOD_DELAY: Duration = Duration::from_millis(50);
 /// One line of a statement.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StatementEntry {
-    /// The position in the history, by which a receipt is requested.
+    /// The key of the entry: its position in the history, by which a receipt is requested.
     pub record_index: u64,
     /// The position of the write in the total order.
     pub sequence: u64,
     /// The timestamp of its block.
     pub timestamp: Timestamp,
-    /// The id of the write, which the sending bank chose.
+    /// The id of the write, which the sending bank chose. Other banks may use it too, and the legs of a group share it.
     pub id: OperationId,
     /// The other account, or `None` for the issuance account.
     pub counterparty_account: Option<AccountId>,
@@ -36,6 +37,8 @@ pub struct StatementEntry {
     pub balance: Amount,
     /// Text from the sender: escape it on output.
     pub reference: String,
+    /// The digest of the terms that the ledger does not carry, if the entry is a transfer with one.
+    pub terms_digest: Option<TermsDigest>,
 }
 
 impl StatementEntry {
@@ -63,6 +66,10 @@ impl StatementEntry {
             amount,
             balance: Amount(previous_balance.0.wrapping_add(amount.0)),
             reference: movement.reference.to_owned(),
+            terms_digest: match &record.event {
+                Event::Write(write) => write.terms_digest.clone(),
+                _ => None,
+            },
         })
     }
 }
@@ -100,8 +107,8 @@ impl Client {
     /// Opens the statement of one of the bank's accounts for the block times `from..to`. `None`
     /// stands for the oldest retained record and for now.
     ///
-    /// It waits until the ledger's time reaches `to`, or fails with [`QueryError::OpenPeriod`] if that
-    /// takes longer than the timeout.
+    /// It waits until the ledger's time reaches `to`, or `from` if there is no `to`. It fails with
+    /// [`QueryError::OpenPeriod`] if that takes longer than the timeout.
     pub async fn open_statement(
         &self,
         account_id: AccountId,
@@ -143,7 +150,7 @@ impl Client {
         })
     }
 
-    /// Repeats the query until the ledger's time has reached `to`.
+    /// Repeats the query until the ledger's time has reached the last stated boundary of the period.
     async fn read_statement_start(
         &self,
         account_id: AccountId,
@@ -160,7 +167,10 @@ impl Client {
             let Detail::Statement(start) = self.run_query(query, |_| None).await? else {
                 return Err(QueryError::MalformedReply);
             };
-            let remaining = to.unwrap_or_default().duration_since(start.range.timestamp);
+            let remaining = to
+                .or(from)
+                .unwrap_or_default()
+                .duration_since(start.range.timestamp);
             if remaining.is_zero() {
                 return Ok(start);
             }

@@ -16,11 +16,12 @@ use super::values::{AccountNumber, CurrencyCode, Decimal, Id, Time};
 pub struct FeedEvent {
     #[serde(rename = "type")]
     event_type: FeedEventType,
-    /// The position in the history, by which a receipt is requested.
+    /// The key of the event: its position in the history, by which a receipt is requested.
     record_index: u64,
     sequence: u64,
     executed_at: Time,
-    /// The id of the write; for the end of a hold, the id of the hold.
+    /// The id of the write; for the end of a hold, the id of the hold. It is no key: other senders may use it too,
+    /// and the legs of a group share it and `sequence`.
     id: Id,
     /// Set for `write_rejected`.
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -22,7 +22,9 @@ use super::{Gateway, SharedGateway};
 impl From<StatementError> for Problem {
     fn from(error: StatementError) -> Self {
         match error {
-            StatementError::StartUnavailable(_) => Self::new(StatusCode::GONE, "too_old", error),
+            StatementError::StartUnavailable(_) | StatementError::StartUnknown { .. } => {
+                Self::new(StatusCode::GONE, "too_old", error)
+            }
             StatementError::AmountTooLarge(_) => {
                 Self::new(StatusCode::UNPROCESSABLE_ENTITY, "invalid_request", error)
             }
@@ -34,7 +36,8 @@ impl From<StatementError> for Problem {
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 pub(super) struct PeriodQuery {
-    /// The first time included. The default is the start of the ledger.
+    /// The first time included. The default is the start of the ledger. A time that the ledger does not reach
+    /// within the timeout is refused.
     #[param(nullable = false)]
     from: Option<Time>,
     /// The first time excluded. The default is now. A time that the ledger does not reach within the
@@ -58,10 +61,12 @@ impl PeriodQuery {
 /// One movement of an account.
 #[derive(Serialize, ToSchema)]
 pub struct StatementEntry {
-    /// The position in the history, by which a receipt is requested.
+    /// The key of the entry: its position in the history, by which a receipt is requested.
     record_index: u64,
     sequence: u64,
     executed_at: Time,
+    /// The id that the sender gave its write. It is no key: other senders may use it too, and the legs of a group
+    /// share it and `sequence`.
     id: Id,
     /// Absent for funding by the operators.
     #[serde(skip_serializing_if = "Option::is_none")]

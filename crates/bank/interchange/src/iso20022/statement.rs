@@ -8,6 +8,7 @@ use heronfield_protocol::{AccountId, Amount, Currency, Digest, Timestamp};
 use uuid::Uuid;
 
 use super::SCHEME_NAME;
+use super::origin::Origin;
 use super::xml_writer::XmlWriter;
 use crate::table::remove_trailing_zeros;
 use crate::time::format_time;
@@ -40,10 +41,15 @@ impl StatementWriter {
         let from = from
             .or(first_entry.map(|entry| entry.timestamp))
             .map_or(to, |from| from.min(to));
-        // Two statements of the same records have the same id.
+        // Two statements of the same period have the same id, unless a view reset has replaced its records.
         let digest = Digest::compute_encoded(
             "heronfield/statement-id",
-            &(statement.account_id, range.start_index, range.end_index),
+            &(
+                statement.account_id,
+                [from.0, to.0],
+                [range.start_index, range.end_index],
+                [statement.opening_balance.0, statement.closing_balance.0],
+            ),
         );
         let id = Uuid::from_bytes(*digest.0.first_chunk().expect("a digest has 32 bytes"));
 
@@ -69,12 +75,12 @@ impl StatementWriter {
         self.writer.write_value("Sts/Cd", "BOOK")?;
         self.writer
             .write_value("BookgDt/DtTm", format_time(entry.timestamp))?;
+        let [domain, family, subfamily] = get_transaction_code(entry);
         self.writer.open_path("BkTxCd/Domn")?;
-        self.writer.write_value("Cd", "PMNT")?;
+        self.writer.write_value("Cd", domain)?;
         self.writer.open_path("Fmly")?;
-        self.writer
-            .write_value("Cd", if is_debit { "ICDT" } else { "RCDT" })?;
-        self.writer.write_value("SubFmlyCd", "FICT")?;
+        self.writer.write_value("Cd", family)?;
+        self.writer.write_value("SubFmlyCd", subfamily)?;
         self.writer.close_path("BkTxCd/Domn/Fmly")?;
         self.write_details(entry, if is_debit { "Cdtr" } else { "Dbtr" })?;
         self.writer.close_path("Ntry")
@@ -82,9 +88,10 @@ impl StatementWriter {
 
     fn write_details(&mut self, entry: &StatementEntry, counterparty_role: &str) -> io::Result<()> {
         self.writer.open_path("NtryDtls/TxDtls/Refs")?;
-        self.writer
-            .write_value("AcctSvcrRef", Uuid::from(entry.id).simple())?;
+        self.writer.write_value("AcctSvcrRef", entry.record_index)?;
         self.writer.write_uetr("UETR", entry.id)?;
+        self.writer
+            .write_value("TxId", Uuid::from(entry.id).simple())?;
         self.writer.write_value("ClrSysRef", entry.sequence)?;
         self.writer.close_path("Refs")?;
         if let Some(account_id) = entry.counterparty_account {
@@ -159,4 +166,18 @@ impl StatementWriter {
         self.writer.finish_document()?;
         Ok(self.take_output())
     }
+}
+
+/// Returns the domain, family and subfamily of `entry` in ISO 20022's list of bank transaction codes.
+fn get_transaction_code(entry: &StatementEntry) -> [&'static str; 3] {
+    let is_debit = entry.amount.0 < 0;
+    if entry.counterparty_account.is_none() {
+        return ["CAMT", "ACCB", if is_debit { "SWEP" } else { "TOPG" }];
+    }
+    let subfamily = match Origin::from_digest(entry.terms_digest.as_ref()) {
+        Some(origin) if origin.is_customer_payment => "DMCT",
+        Some(_) => "FICT",
+        None => "OTHR",
+    };
+    ["PMNT", if is_debit { "ICDT" } else { "RCDT" }, subfamily]
 }

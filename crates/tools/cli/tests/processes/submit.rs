@@ -5,6 +5,7 @@ mod iso20022;
 mod iso_agents;
 mod iso_dates;
 mod iso_ids;
+mod iso_statements;
 mod iso_statuses;
 
 use std::fmt::Write;

@@ -49,7 +49,10 @@ fn end_the_search_for_a_start_at_the_timeout() {
     let started_at = Instant::now();
     let error = block_on(open_statement(&client, AccountId(1), None, None)).err();
     assert!(
-        matches!(error, Some(StatementError::StartUnavailable(_))),
+        matches!(
+            error,
+            Some(StatementError::StartUnavailable(_) | StatementError::StartUnknown { .. })
+        ),
         "error={error:?}"
     );
     assert!(
@@ -60,8 +63,18 @@ fn end_the_search_for_a_start_at_the_timeout() {
 }
 
 #[test]
+fn name_no_earliest_start_after_a_timeout() {
+    let (_cluster, client) = connect_to_pruned_cluster(Duration::from_secs(4), 300_000);
+    let error = block_on(open_statement(&client, AccountId(1), None, None)).err();
+    assert!(
+        matches!(error, Some(StatementError::StartUnknown { .. })),
+        "error={error:?}"
+    );
+}
+
+#[test]
 fn name_earliest_start_that_archives_serve() {
-    let (_cluster, client) = connect_to_pruned_cluster(Duration::from_secs(120), 0);
+    let (_cluster, client) = connect_to_pruned_cluster(Duration::from_secs(10), 0);
     let open_from = |from| block_on(open_statement(&client, AccountId(1), from, None));
     let get_named_start = |from| match open_from(from).err() {
         Some(StatementError::StartUnavailable(start)) => start,

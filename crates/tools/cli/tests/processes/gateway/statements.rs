@@ -4,7 +4,7 @@ use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::process::{Command, Stdio};
 
-use heronfield_client::WriteId;
+use heronfield_client::{QueryError, WriteId};
 use heronfield_interchange::time::format_time;
 use heronfield_protocol::{AccountId, Amount, Operation, Reference, Timestamp, Transfer};
 use pollster::block_on;
@@ -64,6 +64,35 @@ fn close_a_statement_only_after_its_period() {
             "statement 1 --to {tomorrow} --config bank-1/bank.toml"
         ))
         .expect_failure("has not ended");
+}
+
+#[test]
+fn open_a_statement_only_after_its_start() {
+    let cluster = TestCluster::start_cluster("");
+    let client = cluster.connect_bank(1);
+    let open_from = |from| block_on(client.open_statement(AccountId(1), Some(from), None));
+    let from = Timestamp(Timestamp::read_clock().0 + 2_000_000);
+    let tomorrow = Timestamp(from.0 + 86_400_000_000);
+    let gateway = Gateway::start_gateway(&cluster, 1, "");
+    for extension in ["", ".csv", ".xml"] {
+        let path = format!(
+            "/v1/accounts/1/statement{extension}?from={}",
+            format_time(tomorrow)
+        );
+        let (status, problem) = gateway.get_json(&path);
+        assert_eq!(status, 422, "{problem}");
+    }
+    cluster
+        .run_command(&format!(
+            "statement 1 --from {} --config bank-1/bank.toml",
+            format_time(tomorrow)
+        ))
+        .expect_failure("`from`");
+    assert!(matches!(
+        open_from(tomorrow),
+        Err(QueryError::OpenPeriod { .. })
+    ));
+    assert!(open_from(from).unwrap().range.timestamp >= from);
 }
 
 #[test]

@@ -1,0 +1,61 @@
+//! What a receiver reads in its camt.053.
+
+use std::collections::BTreeSet;
+
+use super::{list_values, write_file};
+use crate::membership::enact_action;
+use crate::support::{IsoPayment, TestCluster};
+
+fn export_statement(cluster: &TestCluster, period: &str) -> String {
+    cluster
+        .run_command(&format!(
+            "statement 2 --format camt053 --output s.xml --config bank-2/bank.toml {period}"
+        ))
+        .expect_success();
+    cluster.read_file("s.xml")
+}
+
+#[test]
+fn give_each_entry_its_own_reference_and_transaction_code() {
+    let cluster = TestCluster::start_cluster("");
+    let text = IsoPayment::FIRST.format_payment();
+    cluster.expect_status_report(&text, 0, &["ACSC"]);
+    let text = text
+        .replace("pacs.008", "pacs.009")
+        .replace("FIToFICstmrCdtTrf", "FICdtTrf")
+        .replace("<MmbId>1<", "<MmbId>3<");
+    write_file(&cluster, "other.xml", &text);
+    for command in [
+        "submit other.xml --config bank-3/bank.toml",
+        "transfer --from 2 --to 1 --amount 1 --config bank-2/bank.toml",
+    ] {
+        cluster.run_command(command).expect_success();
+    }
+    for action in ["fund", "defund"] {
+        enact_action(
+            &cluster,
+            action,
+            &format!("{action} --account 2 --amount 1 --currency EUR"),
+        );
+    }
+    let statement = export_statement(&cluster, "");
+    let ids = list_values(&statement, "TxId");
+    let references = BTreeSet::from_iter(list_values(&statement, "AcctSvcrRef"));
+    assert_eq!(references.len(), 5, "{statement}");
+    assert_eq!(ids[0], ids[1]);
+    assert_eq!(
+        list_values(&statement, "SubFmlyCd"),
+        ["DMCT", "FICT", "OTHR", "TOPG", "SWEP"]
+    );
+}
+
+#[test]
+fn give_each_empty_day_its_own_statement_id() {
+    let cluster = TestCluster::start_cluster("");
+    let [first, second, repeated] = [1, 2, 1].map(|day| {
+        let period = format!("--from 2020-01-0{day} --to 2020-01-0{}", day + 1);
+        list_values(&export_statement(&cluster, &period), "Id")[0].to_owned()
+    });
+    assert_ne!(first, second);
+    assert_eq!(first, repeated);
+}

@@ -6,7 +6,7 @@ mod mock_cluster;
 
 use std::time::Duration;
 
-use heronfield_client::{Client, Limits, WriteId};
+use heronfield_client::{Client, ClientError, Limits, OutcomeUnknown, WriteId};
 use heronfield_interchange::execution::execute_in_order;
 use heronfield_interchange::id_index::IndexedClient;
 use heronfield_interchange::transfer_file::TransferFile;
@@ -14,9 +14,30 @@ use heronfield_protocol::{AccountId, Command, Operation};
 
 use self::mock_cluster::{Behavior, MockCluster};
 
-/// Reads the first `account_count` accounts, and returns those that were answered, in order. If `has_write`,
+const TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The id of the account that was read, or the error.
+type Answer = Result<u64, ClientError>;
+
+#[track_caller]
+fn assert_reply_timeouts(answers: &[Answer]) {
+    for (index, answer) in answers.iter().enumerate() {
+        assert!(
+            matches!(
+                answer,
+                Err(ClientError::OutcomeUnknown(OutcomeUnknown::Timeout {
+                    timeout: TIMEOUT,
+                    ..
+                }))
+            ),
+            "index={index} answer={answer:?}"
+        );
+    }
+}
+
+/// Reads the first `account_count` accounts, and returns one answer each. If `has_write`,
 /// a write replaces the first read.
-async fn read_accounts(behavior: Behavior, account_count: u64, has_write: bool) -> Vec<u64> {
+async fn read_accounts(behavior: Behavior, account_count: u64, has_write: bool) -> Vec<Answer> {
     let cluster = MockCluster::start_replicas([behavior; 7]);
     let limits = Limits {
         timeout: Duration::from_secs(5),
@@ -31,46 +52,42 @@ async fn read_accounts(behavior: Behavior, account_count: u64, has_write: bool) 
     }
     let answers = execute_in_order(&client, &reads, |_| {}).await;
     assert_eq!(answers.len(), reads.len());
-    Vec::from_iter(answers.iter().flatten().map(|outcome| outcome.sequence))
+    Vec::from_iter(answers.into_iter().map(|answer| Ok(answer?.sequence)))
 }
 
 #[tokio::test]
 async fn resend_a_request_that_timed_out_behind_another() {
     let accounts = read_accounts(Behavior::IgnoresPipelinedRequests, 4200, true).await;
-    assert!(accounts.into_iter().eq(0..4200));
+    assert!(accounts.into_iter().eq((0..4200).map(Ok)));
 }
 
 #[tokio::test]
 async fn split_a_request_that_is_too_long_for_the_timeout() {
     let accounts = read_accounts(Behavior::AnswersUpTo(300), 500, true).await;
-    assert!(accounts.into_iter().eq(0..500));
+    assert!(accounts.into_iter().eq((0..500).map(Ok)));
 }
 
 #[tokio::test]
 async fn end_the_call_when_a_short_request_times_out() {
-    assert!(
-        read_accounts(Behavior::AnswersUpTo(0), 500, true)
-            .await
-            .is_empty()
-    );
+    assert_reply_timeouts(&read_accounts(Behavior::AnswersUpTo(0), 500, true).await);
 }
 
 #[tokio::test]
 async fn answer_several_requests_of_reads_without_pipelining() {
     let accounts = read_accounts(Behavior::IgnoresPipelinedRequests, 4200, false).await;
-    assert!(accounts.into_iter().eq(0..4200));
+    assert!(accounts.into_iter().eq((0..4200).map(Ok)));
 }
 
 #[tokio::test]
 async fn split_a_request_of_reads_that_is_too_long_for_the_timeout() {
     let accounts = read_accounts(Behavior::AnswersUpTo(300), 500, false).await;
-    assert!(accounts.into_iter().eq(0..500));
+    assert!(accounts.into_iter().eq((0..500).map(Ok)));
 }
 
 #[tokio::test]
 async fn end_the_call_when_a_short_request_of_reads_times_out() {
     let accounts = read_accounts(Behavior::AnswersUpTo(0), 500, false).await;
-    assert!(accounts.is_empty());
+    assert_reply_timeouts(&accounts);
 }
 
 /// An abandoned request still occupies the link, so only one may precede each retry.

@@ -15,3 +15,7 @@ A probe that fails for another reason than `too_old` fails the call, so an outag
 gap, and that export then fails with `too_old`. Reading every entry would exclude this, but makes a refusal as slow as an export of the whole archive.
 
 **Test.** `name_earliest_start_that_archives_serve`: the named start is served, and the microsecond before it is refused.
+
+**Later.** The search was cut off at the timeout and its best start named as the earliest. At a round trip of 200 ms and a timeout of 3 s, that omitted 5 of 8
+entries, and the test's timeout had been raised to 120 s. A round trip now tests seven starts, an unfinished search is `StartUnknown` with both bounds, and the
+test has its 10 s again.

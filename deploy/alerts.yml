@@ -29,14 +29,11 @@ groups:
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} is cut off, or more than f replicas are down" }
       - alert: HeronfieldNoCommits
-        # An idle leader commits empty blocks, so the height always rises.
-        # The second line ensures that the first compares two different scrapes.
-        expr: >-
-          heronfield_committed_height == heronfield_committed_height offset 70s
-          and present_over_time(heronfield_committed_height[65s])
-          and heronfield_ready == 1 and heronfield_ready offset 70s == 1
+        # An idle leader commits empty blocks, so the phase means an outage.
+        expr: heronfield_phase{phase="no_commits"} == 1 and sum_over_time(heronfield_phase{phase="no_commits"}[130s]) > 1
+        for: 30s
         labels: { severity: page }
-        annotations: { summary: "{{ $labels.instance }} has committed no block for a minute" }
+        annotations: { summary: "{{ $labels.instance }} reaches its peers, but no block commits" }
       - alert: HeronfieldQuorumAtRisk
         # Fires when f or more peers are not ready; n - 1 = 3f.
         expr: 3 * sum without (peer) (heronfield_peer_ready * heronfield_peer_connected) <= 2 * count without (peer) (heronfield_peer_ready)
@@ -47,8 +44,12 @@ groups:
         expr: heronfield_equivocating_replicas > 0
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} holds proof that a replica signed conflicting messages" }
+      - alert: HeronfieldDuplicatePeer
+        expr: heronfield_alarm{kind="duplicate_peer"} == 1
+        labels: { severity: page }
+        annotations: { summary: "Two processes use the key of one peer of {{ $labels.instance }}; the status page has their addresses" }
       - alert: HeronfieldAlarm
-        expr: heronfield_alarm{kind!="archive_incomplete"} == 1
+        expr: heronfield_alarm{kind!~"archive_incomplete|duplicate_peer"} == 1
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} raised {{ $labels.kind }}; the status page has the text" }
       - alert: HeronfieldArchiveIncomplete

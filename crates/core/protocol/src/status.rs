@@ -26,7 +26,7 @@ pub enum Phase {
     CatchingUp,
     /// The voting record was lost; waiting for a view that the replica cannot have voted in.
     Fenced,
-    /// Voting and answering banks.
+    /// Voting and answering banks, while blocks commit.
     Ready,
     /// Handing over before a planned stop.
     Stopping,
@@ -38,6 +38,8 @@ pub enum Phase {
     NotVoting,
     /// Its execution is stalled, or far behind the commits.
     NotExecuting,
+    /// It finds no fault of its own, but has seen no block commit recently.
+    NoCommits,
 }
 
 impl Phase {
@@ -55,6 +57,7 @@ impl Phase {
             Self::ClockSkewed => "clock_skewed",
             Self::NotVoting => "not_voting",
             Self::NotExecuting => "not_executing",
+            Self::NoCommits => "no_commits",
         }
     }
 }
@@ -142,6 +145,17 @@ impl ArchiveStatus {
     }
 }
 
+/// Two percentiles of a duration.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub struct Percentiles {
+    /// The median.
+    pub p50_us: u64,
+    /// The 99th percentile.
+    pub p99_us: u64,
+}
+
 /// A snapshot of one replica.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReplicaStatus {
@@ -179,4 +193,11 @@ pub struct ReplicaStatus {
     pub alarms: BTreeMap<String, String>,
     /// At most one proof for each replica that has signed conflicting statements.
     pub equivocations: Vec<Equivocation>,
+    /// The version of its program.
+    pub version: String,
+    /// The time from arrival to execution of the requests that it has recently received as the leader.
+    pub request_latency: Option<Percentiles>,
+    /// How long a call that started at a random recent time had to wait for a stall of the commits to end.
+    /// `None` until the replica has watched the commits for long enough to know.
+    pub stall_latency: Option<Percentiles>,
 }

@@ -65,6 +65,12 @@ impl Handshake {
         )
     }
 
+    /// Returns the number of peers whose last answer was that they have lost their own record.
+    pub(crate) fn count_lost_records(&self) -> usize {
+        let answers = self.answers.values();
+        answers.filter(|&&answer| answer == Some(true)).count()
+    }
+
     /// Asks `peer` unless it has given a usable answer. Peers are asked after completion too, because
     /// a late answer can still reveal a rollback.
     pub(crate) fn send_request(&self, peer: ReplicaIndex, consensus: &mut Consensus) {

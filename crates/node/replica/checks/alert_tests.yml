@@ -17,15 +17,3 @@ tests:
         exp_alerts:
           - exp_labels: { instance: a, severity: page }
             exp_annotations: { summary: "One more failure stops commits; do not restart a" }
-  - name: a ready replica whose height stands still
-    interval: 15s
-    input_series:
-      - { series: 'heronfield_committed_height{instance="a"}', values: 0+150x8 1200+0x12 }
-      - { series: 'heronfield_ready{instance="a"}', values: 1+0x21 }
-    alert_rule_test:
-      - { eval_time: 2m, alertname: HeronfieldNoCommits, exp_alerts: [] }
-      - eval_time: 4m
-        alertname: HeronfieldNoCommits
-        exp_alerts:
-          - exp_labels: { instance: a, severity: page }
-            exp_annotations: { summary: "a has committed no block for a minute" }

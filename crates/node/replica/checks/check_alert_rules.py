@@ -36,7 +36,7 @@ class Replica:
     # None means that the archive is unavailable.
     missing_segment_count: int | None = 0
     is_archive_slow: bool = False
-    has_alarm: bool = False
+    alarm_kind: str | None = None
     equivocator_count: int = 0
 
 
@@ -102,8 +102,12 @@ SCENARIOS = [
     ),
     Scenario(
         "no commits",
-        lambda _: build_stalled_replica(),
-        {"NoCommits": 120, "CheckpointStalled": 120},
+        lambda _: build_stalled_replica(phase="no_commits"),
+        {"NoCommits": 120, "ReplicaNotReady": 600},
+    ),
+    Scenario(
+        "one long view change",
+        lambda seconds: Replica(phase="ready" if seconds else "no_commits"),
     ),
     Scenario(
         "no checkpoints",
@@ -141,7 +145,12 @@ SCENARIOS = [
         "archive hangs briefly",
         lambda seconds: Replica(missing_segment_count=None if seconds < 120 else 0),
     ),
-    Scenario("alarm", lambda _: Replica(has_alarm=True), {"Alarm": 0}),
+    Scenario("alarm", lambda _: Replica(alarm_kind="fork"), {"Alarm": 0}),
+    Scenario(
+        "duplicate peer",
+        lambda _: Replica(alarm_kind="duplicate_peer"),
+        {"DuplicatePeer": 0},
+    ),
     Scenario(
         "equivocation", lambda _: Replica(equivocator_count=1), {"Equivocation": 0}
     ),
@@ -181,8 +190,8 @@ def list_samples(replica: Replica, time: int, bounds: list[str]) -> dict[str, fl
         samples["archive_missing_segments"] = replica.missing_segment_count
     if replica.missing_segment_count != 0 or replica.is_archive_slow:
         samples['alarm{kind="archive_incomplete"}'] = 1
-    if replica.has_alarm:
-        samples['alarm{kind="fork"}'] = 1
+    if replica.alarm_kind:
+        samples[f'alarm{{kind="{replica.alarm_kind}"}}'] = 1
     for peer in range(6):
         samples[f'peer_ready{{peer="{peer}"}}'] = 1
         samples[f'peer_connected{{peer="{peer}"}}'] = peer < replica.ready_peer_count

@@ -92,15 +92,11 @@ def expect_plotted_line(page: Page, plot: str) -> None:
 def check_latency(leader_page: Page, follower_page: Page) -> None:
     """A sample that no reply ends would grow with the age of the load."""
     leader_page.wait_for_timeout(PAUSE_MS)
-    expect(leader_page.locator("#p99")).to_have_text(
-        re.compile(r"^p99 \d{1,3}(\.\d)?$")
-    )
-    expect_plotted_line(leader_page, "#latency-plot")
-    max_latency_ms = leader_page.evaluate("maxima.p99")
-    assert max_latency_ms < PAUSE_MS / 2, f"{max_latency_ms=}"
-    # Only the banks' occasional broadcasts reach a follower.
-    for percentile in ["p50", "p99"]:
-        expect(follower_page.locator(f"#{percentile}")).to_have_text(f"{percentile} –")
+    for page in [leader_page, follower_page]:
+        expect(page.locator("#p99")).to_have_text(re.compile(r"^p99 \d{1,3}(\.\d)?$"))
+        expect_plotted_line(page, "#latency-plot")
+        max_latency_ms = page.evaluate("maxima.p99")
+        assert max_latency_ms < PAUSE_MS / 2, f"{max_latency_ms=}"
 
 
 def check_lost_quorum(
@@ -128,6 +124,10 @@ def check_lost_quorum(
     # Neither this page nor that of a restarted replica has seen the stall.
     expect(rows.nth(4)).not_to_contain_text("unreachable")
     new_pages = [open_replica_page(index) for index in [1, 4]]
+    expect(summary).to_contain_text("replicas are ready")
+    for any_page in [page, *new_pages]:
+        expect(any_page.locator("#p50")).to_have_text(re.compile(r"^p50 \d+,\d{3}$"))
+    save_screenshot(page, "after-outage")
     check_catch_up(page)
     for new_page in new_pages:
         check_plotted_rate(new_page)

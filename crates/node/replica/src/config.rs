@@ -1,5 +1,6 @@
 //! `replica.toml`: the local settings of one replica. None of them affects replicated state.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
@@ -49,6 +50,9 @@ pub struct ReplicaConfig {
     /// threads need that core; set it there if one is spare. See `journal/decisions/latency.md`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub busy_poll_us: Option<u16>,
+    /// Up to f peers, such as one whose keys are stolen, with which this replica exchanges nothing but its status.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub blocked_peers: BTreeSet<ReplicaIndex>,
     /// Every replica in index order, this one included.
     pub replicas: Vec<ReplicaAddress>,
     /// The limits of the ordering stage.
@@ -60,7 +64,7 @@ pub struct ReplicaConfig {
     /// The rates and sizes of the state stages.
     #[serde(default, skip_serializing_if = "is_default")]
     pub state: StateTuning,
-    /// The file that [`Self::read_file`] has read, in which a running replica follows `replicas`.
+    /// The file that [`Self::read_file`] has read, in which a running replica follows `replicas` and `blocked_peers`.
     #[serde(skip)]
     pub file_path: Option<PathBuf>,
 }
@@ -110,6 +114,13 @@ pub enum ConfigError {
         index: ReplicaIndex,
         replica_count: usize,
     },
+    #[error("blocked_peers has index={0}, which is not that of another replica")]
+    BlockedPeer(ReplicaIndex),
+    #[error("blocked_peers has {peer_count} indexes, but a quorum allows at most {fault_limit}")]
+    BlockedPeerCount {
+        peer_count: usize,
+        fault_limit: usize,
+    },
     #[error("injected_delay_us={0} exceeds the limit of {MAX_INJECTED_DELAY:?}")]
     InjectedDelay(u64),
     #[error("key file {} does not hold the key that the genesis file lists for replica {index}", path.display())]
@@ -147,6 +158,7 @@ impl ReplicaConfig {
             bank_thread_count: None,
             max_input_interval_us: None,
             busy_poll_us: None,
+            blocked_peers: BTreeSet::new(),
             replicas,
             consensus: ConsensusConfig::default(),
             wal: WalTuning::default(),
@@ -188,9 +200,8 @@ impl ReplicaConfig {
             })
     }
 
-    /// Checks the configuration against `genesis`, then reads the key files and checks them too.
-    pub fn load_keys(&self, genesis: &Genesis) -> Result<ReplicaKeys, ConfigError> {
-        let (index, replica_count) = (self.index, genesis.replicas.len());
+    /// Checks `replicas` and `blocked_peers` for a network of `replica_count`.
+    pub(crate) fn check_peers(&self, replica_count: usize) -> Result<(), ConfigError> {
         if self.replicas.len() != replica_count {
             return Err(ConfigError::ReplicaCount {
                 actual_count: self.replicas.len(),
@@ -204,6 +215,25 @@ impl ReplicaConfig {
         {
             return Err(ConfigError::InjectedDelay(replica.injected_delay_us));
         }
+        let is_invalid =
+            |peer: &&ReplicaIndex| **peer == self.index || usize::from(**peer) >= replica_count;
+        if let Some(&peer) = self.blocked_peers.iter().find(is_invalid) {
+            return Err(ConfigError::BlockedPeer(peer));
+        }
+        let (peer_count, fault_limit) = (self.blocked_peers.len(), replica_count / 3);
+        if peer_count > fault_limit {
+            return Err(ConfigError::BlockedPeerCount {
+                peer_count,
+                fault_limit,
+            });
+        }
+        Ok(())
+    }
+
+    /// Checks the configuration against `genesis`, then reads the key files and checks them too.
+    pub fn load_keys(&self, genesis: &Genesis) -> Result<ReplicaKeys, ConfigError> {
+        let (index, replica_count) = (self.index, genesis.replicas.len());
+        self.check_peers(replica_count)?;
         let public_keys = genesis
             .replicas
             .get(usize::from(index))

@@ -31,6 +31,7 @@ pub mod policy;
 mod process;
 mod runtime;
 mod status_query;
+mod systemd;
 mod traffic;
 mod tuning;
 

@@ -7,14 +7,15 @@ use std::time::{Duration, Instant};
 
 use heronfield_files::{Access, defer_syncs, replace_file};
 use heronfield_protocol::ReplicaStatus;
-use sd_notify::NotifyState;
+use heronfield_protocol::status::Phase;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
+use crate::systemd::notify_systemd;
 use crate::{Environment, HeapReserve, Replica, ReplicaConfig, ReplicaError};
 
 /// How often the main thread looks at signals and at the replica's phase.
 const SUPERVISION_INTERVAL: Duration = Duration::from_millis(20);
-/// How often the peers' addresses are read from the configuration file.
+/// How often `replicas` and `blocked_peers` are read from the configuration file.
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 const BACKGROUND_NICENESS: i32 = 5;
 
@@ -36,11 +37,11 @@ pub fn run_replica(config: &ReplicaConfig, environment: Environment) -> Result<(
     while !is_stop_requested.load(Ordering::Relaxed) {
         replica.check_for_failure(SUPERVISION_INTERVAL)?;
         if reloaded_at.elapsed() >= RELOAD_INTERVAL {
-            let error = reload_addresses(config, &replica).err();
+            let error = reload_peers(config, &replica).err();
             // One failure may be that of a file that is being written.
             let is_repeated = std::mem::replace(&mut has_reload_failed, error.is_some());
             replica.set_config_error(error.filter(|_| is_repeated).map(|error| {
-                format!("the peers' addresses are not reloaded, and a restart would fail: {error}")
+                format!("the peers' addresses and blocked_peers are not reloaded, and a restart would fail: {error}")
             }));
             reloaded_at = Instant::now();
         }
@@ -50,24 +51,20 @@ pub fn run_replica(config: &ReplicaConfig, environment: Environment) -> Result<(
         }
     }
     tracing::info!("stopping on a signal");
-    notify_systemd(&[NotifyState::Stopping]);
+    notify_systemd("STOPPING=1");
     replica.hand_over()
 }
 
 /// A wrong address costs only the connection, because each peer proves its key.
-fn reload_addresses(config: &ReplicaConfig, replica: &Replica) -> Result<(), String> {
+fn reload_peers(config: &ReplicaConfig, replica: &Replica) -> Result<(), String> {
     let Some(path) = &config.file_path else {
         return Ok(());
     };
     let current = ReplicaConfig::read_file(path).map_err(|error| error.to_string())?;
-    let (actual_count, expected_count) = (current.replicas.len(), config.replicas.len());
-    if actual_count != expected_count {
-        let path = path.display();
-        return Err(format!(
-            "{path} lists {actual_count} replicas, expected {expected_count}"
-        ));
-    }
-    replica.set_addresses(current.replicas);
+    current
+        .check_peers(config.replicas.len())
+        .map_err(|error| format!("{}: {error}", path.display()))?;
+    replica.update_peers(current);
     Ok(())
 }
 
@@ -96,16 +93,10 @@ fn report_phase(status: &ReplicaStatus) {
         height = status.height.0,
         "phase changed"
     );
-    notify_systemd(&[NotifyState::Status(phase)]);
-    if status.is_ready {
-        notify_systemd(&[NotifyState::Ready]);
-    }
-}
-
-/// Does nothing unless systemd started the process with `Type=notify`.
-fn notify_systemd(states: &[NotifyState<'_>]) {
-    if let Err(error) = sd_notify::notify(states) {
-        tracing::warn!(%error, "cannot notify systemd");
+    notify_systemd(&format!("STATUS={phase}"));
+    // Restarts of several replicas in turn may be what ends an outage, so none may wait for a commit.
+    if status.is_ready || status.progress.phase == Phase::NoCommits {
+        notify_systemd("READY=1");
     }
 }
 

@@ -23,10 +23,9 @@ impl OrderingStage {
             .alarms
             .extend(alarms.map(|(&kind, text)| (kind.to_owned(), text.clone())));
         if self.consensus.get_record().is_fenced() {
-            let text = "the voting record was lost; the replica votes again once the others reach a new view without it";
             status
                 .alarms
-                .insert("voting_record_lost".to_owned(), text.to_owned());
+                .insert("voting_record_lost".to_owned(), self.describe_lost_record());
         }
         if let Some(text) = self
             .feed
@@ -41,6 +40,23 @@ impl OrderingStage {
             status.alarms.insert("catch_up_stalled".to_owned(), text);
         }
         status
+    }
+
+    fn describe_lost_record(&self) -> String {
+        let committee = self.consensus.get_committee();
+        let (fault_limit, quorum_size) = (committee.get_fault_limit(), committee.get_quorum_size());
+        let lost_count = 1 + self.handshake.count_lost_records();
+        let remedy = "commits resume only with the original disks or after a view reset (heronfield view-reset)";
+        if lost_count > fault_limit {
+            format!(
+                "{lost_count} replicas report a lost voting record, and at most {fault_limit} can recover; {remedy}"
+            )
+        } else {
+            format!(
+                "the voting record was lost; the replica votes again only if {quorum_size} other replicas reach a new view. \
+                 If more than {fault_limit} records are lost, {remedy}"
+            )
+        }
     }
 
     fn get_progress(&self, now: Now) -> RecoveryProgress {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use heronfield_protocol::status::RecoveryProgress;
+use heronfield_protocol::status::{Percentiles, RecoveryProgress};
 use heronfield_protocol::{
     ClusterId, Committee, Digest, Height, ReplicaIndex, ReplicaStatus, View,
 };
@@ -30,6 +30,45 @@ pub(super) struct ClusterView {
     local_index: ReplicaIndex,
     quorum_size: usize,
     replicas: Vec<ReplicaRow>,
+    latency: ClusterLatency,
+}
+
+/// How long the banks' calls have recently taken at least. A percentile is `None` without evidence.
+#[derive(Default, Serialize)]
+struct ClusterLatency {
+    p50_ms: Option<f64>,
+    p99_ms: Option<f64>,
+}
+
+impl ClusterLatency {
+    /// Takes the larger of the leader's measurement and the wait for stalls. The latter is the median
+    /// of at least f+1 replicas, because a paused or cut-off replica sees a stall that no bank does.
+    fn from_statuses(
+        statuses: &[Option<&ReplicaStatus>],
+        leader_index: Option<usize>,
+        fault_limit: usize,
+    ) -> Self {
+        let mut stalls = Vec::from_iter(
+            statuses
+                .iter()
+                .flatten()
+                .filter_map(|status| status.stall_latency),
+        );
+        if stalls.len() <= fault_limit {
+            return Self::default();
+        }
+        stalls.sort_unstable();
+        let stall = stalls[stalls.len() / 2];
+        let request = leader_index.and_then(|index| statuses[index]?.request_latency);
+        let combine_percentiles = |get_us: fn(Percentiles) -> u64| {
+            let stall_us = Some(get_us(stall)).filter(|&wait_us| wait_us > 0);
+            Some(request.map(get_us).max(stall_us)? as f64 / 1000.0)
+        };
+        Self {
+            p50_ms: combine_percentiles(|percentiles| percentiles.p50_us),
+            p99_ms: combine_percentiles(|percentiles| percentiles.p99_us),
+        }
+    }
 }
 
 #[derive(Serialize)]
@@ -45,6 +84,7 @@ enum ReplicaRow {
         state_root: Option<Digest>,
         alarms: BTreeMap<String, String>,
         equivocation_count: usize,
+        version: String,
     },
     Unreachable {
         error: String,
@@ -65,6 +105,7 @@ impl From<ReplicaStatus> for ReplicaRow {
                 .map(|checkpoint| checkpoint.state_root),
             alarms: status.alarms,
             equivocation_count: status.equivocations.len(),
+            version: status.version,
         }
     }
 }
@@ -162,6 +203,11 @@ impl ClusterPoller {
             };
         let statuses = Vec::from_iter(answers.iter().map(|answer| answer.as_ref().ok()));
         let leader_index = find_leader_index(&statuses, &self.committee);
+        let latency = ClusterLatency::from_statuses(
+            &statuses,
+            leader_index,
+            self.committee.get_fault_limit(),
+        );
         let rows = answers
             .into_iter()
             .enumerate()
@@ -178,6 +224,7 @@ impl ClusterPoller {
             local_index: self.local_index,
             quorum_size: self.committee.get_quorum_size(),
             replicas: rows.collect(),
+            latency,
         }
     }
 }

@@ -1,15 +1,18 @@
-//! Measures the time from a batch's first arrival to its reply, for a sample of the batches.
+//! Measures the time from a batch's first arrival at the leader to its execution, for a sample of the batches.
 //!
-//! A waiting bank signs its batch again every few seconds and broadcasts it, so one sample spans
-//! several requests.
+//! Only the leader receives every request; those that reach a follower are mostly retries. A waiting
+//! bank signs its batch again every few seconds and broadcasts it, so one sample spans several requests.
 
-use std::collections::HashMap;
+use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::time::{Duration, Instant};
 
-use heronfield_protocol::{BankMessage, Digest, RefusalReason, ReplicaIndex, VerifiedRequest};
+use hashbrown::HashMap;
+use heronfield_pipeline::CommittedBlock;
+use heronfield_protocol::status::Percentiles;
+use heronfield_protocol::{Digest, Height, VerifiedRequest};
 
-use super::Histogram;
+use super::{Histogram, LATENCY_WINDOW};
 
 /// Samples are taken by time, not after the previous reply, so a stall is counted in full.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
@@ -33,31 +36,34 @@ struct Sample {
 
 pub(crate) struct LatencySampler {
     histogram: Histogram,
-    own_index: ReplicaIndex,
     samples: HashMap<SampleId, Sample>,
     /// The sample that a broadcast of each batch continues.
     batches: HashMap<BatchKey, SampleId>,
     requests: HashMap<Digest, (SampleId, Instant)>,
+    /// The block and the arrival time of each committed sample that awaits execution.
+    committed_samples: VecDeque<(Height, Instant)>,
+    /// The end and the microseconds of the samples of [`LATENCY_WINDOW`], oldest first.
+    recent_latencies: VecDeque<(Instant, u64)>,
     next_sample_at: Instant,
     next_expiry_at: Instant,
 }
 
 impl LatencySampler {
-    pub fn new(histogram: Histogram, own_index: ReplicaIndex) -> Self {
+    pub fn new(histogram: Histogram) -> Self {
         let now = Instant::now();
         Self {
             histogram,
-            own_index,
             samples: HashMap::new(),
             batches: HashMap::new(),
             requests: HashMap::new(),
+            committed_samples: VecDeque::new(),
+            recent_latencies: VecDeque::new(),
             next_sample_at: now,
             next_expiry_at: now,
         }
     }
 
     pub fn record_requests(&mut self, requests: &[VerifiedRequest], now: Instant) {
-        self.remove_expired_samples(now);
         for request in requests {
             self.record_request(request, now);
         }
@@ -77,8 +83,7 @@ impl LatencySampler {
         if header.route.is_direct() && self.batches.get(&key) != Some(&digest) {
             self.batches.remove(&key);
         }
-        // No reply would end the sample of a request that names only other repliers.
-        if !header.route.has_replier(self.own_index) || self.requests.len() >= MAX_REQUEST_COUNT {
+        if self.requests.len() >= MAX_REQUEST_COUNT {
             return;
         }
         let is_due = now >= self.next_sample_at;
@@ -101,26 +106,48 @@ impl LatencySampler {
         }
     }
 
-    pub fn record_answer(&mut self, message: &BankMessage, now: Instant) {
-        match message {
-            BankMessage::Reply(reply) => self.record_reply(&reply.request_digest, now),
-            // The other replicas answer meanwhile, so the bank does not wait for this one.
-            BankMessage::Refusal {
-                request_digest,
-                reason: RefusalReason::NotReady,
-                ..
-            } => {
-                self.take_sample(request_digest);
+    pub fn record_commit(&mut self, block: &CommittedBlock) {
+        if self.samples.is_empty() {
+            return;
+        }
+        for request in &block.requests {
+            if let Some(sample) = self.take_sample(&request.get_digest()) {
+                self.committed_samples
+                    .push_back((block.block.height, sample.first_arrived_at));
             }
-            BankMessage::Refusal { .. } | BankMessage::LeaderChange(_) => {}
         }
     }
 
-    fn record_reply(&mut self, request_digest: &Digest, now: Instant) {
-        if let Some(sample) = self.take_sample(request_digest) {
-            self.histogram
-                .observe((now - sample.first_arrived_at).as_secs_f64());
+    pub fn record_execution(&mut self, executed_height: Height, now: Instant) {
+        while let Some((_, arrived_at)) = self
+            .committed_samples
+            .pop_front_if(|(height, _)| *height <= executed_height)
+        {
+            let latency = now - arrived_at;
+            self.histogram.observe(latency.as_secs_f64());
+            self.recent_latencies
+                .push_back((now, latency.as_micros() as u64));
         }
+    }
+
+    /// Forgets old samples, and returns the percentiles of those of [`LATENCY_WINDOW`], if there are any.
+    pub fn update_percentiles(&mut self, now: Instant) -> Option<Percentiles> {
+        self.remove_expired_samples(now);
+        self.recent_latencies
+            .retain(|&(ended_at, _)| now < ended_at + LATENCY_WINDOW);
+        let mut latencies = Vec::from_iter(
+            self.recent_latencies
+                .iter()
+                .map(|&(_, latency_us)| latency_us),
+        );
+        let mut select_percentile = |percent: usize| {
+            let index = (latencies.len() * percent).div_ceil(100).checked_sub(1)?;
+            Some(*latencies.select_nth_unstable(index).1)
+        };
+        Some(Percentiles {
+            p50_us: select_percentile(50)?,
+            p99_us: select_percentile(99)?,
+        })
     }
 
     fn take_sample(&mut self, request_digest: &Digest) -> Option<Sample> {

@@ -95,7 +95,7 @@ impl Metrics {
         );
         registry.register(
             "request_seconds",
-            "Time from a request's arrival to its reply, sampled",
+            "Time from a request's arrival at the leader to its execution, sampled",
             self.request_seconds.clone(),
         );
         registry.register(

@@ -9,6 +9,8 @@ use parking_lot::Mutex;
 
 use super::timeline::{MIN_PAUSE_DURATION, Timeline};
 
+const VERSION: &str = env!("CARGO_PKG_VERSION");
+
 pub(crate) struct SharedStatus {
     published: Mutex<(Arc<ReplicaStatus>, Timeline)>,
     /// Why the configuration file cannot be used.
@@ -22,6 +24,7 @@ impl SharedStatus {
     pub fn new(index: ReplicaIndex) -> Self {
         let status = ReplicaStatus {
             index,
+            version: VERSION.into(),
             ..ReplicaStatus::default()
         };
         Self {
@@ -32,7 +35,7 @@ impl SharedStatus {
         }
     }
 
-    /// Publishes `status`, as not ready if the replica is stopping, impaired or cut off from a quorum. Ordering
+    /// Publishes `status`, as ready only while blocks commit and the replica has no known fault. Ordering
     /// itself stays ready, so that it votes as soon as it can.
     pub fn publish_status(&self, mut status: ReplicaStatus) {
         let connected_count = status.peers.iter().filter(|peer| peer.is_connected).count();
@@ -46,6 +49,7 @@ impl SharedStatus {
             status.alarms.insert("config_invalid".into(), text);
         }
         status.is_ready &= status.progress.phase == Phase::Ready;
+        status.version = VERSION.into();
         status.archive = self.archive.lock().clone();
         status.is_archive_discarded = self.is_archive_discarded;
         published.0 = Arc::new(status);
@@ -103,6 +107,8 @@ mod tests {
         let shared = SharedStatus::new(ReplicaIndex(0));
         let mut status = ReplicaStatus::default();
         (status.is_ready, status.progress.phase) = (true, Phase::Ready);
+        shared.publish_status(status.clone());
+        status.height.0 += 1;
         shared.publish_status(status);
         assert!(shared.get_status().is_ready);
         shared.published.lock().1.published_at -= MIN_PAUSE_DURATION;

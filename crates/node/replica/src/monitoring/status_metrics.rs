@@ -17,7 +17,7 @@ pub(super) fn register_status(
     register_progress(registry, status);
     register_recovery(registry, &status.progress);
     let mut register = |name, help, value| register_gauge(registry, name, help, value);
-    let help = "Whether the replica votes and answers banks";
+    let help = "Whether the replica votes and answers banks, and blocks commit";
     register("ready", help, Some(status.is_ready.into()));
     let help = "Whether the replica is ready and leads its view";
     let is_leader = status.is_ready && status.is_leader;
@@ -51,6 +51,8 @@ pub(super) fn register_status(
     let alarms = status.alarms.keys().map(|kind| (kind.clone(), 1.0));
     let help = "1 for each raised alarm";
     registry.register("alarm", help, build_family("kind", alarms));
+    let version = build_family("version", [(status.version.clone(), 1.0)]);
+    registry.register("build_info", "1 for the version of the program", version);
     register_peers(registry, &status.peers);
 }
 
@@ -107,7 +109,7 @@ fn register_peers(registry: &mut Registry, peers: &[PeerStatus]) {
     );
     register(
         "peer_ready",
-        "Whether the peer reports that it is ready",
+        "Whether the peer reports that it has recovered and can vote",
         |peer| Some(peer.is_ready.into()),
     );
     register(

@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 use heronfield_protocol::status::Phase;
 use heronfield_protocol::{Height, ReplicaStatus};
 
-/// An idle leader commits ten empty blocks in this time.
-const MIN_STALL_DURATION: Duration = Duration::from_secs(1);
+use super::commit_history::CommitHistory;
+
 /// The ordering loop publishes at least ten times a second, and does not vote while it is stuck.
 pub(super) const MIN_PAUSE_DURATION: Duration = Duration::from_secs(3);
 /// A clock offset that lasts this long after a pause is not the age of queued heartbeats.
@@ -16,8 +16,7 @@ const MAX_OFFSET_CHANGE_US: i64 = 1_000_000;
 
 pub(super) struct Timeline {
     pub published_at: Instant,
-    height: Height,
-    committed_at: Instant,
+    commits: CommitHistory,
     steady_since: Instant,
     /// The clock offset of the last status that was ready, unless a later one has another cause.
     ready_offset_us: Option<i64>,
@@ -31,8 +30,7 @@ impl Timeline {
     pub fn new(now: Instant) -> Self {
         Self {
             published_at: now,
-            height: Height::default(),
-            committed_at: now,
+            commits: CommitHistory::default(),
             steady_since: now,
             ready_offset_us: None,
             resumed_at: None,
@@ -40,25 +38,29 @@ impl Timeline {
         }
     }
 
-    /// Records `status`, and corrects it if it describes the time of a pause.
+    /// Records `status`, and corrects it if it describes the time of a pause or no recent commit supports it.
     pub fn record_status(&mut self, status: &mut ReplicaStatus, now: Instant) {
         if now - std::mem::replace(&mut self.published_at, now) >= MIN_PAUSE_DURATION {
             (self.resumed_at, self.current_voted_height) = (Some(now), None);
         }
         self.correct_resumption(status, now);
-        if status.progress.phase != Phase::Ready || now - self.committed_at >= MIN_STALL_DURATION {
+        let was_stalled = self.commits.find_current_stall(now).is_some();
+        self.commits
+            .record_height(status.is_ready.then_some(status.height), now);
+        if status.progress.phase == Phase::Ready {
+            status.progress.phase = self.commits.get_phase(now);
+        }
+        if status.progress.phase != Phase::Ready || was_stalled {
             self.steady_since = now;
         }
-        if std::mem::replace(&mut self.height, status.height) != status.height {
-            self.committed_at = now;
-        }
+        status.stall_latency = self.commits.compute_stall_latency(now);
     }
 
     /// Returns how long the replica has been ready and has committed without a stall.
     pub fn get_steady_duration(&self, now: Instant) -> Duration {
-        match now - self.committed_at < MIN_STALL_DURATION {
-            true => now - self.steady_since,
-            false => Duration::ZERO,
+        match self.commits.find_current_stall(now) {
+            None => now - self.steady_since,
+            Some(_) => Duration::ZERO,
         }
     }
 
@@ -105,6 +107,7 @@ mod tests {
     ) -> ReplicaStatus {
         let statuses = times_ms.step_by(100).map(|time_ms| {
             let mut status = ReplicaStatus {
+                is_ready: true,
                 height: Height(time_ms),
                 voted_height: Height(time_ms),
                 clock_offset_us: offset_seconds * 1_000_000,
@@ -146,7 +149,8 @@ mod tests {
         let origin = Instant::now();
         let mut timeline = Timeline::new(origin);
         for (time_ms, offset_seconds, voted_height, expected_phase) in [
-            (0, 0, 10, Phase::Ready),
+            (0, 0, 9, Phase::CatchingUp),
+            (100, 0, 10, Phase::Ready),
             // It has read no queued heartbeat yet.
             (15_000, 0, 10, Phase::CatchingUp),
             (15_100, 15, 20, Phase::CatchingUp),
@@ -156,6 +160,8 @@ mod tests {
             (15_400, 0, 900, Phase::Ready),
         ] {
             let mut status = ReplicaStatus {
+                is_ready: true,
+                height: Height(time_ms),
                 voted_height: Height(voted_height),
                 clock_offset_us: offset_seconds * 1_000_000,
                 ..ReplicaStatus::default()

@@ -14,6 +14,8 @@ use heronfield_state_files::history::PageHasher;
 use heronfield_storage::{DataDirectory, FileSystem, IoError, OpenMode};
 use heronfield_transport::{CloseReason, ConnectionId, Connections, Handler, Peer};
 
+use super::peer_links::get_peer_index;
+use super::router::Router;
 use crate::archive_query::{ArchiveRequest, CHUNK_SIZE, iterate_chunks};
 use crate::policy::PauseSchedule;
 
@@ -28,6 +30,7 @@ pub(super) struct ArchiveLoop {
     ids: BTreeMap<u64, ConnectionId>,
     pauses: PauseSchedule,
     parameters: Parameters,
+    router: Arc<Router>,
 }
 
 impl ArchiveLoop {
@@ -35,6 +38,7 @@ impl ArchiveLoop {
         file_system: Arc<dyn FileSystem>,
         directory: &DataDirectory,
         parameters: Parameters,
+        router: Arc<Router>,
     ) -> Self {
         Self {
             file_system,
@@ -42,6 +46,7 @@ impl ArchiveLoop {
             ids: BTreeMap::new(),
             pauses: PauseSchedule::default(),
             parameters,
+            router,
         }
     }
 
@@ -103,7 +108,8 @@ impl Handler for ArchiveLoop {
         let is_waiting = connections
             .get_queued_size(id)
             .is_some_and(|size| size < CHUNK_SIZE);
-        let Some(request) = decode_value(frame).ok().filter(|_| is_waiting) else {
+        let is_allowed = is_waiting && !self.router.is_peer_blocked(get_peer_index(id));
+        let Some(request) = decode_value(frame).ok().filter(|_| is_allowed) else {
             return connections.close_connection(id);
         };
         let (answer, chunk_count) = self.answer_request(request);

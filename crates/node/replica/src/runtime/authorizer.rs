@@ -41,6 +41,13 @@ impl Authorizer for Router {
     fn admit_peer(&self, peer: &Peer) -> Result<Admission, Refusal> {
         let public_key = PublicKey(peer.public_key);
         let (event_loop, tag) = match self.identify_endpoint(peer) {
+            Some(
+                Endpoint::Consensus(index)
+                | Endpoint::StateTransfer(index)
+                | Endpoint::Archive(index),
+            ) if self.is_peer_blocked(index) => {
+                return Err(Refusal::Forbidden(peer.hello.kind));
+            }
             Some(Endpoint::Consensus(index)) if index < self.index => {
                 (self.ordering_loop.get_address(), index.0.into())
             }

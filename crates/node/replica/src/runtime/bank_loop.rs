@@ -14,7 +14,7 @@ use heronfield_transport::{CloseReason, ConnectionId, Connections, Handler, Peer
 use super::filtered_io::FilteredIo;
 use super::ordering_loop::OrderingCommand;
 use super::router::Router;
-use crate::monitoring::{Histogram, LatencySampler};
+use crate::monitoring::Histogram;
 use crate::policy::{AdmissionOutput, BankSession, BankStage, InputInterval};
 use crate::{Endpoint, ReplicaConfig};
 
@@ -31,7 +31,6 @@ pub(super) struct BankLoop {
     input_interval: InputInterval,
     io: FilteredIo,
     frame: Vec<u8>,
-    latency_sampler: LatencySampler,
     batch_seconds: Histogram,
 }
 
@@ -42,10 +41,6 @@ impl BankLoop {
             input_interval: InputInterval::new(config.max_input_interval_us, Instant::now()),
             io: FilteredIo::new(router.traffic_filter.clone()),
             frame: Vec::new(),
-            latency_sampler: LatencySampler::new(
-                router.metrics.request_seconds.clone(),
-                router.index,
-            ),
             batch_seconds: router.metrics.get_stage_histogram("admission"),
             router,
         }
@@ -53,8 +48,6 @@ impl BankLoop {
 
     fn send_messages(&mut self, connections: &mut Connections, messages: Vec<AddressedMessage>) {
         for addressed in messages {
-            self.latency_sampler
-                .record_answer(&addressed.message, connections.get_time());
             let endpoint = Endpoint::Bank(addressed.bank_id, addressed.session_id);
             let send_frame = |connections: &mut Connections, id| {
                 if let BankMessage::Refusal { reason, .. } = addressed.message {
@@ -72,11 +65,10 @@ impl BankLoop {
         let (AdmissionOutput { requests, refusals }, charge) = self.stage.flush_batch();
         if let Some(charge) = charge.filter(|_| !requests.is_empty()) {
             let started_at = connections.get_time();
-            self.latency_sampler.record_requests(&requests, started_at);
             let request_count = requests.len();
             self.router
                 .ordering_loop
-                .send_command(OrderingCommand::Requests(requests, charge));
+                .send_command(OrderingCommand::Requests(requests, charge, started_at));
             self.router
                 .metrics
                 .admitted_requests

@@ -29,7 +29,7 @@ pub(crate) use startup::get_core_count;
 use worker::Worker;
 
 use crate::monitoring::MonitoringServer;
-use crate::{ReplicaAddress, ReplicaConfig, ReplicaError, TrafficFilter};
+use crate::{ReplicaConfig, ReplicaError, TrafficFilter};
 
 /// The longest wait for a handover. Stopping without one is safe; it costs the peers a view change.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -109,9 +109,10 @@ impl Replica {
         }
     }
 
-    /// Sets the addresses at which the peers are dialled after their next failed connection attempt.
-    pub(crate) fn set_addresses(&self, replicas: Vec<ReplicaAddress>) {
-        *self.router.replica_addresses.write() = replicas;
+    /// Applies `blocked_peers`, and the addresses at which peers are dialled after their next failed attempt.
+    pub(crate) fn update_peers(&self, config: ReplicaConfig) {
+        self.router.set_blocked_peers(&config.blocked_peers);
+        *self.router.replica_addresses.write() = config.replicas;
     }
 
     /// Waits up to `timeout` for a fatal error. After one, the replica must be dropped.

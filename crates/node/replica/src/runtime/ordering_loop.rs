@@ -23,14 +23,15 @@ use super::router::Router;
 use super::time_slice::shorten_time_slice;
 use super::verifier::submit_job;
 use crate::Endpoint;
-use crate::monitoring::Histogram;
+use crate::monitoring::{DuplicatePeers, Histogram, LatencySampler};
 use crate::policy::{Charge, can_queue_peer_message};
 
 /// The longest time between two publications of the status while it changes.
 const STATUS_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(super) enum OrderingCommand {
-    Requests(Vec<VerifiedRequest>, Charge),
+    /// Banks' requests, with the time of their arrival.
+    Requests(Vec<VerifiedRequest>, Charge, Instant),
     BankSession(SessionCredential),
     BankDisconnected(BankId),
     Persisted(Persisted),
@@ -48,6 +49,9 @@ pub(super) struct OrderingLoop {
     frame: Vec<u8>,
     next_status_at: Instant,
     was_ready: bool,
+    was_leader: bool,
+    latency_sampler: LatencySampler,
+    duplicate_peers: DuplicatePeers,
     busy_polling: BusyPolling,
     iteration_seconds: Histogram,
 }
@@ -67,6 +71,9 @@ impl OrderingLoop {
             frame: Vec::new(),
             next_status_at: Instant::now(),
             was_ready: false,
+            was_leader: false,
+            latency_sampler: LatencySampler::new(router.metrics.request_seconds.clone()),
+            duplicate_peers: DuplicatePeers::default(),
             busy_polling,
             iteration_seconds: router.metrics.get_stage_histogram("ordering"),
             router,
@@ -121,6 +128,7 @@ impl OrderingLoop {
             OrderingAction::Wal(command) => self.router.send_to_wal(*command),
             OrderingAction::State(command) => {
                 if let StateCommand::Execute { block, .. } = &command {
+                    self.latency_sampler.record_commit(block);
                     self.busy_polling
                         .record_commit(block.block.height, connections.get_time());
                 }
@@ -134,9 +142,13 @@ impl OrderingLoop {
     fn publish_status(&mut self, now: Instant) {
         if now >= self.next_status_at || self.was_ready != self.stage.is_ready() {
             (self.next_status_at, self.was_ready) = (now + STATUS_INTERVAL, self.stage.is_ready());
-            self.router
-                .status
-                .publish_status(self.stage.get_status(self.router.read_clocks()));
+            let mut status = self.stage.get_status(self.router.read_clocks());
+            self.was_leader = status.is_ready && status.is_leader;
+            status.request_latency = self.latency_sampler.update_percentiles(now);
+            if let Some(text) = self.duplicate_peers.describe_duplicates(now) {
+                status.alarms.insert("duplicate_peer".into(), text);
+            }
+            self.router.status.publish_status(status);
         }
     }
 }
@@ -150,7 +162,10 @@ impl Handler for OrderingLoop {
 
     fn handle_command(&mut self, connections: &mut Connections, command: OrderingCommand) {
         match command {
-            OrderingCommand::Requests(requests, _charge) => {
+            OrderingCommand::Requests(requests, _charge, arrived_at) => {
+                if self.was_leader {
+                    self.latency_sampler.record_requests(&requests, arrived_at);
+                }
                 self.handle_input(OrderingInput::Requests(requests))
             }
             OrderingCommand::Persisted(persisted) => {
@@ -171,12 +186,28 @@ impl Handler for OrderingLoop {
             OrderingCommand::BankDisconnected(bank_id) => {
                 self.handle_input(OrderingInput::BankDisconnected(bank_id))
             }
-            OrderingCommand::State(event) => self.handle_input(OrderingInput::State(event)),
+            OrderingCommand::State(event) => {
+                if let StateEvent::Executed { height, .. } = event {
+                    self.latency_sampler
+                        .record_execution(height, connections.get_time());
+                }
+                self.handle_input(OrderingInput::State(event))
+            }
             OrderingCommand::Shutdown => self.handle_input(OrderingInput::Shutdown),
         }
     }
 
-    fn handle_connected(&mut self, connections: &mut Connections, id: ConnectionId, _: &Peer) {
+    fn handle_connected(&mut self, connections: &mut Connections, id: ConnectionId, peer: &Peer) {
+        if let Some((process_id, address)) =
+            peer.hello.secret.zip(connections.get_remote_address(id))
+        {
+            self.duplicate_peers.record_connection(
+                get_peer_index(id),
+                process_id,
+                address,
+                connections.get_time(),
+            );
+        }
         self.links.record_connect(connections, id);
         self.handle_input(OrderingInput::PeerConnected(get_peer_index(id)));
     }
@@ -209,7 +240,7 @@ impl Handler for OrderingLoop {
     }
 
     fn finish_iteration(&mut self, connections: &mut Connections) -> Option<Instant> {
-        self.links.start_dials(connections);
+        self.links.update_connections(connections);
         let mut actions = std::mem::take(&mut self.actions);
         self.stage
             .flush_actions(self.router.read_clocks(), &mut actions);

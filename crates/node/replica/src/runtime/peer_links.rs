@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use heronfield_protocol::ReplicaIndex;
 use heronfield_transport::{
-    CloseReason, ConnectionId, ConnectionKind, Connections, DialOptions, Hello, Identity,
+    CloseReason, ConnectionId, ConnectionKind, Connections, DialOptions, Hello, Identity, Secret,
 };
 
 use super::router::Router;
@@ -17,14 +17,16 @@ pub(super) struct PeerLinks {
     router: Arc<Router>,
     /// How each peer with a higher index is dialled.
     dial_options: BTreeMap<ReplicaIndex, DialOptions>,
-    /// The peers to dial at the end of the loop's iteration, each with the connection that it replaces.
-    pending_dials: Vec<(ReplicaIndex, Option<ConnectionId>)>,
     links: Vec<Link>,
 }
 
 #[derive(Clone, Default)]
 struct Link {
     id: Option<ConnectionId>,
+    /// The connection that this replica keeps dialling, whether or not it is open.
+    dial_id: Option<ConnectionId>,
+    /// Whether `dial_id` dials an address that the configuration no longer lists.
+    has_address_changed: bool,
     /// The last reported dial failure, so that a repeated one is logged once.
     failure_text: String,
 }
@@ -46,12 +48,17 @@ impl PeerLinks {
             .iter()
             .enumerate()
             .skip(usize::from(config.index) + 1);
+        // Lets a peer distinguish a second process with this key from a reconnection.
+        let process_id = Secret(rand::random());
         let dial_options = higher_replicas.map(|(index, replica)| DialOptions {
             address: replica.address.clone(),
             identity: identity.clone(),
             remote_key: router.replica_keys[index].0,
-            hello: Hello::new(router.committee.get_cluster_id().0.0, kind)
-                .with_injected_delay(replica.get_injected_delay()),
+            hello: Hello {
+                secret: Some(process_id),
+                ..Hello::new(router.committee.get_cluster_id().0.0, kind)
+                    .with_injected_delay(replica.get_injected_delay())
+            },
             limits: get_limits(kind),
             tag: index as u64,
             gate: router.get_link_gate(),
@@ -62,18 +69,31 @@ impl PeerLinks {
         Self {
             kind,
             router: Arc::clone(router),
-            pending_dials: dial_options.keys().map(|&peer| (peer, None)).collect(),
             dial_options,
             links: vec![Link::default(); config.replicas.len()],
         }
     }
 
-    pub fn start_dials(&mut self, connections: &mut Connections) {
-        for (peer, old_id) in self.pending_dials.drain(..) {
-            if let Some(old_id) = old_id {
-                connections.remove_connection(old_id);
+    /// Makes the connections follow the configuration: closes those of blocked peers, and dials the others.
+    pub fn update_connections(&mut self, connections: &mut Connections) {
+        for (peer, link) in (0..).map(ReplicaIndex).zip(&mut self.links) {
+            let is_blocked = self.router.is_peer_blocked(peer);
+            if let Some(id) = link.id {
+                if is_blocked {
+                    connections.close_connection(id);
+                }
+                continue;
             }
-            connections.dial_destination(self.dial_options[&peer].clone());
+            let is_outdated = std::mem::take(&mut link.has_address_changed) || is_blocked;
+            if let Some(id) = link.dial_id.take_if(|_| is_outdated) {
+                connections.remove_connection(id);
+            }
+            if !is_blocked
+                && link.dial_id.is_none()
+                && let Some(options) = self.dial_options.get(&peer)
+            {
+                link.dial_id = Some(connections.dial_destination(options.clone()));
+            }
         }
     }
 
@@ -84,12 +104,15 @@ impl PeerLinks {
     /// Makes `id` the peer's connection and closes the one it replaces.
     pub fn record_connect(&mut self, connections: &mut Connections, id: ConnectionId) {
         let peer = get_peer_index(id);
-        tracing::info!(%peer, kind = ?self.kind, "peer connected");
-        let old_link = std::mem::take(&mut self.links[usize::from(peer)]);
-        if let Some(old_id) = old_link.id.filter(|old_id| *old_id != id) {
+        let address = connections
+            .get_remote_address(id)
+            .map(tracing::field::display);
+        tracing::info!(%peer, kind = ?self.kind, address, "peer connected");
+        let link = &mut self.links[usize::from(peer)];
+        link.failure_text.clear();
+        if let Some(old_id) = link.id.replace(id).filter(|old_id| *old_id != id) {
             connections.remove_connection(old_id);
         }
-        self.links[usize::from(peer)].id = Some(id);
     }
 
     pub fn record_disconnect(&mut self, id: ConnectionId, reason: &CloseReason) {
@@ -111,7 +134,7 @@ impl PeerLinks {
         {
             tracing::info!(%peer, kind = ?self.kind, address, "dialling the new address of a peer");
             options.address.clone_from(address);
-            self.pending_dials.push((peer, Some(id)));
+            link.has_address_changed = true;
         }
     }
 }

@@ -1,6 +1,8 @@
 //! The input queue of every thread, and the little state that threads share.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use crossbeam_channel::Sender;
@@ -30,6 +32,8 @@ pub(super) struct Router {
     pub replica_keys: Vec<PublicKey>,
     /// The addresses of all replicas, as the configuration file lists them now.
     pub replica_addresses: Arc<RwLock<Vec<ReplicaAddress>>>,
+    /// For each replica, whether the configuration file lists it in `blocked_peers` now.
+    pub blocked_flags: Vec<AtomicBool>,
     pub bank_keys: RwLock<KeyDirectory>,
     /// Published by the ordering loop.
     pub status: Arc<SharedStatus>,
@@ -67,6 +71,19 @@ impl Router {
             .zip(&self.replica_keys)
             .find(|(_, key)| *key == tls_key)
             .map(|(index, _)| ReplicaIndex(index))
+    }
+
+    pub fn is_peer_blocked(&self, peer: ReplicaIndex) -> bool {
+        self.blocked_flags[usize::from(peer)].load(Ordering::Relaxed)
+    }
+
+    pub fn set_blocked_peers(&self, blocked_peers: &BTreeSet<ReplicaIndex>) {
+        for (peer, flag) in (0..).map(ReplicaIndex).zip(&self.blocked_flags) {
+            let is_blocked = blocked_peers.contains(&peer);
+            if flag.swap(is_blocked, Ordering::Relaxed) != is_blocked {
+                tracing::warn!(%peer, is_blocked, "blocked_peers changed");
+            }
+        }
     }
 
     pub fn is_known_key(&self, key: &PublicKey) -> bool {

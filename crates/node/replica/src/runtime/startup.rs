@@ -82,7 +82,12 @@ pub(super) fn start_replica(
                 .spawn_thread("status", StatusLoop::new(router.clone()))?,
             inputs.archive_loop.spawn_thread(
                 "archive",
-                ArchiveLoop::new(file_system.clone(), &directory, genesis.parameters),
+                ArchiveLoop::new(
+                    file_system.clone(),
+                    &directory,
+                    genesis.parameters,
+                    router.clone(),
+                ),
             )?,
         ],
         listener,
@@ -188,6 +193,7 @@ fn build_router(
             .map(|replica| replica.tls_key)
             .collect(),
         replica_addresses: Arc::new(RwLock::new(config.replicas.clone())),
+        blocked_flags: config.replicas.iter().map(|_| false.into()).collect(),
         bank_keys: RwLock::new(KeyDirectory::from_genesis(genesis)),
         status: Arc::new(status),
         metrics: Arc::new(Metrics::default()),
@@ -209,6 +215,7 @@ fn build_router(
         state_queues: state_senders,
         outcome_queue: outcome_sender,
     };
+    router.set_blocked_peers(&config.blocked_peers);
     Ok((Arc::new(router), inputs))
 }
 

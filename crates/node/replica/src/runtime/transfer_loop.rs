@@ -82,7 +82,7 @@ impl Handler for TransferLoop {
     }
 
     fn finish_iteration(&mut self, connections: &mut Connections) -> Option<Instant> {
-        self.links.start_dials(connections);
+        self.links.update_connections(connections);
         let deadline = self.stage.resume_connections(connections);
         self.io.send_due_frames(connections, deadline)
     }

@@ -86,6 +86,10 @@ impl Connection {
         self.send_queue.len() + count_unacknowledged_bytes(&self.stream)
     }
 
+    pub fn get_remote_address(&self) -> Option<std::net::SocketAddr> {
+        self.stream.peer_addr().ok()
+    }
+
     /// Makes closing the socket discard its unsent bytes. If that fails, they are sent as usual.
     pub fn disable_linger(&self) {
         let _ = socket2::SockRef::from(&self.stream).set_linger(Some(Duration::ZERO));

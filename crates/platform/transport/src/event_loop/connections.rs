@@ -118,6 +118,11 @@ impl Connections {
             .map(|connection| &connection.link.peer)
     }
 
+    /// Returns the address of the remote end, or `None` if the connection is down. It costs a system call.
+    pub fn get_remote_address(&self, id: ConnectionId) -> Option<std::net::SocketAddr> {
+        self.find_open_connection(id)?.get_remote_address()
+    }
+
     /// Stops or resumes reading, which pushes back on the remote end through TCP. Frames that were
     /// already read are still delivered, and heartbeats keep the connection open.
     pub fn set_paused(&mut self, id: ConnectionId, is_paused: bool) {

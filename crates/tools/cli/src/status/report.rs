@@ -19,9 +19,9 @@ pub struct StatusReport {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ReplicaState {
-    /// It votes and answers banks.
+    /// It votes and answers banks, and blocks commit.
     Ready,
-    /// It runs, but is recovering, stopping or without a quorum of peers.
+    /// It runs, but is recovering, stopping or impaired, or sees no commits.
     NotReady,
     /// It did not answer.
     #[default]
@@ -59,6 +59,8 @@ pub struct ReplicaReport {
     pub alarms: BTreeMap<String, String>,
     /// Proofs that it holds against other replicas. Each was verified by this program.
     pub evidence: Vec<EvidenceReport>,
+    /// The version of its program.
+    pub version: Option<String>,
     /// Why it is unreachable.
     pub error: Option<String>,
 }
@@ -148,6 +150,7 @@ impl ReplicaReport {
             is_archive_discarded: status.is_archive_discarded,
             peers: status.peers,
             alarms: status.alarms,
+            version: Some(status.version),
             error: None,
         }
     }

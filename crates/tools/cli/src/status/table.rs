@@ -17,7 +17,7 @@ impl ReplicaReport {
         }
     }
 
-    fn format_row(&self) -> [String; 8] {
+    fn format_row(&self) -> [String; 9] {
         let format_number =
             |number: Option<u64>| number.map_or("-".into(), |number| number.to_string());
         let state = match self.state {
@@ -34,6 +34,10 @@ impl ReplicaReport {
             format_number(self.stable_checkpoint),
             self.state_root
                 .map_or("-".into(), |root| format!("{root:.12}")),
+            // A faulty replica chooses this text.
+            self.version.as_ref().map_or("-".into(), |version| {
+                version.escape_debug().take(32).collect()
+            }),
             self.describe_condition(),
         ]
     }
@@ -49,6 +53,7 @@ impl Display for StatusReport {
             "HEIGHT",
             "CHECKPOINT",
             "STATE ROOT",
+            "VERSION",
             "DETAIL",
         ];
         formatter.write_str(&format_table(
@@ -99,6 +104,9 @@ fn describe_progress(progress: RecoveryProgress) -> String {
         Phase::NotVoting => "not voting: blocks commit without it",
         Phase::NotExecuting => "not executing: it is behind the commits",
         Phase::NoQuorum => "no quorum: too few peers are connected",
+        Phase::NoCommits => {
+            "no commits: too few replicas can vote, or they do not all reach each other"
+        }
     });
     if let Some(percent) = progress
         .completed

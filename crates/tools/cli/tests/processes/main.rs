@@ -18,6 +18,7 @@ mod gateway_connections;
 mod genesis_time;
 mod lifecycle;
 mod membership;
+mod monitoring;
 mod permissions;
 mod reachability;
 mod runtime;

@@ -4,21 +4,14 @@ const POLL_INTERVAL_MS = 1000;
 const FETCH_TIMEOUT_MS = 10_000;
 // Older figures are marked as stale, and no line joins samples that are further apart.
 const MAX_AGE_SECONDS = 3.5;
-// An idle leader commits empty blocks, and a change of leader takes less time.
-const MAX_COMMIT_GAP_SECONDS = 5;
 // The blocks of this time after a stall hold its backlog and every retry of it.
 const BACKLOG_SECONDS = 5;
-// Latency percentiles cover this time. Fewer calls would understate the tail, so they are shown only if one has stalled.
-const LATENCY_WINDOW_SECONDS = 10;
-const MIN_CALL_COUNT = 100;
-const MIN_STALL_MS = 3000;
 const PLOT_SECONDS = 120;
 const PLOT_AREA = { left: 62, right: 492, top: 12, bottom: 168 };
 
 const samples = [];
-// The consecutive counters of the latency window, oldest first.
-let recentCounters = [];
-// The last cluster.json, with its time, the network's height and the time at which that last changed.
+let previousCounters;
+// The last cluster.json, with its time and the network's height.
 let cluster;
 let fetchError;
 
@@ -57,13 +50,13 @@ function createReplicaRow(replica, index) {
   const nameCell = createElement("td", {}, `${index}`, replica.is_leader ? createElement("b", {}, " leader") : "");
   if (replica.error !== undefined) {
     const detail = createElement("span", { className: "detail" }, replica.error);
-    return createElement("tr", {}, nameCell, createElement("td", { className: "error", colSpan: 5 }, "unreachable", detail));
+    return createElement("tr", {}, nameCell, createElement("td", { className: "error", colSpan: 6 }, "unreachable", detail));
   }
   const numberCells = [replica.view, replica.height, replica.stable_checkpoint].map((value) =>
     createElement("td", { className: "number" }, formatNumber(value)),
   );
   const rootCell = createElement("td", { className: "digest" }, replica.state_root?.slice(0, 16) ?? "–");
-  return createElement("tr", {}, nameCell, createStateCell(replica), ...numberCells, rootCell);
+  return createElement("tr", {}, nameCell, createStateCell(replica), ...numberCells, rootCell, createElement("td", {}, replica.version));
 }
 
 function listAlarms(replica, index) {
@@ -91,18 +84,17 @@ function describeMissingQuorum({ quorum_size, local_index, replicas }) {
   const voterCount = reachable.filter(isVoter).length;
   const missingCount = quorum_size - voterCount;
   const remedy = missingCount > 0 ? `The quorum returns with ${missingCount} more.` : "They are recovering, or do not all reach each other.";
-  return `${voterCount} of ${replicas.length} replicas are reachable and can vote. Commits need ${quorum_size}. ${remedy}`;
+  const stall = missingCount <= 0 && reachable.some(({ progress }) => progress.phase === "no_commits") ? "Nothing commits. " : "";
+  return `${stall}${voterCount} of ${replicas.length} replicas are reachable and can vote. Commits need ${quorum_size}. ${remedy}`;
 }
 
 // Returns the summary's class and text.
 function summarizeCluster(view) {
-  const { quorum_size, replicas, seconds, heightChangedAt } = view;
+  const { quorum_size, replicas } = view;
   const readyCount = replicas.filter((replica) => replica.is_ready).length;
   const spareCount = readyCount - quorum_size;
   if (spareCount < 0) return ["error", describeMissingQuorum(view)];
   const count = `${readyCount} of ${replicas.length} replicas are ready`;
-  const gapSeconds = Math.floor(seconds - heightChangedAt);
-  if (gapSeconds >= MAX_COMMIT_GAP_SECONDS) return ["error", `${count}, but no block has committed for ${gapSeconds} s.`];
   const isHealthy = readyCount === replicas.length && replicas.flatMap(listAlarms).length === 0;
   const margin = spareCount === 0 ? "None may stop." : `Commits continue if ${spareCount} more stop${spareCount === 1 ? "s" : ""}.`;
   return [isHealthy ? "ok" : "warning", `${count}. ${margin}`];
@@ -119,8 +111,7 @@ function recordCluster(view) {
   // Of the f+1 highest reports, one is honest.
   const heights = view.replicas.flatMap((replica) => replica.height ?? []).sort((first, second) => second - first);
   const height = heights.slice(0, view.replicas.length - view.quorum_size + 1).at(-1);
-  const seconds = readClock();
-  cluster = { ...view, seconds, height, heightChangedAt: cluster && height === cluster.height ? cluster.heightChangedAt : seconds };
+  cluster = { ...view, seconds: readClock(), height };
 }
 
 function renderCluster() {
@@ -146,8 +137,7 @@ function renderStaleness() {
 
 function parseCounters(text) {
   const readMetric = (name) => Number(text.match(new RegExp(`^heronfield_${name} (.+)`, "m"))[1]);
-  const buckets = [...text.matchAll(/^heronfield_request_seconds_bucket\{le="(.+)"\} (\d+)/gm)];
-  const hasRecovered = /^heronfield_phase\{phase="(ready|no_quorum|clock_skewed|not_voting)"\}/m.test(text);
+  const hasRecovered = /^heronfield_phase\{phase="(ready|no_quorum|no_commits|clock_skewed|not_voting)"\}/m.test(text);
   return {
     seconds: readClock(),
     startTime: readMetric("start_time_seconds"),
@@ -156,34 +146,18 @@ function parseCounters(text) {
     height: readMetric("committed_height"),
     steadySeconds: readMetric("steady_seconds"),
     operationCount: readMetric("committed_operations_total"),
-    buckets: buckets.map(([, bound, count]) => ({ boundMs: bound === "+Inf" ? Infinity : 1000 * bound, count: Number(count) })),
   };
 }
 
-// Interpolates within the histogram bucket, as Prometheus's histogram_quantile does.
-function computeQuantile(buckets, quantile) {
-  const callCount = buckets.at(-1).count;
-  const hasStall = buckets.find(({ boundMs }) => boundMs >= MIN_STALL_MS).count < callCount;
-  if (callCount < MIN_CALL_COUNT && !hasStall) return undefined;
-  const rank = quantile * callCount;
-  const index = buckets.findIndex(({ count }) => count >= rank);
-  const [lower, upper] = [buckets[index - 1] ?? { boundMs: 0, count: 0 }, buckets[index]];
-  if (upper.boundMs === Infinity) return lower.boundMs;
-  return lower.boundMs + ((upper.boundMs - lower.boundMs) * (rank - lower.count)) / (upper.count - lower.count);
-}
-
 function recordSample(counters) {
-  const previous = recentCounters.at(-1);
-  const isConsecutive = isRecent(previous) && counters.startTime === previous.startTime;
-  const isInWindow = ({ seconds }) => isConsecutive && counters.seconds - seconds <= LATENCY_WINDOW_SECONDS;
-  recentCounters = [...recentCounters.filter(isInWindow), counters];
-  if (!isConsecutive) return;
-  const buckets = counters.buckets.map(({ boundMs, count }, index) => ({ boundMs, count: count - recentCounters[0].buckets[index].count }));
+  const previous = previousCounters;
+  previousCounters = counters;
+  if (!isRecent(previous) || counters.startTime !== previous.startTime) return;
   const hasBacklog = counters.height !== previous.height && counters.steadySeconds < BACKLOG_SECONDS + counters.seconds - previous.seconds;
   const isLoad = previous.isCurrent && counters.isCurrent && !hasBacklog;
   const rate = isLoad ? (counters.operationCount - previous.operationCount) / (counters.seconds - previous.seconds) : undefined;
-  const [p50, p99] = [0.5, 0.99].map((quantile) => computeQuantile(buckets, quantile));
-  samples.push({ startSeconds: previous.seconds, seconds: counters.seconds, rate, p50, p99, maxMs: buckets.at(-2).boundMs });
+  const [p50, p99] = [cluster.latency.p50_ms ?? undefined, cluster.latency.p99_ms ?? undefined];
+  samples.push({ startSeconds: previous.seconds, seconds: counters.seconds, rate, p50, p99 });
 }
 
 function renderPlot(id, keys, now) {
@@ -214,11 +188,10 @@ function renderPlot(id, keys, now) {
 function renderSamples() {
   const now = readClock();
   while (samples[0]?.seconds < now - PLOT_SECONDS) samples.shift();
-  const { rate, p50, p99, maxMs } = fetchError === undefined && isRecent(samples.at(-1)) ? samples.at(-1) : {};
-  const formatLatency = (valueMs) => `${valueMs >= maxMs ? "> " : ""}${formatNumber(valueMs)}`;
+  const { rate, p50, p99 } = fetchError === undefined && isRecent(samples.at(-1)) ? samples.at(-1) : {};
   findElement("rate").textContent = formatNumber(rate);
-  findElement("p50").textContent = `p50 ${formatLatency(p50)}`;
-  findElement("p99").textContent = `p99 ${formatLatency(p99)}`;
+  findElement("p50").textContent = `p50 ${formatNumber(p50)}`;
+  findElement("p99").textContent = `p99 ${formatNumber(p99)}`;
   renderPlot("rate-plot", ["rate"], now);
   renderPlot("latency-plot", ["p50", "p99"], now);
 }
@@ -239,7 +212,7 @@ async function refreshPage() {
     await sleepFor(POLL_INTERVAL_MS / 2);
     recordSample(parseCounters(await (await fetchPath("metrics")).text()));
   } catch (error) {
-    [fetchError, recentCounters] = [error, []];
+    [fetchError, previousCounters] = [error, undefined];
   }
   intervalEnd.then(refreshPage);
 }

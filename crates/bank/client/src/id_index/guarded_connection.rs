@@ -3,10 +3,11 @@
 //! SQLite maps the `-shm` file. If that is truncated, as `cp` over it does, the next use of the mapping
 //! raises SIGBUS, at any point of any call. The handler here replaces the page with zeros, as Wayland does
 //! for its shared buffers, and the access then fails as damage. Every other SIGBUS goes to the previous handler.
+//! Signal actions belong to the program, so only it installs the handler.
 
 use std::cell::Cell;
 use std::ffi::{c_int, c_void};
-use std::sync::LazyLock;
+use std::sync::{LazyLock, Once};
 use std::{mem, ptr};
 
 use parking_lot::Mutex;
@@ -31,13 +32,22 @@ static SIGNAL_CONTEXT: LazyLock<(usize, libc::sigaction)> = LazyLock::new(|| {
     }
 });
 
-static HANDLER_INSTALLATION: LazyLock<()> = LazyLock::new(|| {
-    let mut action = SIGNAL_CONTEXT.1;
-    action.sa_sigaction = handle_bus_error as InfoHandler as usize;
-    action.sa_flags = libc::SA_SIGINFO | libc::SA_ONSTACK;
-    // SAFETY: the handler has the signature that `SA_SIGINFO` requires, and neither locks nor allocates.
-    unsafe { libc::sigaction(libc::SIGBUS, &action, ptr::null_mut()) };
-});
+/// Installs a process-wide SIGBUS handler, with which an index is rebuilt if its files are truncated
+/// while it is open, as by `cp` over them. Without it that ends the process, as with any SQLite database
+/// in WAL mode, and the next process rebuilds the index.
+///
+/// The SDK never calls this. Call it after the program has installed its own handler, which keeps
+/// receiving every other SIGBUS under its own flags and mask. Further calls do nothing.
+pub fn install_truncation_handler() {
+    static INSTALLATION: Once = Once::new();
+    INSTALLATION.call_once(|| {
+        let mut action = SIGNAL_CONTEXT.1;
+        action.sa_sigaction = handle_bus_error as InfoHandler as usize;
+        action.sa_flags = action.sa_flags & !libc::SA_RESETHAND | libc::SA_SIGINFO;
+        // SAFETY: the handler has the signature that `SA_SIGINFO` requires, and neither locks nor allocates.
+        unsafe { libc::sigaction(libc::SIGBUS, &action, ptr::null_mut()) };
+    });
+}
 
 type InfoHandler = unsafe extern "C" fn(c_int, *mut libc::siginfo_t, *mut c_void);
 
@@ -60,6 +70,9 @@ unsafe extern "C" fn handle_bus_error(
                 return HAS_FAULTED.set(Some(true));
             }
         }
+        if previous.sa_flags & libc::SA_RESETHAND != 0 {
+            libc::signal(signal, libc::SIG_DFL);
+        }
         match previous.sa_sigaction {
             libc::SIG_DFL | libc::SIG_IGN => {
                 libc::sigaction(signal, previous, ptr::null_mut());
@@ -75,7 +88,6 @@ unsafe extern "C" fn handle_bus_error(
 
 /// Runs `access`, and returns `None` if it has used a truncated mapping. Calls must not be nested.
 fn catch_bus_error<T>(access: impl FnOnce() -> T) -> Option<T> {
-    LazyLock::force(&HANDLER_INSTALLATION);
     HAS_FAULTED.set(Some(false));
     let result = access();
     (HAS_FAULTED.take() == Some(false)).then_some(result)

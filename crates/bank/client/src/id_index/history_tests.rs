@@ -257,6 +257,7 @@ fn end_a_call_by_its_timeout_while_a_closed_index_is_locked() {
 
 #[test]
 fn keep_the_pruned_ids_of_an_index_whose_shared_memory_is_lost() {
+    super::install_truncation_handler();
     for command in [&["rm"][..], &["truncate", "-s0"]] {
         check_index(Behavior::KeepsRecordsFrom(21), |index| {
             fill_store(&index.store, 28);
@@ -306,4 +307,45 @@ fn refuse_only_the_redated_ids_that_an_omission_may_hide() {
             "id_day={id_day} result={result:?}"
         );
     }
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn change_no_setting_of_the_host_process() {
+    if !enter_own_process("history_tests::change_no_setting_of_the_host_process") {
+        return;
+    }
+    let read_settings = || {
+        // SAFETY: all zeros are a valid `sigaction`, and without a new action the call only writes to it.
+        let actions = (1..32).map(|signal| unsafe {
+            let mut action: libc::sigaction = std::mem::zeroed();
+            libc::sigaction(signal, std::ptr::null(), &mut action);
+            (signal, action.sa_sigaction, action.sa_flags)
+        });
+        let [limits, status] = ["limits", "status"]
+            .map(|name| std::fs::read_to_string(format!("/proc/self/{name}")).unwrap());
+        let umask = status
+            .lines()
+            .find(|line| line.starts_with("Umask"))
+            .map(str::to_owned);
+        let (variables, directory) = (
+            Vec::from_iter(std::env::vars_os()),
+            std::env::current_dir().unwrap(),
+        );
+        (
+            (Vec::from_iter(actions), limits, umask, directory),
+            variables,
+        )
+    };
+    let expected = read_settings();
+    check_index(Behavior::KeepsRecordsFrom(21), |index| {
+        fill_store(&index.store, 28);
+        assert!(find_confirmation(index).is_some());
+        let actual = read_settings();
+        assert_eq!(actual.0, expected.0);
+        assert!(
+            actual.1 == expected.1,
+            "an environment variable has changed"
+        );
+    });
 }

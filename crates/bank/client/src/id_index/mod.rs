@@ -34,6 +34,7 @@ use rusqlite::ErrorCode;
 
 use self::connections::READER_COUNT;
 pub use self::directories::list_default_directories;
+pub use self::guarded_connection::install_truncation_handler;
 use self::store::{MEMORY_DIRECTORY, Store};
 pub use self::tables::IndexEntry;
 use self::updater::Updater;

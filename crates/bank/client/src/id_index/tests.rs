@@ -382,6 +382,7 @@ pub(super) fn enter_own_process(name: &str) -> bool {
 
 /// Uses another process, because closing a file here would release this process's locks.
 fn truncate_files(directory: &Path) {
+    super::install_truncation_handler();
     let paths = fs::read_dir(directory)
         .unwrap()
         .map(|entry| entry.unwrap().path());

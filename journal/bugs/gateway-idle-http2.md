@@ -10,4 +10,4 @@
 in its handler, or when it accepts a frame of such a request's response. Counting all traffic was rejected: pings would keep a
 connection without a token open. Closing after a 401 was rejected too: it leaves unread responses unbounded.
 
-**Test.** `close_idle_http2_connection`, which failed before the fix.
+**Test.** `close_unused_and_idle_http2_connections_at_the_idle_timeout`, which failed before the fix.

@@ -8,6 +8,7 @@ pub mod compact;
 pub mod digest;
 pub mod encoding;
 pub mod identifiers;
+pub mod json_integer;
 pub mod keys;
 mod replica_mask;
 pub mod time;

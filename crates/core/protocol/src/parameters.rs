@@ -12,26 +12,37 @@ use serde::{Deserialize, Serialize};
 #[serde(deny_unknown_fields)]
 pub struct Parameters {
     /// A checkpoint follows the first block that completes this many operations since the last.
+    #[serde(with = "heronfield_primitives::json_integer")]
     pub checkpoint_operation_count: u64,
     /// A checkpoint also follows this much block time.
+    #[serde(with = "heronfield_primitives::json_integer")]
     pub checkpoint_interval_us: u64,
     /// A checkpoint also follows this many blocks.
+    #[serde(with = "heronfield_primitives::json_integer")]
     pub checkpoint_block_count: u64,
     /// How far a request's `expires_at` may be ahead of the block that contains it.
+    #[serde(with = "heronfield_primitives::json_integer")]
     pub max_request_lifetime_us: u64,
     /// The size of the history that stays in the state.
+    #[serde(with = "heronfield_primitives::json_integer")]
     pub retention_bytes: u64,
     /// History younger than this stays in the state whatever its size.
+    #[serde(with = "heronfield_primitives::json_integer")]
     pub min_retention_us: u64,
     /// The number of records in one history segment, the unit of retention.
+    #[serde(with = "heronfield_primitives::json_integer")]
     pub segment_record_count: u64,
     /// This many of the newest records count as recent, and are cheap to read.
+    #[serde(with = "heronfield_primitives::json_integer")]
     pub recent_record_count: u64,
     /// What a duplicate or look-up of a recent record takes from its bank's read budget.
+    #[serde(with = "heronfield_primitives::json_integer")]
     pub recent_read_cost_us: u64,
     /// What a duplicate or look-up of an older record takes from its bank's read budget.
+    #[serde(with = "heronfield_primitives::json_integer")]
     pub old_read_cost_us: u64,
     /// The size of each bank's read budget, which refills at the speed of block time.
+    #[serde(with = "heronfield_primitives::json_integer")]
     pub read_budget_us: u64,
     /// How many accounts a bank may open, on top of its opening ones, until governance changes it.
     pub account_quota: u32,

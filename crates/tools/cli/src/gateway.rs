@@ -53,7 +53,7 @@ pub fn run_gateway(arguments: GatewayArguments, output: &Output) -> Result<()> {
         return output.print_result(&document, document.to_pretty_json()?);
     };
     ignore_reload_signals()?;
-    raise_file_limit(MIN_OPEN_FILE_COUNT)?;
+    let file_limit = raise_file_limit(MIN_OPEN_FILE_COUNT)?;
     let client = connection.open_connection()?.indexed_client;
     let token_file = arguments
         .token_file
@@ -78,7 +78,13 @@ pub fn run_gateway(arguments: GatewayArguments, output: &Output) -> Result<()> {
             format_args!("Listening on {url}; the bearer token is in {token_file}"),
         )?;
         Ok(server
-            .serve_api(client, token, arguments.can_change_keys, shutdown)
+            .serve_api(
+                client,
+                token,
+                arguments.can_change_keys,
+                file_limit,
+                shutdown,
+            )
             .await?)
     })
 }

@@ -1,24 +1,33 @@
 //! What happens to every request before its handler: the token check, the size limits and
 //! the shape of JSON.
 
+use std::convert::Infallible;
 use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Instant;
 
-use axum::Router;
-use axum::body::Body;
-use axum::extract::{DefaultBodyLimit, Request, State};
-use axum::http::{HeaderMap, Method, StatusCode, Uri, header};
-use axum::response::Response;
+use axum::body::{Body, Bytes, HttpBody};
+use axum::extract::{DefaultBodyLimit, Request};
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, Uri, Version, header};
+use axum::response::{IntoResponse, Response};
 use axum::routing::post;
+use axum::{BoxError, Router};
+use futures_util::future::BoxFuture;
 use heronfield_interchange::text::Quoted;
 use heronfield_protocol::Digest;
-use tower_service::Service;
+use tower::Service;
 
 use super::body::BodyBudget;
 use super::idle::ConnectionActivity;
 use super::json_shape::ArrayProperties;
+use super::metrics::Metrics;
 use super::problem::{Problem, convert_to_problem};
 
 const MIN_TOKEN_LENGTH: usize = 16;
+pub(super) const MAX_HEADER_COUNT: usize = 100;
+/// Includes the path and the query.
+pub(super) const MAX_HEADER_BYTES: usize = 32 << 10;
 const MAX_JSON_BYTES: u32 = 8 << 20;
 const MAX_XML_BYTES: u32 = 32 << 20;
 
@@ -70,10 +79,11 @@ pub(super) struct Admission {
     token: Token,
     budget: BodyBudget,
     array_properties: ArrayProperties,
+    metrics: Arc<Metrics>,
 }
 
 impl Admission {
-    pub(super) fn new(router: Router, token: Token) -> Self {
+    pub(super) fn new(router: Router, token: Token, metrics: Arc<Metrics>) -> Self {
         let document = super::build_openapi();
         let paths = &document.paths.paths;
         let write_paths = paths.iter().filter(|(_, item)| item.post.is_some());
@@ -86,6 +96,7 @@ impl Admission {
             router,
             read_only_router,
             token,
+            metrics,
             budget: BodyBudget::default(),
             array_properties: ArrayProperties::new(&document),
         }
@@ -100,12 +111,90 @@ async fn refuse_query(uri: Uri) -> Problem {
     )
 }
 
+/// Serves the requests of one connection.
+#[derive(Clone)]
+pub(super) struct ConnectionService {
+    pub admission: Arc<Admission>,
+    pub activity: Arc<ConnectionActivity>,
+}
+
+impl<B> Service<Request<B>> for ConnectionService
+where
+    B: HttpBody<Data = Bytes, Error: Into<BoxError>> + Send + 'static,
+{
+    type Response = Response;
+    type Error = Infallible;
+    type Future = BoxFuture<'static, Result<Response, Infallible>>;
+
+    fn poll_ready(&mut self, _: &mut Context<'_>) -> Poll<Result<(), Infallible>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn call(&mut self, request: Request<B>) -> Self::Future {
+        let (
+            Self {
+                admission,
+                activity,
+            },
+            request,
+        ) = (self.clone(), request.map(Body::new));
+        Box::pin(async move {
+            let (started_at, is_write) = (Instant::now(), request.method() == Method::POST);
+            let response = match request.uri().path() {
+                super::readiness::PATH => answer_probe(&admission, request).await,
+                _ => admit_request(&admission, activity, request)
+                    .await
+                    .into_response(),
+            };
+            admission.metrics.count_response(response.status());
+            if is_write && response.status() != StatusCode::UNAUTHORIZED {
+                admission.metrics.record_write(started_at.elapsed());
+            }
+            Ok(response)
+        })
+    }
+}
+
+/// A connection without the token ends at a fixed age, which would fail a probe that reuses it just then.
+async fn answer_probe(admission: &Admission, request: Request) -> Response {
+    let is_http1 = request.version() < Version::HTTP_2;
+    let Ok(response) = admission.router.clone().call(request).await;
+    let headers = is_http1.then_some([(header::CONNECTION, HeaderValue::from_static("close"))]);
+    (headers, convert_to_problem(response).await).into_response()
+}
+
+/// The HTTP parsers refuse without a problem document, so their limits are higher than these.
+fn check_headers(parts: &Parts) -> Result<(), Problem> {
+    let target_bytes = parts
+        .uri
+        .path_and_query()
+        .map_or(0, |target| target.as_str().len());
+    let sizes = parts
+        .headers
+        .iter()
+        .map(|(name, value)| name.as_str().len() + value.len());
+    let (header_count, byte_count) = (parts.headers.len(), target_bytes + sizes.sum::<usize>());
+    if header_count <= MAX_HEADER_COUNT && byte_count <= MAX_HEADER_BYTES {
+        return Ok(());
+    }
+    let detail = format!(
+        "expected at most {MAX_HEADER_COUNT} headers and {MAX_HEADER_BYTES} bytes with the path, got {header_count} and {byte_count}"
+    );
+    Err(Problem::new(
+        StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE,
+        "invalid_request",
+        detail,
+    ))
+}
+
 /// Checks the token, and only then reads the body.
-pub(super) async fn admit_request(
-    State(admission): State<Arc<Admission>>,
+async fn admit_request(
+    admission: &Admission,
+    activity: Arc<ConnectionActivity>,
     request: Request,
 ) -> Result<Response, Problem> {
-    let (mut parts, body) = request.into_parts();
+    let (parts, body) = request.into_parts();
+    check_headers(&parts)?;
     if Token::find_in_headers(&parts.headers).as_ref() != Some(&admission.token) {
         let detail = "expected the header `Authorization: Bearer TOKEN` with the gateway's token";
         return Err(Problem::new(
@@ -114,10 +203,10 @@ pub(super) async fn admit_request(
             detail,
         ));
     }
-    let activity: Arc<ConnectionActivity> = parts.extensions.remove().unwrap_or_default();
     let guard = activity.start_request();
     let has_query = parts.uri.query().is_some_and(|query| !query.is_empty());
-    let router = match parts.method == Method::POST && has_query {
+    let is_write = parts.method == Method::POST;
+    let router = match is_write && has_query {
         true => &admission.read_only_router,
         false => &admission.router,
     };
@@ -135,28 +224,61 @@ pub(super) async fn admit_request(
     let mut request = Request::from_parts(parts, Body::from(contents));
     DefaultBodyLimit::disable().apply(&mut request);
     let Ok(response) = router.clone().call(request).await;
-    Ok(convert_to_problem(response)
-        .await
-        .map(|body| guard.track_body(body)))
+    let response = convert_to_problem(response).await;
+    // The response to a write is about as large as its request, and must not be refused.
+    if !is_write {
+        let byte_count = u32::try_from(response.size_hint().lower()).unwrap_or(u32::MAX);
+        permit.merge(admission.budget.reserve_bytes(byte_count)?);
+    }
+    Ok(response.map(|body| guard.track_body(body, permit)))
 }
 
 #[cfg(test)]
 mod tests {
-    use std::task::{Context, Poll, Waker};
+    use std::task::Waker;
 
+    use super::super::connection_limit::ConnectionLimit;
     use super::*;
+
+    const TOKEN: &str = "0123456789abcdef";
+
+    fn build_admission(router: Router) -> Admission {
+        let metrics = Metrics::new(ConnectionLimit::new(1024, 7).into());
+        Admission::new(router, Token::parse_text(TOKEN).unwrap(), metrics.into())
+    }
+
+    #[tokio::test]
+    async fn count_unsent_responses_against_the_budget() {
+        let contents = Bytes::from(vec![0; 1 << 20]);
+        let admission = build_admission(Router::new().fallback(async || contents));
+        let send_request = async || {
+            let request =
+                Request::get("/").header(header::AUTHORIZATION, format!("Bearer {TOKEN}"));
+            admit_request(
+                &admission,
+                Arc::default(),
+                request.body(Body::empty()).unwrap(),
+            )
+            .await
+        };
+        let mut responses = Vec::new();
+        for _ in 0..300 {
+            responses.extend(send_request().await);
+        }
+        assert_eq!(responses.len(), 254);
+        responses.clear();
+        assert!(send_request().await.is_ok());
+    }
 
     #[tokio::test]
     async fn count_a_document_by_the_memory_of_its_transactions() {
-        const TOKEN: &str = "0123456789abcdef";
-        let router = Router::new().fallback(std::future::pending::<()>);
-        let admission = Arc::new(Admission::new(router, Token::parse_text(TOKEN).unwrap()));
+        let admission = build_admission(Router::new().fallback(std::future::pending::<()>));
         let count_admitted_requests = |body: &[u8]| {
             let start_request = |_| {
                 let request = Request::post(super::super::iso20022::PATH)
                     .header(header::AUTHORIZATION, format!("Bearer {TOKEN}"))
                     .body(Body::from(body.to_vec()));
-                Box::pin(admit_request(State(admission.clone()), request.unwrap()))
+                Box::pin(admit_request(&admission, Arc::default(), request.unwrap()))
             };
             let mut requests = Vec::from_iter((0..4).map(start_request));
             let mut context = Context::from_waker(Waker::noop());

@@ -3,17 +3,18 @@
 //! A body reserves its declared length at once, and one without a length reserves its bytes as they
 //! arrive. No request waits for the budget, so partly read bodies cannot block each other.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use axum::http::StatusCode;
 use http_body_util::BodyExt;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use super::problem::Problem;
 
-/// The total size of the requests in progress.
+/// The total size of the requests in progress and of their unsent responses.
 const MAX_ADMITTED_BYTES: usize = 256 << 20;
 /// What a request counts for beyond its body.
 const REQUEST_OVERHEAD_BYTES: u32 = 8 << 10;
@@ -22,11 +23,11 @@ const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 /// Closing earlier would reset the connection of a sender that has paused, and lose the refusal.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(5);
 
-pub(super) struct BodyBudget(Semaphore);
+pub(super) struct BodyBudget(Arc<Semaphore>);
 
 impl Default for BodyBudget {
     fn default() -> Self {
-        Self(Semaphore::new(MAX_ADMITTED_BYTES))
+        Self(Arc::new(Semaphore::new(MAX_ADMITTED_BYTES)))
     }
 }
 
@@ -36,7 +37,7 @@ impl BodyBudget {
         &self,
         mut body: Body,
         max_bytes: u32,
-    ) -> Result<(Vec<u8>, SemaphorePermit<'_>), Problem> {
+    ) -> Result<(Vec<u8>, OwnedSemaphorePermit), Problem> {
         let Ok(result) = timeout(BODY_TIMEOUT, self.collect_frames(&mut body, max_bytes)).await
         else {
             let detail = format!("the body did not arrive within {BODY_TIMEOUT:?}");
@@ -56,7 +57,7 @@ impl BodyBudget {
         &self,
         body: &mut Body,
         max_bytes: u32,
-    ) -> Result<(Vec<u8>, SemaphorePermit<'_>), Problem> {
+    ) -> Result<(Vec<u8>, OwnedSemaphorePermit), Problem> {
         let mut reserved_bytes = check_size(body.size_hint().lower(), max_bytes)?;
         let mut permit = self.reserve_bytes(reserved_bytes + REQUEST_OVERHEAD_BYTES)?;
         // Frames are copied, because a short one would keep its whole receive buffer alive.
@@ -78,12 +79,16 @@ impl BodyBudget {
     }
 
     /// Counts `byte_count` against the budget until the permit is dropped.
-    pub(super) fn reserve_bytes(&self, byte_count: u32) -> Result<SemaphorePermit<'_>, Problem> {
-        self.0.try_acquire_many(byte_count).map_err(|_| {
-            let detail =
-                format!("the requests in progress reach the limit of {MAX_ADMITTED_BYTES} bytes");
-            Problem::new(StatusCode::SERVICE_UNAVAILABLE, "busy", detail)
-        })
+    pub(super) fn reserve_bytes(&self, byte_count: u32) -> Result<OwnedSemaphorePermit, Problem> {
+        self.0
+            .clone()
+            .try_acquire_many_owned(byte_count)
+            .map_err(|_| {
+                let detail = format!(
+                    "the requests in progress reach the limit of {MAX_ADMITTED_BYTES} bytes"
+                );
+                Problem::new(StatusCode::SERVICE_UNAVAILABLE, "busy", detail)
+            })
     }
 }
 

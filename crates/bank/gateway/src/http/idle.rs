@@ -11,33 +11,52 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use axum::Extension;
 use axum::body::{Body, Bytes};
-use axum::middleware::AddExtension;
 use axum_server::accept::Accept;
 use http_body::{Frame, SizeHint};
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::sync::watch;
+use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval};
-use tower_layer::Layer;
+
+use super::admission::ConnectionService;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The timeout of a connection that has shown no token, while the limit on connections is reached.
+const EVICTION_TIMEOUT: Duration = Duration::from_secs(2);
 /// The size of a response's frames, and of what the kernel and HTTP/2 may each hold unsent. Larger
 /// buffers would hide the progress of a slow reader.
 pub(super) const MAX_UNSENT_BYTES: usize = 32 << 10;
 
-/// What the requests of one connection are doing. Each has it as an extension.
+/// What the requests of one connection are doing.
 #[derive(Default)]
 pub(super) struct ConnectionActivity {
     has_progressed: AtomicBool,
+    has_shown_token: AtomicBool,
     handler_count: AtomicUsize,
+    /// The connection's share of the limit on connections.
+    permit: Option<OwnedSemaphorePermit>,
 }
 
 impl ConnectionActivity {
+    pub fn new(permit: Option<OwnedSemaphorePermit>) -> Self {
+        Self {
+            permit,
+            ..Self::default()
+        }
+    }
+
+    fn is_evictable(&self) -> bool {
+        let is_exhausted =
+            |permit: &OwnedSemaphorePermit| permit.semaphore().available_permits() == 0;
+        !self.has_shown_token.load(Ordering::Relaxed)
+            && self.permit.as_ref().is_none_or(is_exhausted)
+    }
+
     /// Counts an authenticated request as in progress until the guard is dropped.
     pub fn start_request(self: Arc<Self>) -> RequestGuard {
+        self.has_shown_token.store(true, Ordering::Relaxed);
         self.handler_count.fetch_add(1, Ordering::Relaxed);
         RequestGuard(self)
     }
@@ -46,12 +65,14 @@ impl ConnectionActivity {
 pub(super) struct RequestGuard(Arc<ConnectionActivity>);
 
 impl RequestGuard {
-    /// Ends the handler. Each frame of its response `body` then counts as progress.
-    pub fn track_body(self, body: Body) -> Body {
+    /// Ends the handler. Each frame of its response `body` then counts as progress, and the body keeps
+    /// `memory_permit` until it is sent.
+    pub fn track_body(self, body: Body, memory_permit: OwnedSemaphorePermit) -> Body {
         Body::new(TrackedBody {
             body,
             remaining_data: Bytes::new(),
             activity: self.0.clone(),
+            _memory_permit: memory_permit,
         })
     }
 }
@@ -67,6 +88,7 @@ impl Drop for RequestGuard {
 struct TrackedBody {
     body: Body,
     remaining_data: Bytes,
+    _memory_permit: OwnedSemaphorePermit,
     activity: Arc<ConnectionActivity>,
 }
 
@@ -105,14 +127,13 @@ impl http_body::Body for TrackedBody {
 #[derive(Clone)]
 pub(super) struct IdleAcceptor(pub watch::Receiver<Duration>);
 
-impl<S> Accept<TcpStream, S> for IdleAcceptor {
+impl Accept<TcpStream, ConnectionService> for IdleAcceptor {
     type Stream = IdleStream;
-    type Service = AddExtension<S, Arc<ConnectionActivity>>;
+    type Service = ConnectionService;
     type Future = Ready<io::Result<(Self::Stream, Self::Service)>>;
 
-    fn accept(&self, stream: TcpStream, service: S) -> Self::Future {
-        let activity = Arc::<ConnectionActivity>::default();
-        let service = Extension(activity.clone()).layer(service);
+    fn accept(&self, stream: TcpStream, service: ConnectionService) -> Self::Future {
+        let activity = service.activity.clone();
         let mut checks = interval(CHECK_INTERVAL);
         checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let result = SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES as u32);
@@ -143,7 +164,9 @@ impl IdleStream {
                 || self.activity.has_progressed.swap(false, Ordering::Relaxed)
             {
                 self.progressed_at = Instant::now();
-            } else if self.progressed_at.elapsed() >= *self.timeout.borrow() {
+            } else if self.progressed_at.elapsed() >= *self.timeout.borrow()
+                || self.progressed_at.elapsed() >= EVICTION_TIMEOUT && self.activity.is_evictable()
+            {
                 return Err(io::ErrorKind::TimedOut.into());
             }
         }

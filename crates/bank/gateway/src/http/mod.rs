@@ -6,6 +6,7 @@
 mod accounts;
 mod admission;
 mod body;
+mod connection_limit;
 mod feed;
 mod feed_event;
 mod governance;
@@ -15,8 +16,9 @@ mod idle;
 mod iso20022;
 mod json_shape;
 mod membership;
-mod parse_errors;
+mod metrics;
 mod problem;
+mod readiness;
 mod server;
 mod statements;
 mod transfers;
@@ -42,7 +44,9 @@ pub use feed_event::FeedEvent;
 pub use server::{Server, ServerError, TlsFiles};
 pub use statements::StatementEntry;
 
+use self::metrics::Metrics;
 use self::problem::Problem;
+use self::readiness::ReadinessProbe;
 
 const MAX_STREAM_COUNT: usize = 256;
 
@@ -55,6 +59,8 @@ struct Gateway {
     ledger_cache: LedgerCache,
     stream_permits: Arc<Semaphore>,
     is_stopping: watch::Receiver<bool>,
+    metrics: Arc<Metrics>,
+    readiness_probe: ReadinessProbe,
 }
 
 impl Gateway {
@@ -115,6 +121,8 @@ fn list_routes() -> OpenApiRouter<Arc<Gateway>> {
         .routes(routes!(governance::submit_proposal))
         .routes(routes!(feed::follow_feed))
         .routes(routes!(iso20022::submit_iso20022))
+        .routes(routes!(readiness::get_readiness))
+        .routes(routes!(metrics::get_metrics))
 }
 
 /// Generates the OpenAPI document.
@@ -134,6 +142,7 @@ fn build_router(
     client: IndexedClient,
     can_change_keys: bool,
     is_stopping: watch::Receiver<bool>,
+    metrics: Arc<Metrics>,
 ) -> Router {
     let timeout = client.get_client().get_limits().timeout;
     let indexed_client = Arc::new(client.with_update_timeout(timeout));
@@ -149,5 +158,7 @@ fn build_router(
             ledger_cache,
             stream_permits: Arc::new(Semaphore::new(MAX_STREAM_COUNT)),
             is_stopping,
+            metrics,
+            readiness_probe: ReadinessProbe::default(),
         }))
 }

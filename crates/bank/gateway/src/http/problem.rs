@@ -13,7 +13,7 @@ use utoipa::openapi::{Content, OpenApi, Ref, ResponseBuilder};
 
 use super::writes::WriteResult;
 
-pub(super) const CONTENT_TYPE: &str = "application/problem+json";
+const CONTENT_TYPE: &str = "application/problem+json";
 const MAX_DETAIL_BYTES: usize = 1000;
 
 /// Why a request failed (RFC 9457).
@@ -24,7 +24,7 @@ pub(super) struct Problem {
     /// The reason phrase of `status`.
     title: &'static str,
     /// A result of the ledger, or `invalid_request`, `invalid_token`, `key_changes_disabled`,
-    /// `not_an_operator`, `busy` or `no_reply`.
+    /// `not_an_operator`, `not_approved`, `busy` or `no_reply`.
     #[schema(examples("insufficient_funds"))]
     code: &'static str,
     /// The cause, for people.
@@ -70,7 +70,7 @@ impl Problem {
     /// Describes an indeterminate result, or the refusal of a query.
     fn from_result(result: ResultCode, detail: impl Display) -> Self {
         let status = match result {
-            ResultCode::Unauthorized => StatusCode::FORBIDDEN,
+            ResultCode::Unauthorized | ResultCode::NotApproved => StatusCode::FORBIDDEN,
             ResultCode::Throttled => StatusCode::TOO_MANY_REQUESTS,
             ResultCode::IndexBehind => StatusCode::SERVICE_UNAVAILABLE,
             ResultCode::TooOld => StatusCode::GONE,
@@ -157,9 +157,9 @@ pub(super) async fn convert_to_problem(response: Response) -> Response {
     (headers, Problem::new(status, "invalid_request", detail)).into_response()
 }
 
-/// Documents the error responses, which all operations share.
+/// Documents the error responses of all operations.
 pub(super) fn add_problem_responses(document: &mut OpenApi) {
-    const RESPONSES: [(u16, &str); 14] = [
+    const RESPONSES: [(u16, &str); 16] = [
         (400, "The request is malformed."),
         (401, "The token is missing or wrong."),
         (
@@ -180,22 +180,30 @@ pub(super) fn add_problem_responses(document: &mut OpenApi) {
             429,
             "The bank's budget of history reads is used up. Repeat the request.",
         ),
+        (431, "The headers are too large or too many."),
         (502, "The replicas cannot decode the request."),
         (
             503,
-            "The gateway is overloaded, or its id index is behind. Repeat the request.",
+            "The gateway is overloaded or reaches too few replicas, or its id index is behind. Repeat the request.",
         ),
         (
             504,
             "No quorum answered in time. The outcome of a write is unknown. Repeat the request.",
         ),
+        (505, "An export needs HTTP/1.1 or later."),
     ];
-    let items = document.paths.paths.values_mut();
-    for operation in items
-        .flat_map(|item| [&mut item.get, &mut item.post])
-        .flatten()
-    {
-        for (status, description) in RESPONSES {
+    let operations = document.paths.paths.iter_mut().flat_map(|(path, item)| {
+        let methods = [(false, &mut item.get), (true, &mut item.post)].into_iter();
+        methods.filter_map(move |(is_write, operation)| Some((path, is_write, operation.as_mut()?)))
+    });
+    for (path, is_write, operation) in operations {
+        let is_possible = |&(status, _): &(u16, &str)| match status {
+            _ if path == super::readiness::PATH => status == 503,
+            409 | 415 => is_write,
+            505 => path.contains("/statement."),
+            _ => true,
+        };
+        for (status, description) in RESPONSES.into_iter().filter(is_possible) {
             let content = Content::new(Some(Ref::from_schema_name(Problem::name())));
             let response = ResponseBuilder::new()
                 .description(description)

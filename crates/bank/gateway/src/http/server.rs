@@ -6,29 +6,25 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::handler::Handler;
 use axum_server::Handle;
 use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
 use heronfield_interchange::id_index::IndexedClient;
-use hyper_util::rt::TokioTimer;
 use tokio::net::TcpSocket;
 use tokio::sync::watch;
 
-use super::admission::{Admission, admit_request};
-use super::idle::{IdleAcceptor, MAX_UNSENT_BYTES};
-use super::parse_errors::ProblemAcceptor;
+use super::admission::{Admission, ConnectionService, MAX_HEADER_BYTES, MAX_HEADER_COUNT};
+use super::connection_limit::ConnectionLimit;
+use super::idle::{ConnectionActivity, IdleAcceptor, MAX_UNSENT_BYTES};
+use super::metrics::Metrics;
 use super::{Token, build_router};
 
-/// How long a connection may stay idle, or take to send the headers of a request.
-const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
-/// How long a new connection may take to start its first request.
-const FIRST_REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a connection may make no progress, in any of its states.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// When the ledger pauses, callers open many connections at once. One that overflows the backlog
 /// waits a second for its retransmission.
 const LISTEN_BACKLOG: u32 = 4096;
 /// Lets one HTTP/2 connection carry 20,000 requests per second at a latency of 200 ms.
 const MAX_CONCURRENT_STREAMS: u32 = 4096;
-const MAX_HEADER_BYTES: usize = 64 << 10;
 /// How long a connection may stay idle after a shutdown.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -111,11 +107,13 @@ impl Server {
 
     /// Serves the API of the bank of `client` until `shutdown` completes and the requests in
     /// progress have ended. With `can_change_keys`, `token` may also add and retire the bank's keys.
+    /// The server and `client` together open at most `file_limit` files.
     pub async fn serve_api(
         self,
         client: IndexedClient,
         token: Token,
         can_change_keys: bool,
+        file_limit: u64,
         shutdown: impl Future<Output = ()> + Send + 'static,
     ) -> io::Result<()> {
         heronfield_interchange::iso20022::BusinessTimeZone::from_client(client.get_client())
@@ -123,41 +121,56 @@ impl Server {
         // An export writes nothing while it waits for the ledger.
         let call_timeout = client.get_client().get_limits().timeout;
         let min_idle_timeout = call_timeout.saturating_add(call_timeout / 2);
-        let (timeout_sender, idle_timeout) = watch::channel(HEADER_TIMEOUT.max(min_idle_timeout));
+        let (timeout_sender, idle_timeout) = watch::channel(IDLE_TIMEOUT.max(min_idle_timeout));
         let handle = Handle::new();
         let mut server = axum_server::from_tcp(self.listener)?
             .handle(handle.clone())
-            .first_request_timeout(FIRST_REQUEST_TIMEOUT)
             .acceptor(IdleAcceptor(idle_timeout));
         server
             .http_builder()
             .http1()
-            .timer(TokioTimer::new())
-            .header_read_timeout(HEADER_TIMEOUT)
-            .max_buf_size(MAX_HEADER_BYTES);
+            .max_headers(2 * MAX_HEADER_COUNT)
+            .max_buf_size(2 * MAX_HEADER_BYTES);
         server
             .http_builder()
             .http2()
+            .max_header_list_size(2 * MAX_HEADER_BYTES as u32)
             .max_concurrent_streams(MAX_CONCURRENT_STREAMS)
             .max_send_buf_size(MAX_UNSENT_BYTES);
         let (stop_sender, is_stopping) = watch::channel(false);
-        tokio::spawn(async move {
-            shutdown.await;
-            stop_sender.send_replace(true);
-            timeout_sender.send_replace(SHUTDOWN_TIMEOUT.max(min_idle_timeout));
-            handle.graceful_shutdown(None);
+        let replica_count = client.get_client().get_genesis().replicas.len();
+        let connection_limit = Arc::new(ConnectionLimit::new(file_limit, replica_count));
+        let metrics = Arc::new(Metrics::new(connection_limit.clone()));
+        tokio::spawn({
+            let connection_limit = connection_limit.clone();
+            async move {
+                shutdown.await;
+                stop_sender.send_replace(true);
+                timeout_sender.send_replace(SHUTDOWN_TIMEOUT.max(min_idle_timeout));
+                handle.graceful_shutdown(None);
+                connection_limit.refuse_connections();
+            }
         });
-        let router = build_router(client, can_change_keys, is_stopping);
-        let admission = Arc::new(Admission::new(router, token));
-        let service = admit_request.with_state(admission).into_make_service();
+        let router = build_router(client, can_change_keys, is_stopping, metrics.clone());
+        let admission = Arc::new(Admission::new(router, token, metrics));
+        // The server accepts no further connection while this waits.
+        let make_service = tower::service_fn(|_: SocketAddr| async {
+            let permit = connection_limit.acquire_permit().await;
+            io::Result::Ok(ConnectionService {
+                admission: admission.clone(),
+                activity: Arc::new(ConnectionActivity::new(permit)),
+            })
+        });
         match self.tls_config {
             Some(config) => {
+                // The idle timeout of the socket also ends a handshake.
+                let tls = RustlsAcceptor::new(config).handshake_timeout(Duration::MAX);
                 server
-                    .map(|acceptor| ProblemAcceptor(RustlsAcceptor::new(config).acceptor(acceptor)))
-                    .serve(service)
+                    .map(|acceptor| tls.acceptor(acceptor))
+                    .serve(make_service)
                     .await
             }
-            None => server.map(ProblemAcceptor).serve(service).await,
+            None => server.serve(make_service).await,
         }
     }
 }

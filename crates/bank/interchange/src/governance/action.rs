@@ -7,7 +7,8 @@ use heronfield_protocol::{
     PublicKey,
 };
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::openapi::{ObjectBuilder, OneOfBuilder, Type};
+use utoipa::{PartialSchema, ToSchema};
 
 use crate::identity::{parse_bank_id, parse_public_key};
 
@@ -104,9 +105,21 @@ pub enum Action {
         bic: Option<Bic>,
         /// One of its accounts, which replaces the one in the same currency [default: unchanged]
         #[arg(long, value_name = "ID")]
-        #[schema(value_type = Option<u64>)]
+        #[schema(schema_with = build_optional_account_schema)]
         settlement_account: Option<AccountId>,
     },
+}
+
+/// An account number is a JSON number or, as it must be from 2^53 on, a string.
+fn build_account_schema() -> OneOfBuilder {
+    let digits = ObjectBuilder::new()
+        .schema_type(Type::String)
+        .pattern(Some("^[0-9]+$"));
+    OneOfBuilder::new().item(u64::schema()).item(digits)
+}
+
+fn build_optional_account_schema() -> OneOfBuilder {
+    build_account_schema().item(ObjectBuilder::new().schema_type(Type::Null))
 }
 
 /// A bank with its new key.
@@ -129,7 +142,7 @@ pub struct BankKey {
 pub struct DecimalAmount {
     /// The account
     #[arg(long = "account", value_name = "ID")]
-    #[schema(value_type = u64)]
+    #[schema(schema_with = build_account_schema)]
     account_id: AccountId,
     /// The amount in major units
     #[arg(long)]

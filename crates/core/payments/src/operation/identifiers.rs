@@ -31,7 +31,7 @@ pub const MAX_REFERENCE_BYTES: usize = 175;
     Serialize,
     Deserialize,
 )]
-pub struct AccountId(pub u64);
+pub struct AccountId(#[serde(with = "heronfield_primitives::json_integer")] pub u64);
 
 impl fmt::Display for AccountId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -70,8 +70,8 @@ fn add_stored_fields(fields: &mut Value, write: &StoredWrite) {
     fields["created_at"] = format_time(write.created_at).to_string().into();
     fields["kind"] = write.kind.as_str().into();
     if let Some(transfer) = &write.transfer {
-        fields["debit_account"] = transfer.debit_account.0.into();
-        fields["credit_account"] = transfer.credit_account.0.into();
+        fields["debit_account"] = json!(transfer.debit_account);
+        fields["credit_account"] = json!(transfer.credit_account);
         fields["amount"] = json!(
             transfer
                 .currency

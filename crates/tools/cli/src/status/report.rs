@@ -146,7 +146,7 @@ impl ReplicaReport {
                 .map(|checkpoint| checkpoint.state_root),
             recovery: Some(status.progress),
             evidence: evidence.collect(),
-            archive: status.archive,
+            archive: status.archive.map(clamp_segment_ranges),
             is_archive_discarded: status.is_archive_discarded,
             peers: status.peers,
             alarms: status.alarms,
@@ -174,6 +174,18 @@ impl ReplicaReport {
     pub fn get_current_archive(&self) -> Option<&ArchiveStatus> {
         self.archive.as_ref().filter(|_| self.is_ready())
     }
+}
+
+/// Ends the unbounded ranges at the last segment, because JSON tools would round `u64::MAX`.
+fn clamp_segment_ranges(mut archive: ArchiveStatus) -> ArchiveStatus {
+    for range in archive
+        .stored_segments
+        .iter_mut()
+        .chain(&mut archive.verified_segments)
+    {
+        range.end = range.end.min(archive.segment_count.max(range.start));
+    }
+    archive
 }
 
 /// Returns `None` for a false accusation, which a faulty replica may report.

@@ -1,6 +1,8 @@
 //! `heronfield gateway`. `.ci/gateway-checks` adds checks with outside tools.
 
 mod contract;
+mod large_integers;
+mod monitoring;
 mod postings;
 mod proposals;
 mod receipts;

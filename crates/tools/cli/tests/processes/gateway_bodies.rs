@@ -2,12 +2,13 @@
 
 use std::io::{Read, Write};
 use std::net::{Ipv4Addr, TcpStream};
+use std::process::Command;
 use std::time::Duration;
 
 use heronfield_client::WriteId;
 use serde_json::json;
 
-use crate::support::{BackgroundCommand, TIMEOUT, TestCluster};
+use crate::support::{BackgroundCommand, PROGRAM, TIMEOUT, TestCluster};
 
 pub const CHUNKED: &str = "Transfer-Encoding: chunked";
 
@@ -20,10 +21,20 @@ pub struct RawGateway {
 
 impl RawGateway {
     pub fn start_gateway(cluster: &TestCluster) -> Self {
+        Self::start_with_file_limit(cluster, "$(ulimit -Hn)")
+    }
+
+    /// `file_limit` is a word for the shell.
+    pub fn start_with_file_limit(cluster: &TestCluster, file_limit: &str) -> Self {
         let port = cluster.base_port + 14;
-        let arguments = format!("gateway --config bank-1/bank.toml --listen 127.0.0.1:{port}");
-        let mut command =
-            BackgroundCommand::start_program(cluster.directory.get_root(), &arguments);
+        let script = format!(
+            r#"ulimit -n {file_limit} && exec "$0" gateway --json --config bank-1/bank.toml --listen 127.0.0.1:{port}"#
+        );
+        let mut command = BackgroundCommand::start_command(
+            Command::new("sh")
+                .args(["-c", &script, PROGRAM])
+                .current_dir(cluster.directory.get_root()),
+        );
         command.wait_for_message("token_file");
         let token = cluster.read_file("bank-1/gateway.token").trim().to_owned();
         Self {

@@ -1,8 +1,8 @@
-//! The gateway closes connections without progress, and finishes the others after SIGTERM.
+//! The gateway bounds its connections, closes those without progress, and finishes the others after SIGTERM.
 
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{Ipv4Addr, TcpStream};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use heronfield_client::WriteId;
 use heronfield_interchange::time::format_time;
@@ -19,9 +19,9 @@ const SETTINGS: u8 = 4;
 const PING: u8 = 6;
 
 fn encode_frame(frame_type: u8, flags: u8, stream_id: u8, payload: &[u8]) -> Vec<u8> {
-    let length = u8::try_from(payload.len()).unwrap();
+    let [high, low] = u16::try_from(payload.len()).unwrap().to_be_bytes();
     [
-        &[0, 0, length, frame_type, flags, 0, 0, 0, stream_id],
+        &[0, high, low, frame_type, flags, 0, 0, 0, stream_id],
         payload,
     ]
     .concat()
@@ -68,31 +68,39 @@ fn send_http2_request(gateway: &RawGateway, headers: &[u8]) -> (TcpStream, u8) {
     (stream, header[4])
 }
 
-/// The `h2` crate answers above 16 KiB of headers before any handler runs.
 #[test]
-#[should_panic(expected = "the response has no body")]
 fn answer_oversized_http2_headers_with_a_problem_document() {
     const END_STREAM: u8 = 1;
     let cluster = TestCluster::init_cluster("");
     let gateway = RawGateway::start_gateway(&cluster);
-    // `GET`, `http` and `/`, a literal header of 159 bytes, and 110 references to that.
+    // `GET`, `http` and `/`, a literal header of 127 bytes, and references to that.
     let start = [0x82, 0x86, 0x84, 0x40, 1, b'x', 126];
-    let headers = [&start[..], &[b'a'; 126], &[0x80 | 62; 110]].concat();
-    let (_, flags) = send_http2_request(&gateway, &headers);
-    assert_eq!(flags & END_STREAM, 0, "the response has no body");
+    for reference_count in [110, 300] {
+        let headers = [&start[..], &[b'a'; 126], &vec![0x80 | 62; reference_count]].concat();
+        let (_, flags) = send_http2_request(&gateway, &headers);
+        assert_eq!(flags & END_STREAM, 0, "the response has no body");
+    }
 }
 
 #[test]
-fn close_idle_http2_connection() {
+fn close_unused_and_idle_http2_connections_at_the_idle_timeout() {
+    const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
     let cluster = TestCluster::init_cluster("");
-    let gateway = RawGateway::start_gateway(&cluster);
-    let mut stream = open_stalled_stream(&gateway, "wrong");
+    let (gateway, opened_at) = (RawGateway::start_gateway(&cluster), Instant::now());
+    let streams = [
+        open_connection(&gateway),
+        open_stalled_stream(&gateway, "wrong"),
+    ];
     // The permit for a cluster is not needed during the wait.
     drop(cluster);
-    stream
-        .set_read_timeout(Some(Duration::from_secs(120) + TIMEOUT))
-        .unwrap();
-    stream.read_to_end(&mut Vec::new()).unwrap();
+    for mut stream in streams {
+        stream
+            .set_read_timeout(Some(IDLE_TIMEOUT + TIMEOUT - opened_at.elapsed()))
+            .unwrap();
+        stream.read_to_end(&mut Vec::new()).unwrap();
+        let duration = opened_at.elapsed();
+        assert!(duration >= IDLE_TIMEOUT, "duration={duration:?}");
+    }
 }
 
 #[test]
@@ -164,4 +172,62 @@ fn finish_slowly_read_export_after_sigterm() {
             .count(),
         ROW_COUNT
     );
+}
+
+fn open_connection(gateway: &RawGateway) -> TcpStream {
+    let stream = TcpStream::connect((Ipv4Addr::LOCALHOST, gateway.port)).unwrap();
+    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+    stream
+}
+
+fn request_account(gateway: &RawGateway, mut stream: &TcpStream) {
+    let token = &gateway.token;
+    let request = format!(
+        "GET /v1/accounts/1 HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer {token}\r\n\r\n"
+    );
+    stream.write_all(request.as_bytes()).unwrap();
+}
+
+#[track_caller]
+fn expect_account(stream: &TcpStream) {
+    let mut response = Vec::new();
+    BufReader::new(stream)
+        .read_until(b'}', &mut response)
+        .unwrap();
+    let response = String::from_utf8(response).unwrap();
+    assert!(response.starts_with("HTTP/1.1 200"), "response={response}");
+}
+
+#[test]
+fn reconnect_to_replicas_and_exit_with_more_callers_than_descriptors() {
+    let mut cluster = TestCluster::start_cluster("");
+    let mut gateway = RawGateway::start_with_file_limit(&cluster, "256");
+    let mut pool = Vec::from_iter((0..300).map(|_| {
+        let stream = open_connection(&gateway);
+        request_account(&gateway, &stream);
+        stream
+    }));
+    expect_account(&pool[0]);
+    cluster.kill_replicas(0..7);
+    std::thread::sleep(Duration::from_secs(2));
+    cluster.restart_replicas(0..7);
+    request_account(&gateway, &pool[0]);
+    expect_account(&pool[0]);
+    gateway.command.wait_for_message("limit on connections");
+    // A caller that has waited is served once others leave.
+    pool.drain(..100);
+    expect_account(&pool[100]);
+    gateway.command.send_signal(Signal::TERM);
+    assert_eq!(gateway.command.wait_for_exit().exit_code, Some(0));
+}
+
+#[test]
+fn serve_a_caller_while_connections_without_a_token_fill_the_limit() {
+    let cluster = TestCluster::start_cluster("");
+    let gateway = RawGateway::start_with_file_limit(&cluster, "256");
+    let _idle_streams = Vec::from_iter((0..600).map(|_| open_connection(&gateway)));
+    let stream = open_connection(&gateway);
+    stream.set_read_timeout(Some(TIMEOUT / 2)).unwrap();
+    request_account(&gateway, &stream);
+    expect_account(&stream);
 }

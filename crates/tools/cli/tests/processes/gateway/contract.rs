@@ -32,17 +32,24 @@ fn refuse_an_array_in_place_of_an_object() {
 }
 
 #[test]
-fn answer_malformed_http_with_a_problem_document() {
+fn answer_excessive_headers_with_a_problem_document() {
     let cluster = TestCluster::start_cluster("");
     let gateway = Gateway::start_gateway(&cluster, 1, "");
     let many_headers = "X-Header: a\r\n".repeat(120);
-    for (headers, expected_status) in [(many_headers.as_str(), 431), ("Content-Length: x\r\n", 400)]
-    {
+    let send_headers = |headers: &str| {
         let mut stream = TcpStream::connect(gateway.url.trim_start_matches("http://")).unwrap();
-        let request = format!("POST /v1/transfers HTTP/1.1\r\n{headers}\r\n");
+        let request = format!("POST /v1/transfers HTTP/1.1\r\nConnection: close\r\n{headers}\r\n");
         stream.write_all(request.as_bytes()).unwrap();
         let mut response = String::new();
         stream.read_to_string(&mut response).unwrap();
+        response
+    };
+    assert!(send_headers("Content-Length: x\r\n").starts_with("HTTP/1.1 400"));
+    for headers in [
+        many_headers,
+        format!("X-Header: {}\r\n", "a".repeat(33 << 10)),
+    ] {
+        let response = send_headers(&headers);
         let (head, body) = response.split_once("\r\n\r\n").unwrap();
         assert!(
             head.contains("content-type: application/problem+json"),
@@ -53,6 +60,6 @@ fn answer_malformed_http_with_a_problem_document() {
             "{head}"
         );
         let problem: Value = serde_json::from_str(body).unwrap();
-        assert_eq!(problem["status"], expected_status);
+        assert_eq!(problem["status"], 431);
     }
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use heronfield_admission::ARCHIVE_CHUNK_SIZE;
 use heronfield_protocol::{
     Committee, DecodeError, Digest, Genesis, ReplicaIndex, SigningKey, decode_value, encode_value,
 };
@@ -13,11 +14,9 @@ use heronfield_transport::{
 
 use crate::ReplicaAddress;
 
-/// The size of every chunk but the last of a segment.
-pub(crate) const CHUNK_SIZE: usize = 2 << 20;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 const LIMITS: ConnectionLimits = ConnectionLimits {
-    max_frame_size: CHUNK_SIZE + 16,
+    max_frame_size: ARCHIVE_CHUNK_SIZE + 16,
     max_queued_size: 1 << 10,
 };
 
@@ -38,7 +37,8 @@ pub(crate) fn iterate_chunks<E>(
     std::iter::from_fn(move || {
         let offset = next_offset.take()?;
         Some(read_chunk(offset).inspect(|chunk| {
-            next_offset = (chunk.len() == CHUNK_SIZE).then_some(offset + CHUNK_SIZE as u64);
+            next_offset =
+                (chunk.len() == ARCHIVE_CHUNK_SIZE).then_some(offset + ARCHIVE_CHUNK_SIZE as u64);
         }))
     })
 }

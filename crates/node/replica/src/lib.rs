@@ -27,7 +27,6 @@ mod dial_options;
 mod error;
 mod heap_reserve;
 mod monitoring;
-pub mod policy;
 mod process;
 mod runtime;
 mod status_query;

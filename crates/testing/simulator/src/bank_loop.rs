@@ -3,12 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
+use heronfield_admission::{BankSession, BankStage, ConnectionTable, InputInterval, KeyDirectory};
 use heronfield_protocol::authenticator::SessionCredential;
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::{BankId, BankMessage, ClusterId};
-use heronfield_replica::policy::{
-    BankSession, BankStage, ConnectionTable, InputInterval, KeyDirectory,
-};
 use heronfield_transport::MAX_CLIENT_READ_SIZE;
 
 use super::hardware::Work;

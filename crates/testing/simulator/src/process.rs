@@ -5,13 +5,13 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use heronfield_admission::{Charge, KeyDirectory, TransferStage, compute_bank_loop_count};
 use heronfield_consensus_stage::{
     ConsensusSetup, OrderingAction, OrderingInput, OrderingStage, Persisted, VerificationJob,
     VerificationResult, WalCommand, WalStage,
 };
 use heronfield_protocol::authenticator::SessionCredential;
 use heronfield_protocol::{BankId, BankMessage, EpochConfig, Now, ReplicaIndex, VerifiedRequest};
-use heronfield_replica::policy::{Charge, KeyDirectory, TransferStage, compute_bank_loop_count};
 use heronfield_safety::VotingRecord;
 use heronfield_state::{StageId, StateAction, StateConfig, StateInput, StateStage, build_stages};
 use heronfield_storage::DataDirectory;

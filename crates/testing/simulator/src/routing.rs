@@ -3,6 +3,10 @@
 use std::hash::Hash;
 use std::time::Duration;
 
+use heronfield_admission::{
+    Charge, ConnectionTable, can_queue_peer_message, can_queue_transfer_message,
+    get_bank_loop_index,
+};
 use heronfield_checker::ViolationKind;
 use heronfield_consensus_stage::{OrderingAction, OrderingInput, Persisted};
 use heronfield_pipeline::{StateCommand, StateEvent};
@@ -10,10 +14,6 @@ use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::peer_message::{Complaint, MAX_PEER_MESSAGE_BYTES};
 use heronfield_protocol::{
     BankId, BankMessage, PeerMessage, RefusalReason, ReplicaIndex, decode_value, encode_value,
-};
-use heronfield_replica::policy::{
-    Charge, ConnectionTable, can_queue_peer_message, can_queue_transfer_message,
-    get_bank_loop_index,
 };
 use heronfield_state::{
     BankKeys, StageId, StateAction, StateInput, TransferMessage, route_command, route_peer_message,

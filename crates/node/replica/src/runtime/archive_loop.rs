@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use heronfield_admin::format_segment_name;
+use heronfield_admission::{ARCHIVE_CHUNK_SIZE, PauseSchedule};
 use heronfield_protocol::{Parameters, decode_value, encode_value};
 use heronfield_state_files::history::PageHasher;
 use heronfield_storage::{DataDirectory, FileSystem, IoError, OpenMode};
@@ -16,8 +17,7 @@ use heronfield_transport::{CloseReason, ConnectionId, Connections, Handler, Peer
 
 use super::peer_links::get_peer_index;
 use super::router::Router;
-use crate::archive_query::{ArchiveRequest, CHUNK_SIZE, iterate_chunks};
-use crate::policy::PauseSchedule;
+use crate::archive_query::{ArchiveRequest, iterate_chunks};
 
 /// A peer's pause per chunk that is read for it, which limits it to 100 MiB/s of disk reads.
 const CHUNK_INTERVAL: Duration = Duration::from_millis(20);
@@ -84,7 +84,7 @@ impl ArchiveLoop {
                 result => result?,
             };
             let remaining_size = file.get_length()?.saturating_sub(offset);
-            let mut chunk = vec![0; remaining_size.min(CHUNK_SIZE as u64) as usize];
+            let mut chunk = vec![0; remaining_size.min(ARCHIVE_CHUNK_SIZE as u64) as usize];
             file.read_at(offset, &mut chunk)?;
             return Ok(chunk);
         }
@@ -107,7 +107,7 @@ impl Handler for ArchiveLoop {
         // A peer that does not wait for its answers would get around the pause.
         let is_waiting = connections
             .get_queued_size(id)
-            .is_some_and(|size| size < CHUNK_SIZE);
+            .is_some_and(|size| size < ARCHIVE_CHUNK_SIZE);
         let is_allowed = is_waiting && !self.router.is_peer_blocked(get_peer_index(id));
         let Some(request) = decode_value(frame).ok().filter(|_| is_allowed) else {
             return connections.close_connection(id);

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use heronfield_admission::get_limits;
 use heronfield_protocol::{BankId, PublicKey, SessionId};
 use heronfield_transport::{
     Admission, Authorizer, ConnectionKind, LinkGate, Peer, RawPublicKey, Refusal,
@@ -9,7 +10,6 @@ use heronfield_transport::{
 
 use super::router::Router;
 use crate::Endpoint;
-use crate::policy::get_limits;
 
 impl Router {
     /// Returns the remote end that `peer` claims to be. A bank's key is not checked here.

@@ -5,6 +5,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use heronfield_admission::{AdmissionOutput, BankSession, BankStage, InputInterval};
 use heronfield_protocol::authenticator::{SessionCredential, SessionKey};
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::encoding::encode_into;
@@ -15,7 +16,6 @@ use super::filtered_io::FilteredIo;
 use super::ordering_loop::OrderingCommand;
 use super::router::Router;
 use crate::monitoring::Histogram;
-use crate::policy::{AdmissionOutput, BankSession, BankStage, InputInterval};
 use crate::{Endpoint, ReplicaConfig};
 
 pub(super) enum BankCommand {

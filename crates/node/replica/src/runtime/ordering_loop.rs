@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use heronfield_admission::{Charge, can_queue_peer_message};
 use heronfield_consensus_stage::{
     OrderingAction, OrderingInput, OrderingStage, Persisted, VerificationResult,
 };
@@ -24,7 +25,6 @@ use super::time_slice::shorten_time_slice;
 use super::verifier::submit_job;
 use crate::Endpoint;
 use crate::monitoring::{DuplicatePeers, Histogram, LatencySampler};
-use crate::policy::{Charge, can_queue_peer_message};
 
 /// The longest time between two publications of the status while it changes.
 const STATUS_INTERVAL: Duration = Duration::from_millis(20);

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use heronfield_admission::get_limits;
 use heronfield_protocol::ReplicaIndex;
 use heronfield_transport::{
     CloseReason, ConnectionId, ConnectionKind, Connections, DialOptions, Hello, Identity, Secret,
@@ -10,7 +11,6 @@ use heronfield_transport::{
 
 use super::router::Router;
 use crate::ReplicaConfig;
-use crate::policy::get_limits;
 
 pub(super) struct PeerLinks {
     kind: ConnectionKind,

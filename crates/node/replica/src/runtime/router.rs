@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use crossbeam_channel::Sender;
+use heronfield_admission::{Charge, KeyDirectory, get_bank_loop_index};
 use heronfield_consensus_stage::WalCommand;
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::{BankId, BankMessage, Committee, Now, PublicKey, ReplicaIndex};
@@ -19,7 +20,6 @@ use super::transfer_loop::TransferCommand;
 use super::verifier::VerifierQueue;
 use super::worker::WorkerMessage;
 use crate::monitoring::{Metrics, SharedStatus};
-use crate::policy::{self, Charge, KeyDirectory};
 use crate::{ReplicaAddress, ReplicaError, TrafficFilter};
 
 /// The input of a state thread. The charge is released once the input is handled.
@@ -91,7 +91,7 @@ impl Router {
     }
 
     pub fn get_bank_loop_index(&self, bank_id: BankId) -> usize {
-        policy::get_bank_loop_index(bank_id, self.bank_loops.len())
+        get_bank_loop_index(bank_id, self.bank_loops.len())
     }
 
     /// Sends each bank loop its share of `messages` as one command.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, bounded, unbounded};
+use heronfield_admission::{KeyDirectory, compute_bank_loop_count};
 use heronfield_consensus_stage::{ConsensusSetup, OrderingStage, WalCommand, WalStage};
 use heronfield_protocol::{Committee, EpochConfig, Genesis, SigningKey};
 use heronfield_state::{FeedInput, StageId, StateConfig};
@@ -28,7 +29,6 @@ use super::worker::{
 };
 use super::{Environment, Replica};
 use crate::monitoring::{Metrics, MonitoringServer, MonitoringSources, SharedStatus};
-use crate::policy::{KeyDirectory, compute_bank_loop_count};
 use crate::{ArchivePolicy, ReplicaConfig, ReplicaError, open_data_directory};
 
 /// File descriptors for everything but banks: files, pollers, peers and status queries.

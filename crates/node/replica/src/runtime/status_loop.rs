@@ -4,13 +4,13 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use heronfield_admission::PauseSchedule;
 use heronfield_protocol::{PublicKey, encode_value};
 use heronfield_transport::{CloseReason, ConnectionId, Connections, Handler, Peer};
 
 use super::filtered_io::FilteredIo;
 use super::router::Router;
 use crate::Endpoint;
-use crate::policy::PauseSchedule;
 
 /// A further connection closes the oldest one.
 const MAX_CONNECTION_COUNT: usize = 128;

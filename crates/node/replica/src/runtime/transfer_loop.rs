@@ -4,6 +4,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use heronfield_admission::{TransferStage, can_queue_transfer_message};
 use heronfield_protocol::ReplicaIndex;
 use heronfield_transport::{CloseReason, ConnectionId, Connections, Handler, Peer};
 
@@ -11,7 +12,6 @@ use super::filtered_io::FilteredIo;
 use super::peer_links::{PeerLinks, get_peer_index};
 use super::router::Router;
 use crate::Endpoint;
-use crate::policy::{TransferStage, can_queue_transfer_message};
 
 /// Sends `frame` to `receiver`, or drops it.
 pub(super) struct TransferCommand {

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use borsh::BorshSerialize;
+use heronfield_admission::get_limits;
 use heronfield_protocol::{BankMessage, PeerMessage};
-use heronfield_replica::policy::get_limits;
 use heronfield_transport::ConnectionKind;
 use heronfield_transport::timeouts::{MAX_CLIENT_REDIAL_DELAY, MAX_REPLICA_REDIAL_DELAY};
 

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use heronfield_replica::policy::ConnectionTable;
+use heronfield_admission::ConnectionTable;
 
 use super::{Channel, Frame, Network, NetworkEvent, NodeId, Packet, Route};
 

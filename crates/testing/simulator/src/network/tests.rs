@@ -1,4 +1,4 @@
-use heronfield_replica::policy::ConnectionTable;
+use heronfield_admission::ConnectionTable;
 
 use super::channel::FRAME_HEADER_BYTES;
 use super::*;

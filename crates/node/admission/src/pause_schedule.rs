@@ -5,9 +5,10 @@ use std::time::{Duration, Instant};
 
 use heronfield_transport::ConnectionId;
 
-use super::ConnectionTable;
+use crate::ConnectionTable;
 
-pub(crate) struct PauseSchedule<Id = ConnectionId> {
+/// The paused connections of one event loop, and when each is read again.
+pub struct PauseSchedule<Id = ConnectionId> {
     resume_times: BTreeMap<Id, Instant>,
     /// No later than the earliest of `resume_times`.
     next_resume_at: Option<Instant>,

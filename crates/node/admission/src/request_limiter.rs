@@ -12,7 +12,7 @@ const REQUEST_INTERVAL: Duration = Duration::from_micros(100);
 const BURST_DURATION: Duration = Duration::from_millis(100);
 
 /// A token bucket with a pause in place of a refusal.
-pub(super) struct RequestLimiter {
+pub(crate) struct RequestLimiter {
     bucket: TokenBucket,
     origin: Instant,
 }

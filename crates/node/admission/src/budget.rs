@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 /// The sender charges each message and stops sending while the budget is exhausted.
-pub(super) struct ByteBudget {
+pub(crate) struct ByteBudget {
     charged_size: Arc<AtomicUsize>,
     max_size: usize,
 }

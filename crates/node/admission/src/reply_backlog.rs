@@ -4,14 +4,14 @@
 
 use std::collections::BTreeSet;
 
-use super::ConnectionTable;
+use crate::ConnectionTable;
 
 const MAX_TOTAL_SIZE: usize = 32 << 20;
 /// A shorter send queue is not counted.
 const MIN_COUNTED_SIZE: usize = 64 << 10;
 
 /// The connections with a long send queue.
-pub(super) struct ReplyBacklog<Id>(BTreeSet<Id>);
+pub(crate) struct ReplyBacklog<Id>(BTreeSet<Id>);
 
 impl<Id> Default for ReplyBacklog<Id> {
     fn default() -> Self {

@@ -4,8 +4,8 @@ use std::time::{Duration, Instant};
 
 use heronfield_protocol::ReplicaIndex;
 
-use super::ConnectionTable;
-use super::budget::{ByteBudget, Charge};
+use crate::ConnectionTable;
+use crate::budget::{ByteBudget, Charge};
 
 /// The most bytes from one peer that may wait for the state stages.
 const PEER_BUDGET_SIZE: usize = 16 << 20;

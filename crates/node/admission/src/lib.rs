@@ -23,8 +23,10 @@ use heronfield_protocol::BankId;
 use heronfield_transport::{ConnectionId, Connections};
 pub use input_interval::InputInterval;
 pub use key_directory::KeyDirectory;
-pub(crate) use pause_schedule::PauseSchedule;
-pub use send_limits::{can_queue_peer_message, can_queue_transfer_message, get_limits};
+pub use pause_schedule::PauseSchedule;
+pub use send_limits::{
+    ARCHIVE_CHUNK_SIZE, can_queue_peer_message, can_queue_transfer_message, get_limits,
+};
 pub use transfer_stage::TransferStage;
 
 /// The operations that a policy performs on the connections of one event loop.

@@ -6,7 +6,8 @@ use heronfield_protocol::request::MAX_REQUEST_BYTES;
 use heronfield_state::MAX_TRANSFER_MESSAGE_BYTES;
 use heronfield_transport::{ConnectionKind, ConnectionLimits};
 
-use crate::archive_query::CHUNK_SIZE;
+/// The size of every chunk but the last of an archived segment.
+pub const ARCHIVE_CHUNK_SIZE: usize = 2 << 20;
 
 /// Request bodies and fetched blocks are not queued behind this much for a peer, which fetches them again.
 /// A full queue would close the connection, and the peer would suspect its leader.
@@ -19,7 +20,7 @@ pub fn get_limits(kind: ConnectionKind) -> ConnectionLimits {
         ConnectionKind::StateTransfer => (MAX_TRANSFER_MESSAGE_BYTES, 32 << 20),
         ConnectionKind::Bank { .. } => (MAX_REQUEST_BYTES, 16 << 20),
         ConnectionKind::Status => (16, 256 << 10),
-        ConnectionKind::Archive => (32, 3 * CHUNK_SIZE),
+        ConnectionKind::Archive => (32, 3 * ARCHIVE_CHUNK_SIZE),
     };
     ConnectionLimits {
         max_frame_size,

@@ -10,10 +10,10 @@ use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::request::MAX_BANK_SESSION_COUNT;
 use heronfield_protocol::{BankId, BankMessage, ClusterId, PublicKey, RefusalReason, SessionId};
 
-use super::budget::{ByteBudget, Charge};
-use super::reply_backlog::ReplyBacklog;
-use super::request_limiter::RequestLimiter;
-use super::{AdmissionOutput, AdmissionStage, ConnectionTable, KeyDirectory, PauseSchedule};
+use crate::budget::{ByteBudget, Charge};
+use crate::reply_backlog::ReplyBacklog;
+use crate::request_limiter::RequestLimiter;
+use crate::{AdmissionOutput, AdmissionStage, ConnectionTable, KeyDirectory, PauseSchedule};
 
 /// The most memory in requests that one stage may have queued for ordering.
 const ORDERING_BUDGET_SIZE: usize = 32 << 20;

@@ -12,6 +12,7 @@ use super::leaders::LeaderTracker;
 use super::queue::Submissions;
 use super::reply_quorum::ReplyQuorum;
 use super::retry_timer::MAX_RETRY_INTERVAL;
+use super::witnesses::Witnesses;
 
 /// A request can be lost without evidence. So when nothing is answered for this long beyond the retry
 /// timeout, the oldest batch is signed again, and then whenever its age has doubled.
@@ -131,6 +132,8 @@ pub(super) struct InFlightBatch<Token> {
     pub max_expires_at: Option<Timestamp>,
     pub submissions: Submissions<Token>,
     pub quorum: ReplyQuorum,
+    /// Only for a batch with reads beside writes.
+    pub witnesses: Option<Witnesses>,
     pub last_refusal: Option<RefusalReason>,
     /// Whether a connection has closed since the first request was sent.
     pub has_lost_connection: bool,
@@ -195,6 +198,9 @@ impl<Token> InFlightBatch<Token> {
     ) {
         let (route, attempt) = (self.attempt.get_route(), &mut self.attempt);
         self.has_lost_connection = true;
+        if let Some(witnesses) = &mut self.witnesses {
+            witnesses.record_disconnection(replica);
+        }
         attempt.receivers.remove_replica(replica);
         attempt.refusals.retain(|refusal| refusal.0 != replica);
         let connected = leaders.get_connected().list_replicas();

@@ -23,6 +23,7 @@ mod submission;
 #[cfg(test)]
 mod tests;
 mod window;
+mod witnesses;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -46,6 +47,7 @@ use self::routing::Router;
 pub use self::submission::{Batchable, discard_reordered_reads};
 pub use self::window::can_queue_request;
 use self::window::{TARGET_LATENCY, Window};
+use self::witnesses::Witnesses;
 use crate::{ClientError, NotSent, OutcomeUnknown};
 
 /// The time from signing a request to its `expires_at`, unless the genesis file allows less.
@@ -366,10 +368,26 @@ impl<Token> Session<Token> {
             batch.record_finished_replica(replica, true, weak_quorum_size, now);
         }
         let answer = (reply.view.get_reset_number(), reply.payload);
+        let witnesses = batch.witnesses.as_mut();
+        let witness_count =
+            witnesses.map_or(0, |witnesses| witnesses.record_reply(replica, &answer));
         if batch.quorum.add_reply(replica, &answer) < weak_quorum_size {
             return;
         }
+        let is_quorum_expected =
+            |witnesses: &Witnesses| witnesses.is_quorum_expected(&self.cluster.committee);
+        if witness_count < weak_quorum_size
+            && batch.witnesses.as_ref().is_some_and(is_quorum_expected)
+        {
+            return;
+        }
         let batch = self.in_flight.remove(index);
+        let is_first_execution = witness_count >= weak_quorum_size
+            && signed_at == batch.get_first_signing_time()
+            && batch
+                .witnesses
+                .as_ref()
+                .is_some_and(Witnesses::is_unanimous);
         let latency = now - signed_at;
         let is_broadcast = !route.is_direct();
         // The wait for a new leader is no queue, and neither batches nor broadcasts would shorten it.
@@ -393,8 +411,7 @@ impl<Token> Session<Token> {
         self.window
             .record_answer(batch.get_request_bytes(), batch.was_queued, age, now);
         actions.push(Action::Complete(Completion {
-            repeated_request: batch
-                .may_have_repeated()
+            repeated_request: (!is_first_execution && batch.may_have_repeated())
                 .then(|| batch.attempt.request.clone()),
             submissions: batch.submissions,
             reset_number: answer.0,
@@ -516,7 +533,10 @@ impl<Token> Session<Token> {
             if self.leaders.is_successor_overdue(now.monotonic) {
                 self.router.forget_route();
             }
-            let route = self.router.choose_route(backlog_bytes, replica_count);
+            let route = match batch.has_ordered_reads {
+                true => Route::BROADCAST,
+                false => self.router.choose_route(backlog_bytes, replica_count),
+            };
             let attempt =
                 self.send_request(payload, count, batch.max_expires_at, route, now, actions);
             let oldest_age = self.in_flight.first().map_or(Duration::ZERO, |oldest| {
@@ -533,6 +553,9 @@ impl<Token> Session<Token> {
                 max_expires_at: batch.max_expires_at,
                 submissions: batch.submissions,
                 quorum: ReplyQuorum::default(),
+                witnesses: batch
+                    .has_ordered_reads
+                    .then(|| Witnesses::new(self.leaders.get_connected())),
                 last_refusal: None,
                 has_lost_connection: false,
                 was_queued,

@@ -3,13 +3,13 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use heronfield_protocol::Timestamp;
 use heronfield_protocol::operation::PayloadEncoder;
 use heronfield_protocol::request::{
     MAX_REQUEST_BYTES, MAX_REQUEST_OPERATIONS, REQUEST_OVERHEAD_BYTES,
 };
-use heronfield_protocol::{Compact, Timestamp};
 
-use super::Limits;
+use super::{Batchable, Limits};
 use crate::NotSent;
 
 /// The callers of one batch, each with its number of operations, in order.
@@ -24,6 +24,8 @@ pub(super) struct Batch<Token> {
     pub opened_at: Duration,
     /// The latest `expires_at` that its requests may have. All submissions of a batch share it.
     pub max_expires_at: Option<Timestamp>,
+    /// Whether [`Batchable::has_ordered_reads`] holds for any submission.
+    pub has_ordered_reads: bool,
     /// Whether other submissions may join it.
     is_shared: bool,
 }
@@ -64,7 +66,7 @@ impl<Token> BatchQueue<Token> {
     /// with the reason why not. Their timeout starts at `started_at`, which is in the past for a retry.
     pub(crate) fn push_submission<'a>(
         &mut self,
-        operations: &[impl Compact<'a>],
+        operations: &[impl Batchable<'a>],
         can_share_request: bool,
         max_expires_at: Option<Timestamp>,
         token: Token,
@@ -79,6 +81,7 @@ impl<Token> BatchQueue<Token> {
             ));
         }
         let operation_count = operations.len();
+        let has_ordered_reads = Batchable::has_ordered_reads(operations);
         let index = self
             .batches
             .partition_point(|batch| batch.opened_at <= started_at);
@@ -94,6 +97,7 @@ impl<Token> BatchQueue<Token> {
             {
                 self.queued_bytes += batch.payload.as_bytes().len() - start;
                 batch.operation_count += operation_count;
+                batch.has_ordered_reads |= has_ordered_reads;
                 batch.submissions.push((token, operation_count));
                 return Ok(false);
             }
@@ -124,6 +128,7 @@ impl<Token> BatchQueue<Token> {
                 submissions: vec![(token, operation_count)],
                 opened_at: started_at,
                 max_expires_at,
+                has_ordered_reads,
                 is_shared: can_share_request,
             },
         );

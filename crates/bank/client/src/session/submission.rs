@@ -11,6 +11,11 @@ pub trait Batchable<'a>: Compact<'a> {
     fn can_share_request(_submission: &[Self]) -> bool {
         true
     }
+
+    /// Returns whether `submission` has reads beside writes, which only its first execution answers in order.
+    fn has_ordered_reads(_submission: &[Self]) -> bool {
+        false
+    }
 }
 
 impl<'a> Batchable<'a> for Operation<'a> {
@@ -24,6 +29,18 @@ impl<'a> Batchable<'a> for Operation<'a> {
         submission.iter().enumerate().all(is_contained)
             && decode_operations(&payload, submission.len(), &mut Vec::new()).is_ok()
     }
+
+    fn has_ordered_reads(submission: &[Self]) -> bool {
+        let is_write = |operation: &Self| matches!(operation, Operation::Write(_));
+        submission.iter().any(is_write) && submission.iter().any(is_read)
+    }
+}
+
+fn is_read(operation: &Operation<'_>) -> bool {
+    !matches!(
+        operation,
+        Operation::Write(_) | Operation::RequireWrite { .. } | Operation::RequireIndex { .. }
+    )
 }
 
 /// Replaces the outcome of each read that its sequence places out of order with a write of
@@ -47,16 +64,13 @@ pub fn discard_reordered_reads(
     }
     let mut max_earlier_sequence = None;
     for (index, (operation, result)) in operations.iter().zip(results).enumerate() {
-        match (operation, &result) {
-            (Operation::Write(_), _) => {
-                max_earlier_sequence = max_earlier_sequence.max(write_sequences[index]);
-            }
-            (Operation::RequireWrite { .. } | Operation::RequireIndex { .. }, _) | (_, Err(_)) => {}
-            (_, Ok(read)) => {
-                let is_late = max_earlier_sequence.is_some_and(|sequence| read.sequence > sequence);
-                if read.sequence >= min_later_sequences[index] || is_consecutive && is_late {
-                    *result = Err(OutcomeUnknown::ReorderedRead.into());
-                }
+        max_earlier_sequence = max_earlier_sequence.max(write_sequences[index]);
+        if let Ok(read) = &result
+            && is_read(operation)
+        {
+            let is_late = max_earlier_sequence.is_some_and(|sequence| read.sequence > sequence);
+            if read.sequence >= min_later_sequences[index] || is_consecutive && is_late {
+                *result = Err(OutcomeUnknown::ReorderedRead.into());
             }
         }
     }

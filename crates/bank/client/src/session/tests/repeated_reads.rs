@@ -6,10 +6,7 @@ use heronfield_protocol::{AccountId, Command, Operation};
 use super::*;
 use crate::WriteId;
 
-/// Submits a read, a write and a read, and after `disturb` answers them with `sequences`.
-/// Returns which results are outcomes.
-fn list_accepted(sequences: [u64; 3], disturb: impl Fn(&mut Harness, &Request)) -> Vec<bool> {
-    let mut harness = Harness::connect_session(Limits::default());
+fn submit_reads_around_write(harness: &mut Harness) -> Request {
     let read = Operation::GetAccount(AccountId(1));
     let write = WriteId::generate_unique().build_write(Command::Marker);
     harness
@@ -17,11 +14,21 @@ fn list_accepted(sequences: [u64; 3], disturb: impl Fn(&mut Harness, &Request)) 
         .submit_operations(&[read.clone(), write, read], 0, harness.time)
         .unwrap();
     harness.advance_time(Duration::ZERO);
-    let first = harness.take_requests().remove(0);
+    harness.take_requests().remove(0)
+}
+
+fn encode_sequences(sequences: [u64; 3]) -> &'static [u8] {
+    encode_outcomes(&sequences.map(|sequence| Outcome::new(ResultCode::Ok, sequence))).leak()
+}
+
+/// Submits a read, a write and a read, and after `disturb` answers them with `sequences`.
+/// Returns which results are outcomes.
+fn list_accepted(sequences: [u64; 3], disturb: impl Fn(&mut Harness, &Request)) -> Vec<bool> {
+    let mut harness = Harness::connect_session(Limits::default());
+    let first = submit_reads_around_write(&mut harness);
     disturb(&mut harness, &first);
     let newest = harness.take_requests().pop().unwrap_or(first);
-    let outcomes = sequences.map(|sequence| Outcome::new(ResultCode::Ok, sequence));
-    harness.send_replies(&[0, 1, 2], &newest, encode_outcomes(&outcomes).leak());
+    harness.send_replies(&[0, 1, 2, 3], &newest, encode_sequences(sequences));
     let mut accepted = Vec::new();
     harness
         .completions
@@ -30,11 +37,16 @@ fn list_accepted(sequences: [u64; 3], disturb: impl Fn(&mut Harness, &Request)) 
     accepted
 }
 
+fn reconnect_replica(harness: &mut Harness, index: u16) {
+    harness.apply_input(Input::Disconnected(ReplicaIndex(index)));
+    harness.apply_input(Input::Connected(ReplicaIndex(index)));
+}
+
 #[test]
 fn report_no_read_from_a_second_execution_of_its_submission() {
     let disturbances: [fn(&mut Harness, &Request); 3] = [
         |harness, _| harness.advance_time(4 * SECOND),
-        |harness, _| harness.apply_input(Input::Disconnected(ReplicaIndex(6))),
+        |harness, _| (0..3).for_each(|index| reconnect_replica(harness, index)),
         |harness, request| harness.send_replies(&[0], request, b"first execution"),
     ];
     for disturb in disturbances {
@@ -50,4 +62,24 @@ fn report_no_read_from_a_second_execution_of_its_submission() {
 #[test]
 fn report_the_reads_beside_a_write_that_the_caller_repeats() {
     assert_eq!(list_accepted([807, 791, 807], |_, _| {}), [true; 3]);
+    let accepted = list_accepted([807, 791, 807], |harness, _| reconnect_replica(harness, 6));
+    assert_eq!(accepted, [true; 3]);
+}
+
+#[test]
+fn answer_every_read_from_the_first_execution_while_two_replicas_restart() {
+    let mut harness = Harness::connect_session(Limits::default());
+    harness.complete_round_trip(50 * MILLISECOND);
+    harness.completions.clear();
+    let request = submit_reads_around_write(&mut harness);
+    assert_eq!(request.get_header().route, Route::BROADCAST);
+    (0..2).for_each(|index| reconnect_replica(&mut harness, index));
+    harness.send_replies(&[2], &request, encode_sequences([790, 791, 791]));
+    harness.send_replies(&[0, 1, 2], &request, encode_sequences([807, 791, 807]));
+    harness.send_replies(&[3, 4], &request, encode_sequences([790, 791, 791]));
+    let mut sequences = Vec::new();
+    harness.completions.remove(0).deliver_results(|_, results| {
+        sequences.extend(results.iter().flatten().map(|outcome| outcome.sequence))
+    });
+    assert_eq!(sequences, [790, 791, 791]);
 }

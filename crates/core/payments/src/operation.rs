@@ -19,7 +19,9 @@ pub use governance::{
     AccountAmount, Approval, Governance, GovernanceAction, MAX_APPROVALS, Proposal,
     compute_approval_quorum,
 };
-pub use identifiers::{AccountId, MAX_REFERENCE_BYTES, OperationId, Reference, ReferenceError};
+pub use identifiers::{
+    AccountId, MAX_REFERENCE_BYTES, MAX_V3_REFERENCE_BYTES, OperationId, Reference, ReferenceError,
+};
 pub use new_key::NewKey;
 pub use payload::{
     PayloadEncoder, decode_operations, decode_versioned_operations, encode_operations,
@@ -124,7 +126,11 @@ impl<'a> Operation<'a> {
 
     /// Returns the first rules that have this operation. Under earlier ones its request is malformed.
     pub fn get_min_rules(&self) -> RulesVersion {
+        let is_long = |reference: &Reference| reference.as_str().len() > MAX_V3_REFERENCE_BYTES;
         match self {
+            Self::Write(write) if write.command.get_reference().is_some_and(is_long) => {
+                RulesVersion::V4
+            }
             Self::Write(Write {
                 command: Command::PostHoldInCurrency(_),
                 ..

@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// An upper bound on the encoded size of one outcome, other than a [`Page`] or a receipt.
-pub const MAX_OUTCOME_BYTES: usize = 376;
+pub const MAX_OUTCOME_BYTES: usize = 202 + crate::operation::MAX_REFERENCE_BYTES;
 
 /// The answer to one operation.
 #[derive(Clone, Debug, PartialEq, Eq)]

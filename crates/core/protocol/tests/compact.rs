@@ -199,3 +199,18 @@ fn read_the_time_of_a_version_7_id_only() {
         None
     );
 }
+
+#[test]
+fn refuse_a_reference_over_175_bytes_under_earlier_rules() {
+    for (length, rules, expected) in [
+        (175, RulesVersion::V3, true),
+        (176, RulesVersion::V3, false),
+        (456, RulesVersion::V4, true),
+    ] {
+        let command = Command::Transfer(build_transfer(length));
+        let write = Operation::build_write(OperationId::from_u128(1), Timestamp(1), command);
+        let payload = encode_operations(&[write]);
+        let result = operation::decode_versioned_operations(rules, &payload, 1, &mut Vec::new());
+        assert_eq!(result.is_ok(), expected, "length={length} rules={rules:?}");
+    }
+}

@@ -32,9 +32,9 @@ pub(super) struct GroupRequest {
     created_at: Option<Time>,
     #[schema(min_items = 1, max_items = 16)]
     legs: Vec<GroupLeg>,
-    /// Text for the receivers, at most 175 bytes of UTF-8.
+    /// Text for the receivers, at most 456 bytes of UTF-8.
     #[serde(default)]
-    #[schema(max_length = 175)]
+    #[schema(max_length = 456)]
     reference: String,
 }
 

@@ -169,9 +169,9 @@ pub(super) struct PostingRequest {
     amount: Option<Decimal>,
     /// The currency of the hold. Required with `amount`.
     currency: Option<CurrencyCode>,
-    /// Text for the receiver, at most 175 bytes of UTF-8.
+    /// Text for the receiver, at most 456 bytes of UTF-8.
     #[serde(default)]
-    #[schema(max_length = 175)]
+    #[schema(max_length = 456)]
     reference: String,
 }
 

@@ -25,9 +25,9 @@ pub(super) struct TransferRequest {
     credit_account: AccountNumber,
     amount: Decimal,
     currency: CurrencyCode,
-    /// Text for the receiver, at most 175 bytes of UTF-8.
+    /// Text for the receiver, at most 456 bytes of UTF-8.
     #[serde(default)]
-    #[schema(max_length = 175)]
+    #[schema(max_length = 456)]
     reference: String,
 }
 
@@ -147,9 +147,9 @@ pub(super) struct TransferTerms {
     credit_account: AccountNumber,
     amount: Decimal,
     currency: CurrencyCode,
-    /// Text for the receiver, at most 175 bytes of UTF-8.
+    /// Text for the receiver, at most 456 bytes of UTF-8.
     #[serde(default)]
-    #[schema(max_length = 175)]
+    #[schema(max_length = 456)]
     reference: String,
 }
 

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use heronfield_protocol::operation::{Fingerprint, MAX_REFERENCE_BYTES};
+use heronfield_protocol::operation::{Fingerprint, MAX_REFERENCE_BYTES, MAX_V3_REFERENCE_BYTES};
 use heronfield_protocol::{Amount, Currency, Reference, StoredWrite, Timestamp, Transfer};
 
 use super::IsoError;
@@ -17,8 +17,6 @@ use super::fingerprints::{
 };
 use super::incoming::RequestAgents;
 
-/// Releases before 0.4 truncated a reference to this length.
-const TRUNCATED_REFERENCE_BYTES: usize = 175;
 pub(super) const MICROSECONDS_PER_SECOND: u64 = 1_000_000;
 
 /// The children of `CdtTrfTxInf` that the digest covers, besides `EndToEndId`.
@@ -100,7 +98,7 @@ pub(super) fn is_same_reference(reference: &Reference<'_>, stored: &Reference<'_
     let text = reference.as_str();
     [
         text,
-        &text[..text.floor_char_boundary(TRUNCATED_REFERENCE_BYTES)],
+        &text[..text.floor_char_boundary(MAX_V3_REFERENCE_BYTES)],
     ]
     .contains(&stored.as_str())
 }

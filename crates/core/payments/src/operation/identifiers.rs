@@ -13,8 +13,10 @@ use heronfield_primitives::compact::{
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
-/// The largest size of a [`Reference`], in UTF-8 bytes.
-pub const MAX_REFERENCE_BYTES: usize = 175;
+/// The largest size of a [`Reference`]: an ISO 20022 `EndToEndId`, a space, and 140 characters of three bytes.
+pub const MAX_REFERENCE_BYTES: usize = 35 + 1 + 140 * 3;
+/// The largest size of a [`Reference`] under rules versions 1 to 3.
+pub const MAX_V3_REFERENCE_BYTES: usize = 175;
 
 /// An account number. Every value is valid.
 #[derive(

@@ -150,7 +150,7 @@ impl Command<'_> {
         }
     }
 
-    fn get_reference(&self) -> Option<&Reference<'_>> {
+    pub(super) fn get_reference(&self) -> Option<&Reference<'_>> {
         match self {
             Self::Transfer(transfer) => Some(&transfer.reference),
             Self::CreateHold(hold) => Some(&hold.transfer.reference),

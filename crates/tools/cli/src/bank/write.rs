@@ -105,7 +105,7 @@ impl fmt::Display for FailedRead {
 /// The `--reference` of a write that moves money.
 #[derive(Debug, Args)]
 pub struct ReferenceOption {
-    /// Text for the receiver, at most 175 bytes
+    /// Text for the receiver, at most 456 bytes
     #[arg(long, value_name = "TEXT")]
     reference: Option<String>,
 }

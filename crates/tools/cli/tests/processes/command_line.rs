@@ -66,7 +66,7 @@ fn refuse_invalid_init_options_and_leave_nothing() {
 fn refuse_invalid_arguments_without_sending() {
     let cluster = TestCluster::init_cluster("");
     let transfer = "transfer --config bank-1/bank.toml --from 1 --to 2 --currency EUR";
-    let long_reference = "x".repeat(176);
+    let long_reference = "x".repeat(457);
     for (arguments, expected_message) in [
         ("status", "--cluster"),
         ("status --cluster bank-1", "is not a cluster directory"),
@@ -94,7 +94,7 @@ fn refuse_invalid_arguments_without_sending() {
         ),
         (
             &format!("{transfer} --amount 1 --reference {long_reference}"),
-            "176 bytes",
+            "457 bytes",
         ),
         (
             &format!("{transfer} --amount 1 --id 8a562c67-ca16-48ba-b074-65581be6f011"),

@@ -420,8 +420,8 @@ fn refuse_invalid_requests_without_the_ledger() {
         ),
         (
             "reference",
-            json!("é".repeat(100)),
-            "reference has 200 bytes",
+            json!("é".repeat(229)),
+            "reference has 458 bytes",
         ),
         ("referense", json!(""), "unknown field"),
     ] {

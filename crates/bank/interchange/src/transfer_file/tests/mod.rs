@@ -83,7 +83,7 @@ fn read_row_without_optional_columns() {
 
 #[test]
 fn list_every_invalid_row() {
-    let long_reference = format!("h,2027-01-15,1,2,1,EUR,{}", "x".repeat(176));
+    let long_reference = format!("h,2027-01-15,1,2,1,EUR,{}", "x".repeat(457));
     let cases = [
         (
             "a,2027-01-15,1,2,5,EUR,",
@@ -114,7 +114,7 @@ fn list_every_invalid_row() {
             "a\0,2027-01-15,1,2,1,EUR,",
             "id: \"a\\0\" contains an invisible character",
         ),
-        (&long_reference, "reference: reference has 176 bytes"),
+        (&long_reference, "reference: reference has 457 bytes"),
         (
             "1.23457E+11,2027-01-15,1,2,1,EUR,",
             "id: \"1.23457E+11\" is in scientific notation",

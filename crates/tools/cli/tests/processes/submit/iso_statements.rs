@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use heronfield_protocol::operation::MAX_REFERENCE_BYTES;
+
 use super::{list_values, write_file};
 use crate::membership::enact_action;
 use crate::support::{IsoPayment, TestCluster};
@@ -58,4 +60,36 @@ fn give_each_empty_day_its_own_statement_id() {
     });
     assert_ne!(first, second);
     assert_eq!(first, repeated);
+}
+
+#[test]
+fn deliver_remittance_information_whole_or_refuse_it() {
+    let cluster = TestCluster::start_cluster("");
+    let end_to_end_id = "E".repeat(35);
+    let format_payment = |id: &str, text: &str| {
+        IsoPayment::FIRST
+            .format_payment()
+            .replace("TILL01", id)
+            .replace("E-1", &end_to_end_id)
+            .replace(
+                "</Cdtr>",
+                &format!("</Cdtr><RmtInf><Ustrd>{text}</Ustrd></RmtInf>"),
+            )
+    };
+    let mut expected = String::new();
+    for (id, letter) in [("T-1", "a"), ("T-2", "λ"), ("T-3", "請")] {
+        let text = letter.repeat(140);
+        cluster.expect_status_report(&format_payment(id, &text), 0, &["ACSC"]);
+        expected += &format!("{end_to_end_id} {text}");
+    }
+    let text = "a".repeat(MAX_REFERENCE_BYTES - end_to_end_id.len());
+    cluster.expect_status_report(
+        &format_payment("T-4", &text),
+        1,
+        &["PDNG", "RmtInf/Ustrd have 457 bytes"],
+    );
+    assert_eq!(
+        list_values(&export_statement(&cluster, ""), "Ustrd").concat(),
+        expected
+    );
 }

@@ -13,8 +13,10 @@ pub mod index_file;
 pub mod pacer;
 pub mod read_pool;
 pub mod spare_files;
+mod state_store;
 
 pub use error::StateError;
+pub use state_store::StateStore;
 
 /// Runs both functions, on the thread pool if `is_parallel`.
 pub fn run_both<A: Send, B: Send>(

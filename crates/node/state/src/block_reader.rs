@@ -92,6 +92,7 @@ impl HistoryReader for BlockReader<'_> {
             None => {
                 let batch = self
                     .context
+                    .store
                     .history
                     .get_batch(record_index..record_index + 1)?;
                 self.batches.insert_batch(Arc::clone(&batch));
@@ -105,7 +106,7 @@ impl HistoryReader for BlockReader<'_> {
 
     /// Reads the runs in parallel, so that a block waits for the disk about once.
     fn prefetch_records(&self, record_indexes: &[u64], first_recent_index: u64) {
-        let history = &self.context.history;
+        let history = &self.context.store.history;
         let recent_start = first_recent_index - first_recent_index % self.get_window_size();
         self.recent_batches.remove_batches_before(recent_start);
         let first_cached_index = history.get_first_cached_index();

@@ -11,7 +11,6 @@
 //! side owns the tables, the index and the open segment at any time. [`StateStage`] describes how a
 //! runtime drives the stages, and `docs/state.md` describes the files and the recovery.
 
-mod archive_inventory;
 mod block_reader;
 mod config;
 mod context;
@@ -30,7 +29,6 @@ use std::sync::Arc;
 use heronfield_protocol::{Committee, Genesis};
 use heronfield_storage::FileSystem;
 
-pub use archive_inventory::ArchiveInventory;
 pub use config::StateConfig;
 pub use counter::StateCounter;
 pub use heronfield_state_files::StateError;

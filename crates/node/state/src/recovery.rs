@@ -3,7 +3,7 @@
 //! [`Loader`] runs while the replica has no usable state and [`Maintenance`] while it has one. Both
 //! verify local files against certified hashes and use [`Downloads`] for what is missing or wrong.
 
-mod archive;
+mod archive_host;
 mod archive_schedule;
 mod builder;
 mod checkpoint_poll;
@@ -74,12 +74,16 @@ impl Resources {
             .get_segment_number(state.summary.record_count);
         let get_roots = |start| {
             let roots = context
+                .store
                 .history
                 .get_sealed_roots(start..sealed_count as usize);
             roots.expect("certified states only move forward")
         };
-        self.checkpoint_writer
-            .write_state(&context.directory, &state.to_claim(), get_roots)?;
+        self.checkpoint_writer.write_state(
+            &context.store.directory,
+            &state.to_claim(),
+            get_roots,
+        )?;
         self.stored_summary = Some(state.summary);
         self.synced_segment_count = sealed_count;
         Ok(())
@@ -96,7 +100,7 @@ impl Resources {
     fn invalidate_stored_state(&mut self) -> Result<(), IoError> {
         tracing::warn!("free space is short; the stored state is removed during the transfer");
         self.stored_summary = None;
-        let directory = &self.context.directory;
+        let directory = &self.context.store.directory;
         directory
             .file_system
             .rename_file(

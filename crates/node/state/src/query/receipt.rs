@@ -16,6 +16,7 @@ pub fn build_receipt(
     let (context, geometry) = (&source.context, source.context.geometry);
     let number = geometry.get_segment_number(record_index);
     let Some(certified) = context
+        .store
         .get_certified()
         .filter(|state| record_index < state.summary.record_count)
     else {
@@ -42,6 +43,7 @@ pub fn build_receipt(
         table.get_page_hashes().to_vec()
     } else {
         context
+            .store
             .history
             .read_page_hashes(number, segment.end - segment.start)?
     };
@@ -54,6 +56,7 @@ pub fn build_receipt(
     );
     if number < sealed_count {
         let tree = context
+            .store
             .get_sealed_tree(sealed_count)
             .expect("the count is certified");
         path.siblings

@@ -4,12 +4,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use heronfield_archive::ArchiveReader;
 use heronfield_ledger::{Activity, IndexSource, PageSource, Span, Subject};
 use heronfield_protocol::{Digest, Receipt};
 use heronfield_state_files::history::{ReadError, SegmentIndex};
 use heronfield_state_files::read_pool::ReadPool;
 
-use super::ArchiveReader;
 use super::receipt::build_receipt;
 use crate::context::Context;
 
@@ -24,7 +24,7 @@ pub struct HistorySource {
 impl HistorySource {
     pub fn new(context: Arc<Context>) -> Self {
         Self {
-            archive: ArchiveReader::new(Arc::clone(&context)),
+            archive: ArchiveReader::new(Arc::clone(&context.store)),
             read_pool: ReadPool::new("query_read", context.config.is_parallel),
             context,
         }
@@ -33,6 +33,7 @@ impl HistorySource {
     /// Returns the page table of segment `number`, whether it is stored or archived.
     pub(super) fn get_page_table(&self, number: u64) -> Option<Arc<SegmentIndex>> {
         self.context
+            .store
             .history
             .get_segment(number)
             .or_else(|| self.archive.get_page_table(number))
@@ -42,16 +43,20 @@ impl HistorySource {
 impl IndexSource for HistorySource {
     fn read_activity_index(&self, span: Span, byte_range: Range<usize>) -> Option<Bytes> {
         self.context
+            .store
             .index_files
             .read_activity_index(span, byte_range)
     }
 
     fn get_span_root(&self, span: Span) -> Option<Digest> {
-        self.context.index_files.get_span_root(span)
+        self.context.store.index_files.get_span_root(span)
     }
 
     fn has_matching_page_table(&self, number: u64) -> bool {
-        self.context.index_files.has_matching_page_table(number)
+        self.context
+            .store
+            .index_files
+            .has_matching_page_table(number)
     }
 
     /// Only a view reset replaces certified records, so before the first one an index is of this
@@ -59,15 +64,15 @@ impl IndexSource for HistorySource {
     /// no merge reads it.
     fn can_use_rootless_index(&self, span: Span) -> bool {
         let (context, numbers) = (&self.context, span.get_segment_numbers());
-        let is_before_first_reset = context.get_certified().is_some_and(|state| {
+        let is_before_first_reset = context.store.get_certified().is_some_and(|state| {
             let sealed_count = context
                 .geometry
                 .get_segment_number(state.summary.record_count);
             state.get_reset_number() == 0 && numbers.end <= sealed_count
         });
         is_before_first_reset
-            && (context.archive_status.read().is_none()
-                || context.unobtainable_segments.read().overlaps(&numbers))
+            && (context.archive.get_status().is_none()
+                || context.archive.has_unobtainable_segment(&numbers))
     }
 
     fn discard_activity_index(&self, span: Span) {
@@ -79,10 +84,15 @@ impl PageSource for HistorySource {
     type Error = ReadError;
 
     fn read_records(&self, indexes: Range<u64>) -> Result<Option<Bytes>, ReadError> {
-        match self.context.history.read_executed_records(indexes.clone()) {
+        match self
+            .context
+            .store
+            .history
+            .read_executed_records(indexes.clone())
+        {
             // A segment that expires during the read looks damaged.
             Err(error @ ReadError::Damaged(number))
-                if self.context.history.get_segment(number).is_some() =>
+                if self.context.store.history.get_segment(number).is_some() =>
             {
                 Err(error)
             }
@@ -94,7 +104,10 @@ impl PageSource for HistorySource {
     fn is_refill_expected(&self, record_index: u64) -> bool {
         let context = &self.context;
         let number = context.geometry.get_segment_number(record_index);
-        context.archive.is_some() && !context.unobtainable_segments.read().contains(&number)
+        context.archive.directory.is_some()
+            && !context
+                .archive
+                .has_unobtainable_segment(&(number..number + 1))
     }
 
     fn find_collected_activity(&self, number: u64, subject: Subject) -> Option<(Activity, u64)> {
@@ -105,8 +118,8 @@ impl PageSource for HistorySource {
     }
 
     fn build_activity_index(&self, number: u64) {
-        if let Some(target) = self.context.find_sealed_target(number) {
-            self.context.index_files.build_segment_index(target);
+        if let Some(target) = self.context.store.find_sealed_target(number) {
+            self.context.store.index_files.build_segment_index(target);
         }
     }
 

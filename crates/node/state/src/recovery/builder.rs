@@ -184,14 +184,14 @@ impl StateBuilder {
     fn start_roots(&mut self, resources: &mut Resources) -> Result<(), IoError> {
         let (context, summary) = (&resources.context, &self.target.summary);
         let sealed_count = context.geometry.get_segment_number(summary.record_count);
-        if context.get_certified().is_none()
+        if context.store.get_certified().is_none()
             && let Some(roots) =
-                read_segment_roots(&context.directory, sealed_count, summary.sealed_root)?
+                read_segment_roots(&context.store.directory, sealed_count, summary.sealed_root)?
         {
-            context.history.set_sealed_roots(0, &roots);
-            *context.certified.write() = Some(Arc::clone(&self.target));
+            context.store.history.set_sealed_roots(0, &roots);
+            context.store.set_certified(Arc::clone(&self.target));
         }
-        let numbers = context.get_certified_segment_count()..sealed_count;
+        let numbers = context.store.get_certified_segment_count()..sealed_count;
         resources
             .downloads
             .start_roots(RootsDownload::new(numbers, summary.sealed_root));
@@ -204,8 +204,8 @@ impl StateBuilder {
             return Step::Blocked;
         };
         let context = &resources.context;
-        let first_number = context.get_certified_segment_count() as usize;
-        let mut all_roots = context.history.get_sealed_roots_from(0);
+        let first_number = context.store.get_certified_segment_count() as usize;
+        let mut all_roots = context.store.history.get_sealed_roots_from(0);
         let executed_roots = all_roots.split_off(first_number);
         all_roots.extend(&roots);
         if compute_root(&all_roots) != self.target.summary.sealed_root {
@@ -214,8 +214,8 @@ impl StateBuilder {
         if self.replay.is_some() && !roots.starts_with(&executed_roots) {
             self.discard_executed_state(context, actions);
         }
-        context.history.set_sealed_roots(first_number, &roots);
-        *context.certified.write() = Some(Arc::clone(&self.target));
+        context.store.history.set_sealed_roots(first_number, &roots);
+        context.store.set_certified(Arc::clone(&self.target));
         self.has_roots = true;
         Step::Advanced
     }
@@ -224,8 +224,9 @@ impl StateBuilder {
     fn discard_replay(&mut self, context: &Context) {
         self.replay = None;
         self.open_segment = None;
-        let certified_count = context.get_certified_segment_count();
+        let certified_count = context.store.get_certified_segment_count();
         context
+            .store
             .history
             .remove_segments(|number| number >= certified_count);
     }
@@ -265,7 +266,8 @@ impl StateBuilder {
         }
         let summary = &self.target.summary;
         for &image in images {
-            if let Some((layout, file)) = open_image(&context.directory, context.geometry, image)?
+            if let Some((layout, file)) =
+                open_image(&context.store.directory, context.geometry, image)?
                 && let Some(tables) = self.import_image(context, &layout, &*file)
             {
                 context.publish_image(layout);
@@ -293,6 +295,7 @@ impl StateBuilder {
         file: &dyn File,
     ) -> Option<Tables> {
         let directory = context
+            .store
             .directory
             .with_io_size(match layout.get_chunk_count() {
                 ..=MAX_SMALL_IMAGE_CHUNK_COUNT => IoSize::Small,
@@ -347,14 +350,17 @@ impl StateBuilder {
             .new_image
             .take_if(|_| !context.has_any_image(&summary.images))
         {
-            let directory = &context.directory;
+            let directory = &context.store.directory;
             context.publish_image(image.write_file(directory)?);
             actions.push(StateAction::Count(StateCounter::ImageWritten));
         }
         let writer = open_writer(&context, &summary, self.open_segment.take())?;
-        context.directory.sync_entries()?;
+        context.store.directory.sync_entries()?;
         resources.store_state(&self.target)?;
-        remove_expired_checkpoint(&*context.directory.file_system, &context.directory.path)?;
+        remove_expired_checkpoint(
+            &*context.store.directory.file_system,
+            &context.store.directory.path,
+        )?;
         Ok(Step::Finished(Box::new(writer)))
     }
 
@@ -381,9 +387,9 @@ fn open_writer(
 ) -> Result<HistoryWriter, IoError> {
     HistoryWriter::open_history(
         context.geometry,
-        context.directory.clone(),
-        Arc::clone(&context.history),
-        context.history.get_sealed_roots_from(0),
+        context.store.directory.clone(),
+        Arc::clone(&context.store.history),
+        context.store.history.get_sealed_roots_from(0),
         open_segment.as_ref().map_or(&[], |segment| &segment.bytes),
         summary.history_bytes,
     )

@@ -76,7 +76,7 @@ impl DiskMonitor {
                 .retention_bytes
                 .saturating_sub(summary.history_bytes),
         };
-        let archive_text = match &context.archive {
+        let archive_text = match &context.archive.directory {
             Some(archive) => match describe_shortage(context, &archive.path, reserve + growth) {
                 // That has an alarm of its own.
                 Err(error) if archive.is_removal(&error) => None,
@@ -87,7 +87,7 @@ impl DiskMonitor {
         self.has_archive_space = archive_text.is_none();
         let state_text = describe_shortage(
             context,
-            &context.directory.path,
+            &context.store.directory.path,
             reserve + growth.min(max_state_growth),
         )?;
         let wal_text = match &context.config.wal_directory {
@@ -121,7 +121,7 @@ fn describe_shortage(
     path: &Path,
     required_bytes: u64,
 ) -> Result<Option<String>, IoError> {
-    let free_bytes = context.directory.file_system.get_free_space(path)?;
+    let free_bytes = context.store.directory.file_system.get_free_space(path)?;
     Ok((free_bytes < required_bytes).then(|| {
         format!(
             "{} has {free_bytes} bytes free, but the next {} hours need {required_bytes}; \

@@ -124,7 +124,7 @@ impl Downloads {
         };
         self.image = None;
         self.context
-            .publish_image(file.finish_file(&self.context.directory)?);
+            .publish_image(file.finish_file(&self.context.store.directory)?);
         Ok(true)
     }
 

@@ -93,7 +93,7 @@ pub fn list_expired_files(
     context: &Context,
     summary: &StateSummary,
 ) -> Result<Vec<StateFile>, IoError> {
-    let mut files = context.directory.list_files()?;
+    let mut files = context.store.directory.list_files()?;
     files.retain(|&file| is_expired(context, summary, file));
     Ok(files)
 }
@@ -108,9 +108,14 @@ pub fn remove_expired_files(
     actions: &mut Vec<StateAction>,
 ) -> Result<usize, IoError> {
     let files = &files[..files.len().min(BATCH_FILE_COUNT)];
-    if let Some(archive) = context.archive.as_ref().filter(|_| !files.is_empty()) {
+    if let Some(archive) = context
+        .archive
+        .directory
+        .as_ref()
+        .filter(|_| !files.is_empty())
+    {
         let result = archive_files(context, archive, summary, files);
-        if context.tolerate_archive_removal(result)?.is_none() {
+        if context.archive.tolerate_removal(result)?.is_none() {
             return Ok(0);
         }
     }
@@ -121,15 +126,20 @@ pub fn remove_expired_files(
         .retain(|image, _| image.record_count >= first_image);
     for &file in files {
         if let StateFile::Segment(number) = file {
-            context.history.remove_segments(|stored| stored <= number);
+            context
+                .store
+                .history
+                .remove_segments(|stored| stored <= number);
             actions.push(StateAction::Count(StateCounter::SegmentExpired));
         }
-        let directory = &context.directory;
+        let directory = &context.store.directory;
         match file {
             _ if reuse == FileReuse::Never => directory.remove_file(file)?,
-            StateFile::Segment(_) if context.archive.is_none() => {
-                context.history.spare_files.remove_file(directory, file)?
-            }
+            StateFile::Segment(_) if context.archive.directory.is_none() => context
+                .store
+                .history
+                .spare_files
+                .remove_file(directory, file)?,
             StateFile::Image(_) => context.spare_images.remove_file(directory, file)?,
             _ => directory.remove_file(file)?,
         }
@@ -140,14 +150,14 @@ pub fn remove_expired_files(
 /// Returns whether the expiry of the segments among `files` frees their space, which it does not if
 /// the archive is on the same volume. Tries a temporary hard link to find out.
 pub fn probe_segment_expiry(context: &Context, files: &[StateFile]) -> Result<bool, IoError> {
-    let Some(archive) = &context.archive else {
+    let Some(archive) = &context.archive.directory else {
         return Ok(true);
     };
     for &file in files
         .iter()
         .filter(|file| matches!(file, StateFile::Segment(_)))
     {
-        match context.directory.can_link_file(file, archive) {
+        match context.store.directory.can_link_file(file, archive) {
             Err(error) if is_unreadable_source(context, file, &error)? => {}
             result => return result.map(|is_same_volume| !is_same_volume),
         }
@@ -163,7 +173,7 @@ pub fn check_backlog(
     context: &Context,
     list_files: impl FnOnce() -> Result<Vec<StateFile>, IoError>,
 ) -> Result<(), StateError> {
-    let (Some(archive), directory) = (&context.archive, &context.directory) else {
+    let (Some(archive), directory) = (&context.archive.directory, &context.store.directory) else {
         return Ok(());
     };
     let free_bytes = directory.file_system.get_free_space(&directory.path)?;
@@ -211,7 +221,7 @@ fn is_unreadable_source(
     file: StateFile,
     error: &IoError,
 ) -> Result<bool, IoError> {
-    let directory = &context.directory;
+    let directory = &context.store.directory;
     Ok(
         (error.is_damage() && error.path == directory.get_path(file))
             || directory.open_file(file)?.is_none(),
@@ -235,32 +245,32 @@ fn archive_file(
     let number = match file {
         StateFile::Segment(number) => number,
         StateFile::Index(_) => {
-            return context.directory.share_file(file, archive, file);
+            return context.store.directory.share_file(file, archive, file);
         }
         _ => return Ok(()),
     };
     let target = context
+        .store
         .find_segment_target(summary, number)
         .expect("the segment is sealed");
-    let index = context.history.get_segment(number);
+    let index = context.store.history.get_segment(number);
     let intact_length = match index.filter(|index| index.compute_root() == target.root) {
         Some(index) => Some(index.get_byte_count()),
         None => {
-            let segment = Segment::read_file(&context.directory, context.geometry, target)?;
+            let segment = Segment::read_file(&context.store.directory, context.geometry, target)?;
             segment
                 .matches_target(target)
                 .then_some(segment.bytes.len())
         }
     };
     let Some(length) = intact_length else {
-        return context
-            .directory
-            .share_file(file, archive, StateFile::PartialSegment(number));
+        return context.store.directory.share_file(
+            file,
+            archive,
+            StateFile::PartialSegment(number),
+        );
     };
-    context.directory.share_file(file, archive, file)?;
-    context
-        .verified_archive_lengths
-        .write()
-        .insert(number, length as u64);
+    context.store.directory.share_file(file, archive, file)?;
+    context.archive.add_verified_segment(number, length as u64);
     Ok(())
 }

@@ -31,7 +31,7 @@ impl ImageDownload {
 
     /// If `payload` is the manifest, starts the file with the chunks found locally and returns true.
     pub fn add_manifest(&mut self, context: &Context, payload: &[u8]) -> Result<bool, IoError> {
-        let (directory, geometry) = (&context.directory, context.geometry);
+        let (directory, geometry) = (&context.store.directory, context.geometry);
         let layout = ImageLayout::decode_manifest(payload, geometry);
         let Some(layout) = layout.filter(|layout| layout.image == self.image) else {
             return Ok(false);

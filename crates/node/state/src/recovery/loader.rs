@@ -57,10 +57,13 @@ impl Loader {
     /// Starts from the stored checkpoint, if there is one.
     pub fn from_disk(resources: &mut Resources) -> Result<Self, StateError> {
         let context = &resources.context;
-        context.directory.prepare_directory()?;
-        context.prepare_archive()?;
-        let Some(stored) =
-            read_certified_state(&context.directory, &context.committee, &context.opening)?
+        context.store.directory.prepare_directory()?;
+        context.archive.prepare_directory()?;
+        let Some(stored) = read_certified_state(
+            &context.store.directory,
+            &context.committee,
+            &context.opening,
+        )?
         else {
             tracing::warn!("the state has no intact checkpoint file; asking peers");
             return Ok(Self::default());
@@ -80,8 +83,8 @@ impl Loader {
     pub fn from_suspension(context: &Context, suspension: Suspension) -> Self {
         let parts = suspension.tables.zip(suspension.index);
         Self {
-            own_state: context.get_certified(),
-            candidate: context.get_certified(),
+            own_state: context.store.get_certified(),
+            candidate: context.store.get_certified(),
             min_height: suspension.min_height,
             replay: parts.map(|(tables, index)| Replay::from_execution(context, tables, index)),
             ..Self::default()

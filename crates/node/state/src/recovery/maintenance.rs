@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use heronfield_archive::ArchiveMaintenance;
 use heronfield_pipeline::StateEvent;
 use heronfield_protocol::ReplicaIndex;
 use heronfield_state_files::certified::{CertifiedState, CheckpointWriter};
@@ -12,7 +13,7 @@ use heronfield_state_files::pacer::Pacer;
 use heronfield_storage::IoError;
 
 use super::Resources;
-use super::archive::ArchiveMaintenance;
+use super::archive_host::{StageHost, start_archive_maintenance};
 use super::archive_schedule::ArchiveSchedule;
 use super::disk_monitor::DiskMonitor;
 use super::expiry::{Expiry, check_backlog, list_expired_files};
@@ -82,7 +83,7 @@ impl Maintenance {
             scrubber,
             repair,
             disk_monitor: DiskMonitor::new(&stored.summary, now),
-            archive: ArchiveMaintenance::new(&context, &stored.summary),
+            archive: start_archive_maintenance(&context, &stored.summary),
             archive_schedule: ArchiveSchedule::default(),
             matched: stored,
             context,
@@ -113,7 +114,7 @@ impl Maintenance {
     /// Considers a peer's response that may belong to no download.
     pub fn handle_response(&mut self, sender: ReplicaIndex, request_id: u64, payload: &[u8]) {
         if let Some(archive) = &mut self.archive {
-            archive.refill.handle_response(sender, request_id, payload);
+            archive.handle_response(sender, request_id, payload);
         }
     }
 
@@ -125,7 +126,7 @@ impl Maintenance {
         let archive_deadlines = [
             self.archive
                 .as_ref()
-                .map(|archive| archive.get_deadline(&resources.archive_downloads)),
+                .map(|archive| archive.get_deadline(resources.archive_downloads.get_deadline())),
             self.expiry.get_deadline(),
         ];
         let archive_deadline = archive_deadlines
@@ -227,22 +228,24 @@ impl Maintenance {
     ) -> Result<(), IoError> {
         let summary = self.matched.summary;
         if let Some(archive) = &mut self.archive {
-            archive.restore_directory(now, actions)?;
+            let downloads = &mut resources.archive_downloads;
+            archive.restore_directory(now, &mut StageHost { downloads, actions })?;
         }
         self.expiry.remove_files(&self.context, now, actions)?;
         let has_backlog = self.archive.is_some() && self.expiry.has_backlog(now);
         let result =
             self.disk_monitor
                 .check_space(&self.context, &summary, has_backlog, now, actions);
-        self.context.tolerate_archive_removal(result)?;
+        self.context.archive.tolerate_removal(result)?;
         if let Some(archive) = &mut self.archive {
             archive.set_speed(self.archive_schedule.is_slow, self.expiry.is_lagging(now));
-            let (downloads, has_free_space) = (
-                &mut resources.archive_downloads,
-                self.disk_monitor.has_archive_space(),
-            );
-            let result = archive.advance_jobs(downloads, &summary, has_free_space, now, actions);
-            self.context.tolerate_archive_removal(result)?;
+            let has_free_space = self.disk_monitor.has_archive_space();
+            let host = &mut StageHost {
+                downloads: &mut resources.archive_downloads,
+                actions,
+            };
+            let result = archive.advance_jobs(&summary, has_free_space, now, host);
+            self.context.archive.tolerate_removal(result)?;
         }
         Ok(())
     }
@@ -272,7 +275,7 @@ impl Maintenance {
         let Some(mut writer) = self.image_writer.take() else {
             let image = self.next_image.take().expect("an image is due");
             self.image_writer = Some(ImageWriter::start_image(
-                &context.directory,
+                &context.store.directory,
                 &context.spare_images,
                 image,
             )?);
@@ -284,7 +287,7 @@ impl Maintenance {
                 .charge_work(byte_count, context.config.image_bytes_per_second, now);
             self.image_writer = Some(writer);
         } else {
-            context.publish_image(writer.finish_image(&context.directory)?);
+            context.publish_image(writer.finish_image(&context.store.directory)?);
             actions.push(StateAction::Count(StateCounter::ImageWritten));
         }
         Ok(())

@@ -58,6 +58,7 @@ impl Repair {
         {
             // Expiry archives a segment that has an index without reading it.
             context
+                .store
                 .history
                 .remove_segments(|number| StateFile::Segment(number) == file);
         }
@@ -112,7 +113,7 @@ impl Repair {
                 file = file.get_name(),
                 "removing a damaged image that no peer supplies"
             );
-            context.directory.remove_file(file)?;
+            context.store.directory.remove_file(file)?;
             self.damaged.remove(&file);
         } else if self.damaged.len() == 1 {
             return Ok(());
@@ -135,9 +136,9 @@ impl Repair {
             self.current = Some(file);
         } else if let StateFile::Segment(number) = file
             && number < context.geometry.get_segment_number(summary.record_count)
-            && let Some(target) = context.find_segment_target(summary, number)
+            && let Some(target) = context.store.find_segment_target(summary, number)
         {
-            let local = Segment::read_file(&context.directory, context.geometry, target)?;
+            let local = Segment::read_file(&context.store.directory, context.geometry, target)?;
             if local.matches_target(target) {
                 self.damaged.remove(&file);
             } else {
@@ -176,7 +177,7 @@ fn finish_download(resources: &mut Resources) -> Result<bool, IoError> {
     let Some(download) = resources.downloads.take_segments().pop() else {
         return resources.downloads.finish_image();
     };
-    download.finish_download(&resources.context.directory, AlignedBuffer::default())?;
-    resources.context.directory.sync_entries()?;
+    download.finish_download(&resources.context.store.directory, AlignedBuffer::default())?;
+    resources.context.store.directory.sync_entries()?;
     Ok(true)
 }

@@ -60,7 +60,7 @@ impl Replay {
     pub fn from_execution(context: &Context, tables: Tables, index: HistoryIndex) -> Self {
         let next_index = tables.get_record_count();
         let open_number = context.geometry.get_segment_number(next_index);
-        let open_segment = context.history.get_segment(open_number);
+        let open_segment = context.store.history.get_segment(open_number);
         Self {
             tables,
             index,

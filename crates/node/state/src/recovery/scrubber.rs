@@ -60,7 +60,10 @@ impl Scrubber {
     /// Publishes `image` if it has a file that the load has not read, so that it is scrubbed and
     /// served. Each read of a chunk verifies it.
     pub fn adopt_image(&mut self, context: &Context, image: ImageRef) -> Result<(), IoError> {
-        let (directory, file) = (&context.directory, StateFile::Image(image.record_count));
+        let (directory, file) = (
+            &context.store.directory,
+            StateFile::Image(image.record_count),
+        );
         if context.get_image(image).is_none() && directory.list_files()?.contains(&file) {
             match open_image(directory, context.geometry, image)? {
                 Some((layout, _)) => context.publish_image(layout),
@@ -97,6 +100,7 @@ impl Scrubber {
     fn scrub_records(&mut self, context: &Context, first_index: u64) -> Result<usize, StateFile> {
         let geometry = context.geometry;
         let number = context
+            .store
             .history
             .find_segment(geometry.get_segment_number(first_index));
         let end_number = geometry.get_segment_number(self.max_record_count);
@@ -112,7 +116,7 @@ impl Scrubber {
         let start = first_index.max(segment.start);
         let end = segment.end.min(start + STEP_RECORD_COUNT);
         self.cursor = Cursor::Records { first_index: end };
-        match context.history.read_records(start..end) {
+        match context.store.history.read_records(start..end) {
             Ok(bytes) => Ok(bytes.len()),
             Err(ReadError::Missing(_)) => Ok(0),
             Err(ReadError::Damaged(number)) => Err(StateFile::Segment(number)),
@@ -122,7 +126,7 @@ impl Scrubber {
     fn scrub_roots(&self, context: &Context) -> Result<usize, StateFile> {
         let summary = &self.stored_summary;
         let count = context.geometry.get_segment_number(summary.record_count);
-        match read_segment_roots(&context.directory, count, summary.sealed_root) {
+        match read_segment_roots(&context.store.directory, count, summary.sealed_root) {
             Ok(Some(roots)) => Ok(size_of_val(&roots[..])),
             _ => Err(StateFile::SegmentRoots),
         }
@@ -149,11 +153,11 @@ impl Scrubber {
             index: if is_at_end { 0 } else { index + 1 },
         };
         let byte_count = if is_at_end {
-            let opened = open_image(&context.directory, context.geometry, layout.image);
+            let opened = open_image(&context.store.directory, context.geometry, layout.image);
             opened.ok().flatten().map(|_| 0)
         } else {
             layout
-                .read_chunk(&context.directory, index)
+                .read_chunk(&context.store.directory, index)
                 .map(|bytes| bytes.len())
         };
         byte_count.ok_or(StateFile::Image(record_count))

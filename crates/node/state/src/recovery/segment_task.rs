@@ -33,7 +33,7 @@ impl SegmentTask {
         write_size: IoSize,
         synced_count: u64,
     ) -> Result<Verdict, IoError> {
-        let directory = &context.directory.with_io_size(write_size);
+        let directory = &context.store.directory.with_io_size(write_size);
         let (number, segment) = match self {
             Self::Finish(download, buffer) => (
                 download.target.number,
@@ -52,6 +52,7 @@ impl SegmentTask {
         };
         if segment.index.is_sealed() {
             context
+                .store
                 .history
                 .publish_segment(number, Arc::new(segment.index.clone()));
         }

@@ -197,6 +197,7 @@ impl Execution {
         }
         if !records.is_empty() {
             context
+                .store
                 .history
                 .push_recent(output.first_record_index, records.clone());
             self.interval.records.push(records);

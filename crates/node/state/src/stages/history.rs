@@ -148,6 +148,7 @@ impl HistoryStage {
         loaded.writer.sync_records()?;
         let cache_bytes = self.context.config.history_cache_bytes;
         self.context
+            .store
             .history
             .trim_recent(loaded.writer.get_record_count(), cache_bytes);
         let Some(&(Checkpoint { number, .. }, _)) = loaded.unsynced.last() else {
@@ -172,7 +173,7 @@ impl HistoryStage {
         if self.loaded.take().is_some_and(|loaded| loaded.has_diverged) {
             suspension.index = None;
         }
-        self.context.history.clear_recent();
+        self.context.store.history.clear_recent();
         actions.push(Message::Suspend(suspension).address_to(StageId::Recovery));
         Ok(())
     }
@@ -218,7 +219,7 @@ impl HistoryStage {
                 certificate: Some(certificate),
                 summary,
             });
-            *self.context.certified.write() = Some(Arc::clone(&certified));
+            self.context.store.set_certified(Arc::clone(&certified));
             actions.push(StateAction::Event(StateEvent::Matched(checkpoint)));
             actions.push(Message::Matched(certified).address_to(StageId::Recovery));
         }

@@ -70,7 +70,7 @@ impl IndexStage {
 impl Indexer {
     fn advance_indexing(&mut self, context: &Context, now: Duration) -> Result<(), StateError> {
         self.next_poll = now + POLL_INTERVAL;
-        let Some(summary) = context.get_certified().map(|state| state.summary) else {
+        let Some(summary) = context.store.get_certified().map(|state| state.summary) else {
             return Ok(());
         };
         self.sample_growth(context, summary.history_bytes, now);
@@ -81,7 +81,7 @@ impl Indexer {
             return Ok(());
         }
         let sealed_count = context.geometry.get_segment_number(summary.record_count);
-        if context.index_files.take_missing_index_flag() || now >= self.next_listing {
+        if context.store.index_files.take_missing_index_flag() || now >= self.next_listing {
             self.list_backlog(context, sealed_count, now)?;
         }
         if self.collect_records(context, summary.record_count)? {
@@ -89,7 +89,7 @@ impl Indexer {
         } else if self.pacer.is_due(now) {
             self.index_next_span(context, &summary, now);
         }
-        Ok(context.index_files.check_writes()?)
+        Ok(context.store.index_files.check_writes()?)
     }
 
     fn sample_growth(&mut self, context: &Context, history_bytes: u64, now: Duration) {
@@ -107,7 +107,7 @@ impl Indexer {
         sealed_count: u64,
         now: Duration,
     ) -> Result<(), StateError> {
-        let files = BTreeSet::from_iter(context.index_files.list_files()?);
+        let files = BTreeSet::from_iter(context.store.index_files.list_files()?);
         self.checked_spans
             .retain(|&span| files.contains(&StateFile::Index(span)));
         for file in &files {
@@ -155,6 +155,7 @@ impl Indexer {
             return Ok(end < available_end);
         }
         let pages = context
+            .store
             .history
             .get_covering_segment(number, geometry.get_segment_size());
         if is_collected && let Ok(pages) = pages {
@@ -162,6 +163,7 @@ impl Indexer {
             let collector = collector.as_ref().expect("it was set above");
             let activity = collector.encode_index(pages.compute_root());
             context
+                .store
                 .index_files
                 .write_segment_index(number, &pages, &activity);
         }
@@ -178,11 +180,11 @@ impl Indexer {
         let Some((level, Reverse(number))) = self.backlog.pop_first() else {
             return;
         };
-        let (files, span) = (&context.index_files, Span { level, number });
+        let (files, span) = (&context.store.index_files, Span { level, number });
         let cost_bytes = if files.has_index(span) {
             Some(0)
         } else if level == 0 {
-            let target = context.find_segment_target(summary, number);
+            let target = context.store.find_segment_target(summary, number);
             let pages = target.and_then(|target| files.build_segment_index(target));
             pages.map(|pages| pages.get_byte_count())
         } else {
@@ -204,7 +206,7 @@ impl Indexer {
 
 /// Appends the records at `indexes` to the collector. Returns whether they could be read.
 fn append_records(context: &Context, indexes: std::ops::Range<u64>) -> Result<bool, ApplyError> {
-    let Ok(records) = context.history.read_executed_records(indexes) else {
+    let Ok(records) = context.store.history.read_executed_records(indexes) else {
         return Ok(false);
     };
     if let Some(collector) = &mut *context.activity_collector.write() {

@@ -65,6 +65,7 @@ impl QueryStage {
         // The opening state has no certificate to put into a receipt.
         let certified = self
             .context
+            .store
             .get_certified()
             .filter(|state| state.certificate.is_some());
         let certified_count = certified.map_or(0, |state| state.summary.record_count);
@@ -120,7 +121,7 @@ impl QueryStage {
 
     /// Runs the jobs again whose segments are not known to be in the queue of the refill.
     fn resume_refill_jobs(&mut self) {
-        let status = self.context.archive_status.read().clone();
+        let status = self.context.archive.get_status();
         let missing_segments = status.map(|status| status.missing_segments);
         let is_waiting = |&(record_index, _): &(u64, OrderedJob)| {
             let number = self.context.geometry.get_segment_number(record_index);
@@ -150,7 +151,7 @@ impl QueryStage {
             self.resume_refill_jobs();
         }
         self.run_next_job(actions);
-        Ok(self.context.index_files.check_writes()?)
+        Ok(self.context.store.index_files.check_writes()?)
     }
 }
 

@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
+use heronfield_archive::ArchiveReader;
 use heronfield_protocol::{Digest, Now, ReplicaIndex, encode_value};
 use heronfield_state_files::directory::StateFile;
 use heronfield_state_files::history::ReadError;
@@ -17,7 +18,6 @@ use heronfield_state_files::pacer::Pacer;
 use crate::context::Context;
 use crate::internal::Message;
 use crate::message::{FULL_ANSWER_BYTES, MAX_REQUEST_PAGES, MAX_REQUESTS_IN_FLIGHT, RootGroup};
-use crate::query::ArchiveReader;
 use crate::{
     StageId, StateAction, StateError, StateInput, StateStage, TransferMessage, TransferRequest,
 };
@@ -45,7 +45,7 @@ pub struct ServerStage {
 impl ServerStage {
     pub fn new(context: Arc<Context>) -> Self {
         Self {
-            archive: ArchiveReader::new(Arc::clone(&context)),
+            archive: ArchiveReader::new(Arc::clone(&context.store)),
             context,
             queues: BTreeMap::new(),
             next_peer: ReplicaIndex(0),
@@ -88,7 +88,7 @@ impl ServerStage {
 
     /// Returns the serving rate, at which a peer catches up even if this is its only source.
     fn update_rate(&mut self, now: Duration) -> u64 {
-        if let Some(certified) = self.context.get_certified() {
+        if let Some(certified) = self.context.store.get_certified() {
             let history_bytes = certified.summary.history_bytes;
             let (time, bytes) = *self.rate_sample.get_or_insert((now, history_bytes));
             if now - time >= RATE_SAMPLE_INTERVAL {
@@ -105,11 +105,11 @@ impl ServerStage {
         let context = &self.context;
         let history_result = match request {
             TransferRequest::Checkpoint => {
-                let certified = context.get_certified();
+                let certified = context.store.get_certified();
                 return Ok(certified.map(|state| encode_value(&state.to_claim()).into()));
             }
             TransferRequest::StoredSegments => {
-                let status = context.archive_status.read();
+                let status = context.archive.get_status();
                 return Ok(status
                     .as_ref()
                     .map(|status| encode_value(&status.stored_segments).into()));
@@ -126,7 +126,8 @@ impl ServerStage {
             TransferRequest::ImageChunk(image, index) => {
                 let layout = context.get_image(image);
                 let layout = layout.filter(|layout| (index as usize) < layout.get_chunk_count());
-                let chunk = layout.map(|layout| layout.read_chunk(&context.directory, index as _));
+                let chunk =
+                    layout.map(|layout| layout.read_chunk(&context.store.directory, index as _));
                 let damaged_file = StateFile::Image(image.record_count);
                 return chunk.map(|chunk| chunk.ok_or(damaged_file)).transpose();
             }
@@ -149,7 +150,7 @@ impl ServerStage {
     }
 
     fn build_root_group(&self, sealed_count: u64, group: u64) -> Option<Bytes> {
-        let tree = self.context.get_sealed_tree(sealed_count)?;
+        let tree = self.context.store.get_sealed_tree(sealed_count)?;
         let (height, size) = RootGroup::get_dimensions(sealed_count);
         let mut groups = tree.get_level(0).chunks(size as usize);
         let answer = RootGroup {
@@ -160,7 +161,12 @@ impl ServerStage {
     }
 
     fn read_page_hashes(&self, number: u64, record_count: u64) -> Result<Vec<Digest>, ReadError> {
-        match self.context.history.read_page_hashes(number, record_count) {
+        match self
+            .context
+            .store
+            .history
+            .read_page_hashes(number, record_count)
+        {
             Err(error @ ReadError::Missing(_))
                 if record_count == self.context.geometry.get_segment_size() =>
             {
@@ -178,6 +184,7 @@ impl ServerStage {
         let number = geometry.get_segment_number(first_index);
         let index = self
             .context
+            .store
             .history
             .get_segment(number)
             .or_else(|| self.archive.get_page_table(number))
@@ -191,7 +198,7 @@ impl ServerStage {
         let max_page_count = MAX_REQUEST_PAGES.min(record_count.div_ceil(page_size) as usize);
         let page_count = (1..max_page_count).find(is_full).unwrap_or(max_page_count);
         let end = first_index + record_count.min(page_count as u64 * page_size);
-        match self.context.history.read_records(first_index..end) {
+        match self.context.store.history.read_records(first_index..end) {
             Err(error @ ReadError::Missing(_)) => {
                 self.archive.read_records(first_index..end).ok_or(error)
             }

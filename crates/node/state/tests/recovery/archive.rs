@@ -4,9 +4,10 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use heronfield_admin::{format_index_name, format_segment_name};
+use heronfield_archive::ArchiveInventory;
 use heronfield_protocol::{ResultCode, View};
 use heronfield_simulated_disk::ReadFault;
-use heronfield_state::{ArchiveInventory, StateCounter};
+use heronfield_state::StateCounter;
 use heronfield_storage::{
     DataDirectory, Identity, IoOperation, OpenMode, replace_checksummed_file,
 };

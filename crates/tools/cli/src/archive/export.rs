@@ -10,10 +10,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use heronfield_admin::{StoredState, format_index_name, format_segment_name};
+use heronfield_archive::ArchiveInventory;
 use heronfield_console::Output;
 use heronfield_console::progress::start_item_progress;
 use heronfield_replica::{ArchivePolicy, ReplicaConfig};
-use heronfield_state::ArchiveInventory;
 use heronfield_storage::{FileSystem, OsFileSystem};
 
 use super::overlap::ensure_separate_storage;

@@ -58,6 +58,7 @@ impl StateBuilder {
             return Ok(Step::Blocked);
         }
         let directory = context
+            .store
             .directory
             .with_io_size(self.choose_read_size(&context));
         let write_size = match resources.downloads.records_per_second {
@@ -153,7 +154,7 @@ impl StateBuilder {
             .chain(deferred_numbers)
             .chain(interleaved_end..open_number)
             .chain(needs_open_segment.then_some(open_number))
-            .map_while(|number| context.find_segment_target(summary, number))
+            .map_while(|number| context.store.find_segment_target(summary, number))
             .take(get_window_size(resources))
             .collect()
     }

@@ -23,7 +23,7 @@ impl StateBuilder {
         now: Duration,
         actions: &mut Vec<StateAction>,
     ) -> Result<bool, StateError> {
-        let directory = &resources.context.directory;
+        let directory = &resources.context.store.directory;
         if now < self.next_release
             || directory.file_system.get_free_space(&directory.path)?
                 >= self.get_required_space(resources)
@@ -47,7 +47,7 @@ impl StateBuilder {
             remove_expired_files(context, summary, &files, FileReuse::Never, actions)?;
         if removed_count == 0 {
             if expired_count > 0 {
-                context.prepare_archive()?;
+                context.archive.prepare_directory()?;
                 // A deleted directory exists again now.
                 if std::mem::replace(&mut self.is_release_blocked, true) {
                     check_backlog(context, || Ok(files))?;
@@ -63,7 +63,8 @@ impl StateBuilder {
     /// whether there were any. Their records may not be part of the history, so they are not archived.
     fn remove_dropped_files(&self, resources: &Resources) -> Result<bool, StateError> {
         let context = &resources.context;
-        let (directory, record_count) = (&context.directory, self.target.summary.record_count);
+        let (directory, record_count) =
+            (&context.store.directory, self.target.summary.record_count);
         let last_number = context.geometry.get_segment_number(record_count);
         let mut files = directory.list_files()?;
         files.retain(|&file| match file {
@@ -98,13 +99,13 @@ impl StateBuilder {
     ) -> Result<bool, IoError> {
         let (context, summary) = (&resources.context, &self.target.summary);
         let result = probe_segment_expiry(context, files);
-        match context.tolerate_archive_removal(result)? {
+        match context.archive.tolerate_removal(result)? {
             None => return Ok(false),
             Some(true) => return Ok(true),
             Some(false) => {}
         }
         // Only the images free space, so they must be both necessary and sufficient.
-        let directory = &context.directory;
+        let directory = &context.store.directory;
         let (mut freed_bytes, mut max_image_bytes) = (0, 0);
         for &file in files {
             if matches!(file, StateFile::Image(_) | StateFile::PartialImage(_))

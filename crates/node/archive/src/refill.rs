@@ -13,16 +13,15 @@ use heronfield_ledger::build_activity_index;
 use heronfield_protocol::record::MAX_RECORD_BYTES;
 use heronfield_protocol::status::ArchiveStatus;
 use heronfield_protocol::{ReplicaIndex, decode_value};
+use heronfield_state_files::StateStore;
 use heronfield_state_files::directory::{Directory, StateFile};
 use heronfield_state_files::history::{Segment, SegmentTarget};
 use heronfield_storage::{AlignedBuffer, IoError};
 use rangemap::RangeSet;
 
-use crate::context::Context;
-use crate::recovery::Downloads;
-use crate::{StateAction, TransferMessage, TransferRequest};
+use crate::{ArchiveConfig, ArchiveHost, DownloadProgress};
 
-/// The id of every [`TransferRequest::StoredSegments`].
+/// The id of every [`ArchiveHost::request_stored_segments`].
 const POLL_REQUEST_ID: u64 = u64::MAX;
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A peer that has not answered the first poll after this long counts as having no segment.
@@ -72,7 +71,8 @@ struct CurrentDownload {
 
 /// See the module documentation.
 pub struct Refill {
-    context: Arc<Context>,
+    config: ArchiveConfig,
+    store: Arc<StateStore>,
     archive: Directory,
     /// In the order of their turns. The last has selected the current download.
     sources: VecDeque<Source>,
@@ -84,7 +84,7 @@ pub struct Refill {
 }
 
 impl Refill {
-    pub fn new(context: Arc<Context>, archive: Directory) -> Self {
+    pub fn new(config: ArchiveConfig, store: Arc<StateStore>, archive: Directory) -> Self {
         let create_source = |peer| Source {
             peer,
             stored_segments: Vec::new(),
@@ -94,12 +94,9 @@ impl Refill {
             excluded_until: Duration::ZERO,
         };
         Self {
-            sources: context
-                .list_peers()
-                .into_iter()
-                .map(create_source)
-                .collect(),
-            context,
+            sources: config.peers.iter().copied().map(create_source).collect(),
+            config,
+            store,
             archive,
             current: None,
             next_poll: None,
@@ -151,38 +148,35 @@ impl Refill {
     /// length once it is stored.
     pub fn advance_refill(
         &mut self,
-        downloads: &mut Downloads,
+        host: &mut impl ArchiveHost,
         needed: &RangeSet<u64>,
         now: Duration,
-        actions: &mut Vec<StateAction>,
     ) -> Result<Option<(u64, u64)>, IoError> {
         self.has_changed = false;
-        self.poll_peers(!needed.is_empty(), now, actions);
+        self.poll_peers(!needed.is_empty(), now, host);
         if self
             .current
             .take_if(|current| !needed.contains(&current.number))
             .is_some()
         {
-            downloads.cancel_all();
+            host.cancel_download();
         }
-        if let Some(download) = downloads.take_segments().pop() {
+        if let Some((target, segment)) = host.finish_download(&self.archive)? {
             (self.current, self.has_changed) = (None, true);
             if let Some(source) = self.sources.back_mut() {
                 source.stall_count = 0;
             }
-            let target = download.target;
-            let segment = download.finish_download(&self.archive, AlignedBuffer::default())?;
             self.publish_segment(target, &segment)?;
             return Ok(Some((target.number, segment.bytes.len() as u64)));
         }
-        self.abandon_if_stalled(downloads, now);
+        self.abandon_if_stalled(host, now);
         if self.current.is_none() {
-            self.start_download(downloads, needed, now);
+            self.start_download(host, needed, now);
         }
         Ok(None)
     }
 
-    fn poll_peers(&mut self, is_needed: bool, now: Duration, actions: &mut Vec<StateAction>) {
+    fn poll_peers(&mut self, is_needed: bool, now: Duration, host: &mut impl ArchiveHost) {
         if !is_needed {
             self.next_poll = None;
             self.sources
@@ -194,39 +188,40 @@ impl Refill {
                     .iter_mut()
                     .for_each(|source| source.awaited_until = now + FIRST_ANSWER_TIMEOUT);
             }
-            actions.extend(self.sources.iter().map(|source| StateAction::Peer {
-                receiver: source.peer,
-                message: TransferMessage::Request {
-                    request_id: POLL_REQUEST_ID,
-                    request: TransferRequest::StoredSegments,
-                },
-            }));
+            for source in &self.sources {
+                host.request_stored_segments(source.peer, POLL_REQUEST_ID);
+            }
         }
     }
 
-    fn abandon_if_stalled(&mut self, downloads: &mut Downloads, now: Duration) {
+    fn abandon_if_stalled(&mut self, host: &mut impl ArchiveHost, now: Duration) {
         let Some((current, source)) = self.current.as_mut().zip(self.sources.back_mut()) else {
             return;
         };
-        let (byte_count, timeout) = (
-            downloads.count_buffered_bytes(),
-            self.context.config.request_timeout,
-        );
-        // An inactive download waits for the rate limit.
-        if byte_count > current.byte_count || !downloads.is_active() {
+        let DownloadProgress {
+            byte_count,
+            is_active,
+            stall_timeout,
+        } = host.get_download_progress();
+        if byte_count > current.byte_count || !is_active {
             (current.byte_count, current.last_progress_at) = (byte_count, now);
-        } else if now >= current.last_progress_at + downloads.get_stall_timeout() {
+        } else if now >= current.last_progress_at + stall_timeout {
             source.stall_count += 1;
             if source.stall_count >= MAX_STALL_COUNT {
                 source.stored_segments.clear();
-                source.excluded_until = now + timeout * EXCLUSION_FACTOR;
+                source.excluded_until = now + self.config.request_timeout * EXCLUSION_FACTOR;
             }
             self.current = None;
-            downloads.cancel_all();
+            host.cancel_download();
         }
     }
 
-    fn start_download(&mut self, downloads: &mut Downloads, needed: &RangeSet<u64>, now: Duration) {
+    fn start_download(
+        &mut self,
+        host: &mut impl ArchiveHost,
+        needed: &RangeSet<u64>,
+        now: Duration,
+    ) {
         let number = (0..self.sources.len()).find_map(|_| {
             self.sources.rotate_left(1);
             let source = self
@@ -235,17 +230,16 @@ impl Refill {
                 .filter(|source| source.excluded_until <= now)?;
             source.select_segment(needed)
         });
-        let target = number.and_then(|number| self.context.find_sealed_target(number));
-        let Some((target, certified)) = target.zip(self.context.get_certified()) else {
+        let target = number.and_then(|number| self.store.find_sealed_target(number));
+        let Some((target, certified)) = target.zip(self.store.get_certified()) else {
             return;
         };
         let record_size = certified
             .summary
             .history_bytes
             .div_ceil(certified.summary.record_count);
-        downloads.records_per_second =
-            Some(self.context.config.archive_refill_bytes_per_second / record_size);
-        downloads.start_segment(target, self.read_local_pages(target));
+        let records_per_second = self.config.refill_bytes_per_second / record_size;
+        host.start_download(target, self.read_local_pages(target), records_per_second);
         self.current = Some(CurrentDownload {
             number: target.number,
             byte_count: 0,
@@ -265,17 +259,17 @@ impl Refill {
             self.archive.read_file(file, max_length, &mut bytes).ok()?;
             (!bytes.is_empty()).then_some(bytes)
         });
-        Segment::scan_bytes(self.context.geometry, target, bytes.unwrap_or_default())
+        Segment::scan_bytes(self.store.geometry, target, bytes.unwrap_or_default())
     }
 
     /// Makes the written `segment` durable and available to queries.
     fn publish_segment(&self, target: SegmentTarget, segment: &Segment) -> Result<(), IoError> {
-        let (number, files) = (target.number, &self.context.index_files);
+        let (number, files) = (target.number, &self.store.index_files);
         self.archive.sync_entries()?;
         self.archive
             .remove_file(StateFile::PartialSegment(number))?;
         files.damaged_segments.lock().remove(&number);
-        if self.context.config.index_bytes_per_second > 0
+        if self.config.is_indexing_enabled
             && let Ok(activity) =
                 build_activity_index(number, target.record_count, target.root, &segment.bytes)
         {

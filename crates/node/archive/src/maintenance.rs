@@ -3,29 +3,23 @@
 //! A file counts as verified only if this process has hashed or written it, and its length has not
 //! changed since: between two starts the archive may have been copied, or have lost unsynced data.
 
-mod access_check;
-mod refill;
-mod scrubber;
-
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use heronfield_pipeline::StateEvent;
-use heronfield_protocol::StateSummary;
 use heronfield_protocol::status::ArchiveStatus;
+use heronfield_protocol::{ReplicaIndex, StateSummary};
+use heronfield_state_files::StateStore;
 use heronfield_state_files::directory::{Directory, StateFile};
 use heronfield_storage::IoError;
 use rangemap::RangeSet;
 
-use self::access_check::AccessCheck;
-use self::refill::Refill;
-use self::scrubber::{ArchiveScrubber, ScrubResult};
-use super::Downloads;
-use crate::archive_inventory::{ArchiveInventory, build_unit_range};
-use crate::context::Context;
-use crate::{StateAction, StateCounter};
+use crate::access_check::AccessCheck;
+use crate::inventory::{ArchiveInventory, build_unit_range};
+use crate::refill::Refill;
+use crate::scrubber::{ArchiveScrubber, ScrubResult};
+use crate::{ArchiveConfig, ArchiveHost, ArchiveState};
 
 const ALARM_KIND: &str = "archive_incomplete";
 const MIN_LISTING_INTERVAL: Duration = Duration::from_secs(1);
@@ -36,7 +30,8 @@ const DAMAGE_RECHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 /// See the module documentation.
 pub struct ArchiveMaintenance {
-    context: Arc<Context>,
+    store: Arc<StateStore>,
+    state: Arc<ArchiveState>,
     archive: Directory,
     inventory: Option<ArchiveInventory>,
     /// The archived and the expiring segments that are not known to be intact.
@@ -60,18 +55,24 @@ pub struct ArchiveMaintenance {
     scrubber: ArchiveScrubber,
     /// Reads `verification_queue` at the rate of a refill.
     verifier: ArchiveScrubber,
-    pub refill: Refill,
+    refill: Refill,
 }
 
 impl ArchiveMaintenance {
     /// Returns `None` if the replica keeps no archive.
-    pub fn new(context: &Arc<Context>, summary: &StateSummary) -> Option<Self> {
-        let archive = context.archive.clone()?;
-        context.unobtainable_segments.write().clear();
-        let (config, expired_count) = (&context.config, count_expired_segments(context, summary));
-        let create_scrubber = |rate| ArchiveScrubber::new(context, expired_count, rate);
+    pub fn new(
+        config: ArchiveConfig,
+        store: &Arc<StateStore>,
+        state: &Arc<ArchiveState>,
+        summary: &StateSummary,
+    ) -> Option<Self> {
+        let archive = state.directory.clone()?;
+        state.unobtainable_segments.write().clear();
+        let expired_count = count_expired_segments(store, summary);
+        let create_scrubber = |rate| ArchiveScrubber::new(&config.random_seed, expired_count, rate);
         Some(Self {
-            context: Arc::clone(context),
+            store: Arc::clone(store),
+            state: Arc::clone(state),
             inventory: None,
             unverified: RangeSet::new(),
             verification_queue: RangeSet::new(),
@@ -84,14 +85,19 @@ impl ArchiveMaintenance {
             is_expiry_lagging: false,
             access_check: AccessCheck::default(),
             scrubber: create_scrubber(config.scrub_bytes_per_second),
-            verifier: create_scrubber(config.archive_refill_bytes_per_second),
-            refill: Refill::new(Arc::clone(context), archive.clone()),
+            verifier: create_scrubber(config.refill_bytes_per_second),
+            refill: Refill::new(config, Arc::clone(store), archive.clone()),
             archive,
         })
     }
 
+    /// Keeps `payload` if it answers [`ArchiveHost::request_stored_segments`].
+    pub fn handle_response(&mut self, sender: ReplicaIndex, request_id: u64, payload: &[u8]) {
+        self.refill.handle_response(sender, request_id, payload);
+    }
+
     /// Returns when [`Self::advance_jobs`] must next run.
-    pub fn get_deadline(&self, downloads: &Downloads) -> Duration {
+    pub fn get_deadline(&self, download_deadline: Option<Duration>) -> Duration {
         if let Some(time) = self.next_probe {
             return time;
         }
@@ -102,7 +108,7 @@ impl ArchiveMaintenance {
             self.verifier.get_deadline(&self.verification_queue),
             self.access_check.is_in_progress().then_some(Duration::ZERO),
             self.refill.get_deadline(),
-            downloads.get_deadline(),
+            download_deadline,
         ];
         deadlines
             .into_iter()
@@ -122,7 +128,7 @@ impl ArchiveMaintenance {
     pub fn restore_directory(
         &mut self,
         now: Duration,
-        actions: &mut Vec<StateAction>,
+        host: &mut impl ArchiveHost,
     ) -> Result<(), IoError> {
         let archive = &self.archive;
         let failure = match archive.file_system.get_free_space(&archive.path) {
@@ -136,7 +142,7 @@ impl ArchiveMaintenance {
         let Some(error) = failure else {
             // The spans that reach into the archive could not be indexed meanwhile.
             if was_paused {
-                self.context.index_files.report_missing_index();
+                self.store.index_files.report_missing_index();
             }
             return Ok(());
         };
@@ -145,17 +151,13 @@ impl ArchiveMaintenance {
             (self.inventory, self.published) = (None, None);
             self.access_check = AccessCheck::default();
             // Another file system may be mounted in its place.
-            self.context.verified_archive_lengths.write().clear();
-            *self.context.archive_status.write() = None;
-            self.context
-                .unobtainable_segments
-                .write()
-                .insert(0..u64::MAX);
+            self.state.verified_lengths.write().clear();
+            *self.state.status.write() = None;
+            self.state.unobtainable_segments.write().insert(0..u64::MAX);
             let text = format!("{error}; expired segments stay in the state directory");
             tracing::warn!("{text}");
-            let (kind, text) = (ALARM_KIND, Some(text));
-            actions.push(StateAction::Event(StateEvent::Alarm { kind, text }));
-            actions.push(StateAction::Archive(None));
+            host.set_alarm(ALARM_KIND, Some(text));
+            host.publish_status(None);
         }
         Ok(())
     }
@@ -164,11 +166,10 @@ impl ArchiveMaintenance {
     /// a full disk stops the replica.
     pub fn advance_jobs(
         &mut self,
-        downloads: &mut Downloads,
         summary: &StateSummary,
         has_free_space: bool,
         now: Duration,
-        actions: &mut Vec<StateAction>,
+        host: &mut impl ArchiveHost,
     ) -> Result<(), IoError> {
         if self.next_probe.is_some() {
             return Ok(());
@@ -178,26 +179,23 @@ impl ArchiveMaintenance {
             _ => self.list_segments(summary, now)?,
         };
         self.check_segments(&inventory.archived, now);
-        downloads.verify_answers(now, actions)?;
+        host.verify_answers(now)?;
         let needed = match has_free_space {
             true => self.find_missing_segments(&inventory),
             false => RangeSet::new(),
         };
-        if let Some((number, length)) = self
-            .refill
-            .advance_refill(downloads, &needed, now, actions)?
-        {
+        if let Some((number, length)) = self.refill.advance_refill(host, &needed, now)? {
             inventory.archived.insert(build_unit_range(number));
             self.scrubber.skip_segment(number);
             self.verifier.skip_segment(number);
             self.absent_segments.remove(&number);
             self.record_result(number, Ok(Some(length)));
             self.has_refilled = true;
-            actions.push(StateAction::Count(StateCounter::ArchiveRefilled));
+            host.count_refill();
         }
-        downloads.send_requests(now, actions);
-        self.publish_status(self.build_status(&inventory, summary), actions);
-        *self.context.unobtainable_segments.write() =
+        host.send_requests(now);
+        self.publish_status(self.build_status(&inventory, summary), host);
+        *self.state.unobtainable_segments.write() =
             self.find_unobtainable_segments(&inventory, now);
         self.inventory = Some(inventory);
         Ok(())
@@ -206,23 +204,18 @@ impl ArchiveMaintenance {
     /// Does one step of the access check, the verifier and the scrubber.
     fn check_segments(&mut self, archived: &RangeSet<u64>, now: Duration) {
         for (number, result) in self.access_check.open_next_files(&self.archive, archived) {
-            let verified_length = self
-                .context
-                .verified_archive_lengths
-                .read()
-                .get(&number)
-                .copied();
+            let verified_length = self.state.verified_lengths.read().get(&number).copied();
             match result {
                 Ok(length) if verified_length.is_none_or(|expected| expected == length) => {}
                 Ok(_) => self.record_result(number, Ok(None)),
                 Err(error) => self.record_result(number, Err(error)),
             }
         }
-        let (context, archive) = (&self.context, &self.archive);
+        let (store, archive) = (&self.store, &self.archive);
         let results = [
             self.verifier
-                .scrub_next(context, archive, &self.verification_queue, now),
-            self.scrubber.scrub_next(context, archive, archived, now),
+                .scrub_next(store, archive, &self.verification_queue, now),
+            self.scrubber.scrub_next(store, archive, archived, now),
         ];
         for (number, result) in results.into_iter().flatten() {
             self.record_result(number, result);
@@ -230,16 +223,13 @@ impl ArchiveMaintenance {
     }
 
     fn record_result(&mut self, number: u64, result: ScrubResult) {
-        let context = &self.context;
-        let damaged_segments = &context.index_files.damaged_segments;
+        let store = &self.store;
+        let damaged_segments = &store.index_files.damaged_segments;
         self.verification_queue.remove(build_unit_range(number));
         match result {
             Ok(Some(length)) => {
                 damaged_segments.lock().remove(&number);
-                context
-                    .verified_archive_lengths
-                    .write()
-                    .insert(number, length);
+                self.state.verified_lengths.write().insert(number, length);
                 self.unverified.remove(build_unit_range(number));
             }
             Err(error) if error.is_not_found() => _ = self.absent_segments.insert(number),
@@ -248,7 +238,7 @@ impl ArchiveMaintenance {
             }
             _ => {
                 damaged_segments.lock().insert(number);
-                context.verified_archive_lengths.write().remove(&number);
+                self.state.verified_lengths.write().remove(&number);
             }
         }
     }
@@ -258,12 +248,12 @@ impl ArchiveMaintenance {
         summary: &StateSummary,
         now: Duration,
     ) -> Result<ArchiveInventory, IoError> {
-        let (context, archive) = (&self.context, &self.archive);
+        let (store, archive) = (&self.store, &self.archive);
         let mut inventory = ArchiveInventory::read_directories(
             &archive.file_system,
-            &context.directory.path,
+            &store.directory.path,
             &archive.path,
-            count_expired_segments(context, summary),
+            count_expired_segments(store, summary),
         )?;
         // Later listings leave that to the export, which records a segment before it removes it.
         let has_changed = self.published.is_none() && inventory.forget_present_segments();
@@ -282,11 +272,11 @@ impl ArchiveMaintenance {
         for number in inventory.partial.iter().copied().filter(is_archived) {
             archive.remove_file(StateFile::PartialSegment(number))?;
         }
-        let mut damaged_segments = context.index_files.damaged_segments.lock();
+        let mut damaged_segments = store.index_files.damaged_segments.lock();
         damaged_segments.append(&mut self.absent_segments);
         damaged_segments.retain(is_archived);
         drop(damaged_segments);
-        let mut verified_lengths = context.verified_archive_lengths.write();
+        let mut verified_lengths = self.state.verified_lengths.write();
         verified_lengths.retain(|number, _| is_archived(number));
         self.unverified = inventory.archived.clone();
         for &number in verified_lengths.keys() {
@@ -294,9 +284,9 @@ impl ArchiveMaintenance {
         }
         drop(verified_lengths);
         self.rebuild_verification_queue(&inventory, now);
-        let context = &self.context;
+        let store = &self.store;
         let is_unverified = |&number: &u64| {
-            context
+            store
                 .history
                 .get_segment(number)
                 .is_none_or(|index| !index.is_sealed())
@@ -305,7 +295,7 @@ impl ArchiveMaintenance {
         self.unverified.extend(expiring.map(build_unit_range));
         // The spans above the fetched segments need their indexes.
         if std::mem::take(&mut self.has_refilled) {
-            context.index_files.report_missing_index();
+            store.index_files.report_missing_index();
         }
         let interval = LISTING_INTERVAL_PER_FILE * inventory.file_count as u32;
         self.next_listing = now + interval.max(MIN_LISTING_INTERVAL);
@@ -318,7 +308,7 @@ impl ArchiveMaintenance {
         let damaged = &self.find_missing_segments(inventory) & &inventory.archived;
         let mut rechecked = &damaged & &self.verification_queue;
         if rechecked.is_empty() && self.next_damage_recheck <= now {
-            rechecked = &damaged & &*self.context.unobtainable_segments.read();
+            rechecked = &damaged & &*self.state.unobtainable_segments.read();
             self.next_damage_recheck = now + DAMAGE_RECHECK_INTERVAL;
         }
         self.verification_queue = self.unverified.clone();
@@ -330,7 +320,7 @@ impl ArchiveMaintenance {
 
     fn find_missing_segments(&self, inventory: &ArchiveInventory) -> RangeSet<u64> {
         let mut missing = inventory.find_gaps();
-        let damaged = self.context.index_files.damaged_segments.lock();
+        let damaged = self.store.index_files.damaged_segments.lock();
         missing.extend(damaged.iter().copied().map(build_unit_range));
         missing
     }
@@ -389,16 +379,16 @@ impl ArchiveMaintenance {
             stored_segments: list_newest_ranges(&stored),
             verified_segments: list_newest_ranges(&verified),
             missing_segments: list_newest_ranges(&missing),
-            expired_count: count_expired_segments(&self.context, summary),
+            expired_count: count_expired_segments(&self.store, summary),
             segment_count: summary
                 .record_count
-                .div_ceil(self.context.geometry.get_segment_size()),
+                .div_ceil(self.store.geometry.get_segment_size()),
             missing_count: count_segments(&missing),
             unverified_count: count_segments(&unverified),
         }
     }
 
-    fn publish_status(&mut self, status: ArchiveStatus, actions: &mut Vec<StateAction>) {
+    fn publish_status(&mut self, status: ArchiveStatus, host: &mut impl ArchiveHost) {
         let text =
             describe_gaps(&status, self.access_check.failures.values().next()).or_else(|| {
                 let text =
@@ -409,7 +399,7 @@ impl ArchiveMaintenance {
         if previous == self.published {
             return;
         }
-        *self.context.archive_status.write() = Some(status.clone());
+        *self.state.status.write() = Some(status.clone());
         // An alarm from before the last load may still be raised.
         let previous_text = previous.map(|(_, text)| text);
         match (previous_text.as_ref().and_then(Option::as_ref), &text) {
@@ -418,15 +408,14 @@ impl ArchiveMaintenance {
             _ => {}
         }
         if previous_text.as_ref() != Some(&text) {
-            let kind = ALARM_KIND;
-            actions.push(StateAction::Event(StateEvent::Alarm { kind, text }));
+            host.set_alarm(ALARM_KIND, text);
         }
-        actions.push(StateAction::Archive(Some(status)));
+        host.publish_status(Some(status));
     }
 }
 
-fn count_expired_segments(context: &Context, summary: &StateSummary) -> u64 {
-    context
+fn count_expired_segments(store: &StateStore, summary: &StateSummary) -> u64 {
+    store
         .geometry
         .get_segment_number(summary.get_first_stored_index())
 }

@@ -3,14 +3,13 @@
 use std::time::Duration;
 
 use heronfield_protocol::Digest;
+use heronfield_state_files::StateStore;
 use heronfield_state_files::bulk_io::IoSize;
 use heronfield_state_files::directory::{Directory, StateFile};
 use heronfield_state_files::history::PageHasher;
 use heronfield_state_files::pacer::Pacer;
 use heronfield_storage::{IoError, OpenMode};
 use rangemap::RangeSet;
-
-use crate::context::Context;
 
 /// What one step reads at most, and is charged.
 const STEP_BYTES: usize = IoSize::Small as usize;
@@ -30,8 +29,8 @@ pub struct ArchiveScrubber {
 
 impl ArchiveScrubber {
     /// Starts at a random segment, because a cycle may take longer than a process runs.
-    pub fn new(context: &Context, expired_count: u64, bytes_per_second: u64) -> Self {
-        let random = Digest::hash_bytes("heronfield/scrub_start", &context.config.hash_seed);
+    pub fn new(random_seed: &[u8; 32], expired_count: u64, bytes_per_second: u64) -> Self {
+        let random = Digest::hash_bytes("heronfield/scrub_start", random_seed);
         Self {
             number: u64::from_le_bytes(random.0.as_chunks().0[0]) % expired_count.max(1),
             progress: None,
@@ -56,7 +55,7 @@ impl ArchiveScrubber {
     /// result, once that is known.
     pub fn scrub_next(
         &mut self,
-        context: &Context,
+        store: &StateStore,
         archive: &Directory,
         segments: &RangeSet<u64>,
         now: Duration,
@@ -68,7 +67,7 @@ impl ArchiveScrubber {
             let next_range = segments.overlapping(self.number..u64::MAX).next();
             (self.number, self.progress) = (next_range.or(segments.first())?.start, None);
         }
-        let (number, result) = (self.number, self.verify_next_piece(context, archive));
+        let (number, result) = (self.number, self.verify_next_piece(store, archive));
         if self.progress.is_some() {
             return None;
         }
@@ -77,11 +76,11 @@ impl ArchiveScrubber {
     }
 
     /// The result is final unless the call leaves `progress` set.
-    fn verify_next_piece(&mut self, context: &Context, archive: &Directory) -> ScrubResult {
+    fn verify_next_piece(&mut self, store: &StateStore, archive: &Directory) -> ScrubResult {
         let (start, mut hasher) = self
             .progress
             .take()
-            .unwrap_or_else(|| (0, PageHasher::new(&context.parameters)));
+            .unwrap_or_else(|| (0, PageHasher::from_geometry(store.geometry)));
         let path = archive.get_path(StateFile::Segment(self.number));
         let file = archive.file_system.open_file(&path, OpenMode::Read)?;
         let length = file.get_length()? as usize;
@@ -93,7 +92,7 @@ impl ArchiveScrubber {
             self.progress = Some((end, hasher));
             return Ok(None);
         }
-        let expected_root = context
+        let expected_root = store
             .find_sealed_target(self.number)
             .map(|target| target.root);
         let is_intact = hasher

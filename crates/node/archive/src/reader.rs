@@ -6,11 +6,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use heronfield_ledger::{IndexSource, Span};
+use heronfield_state_files::StateStore;
 use heronfield_state_files::directory::StateFile;
 use heronfield_state_files::history::{SegmentIndex, read_verified_records};
 use parking_lot::Mutex;
-
-use crate::context::Context;
 
 /// The page tables that stay in memory, about 150 kB each.
 const CACHED_TABLE_COUNT: usize = 64;
@@ -18,14 +17,15 @@ const CACHED_TABLE_COUNT: usize = 64;
 /// Reads the archive. After a restart, an expired segment is in the state directory until it has moved.
 #[derive(Debug)]
 pub struct ArchiveReader {
-    context: Arc<Context>,
+    store: Arc<StateStore>,
     page_tables: Mutex<VecDeque<(u64, Arc<SegmentIndex>)>>,
 }
 
 impl ArchiveReader {
-    pub fn new(context: Arc<Context>) -> Self {
+    /// Performs no I/O.
+    pub fn new(store: Arc<StateStore>) -> Self {
         Self {
-            context,
+            store,
             page_tables: Mutex::default(),
         }
     }
@@ -41,8 +41,8 @@ impl ArchiveReader {
             return Some(Arc::clone(table));
         }
         let (target, files) = (
-            self.context.find_sealed_target(number)?,
-            &self.context.index_files,
+            self.store.find_sealed_target(number)?,
+            &self.store.index_files,
         );
         let table = files.read_page_table(number, target.root);
         let table = Arc::new(table.or_else(|| files.build_segment_index(target))?);
@@ -54,7 +54,7 @@ impl ArchiveReader {
 
     /// Returns the records at `indexes`, which must lie in one segment, if their pages are intact.
     pub fn read_records(&self, indexes: Range<u64>) -> Option<Bytes> {
-        let (geometry, files) = (self.context.geometry, &self.context.index_files);
+        let (geometry, files) = (self.store.geometry, &self.store.index_files);
         let number = geometry.get_segment_number(indexes.start);
         let read_pages = || {
             let table = self.get_page_table(number)?;
@@ -64,7 +64,7 @@ impl ArchiveReader {
         };
         read_pages().or_else(|| {
             // If the segment is intact, the offsets in its page table are damaged.
-            files.read_intact_segment(self.context.find_sealed_target(number)?)?;
+            files.read_intact_segment(self.store.find_sealed_target(number)?)?;
             self.discard_index(Span::from_segment(0, number));
             read_pages()
         })
@@ -75,6 +75,6 @@ impl ArchiveReader {
         self.page_tables
             .lock()
             .retain(|entry| Span::from_segment(0, entry.0) != span);
-        self.context.index_files.discard_activity_index(span);
+        self.store.index_files.discard_activity_index(span);
     }
 }

@@ -1,0 +1,75 @@
+//! What a running replica knows about its archive.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use heronfield_protocol::status::ArchiveStatus;
+use heronfield_state_files::directory::Directory;
+use heronfield_storage::IoError;
+use parking_lot::RwLock;
+use rangemap::RangeSet;
+
+/// Only the recovery stage changes it. The query and server stages read it.
+#[derive(Debug, Default)]
+pub struct ArchiveState {
+    /// `None` if the replica discards expired segments.
+    pub directory: Option<Directory>,
+    pub(crate) status: RwLock<Option<ArchiveStatus>>,
+    /// The expired segments that the archive is known to lack and not to get from a peer.
+    pub(crate) unobtainable_segments: RwLock<RangeSet<u64>>,
+    /// The length of each archived segment that this process has verified or written, by its number.
+    pub(crate) verified_lengths: RwLock<BTreeMap<u64, u64>>,
+}
+
+impl ArchiveState {
+    /// Performs no I/O.
+    pub fn new(directory: Option<Directory>) -> Self {
+        Self {
+            directory,
+            ..Self::default()
+        }
+    }
+
+    /// Returns what the archive holds, once it has been listed.
+    pub fn get_status(&self) -> Option<ArchiveStatus> {
+        self.status.read().clone()
+    }
+
+    /// Returns whether the archive lacks one of the segments `numbers`, and expects it from no peer.
+    pub fn has_unobtainable_segment(&self, numbers: &Range<u64>) -> bool {
+        self.unobtainable_segments.read().overlaps(numbers)
+    }
+
+    /// Notes that segment `number` was archived intact, with `length` bytes.
+    pub fn add_verified_segment(&self, number: u64, length: u64) {
+        self.verified_lengths.write().insert(number, length);
+    }
+
+    /// Forgets the verification of the segments from `first_number` on.
+    pub fn truncate_verified_segments(&self, first_number: u64) {
+        self.verified_lengths
+            .write()
+            .retain(|&number, _| number < first_number);
+    }
+
+    /// Returns `None` for an error that a removal or a hang of the archive has caused. An operator may
+    /// remove it at any time, and the next step of recovery creates it again.
+    pub fn tolerate_removal<T>(&self, result: Result<T, IoError>) -> Result<Option<T>, IoError> {
+        match (result, &self.directory) {
+            (Err(error), Some(archive)) if archive.is_removal(&error) => {
+                tracing::warn!(%error, "the archive was removed or has stopped responding while in use");
+                Ok(None)
+            }
+            (result, _) => result.map(Some),
+        }
+    }
+
+    /// Prepares the archive's directory, if there is one and its file system is available.
+    pub fn prepare_directory(&self) -> Result<(), IoError> {
+        let result = self
+            .directory
+            .as_ref()
+            .map_or(Ok(()), Directory::prepare_directory);
+        self.tolerate_removal(result).map(drop)
+    }
+}

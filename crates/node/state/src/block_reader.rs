@@ -12,7 +12,7 @@ use std::sync::Arc;
 use heronfield_ledger::HistoryReader;
 use heronfield_state_files::history::{ReadError, RecordBatch};
 
-use crate::context::Context;
+use crate::context::ExecutionContext;
 
 /// The most records in one read from disk, about 45 kB.
 const MAX_RUN_RECORD_COUNT: u64 = 512;
@@ -40,7 +40,7 @@ impl BatchMap {
 
 /// See the module documentation.
 pub struct BlockReader<'a> {
-    context: &'a Context,
+    context: &'a ExecutionContext,
     /// The aligned runs of recent records that this and earlier blocks have read from the disk.
     recent_batches: &'a BatchMap,
     batches: BatchMap,
@@ -48,7 +48,7 @@ pub struct BlockReader<'a> {
 
 impl<'a> BlockReader<'a> {
     /// `recent_batches` must be empty after each load of the state.
-    pub fn new(context: &'a Context, recent_batches: &'a BatchMap) -> Self {
+    pub fn new(context: &'a ExecutionContext, recent_batches: &'a BatchMap) -> Self {
         Self {
             context,
             recent_batches,
@@ -92,7 +92,6 @@ impl HistoryReader for BlockReader<'_> {
             None => {
                 let batch = self
                     .context
-                    .store
                     .history
                     .get_batch(record_index..record_index + 1)?;
                 self.batches.insert_batch(Arc::clone(&batch));
@@ -106,7 +105,7 @@ impl HistoryReader for BlockReader<'_> {
 
     /// Reads the runs in parallel, so that a block waits for the disk about once.
     fn prefetch_records(&self, record_indexes: &[u64], first_recent_index: u64) {
-        let history = &self.context.store.history;
+        let history = &self.context.history;
         let recent_start = first_recent_index - first_recent_index % self.get_window_size();
         self.recent_batches.remove_batches_before(recent_start);
         let first_cached_index = history.get_first_cached_index();

@@ -1,16 +1,25 @@
-//! What the stages of one replica share.
+//! What each stage gets of the settings and of the shared state.
+//!
+//! | Shared value | Writer | Readers |
+//! |---|---|---|
+//! | The certified state in [`StateStore`] | Recovery during a load, then history | Server, query, index |
+//! | [`ArchiveState`] | Recovery | Server, query |
+//! | `images` | Recovery | Server |
+//! | `has_queued_certificates` | History | Recovery |
+//! | `served_bytes` | Server adds | Index takes |
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use heronfield_archive::ArchiveState;
-use heronfield_ledger::{ActivityCollector, HashSeed};
+use heronfield_ledger::HashSeed;
 use heronfield_protocol::{Checkpoint, Committee, Genesis, ImageRef, Parameters, ReplicaIndex};
+use heronfield_query::{Indexer, QueryContext, QueryScheduler};
 use heronfield_state_files::bulk_io::IoSize;
 use heronfield_state_files::certified::CertifiedState;
 use heronfield_state_files::directory::Directory;
-use heronfield_state_files::history::Geometry;
+use heronfield_state_files::history::{Geometry, HistoryStore};
 use heronfield_state_files::image::ImageLayout;
 use heronfield_state_files::read_pool::ReadPool;
 use heronfield_state_files::spare_files::SpareFiles;
@@ -19,11 +28,115 @@ use heronfield_storage::FileSystem;
 use parking_lot::RwLock;
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
-use crate::StateConfig;
+use crate::{StateConfig, StateStage, stages};
+
+/// The base images that are verified and synced.
+type StoredImages = RwLock<BTreeMap<ImageRef, Arc<ImageLayout>>>;
+
+pub struct ExecutionContext {
+    pub parameters: Parameters,
+    pub committee: Committee,
+    pub opening: Checkpoint,
+    pub geometry: Geometry,
+    pub history: Arc<HistoryStore>,
+    /// For the records that a block needs.
+    pub block_read_pool: ReadPool,
+}
+
+pub struct CheckpointContext {
+    pub parameters: Parameters,
+    pub geometry: Geometry,
+    pub hashing_thread_count: usize,
+}
+
+pub struct HistoryContext {
+    pub store: Arc<StateStore>,
+    pub history_cache_bytes: u64,
+    pub has_queued_certificates: Arc<AtomicBool>,
+}
+
+pub struct ServerContext {
+    pub store: Arc<StateStore>,
+    pub archive: Arc<ArchiveState>,
+    images: Arc<StoredImages>,
+    pub serve_bytes_per_second: u64,
+    /// The bytes served to peers since the index stage last took this count.
+    pub served_bytes: Arc<AtomicUsize>,
+}
+
+impl ServerContext {
+    /// Returns the layout of `image`, if it is on disk.
+    pub fn get_image(&self, image: ImageRef) -> Option<Arc<ImageLayout>> {
+        self.images.read().get(&image).cloned()
+    }
+}
+
+/// Builds the stages in the order of [`crate::StageId::ALL`]. Loading starts with the first timer.
+pub fn build_stages(
+    config: StateConfig,
+    genesis: &Genesis,
+    committee: &Committee,
+    file_system: Arc<dyn FileSystem>,
+) -> Vec<Box<dyn StateStage>> {
+    let recovery = Arc::new(RecoveryContext::new(
+        config,
+        genesis,
+        committee,
+        file_system,
+    ));
+    let RecoveryContext {
+        ref config,
+        ref store,
+        ref archive,
+        parameters,
+        geometry,
+        opening,
+        ..
+    } = *recovery;
+    let queries = Arc::new(QueryContext::new(Arc::clone(store), Arc::clone(archive)));
+    let served_bytes = Arc::default();
+    vec![
+        Box::new(stages::ExecutionStage::new(ExecutionContext {
+            parameters,
+            committee: committee.clone(),
+            opening,
+            geometry,
+            history: Arc::clone(&store.history),
+            block_read_pool: ReadPool::new("block_read", config.is_parallel),
+        })),
+        Box::new(stages::CheckpointStage::new(CheckpointContext {
+            parameters,
+            geometry,
+            hashing_thread_count: recovery.get_hashing_thread_count(),
+        })),
+        Box::new(stages::HistoryStage::new(HistoryContext {
+            store: Arc::clone(store),
+            history_cache_bytes: config.history_cache_bytes,
+            has_queued_certificates: Arc::clone(&recovery.has_queued_certificates),
+        })),
+        Box::new(stages::RecoveryStage::new(Arc::clone(&recovery))),
+        Box::new(stages::ServerStage::new(ServerContext {
+            store: Arc::clone(store),
+            archive: Arc::clone(archive),
+            images: Arc::clone(&recovery.images),
+            serve_bytes_per_second: config.serve_bytes_per_second,
+            served_bytes: Arc::clone(&served_bytes),
+        })),
+        Box::new(QueryScheduler::new(
+            Arc::clone(&queries),
+            config.is_parallel,
+        )),
+        Box::new(Indexer::new(
+            queries,
+            config.index_bytes_per_second,
+            served_bytes,
+        )),
+    ]
+}
 
 /// The settings, and the description of what is verified on disk.
 #[derive(Debug)]
-pub struct Context {
+pub struct RecoveryContext {
     pub config: StateConfig,
     pub parameters: Parameters,
     pub geometry: Geometry,
@@ -32,21 +145,14 @@ pub struct Context {
     pub opening: Checkpoint,
     pub store: Arc<StateStore>,
     pub archive: Arc<ArchiveState>,
-    /// For the records that a block needs.
-    pub block_read_pool: ReadPool,
-    /// The activity in the newest certified records, which no index file covers yet.
-    pub activity_collector: RwLock<Option<ActivityCollector>>,
-    /// The base images that are verified and synced.
-    pub images: RwLock<BTreeMap<ImageRef, Arc<ImageLayout>>>,
+    pub images: Arc<StoredImages>,
     /// The last expired image, which the next one overwrites.
     pub spare_images: SpareFiles,
-    /// The bytes served to peers since the index stage last reset this count.
-    pub served_bytes: AtomicUsize,
     /// Whether certificates queue up during a load, which shows that the other replicas commit.
-    pub has_queued_certificates: AtomicBool,
+    pub has_queued_certificates: Arc<AtomicBool>,
 }
 
-impl Context {
+impl RecoveryContext {
     /// Performs no I/O.
     pub fn new(
         config: StateConfig,
@@ -67,12 +173,9 @@ impl Context {
             opening: genesis.build_checkpoint(committee),
             store: Arc::new(StateStore::new(geometry, directory, archive.clone())),
             archive: Arc::new(ArchiveState::new(archive)),
-            block_read_pool: ReadPool::new("block_read", config.is_parallel),
-            activity_collector: RwLock::default(),
-            images: RwLock::default(),
+            images: Arc::default(),
             spare_images: SpareFiles::new(1),
-            served_bytes: AtomicUsize::default(),
-            has_queued_certificates: AtomicBool::default(),
+            has_queued_certificates: Arc::default(),
             config,
         }
     }

@@ -18,18 +18,13 @@ mod counter;
 mod internal;
 mod message;
 mod opening;
-mod query;
 mod recovery;
 mod replies;
 mod stage;
 mod stages;
 
-use std::sync::Arc;
-
-use heronfield_protocol::{Committee, Genesis};
-use heronfield_storage::FileSystem;
-
 pub use config::StateConfig;
+pub use context::build_stages;
 pub use counter::StateCounter;
 pub use heronfield_state_files::StateError;
 pub use internal::InternalMessage;
@@ -41,27 +36,3 @@ pub use replies::{FeedInput, FeedStage};
 pub use stage::{
     BankKeys, StageId, StateAction, StateInput, StateStage, route_command, route_peer_message,
 };
-
-/// Builds the stages in the order of [`StageId::ALL`]. Loading starts with the first timer.
-pub fn build_stages(
-    config: StateConfig,
-    genesis: &Genesis,
-    committee: &Committee,
-    file_system: Arc<dyn FileSystem>,
-) -> Vec<Box<dyn StateStage>> {
-    let context = Arc::new(context::Context::new(
-        config,
-        genesis,
-        committee,
-        file_system,
-    ));
-    vec![
-        Box::new(stages::ExecutionStage::new(Arc::clone(&context))),
-        Box::new(stages::CheckpointStage::new(Arc::clone(&context))),
-        Box::new(stages::HistoryStage::new(Arc::clone(&context))),
-        Box::new(stages::RecoveryStage::new(Arc::clone(&context))),
-        Box::new(stages::ServerStage::new(Arc::clone(&context))),
-        Box::new(stages::QueryStage::new(Arc::clone(&context))),
-        Box::new(stages::IndexStage::new(context)),
-    ]
-}

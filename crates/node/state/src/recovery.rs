@@ -36,11 +36,11 @@ use heronfield_storage::IoError;
 pub use loader::Loader;
 pub use maintenance::Maintenance;
 
-use crate::context::Context;
+use crate::context::RecoveryContext;
 
 /// What the loader and the maintenance pass back and forth.
 pub struct Resources {
-    pub context: Arc<Context>,
+    pub context: Arc<RecoveryContext>,
     pub downloads: Downloads,
     /// Separate, so that a gap in the archive never delays a repair of the state.
     pub archive_downloads: Downloads,
@@ -54,7 +54,7 @@ pub struct Resources {
 }
 
 impl Resources {
-    pub fn new(context: Arc<Context>) -> Self {
+    pub fn new(context: Arc<RecoveryContext>) -> Self {
         Self {
             downloads: Downloads::new(Arc::clone(&context), 0),
             archive_downloads: Downloads::new(Arc::clone(&context), 1 << 63),

@@ -11,12 +11,12 @@ use heronfield_state_files::history::{Segment, SegmentTarget};
 use heronfield_storage::{AlignedBuffer, IoError};
 
 use super::Downloads;
-use crate::context::Context;
+use crate::context::RecoveryContext;
 use crate::{StateAction, StateCounter, TransferMessage, TransferRequest};
 
 /// Returns `None` if the replica keeps no archive.
 pub fn start_archive_maintenance(
-    context: &Context,
+    context: &RecoveryContext,
     summary: &StateSummary,
 ) -> Option<ArchiveMaintenance> {
     let config = &context.config;

@@ -34,7 +34,7 @@ use heronfield_storage::{AlignedBuffer, File, IoError};
 use super::Resources;
 use super::replay::{Replay, get_first_stored_index};
 use super::roots_download::RootsDownload;
-use crate::context::Context;
+use crate::context::RecoveryContext;
 use crate::counter::report_divergence;
 use crate::{StateAction, StateCounter, StateError};
 
@@ -221,7 +221,7 @@ impl StateBuilder {
     }
 
     /// Drops the tables, the index and whatever describes records that no certificate covers.
-    fn discard_replay(&mut self, context: &Context) {
+    fn discard_replay(&mut self, context: &RecoveryContext) {
         self.replay = None;
         self.open_segment = None;
         let certified_count = context.store.get_certified_segment_count();
@@ -232,7 +232,7 @@ impl StateBuilder {
     }
 
     /// Returns the images of which one is to be loaded before the segments, the best first.
-    fn list_useful_images(&self, context: &Context) -> Vec<ImageRef> {
+    fn list_useful_images(&self, context: &RecoveryContext) -> Vec<ImageRef> {
         let images = self.target.summary.images;
         let Some(replay) = &self.replay else {
             return images.to_vec();
@@ -290,7 +290,7 @@ impl StateBuilder {
 
     fn import_image(
         &self,
-        context: &Context,
+        context: &RecoveryContext,
         layout: &ImageLayout,
         file: &dyn File,
     ) -> Option<Tables> {
@@ -314,7 +314,11 @@ impl StateBuilder {
         )
     }
 
-    fn discard_executed_state(&mut self, context: &Context, actions: &mut Vec<StateAction>) {
+    fn discard_executed_state(
+        &mut self,
+        context: &RecoveryContext,
+        actions: &mut Vec<StateAction>,
+    ) {
         let number = self.target.checkpoint.number;
         report_divergence(
             format!("the executed state did not lead to checkpoint {number}"),
@@ -365,7 +369,7 @@ impl StateBuilder {
     }
 
     /// Returns the records replayed and the records in all, counted from the oldest stored one.
-    pub fn count_records(&self, context: &Context) -> (u64, u64) {
+    pub fn count_records(&self, context: &RecoveryContext) -> (u64, u64) {
         let summary = &self.target.summary;
         let first_index = get_first_stored_index(context, summary);
         let next_index = self.replay.as_ref().map_or(first_index, |replay| {
@@ -381,7 +385,7 @@ fn get_mean_record_size(summary: &StateSummary) -> u64 {
 }
 
 fn open_writer(
-    context: &Context,
+    context: &RecoveryContext,
     summary: &StateSummary,
     open_segment: Option<Segment>,
 ) -> Result<HistoryWriter, IoError> {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use heronfield_protocol::{Checkpoint, ReplicaIndex, decode_value};
 use heronfield_state_files::certified::{CertifiedState, ClaimedState};
 
-use crate::context::Context;
+use crate::context::RecoveryContext;
 use crate::{StateAction, TransferMessage, TransferRequest};
 
 /// The request id of every poll. An answer to an earlier poll is as good as any.
@@ -32,7 +32,7 @@ impl CheckpointPoll {
 
     /// Returns whether more than f peers have shown a checkpoint, so that an honest one has, or 2f have
     /// answered at all. The others may be down, so no further answer can be expected.
-    pub fn has_honest_answer(&self, context: &Context) -> bool {
+    pub fn has_honest_answer(&self, context: &RecoveryContext) -> bool {
         let committee = &context.committee;
         committee.is_weak_quorum(self.answered_peers.len())
             || self.count_answers() >= committee.get_quorum_peer_count()
@@ -40,7 +40,7 @@ impl CheckpointPoll {
 
     /// Returns whether f peers have answered. With this replica they are more than can have missed a
     /// view reset, so ordering can learn of any reset from one of them.
-    pub fn has_reset_witness(&self, context: &Context) -> bool {
+    pub fn has_reset_witness(&self, context: &RecoveryContext) -> bool {
         self.count_answers() >= context.committee.get_fault_limit()
     }
 
@@ -54,7 +54,12 @@ impl CheckpointPoll {
     }
 
     /// Polls if that is due.
-    pub fn send_poll(&mut self, context: &Context, now: Duration, actions: &mut Vec<StateAction>) {
+    pub fn send_poll(
+        &mut self,
+        context: &RecoveryContext,
+        now: Duration,
+        actions: &mut Vec<StateAction>,
+    ) {
         if now < self.next_poll {
             return;
         }
@@ -72,7 +77,7 @@ impl CheckpointPoll {
     /// Returns the state in `payload` if it is valid and its checkpoint satisfies `is_candidate`.
     pub fn verify_answer(
         &mut self,
-        context: &Context,
+        context: &RecoveryContext,
         sender: ReplicaIndex,
         payload: &[u8],
         is_candidate: impl FnOnce(&Checkpoint) -> bool,

@@ -8,7 +8,7 @@ use heronfield_protocol::StateSummary;
 use heronfield_storage::IoError;
 
 use crate::StateAction;
-use crate::context::Context;
+use crate::context::RecoveryContext;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// The alarm is raised when the history's growth would fill the disk within this time.
@@ -54,7 +54,7 @@ impl DiskMonitor {
     /// expired segments stay in the state directory.
     pub fn check_space(
         &mut self,
-        context: &Context,
+        context: &RecoveryContext,
         summary: &StateSummary,
         has_backlog: bool,
         now: Duration,
@@ -117,7 +117,7 @@ impl DiskMonitor {
 
 /// Returns the text of the alarm if the directory `path` has less than `required_bytes` free.
 fn describe_shortage(
-    context: &Context,
+    context: &RecoveryContext,
     path: &Path,
     required_bytes: u64,
 ) -> Result<Option<String>, IoError> {

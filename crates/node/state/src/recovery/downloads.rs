@@ -14,7 +14,7 @@ use super::fetcher::{Answer, Fetcher};
 use super::image_download::ImageDownload;
 use super::roots_download::RootsDownload;
 use super::segment_download::SegmentDownload;
-use crate::context::Context;
+use crate::context::RecoveryContext;
 use crate::{StateAction, StateCounter, TransferRequest};
 
 /// Enough to fill the windows of six peers while as many answers await verification.
@@ -41,7 +41,7 @@ struct PayloadHashes {
 /// The downloads in progress.
 #[derive(Debug)]
 pub struct Downloads {
-    context: Arc<Context>,
+    context: Arc<RecoveryContext>,
     fetcher: Fetcher,
     roots: Option<RootsDownload>,
     image: Option<ImageDownload>,
@@ -60,7 +60,7 @@ pub struct Downloads {
 
 impl Downloads {
     /// The request ids start within 2^32 above `request_id_base`.
-    pub fn new(context: Arc<Context>, request_id_base: u64) -> Self {
+    pub fn new(context: Arc<RecoveryContext>, request_id_base: u64) -> Self {
         // An answer to an earlier process must not be taken for a lie.
         let random = Digest::hash_bytes("heronfield/request_id", &context.config.hash_seed);
         let first_request_id =

@@ -8,7 +8,7 @@ use heronfield_state_files::directory::{Directory, StateFile};
 use heronfield_state_files::history::Segment;
 use heronfield_storage::IoError;
 
-use crate::context::Context;
+use crate::context::RecoveryContext;
 use crate::{StateAction, StateCounter, StateError};
 
 /// The files that one step removes.
@@ -28,7 +28,12 @@ pub struct Expiry {
 
 impl Expiry {
     /// Notes that the state with `summary` is now the stored one.
-    pub fn schedule_removal(&mut self, context: &Context, summary: StateSummary, now: Duration) {
+    pub fn schedule_removal(
+        &mut self,
+        context: &RecoveryContext,
+        summary: StateSummary,
+        now: Duration,
+    ) {
         let bounds = Some(get_bounds(context, &summary));
         if std::mem::replace(&mut self.last_bounds, bounds) != bounds {
             self.schedule
@@ -55,7 +60,7 @@ impl Expiry {
     /// Removes a few of the files that are due.
     pub fn remove_files(
         &mut self,
-        context: &Context,
+        context: &RecoveryContext,
         now: Duration,
         actions: &mut Vec<StateAction>,
     ) -> Result<(), IoError> {
@@ -83,14 +88,14 @@ pub enum FileReuse {
 }
 
 /// Returns whether the state with `summary` has left `file` behind.
-pub fn is_expired(context: &Context, summary: &StateSummary, file: StateFile) -> bool {
+pub fn is_expired(context: &RecoveryContext, summary: &StateSummary, file: StateFile) -> bool {
     let (first_segment, first_image) = get_bounds(context, summary);
     file.is_before(first_segment, first_image)
 }
 
 /// Returns the files in the state directory that the state with `summary` has left behind.
 pub fn list_expired_files(
-    context: &Context,
+    context: &RecoveryContext,
     summary: &StateSummary,
 ) -> Result<Vec<StateFile>, IoError> {
     let mut files = context.store.directory.list_files()?;
@@ -101,7 +106,7 @@ pub fn list_expired_files(
 /// Archives and removes the first few of `files`, and returns their count: 0 while the archive is
 /// unavailable. The sealed roots of `summary` must be known.
 pub fn remove_expired_files(
-    context: &Context,
+    context: &RecoveryContext,
     summary: &StateSummary,
     files: &[StateFile],
     reuse: FileReuse,
@@ -149,7 +154,10 @@ pub fn remove_expired_files(
 
 /// Returns whether the expiry of the segments among `files` frees their space, which it does not if
 /// the archive is on the same volume. Tries a temporary hard link to find out.
-pub fn probe_segment_expiry(context: &Context, files: &[StateFile]) -> Result<bool, IoError> {
+pub fn probe_segment_expiry(
+    context: &RecoveryContext,
+    files: &[StateFile],
+) -> Result<bool, IoError> {
     let Some(archive) = &context.archive.directory else {
         return Ok(true);
     };
@@ -170,7 +178,7 @@ pub fn probe_segment_expiry(context: &Context, files: &[StateFile]) -> Result<bo
 ///
 /// Deleting them could lose history, and a full volume would also stop the WAL and an export.
 pub fn check_backlog(
-    context: &Context,
+    context: &RecoveryContext,
     list_files: impl FnOnce() -> Result<Vec<StateFile>, IoError>,
 ) -> Result<(), StateError> {
     let (Some(archive), directory) = (&context.archive.directory, &context.store.directory) else {
@@ -200,7 +208,7 @@ pub fn check_backlog(
 }
 
 fn archive_files(
-    context: &Context,
+    context: &RecoveryContext,
     archive: &Directory,
     summary: &StateSummary,
     files: &[StateFile],
@@ -217,7 +225,7 @@ fn archive_files(
 
 /// Returns whether `error` arose because `file` in the state directory is missing or unreadable.
 fn is_unreadable_source(
-    context: &Context,
+    context: &RecoveryContext,
     file: StateFile,
     error: &IoError,
 ) -> Result<bool, IoError> {
@@ -228,7 +236,7 @@ fn is_unreadable_source(
     )
 }
 
-fn get_bounds(context: &Context, summary: &StateSummary) -> (u64, u64) {
+fn get_bounds(context: &RecoveryContext, summary: &StateSummary) -> (u64, u64) {
     let first_segment = context
         .geometry
         .get_segment_number(summary.get_first_stored_index());
@@ -237,7 +245,7 @@ fn get_bounds(context: &Context, summary: &StateSummary) -> (u64, u64) {
 
 /// Links `file` into `archive` if it is a segment or its index. An incomplete segment gets another name.
 fn archive_file(
-    context: &Context,
+    context: &RecoveryContext,
     archive: &Directory,
     summary: &StateSummary,
     file: StateFile,

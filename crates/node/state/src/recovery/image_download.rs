@@ -8,7 +8,7 @@ use heronfield_state_files::image::{ImageLayout, PartialImage};
 use heronfield_storage::{File, IoError};
 
 use crate::TransferRequest;
-use crate::context::Context;
+use crate::context::RecoveryContext;
 
 /// The download of one image.
 #[derive(Debug)]
@@ -30,7 +30,11 @@ impl ImageDownload {
     }
 
     /// If `payload` is the manifest, starts the file with the chunks found locally and returns true.
-    pub fn add_manifest(&mut self, context: &Context, payload: &[u8]) -> Result<bool, IoError> {
+    pub fn add_manifest(
+        &mut self,
+        context: &RecoveryContext,
+        payload: &[u8],
+    ) -> Result<bool, IoError> {
         let (directory, geometry) = (&context.store.directory, context.geometry);
         let layout = ImageLayout::decode_manifest(payload, geometry);
         let Some(layout) = layout.filter(|layout| layout.image == self.image) else {

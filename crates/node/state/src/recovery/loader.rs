@@ -21,7 +21,7 @@ use super::checkpoint_poll::CheckpointPoll;
 use super::progress::ProgressMeter;
 use super::replay::Replay;
 use super::stall_alarm::StallAlarm;
-use crate::context::Context;
+use crate::context::RecoveryContext;
 use crate::internal::{LoadedState, Suspension};
 use crate::{StateAction, StateCounter, StateError};
 
@@ -80,7 +80,7 @@ impl Loader {
     }
 
     /// Starts from what the other stages have handed back.
-    pub fn from_suspension(context: &Context, suspension: Suspension) -> Self {
+    pub fn from_suspension(context: &RecoveryContext, suspension: Suspension) -> Self {
         let parts = suspension.tables.zip(suspension.index);
         Self {
             own_state: context.store.get_certified(),
@@ -94,7 +94,7 @@ impl Loader {
     /// Considers a peer's answer to a checkpoint poll.
     pub fn handle_checkpoint(
         &mut self,
-        context: &Context,
+        context: &RecoveryContext,
         sender: ReplicaIndex,
         payload: Option<&[u8]>,
         reset_anchor: Option<BlockRef>,
@@ -260,7 +260,7 @@ impl Loader {
     /// and one that has missed a view reset a dropped one.
     fn choose_first_target(
         &mut self,
-        context: &Context,
+        context: &RecoveryContext,
         now: Duration,
     ) -> Option<Arc<CertifiedState>> {
         let timeout = context.config.request_timeout * FIRST_TARGET_TIMEOUT_FACTOR;
@@ -276,7 +276,7 @@ impl Loader {
 
     fn report_progress(
         &mut self,
-        context: &Context,
+        context: &RecoveryContext,
         now: Duration,
         actions: &mut Vec<StateAction>,
     ) {

@@ -19,12 +19,12 @@ use super::disk_monitor::DiskMonitor;
 use super::expiry::{Expiry, check_backlog, list_expired_files};
 use super::repair::Repair;
 use super::scrubber::Scrubber;
-use crate::context::Context;
+use crate::context::RecoveryContext;
 use crate::{StateAction, StateCounter, StateError};
 
 /// See the module documentation.
 pub struct Maintenance {
-    context: Arc<Context>,
+    context: Arc<RecoveryContext>,
     /// The newest state that has matched its certificate.
     matched: Arc<CertifiedState>,
     is_stored: bool,

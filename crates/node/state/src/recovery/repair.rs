@@ -11,7 +11,7 @@ use heronfield_state_files::history::Segment;
 use heronfield_storage::{AlignedBuffer, IoError};
 
 use super::Resources;
-use crate::context::Context;
+use crate::context::RecoveryContext;
 use crate::{StateAction, StateCounter};
 
 /// Repairs one file at a time, in rotation. The open segment waits until it is sealed and certified.
@@ -28,7 +28,12 @@ pub struct Repair {
 
 impl Repair {
     /// Notes that `file` failed verification.
-    pub fn add_file(&mut self, context: &Context, file: StateFile, actions: &mut Vec<StateAction>) {
+    pub fn add_file(
+        &mut self,
+        context: &RecoveryContext,
+        file: StateFile,
+        actions: &mut Vec<StateAction>,
+    ) {
         if self.damaged.insert(file) {
             tracing::error!(
                 file = file.get_name(),
@@ -159,7 +164,7 @@ impl Repair {
     }
 }
 
-fn is_needed(context: &Context, summary: &StateSummary, file: StateFile) -> bool {
+fn is_needed(context: &RecoveryContext, summary: &StateSummary, file: StateFile) -> bool {
     match file {
         StateFile::Segment(number) => {
             number

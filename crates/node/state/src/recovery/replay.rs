@@ -7,7 +7,7 @@ use heronfield_protocol::{Digest, ImageRef, StateSummary};
 use heronfield_state_files::history::{Geometry, Segment, SegmentIndex, skip_records};
 use heronfield_state_files::image::NewImage;
 
-use crate::context::Context;
+use crate::context::RecoveryContext;
 
 /// A quarter of a segment, so that several threads index even a single one.
 const PIECE_PAGE_COUNT: usize = 1024;
@@ -44,7 +44,7 @@ pub struct Replay {
 
 impl Replay {
     /// Starts from the `tables` of one of the images of `summary`.
-    pub fn from_image(context: &Context, tables: Tables, summary: &StateSummary) -> Self {
+    pub fn from_image(context: &RecoveryContext, tables: Tables, summary: &StateSummary) -> Self {
         Self {
             tables,
             index: create_index(context, summary),
@@ -57,7 +57,7 @@ impl Replay {
     }
 
     /// Continues from the state of a suspended execution, whose records are all written.
-    pub fn from_execution(context: &Context, tables: Tables, index: HistoryIndex) -> Self {
+    pub fn from_execution(context: &RecoveryContext, tables: Tables, index: HistoryIndex) -> Self {
         let next_index = tables.get_record_count();
         let open_number = context.geometry.get_segment_number(next_index);
         let open_segment = context.store.history.get_segment(open_number);
@@ -73,7 +73,7 @@ impl Replay {
     }
 
     /// Prepares for the target `summary`. Returns false if its stored history does not lead there.
-    pub fn set_target(&mut self, context: &Context, summary: &StateSummary) -> bool {
+    pub fn set_target(&mut self, context: &RecoveryContext, summary: &StateSummary) -> bool {
         let first_index = get_first_stored_index(context, summary);
         if !(first_index..=summary.record_count).contains(&self.tables.get_record_count()) {
             return false;
@@ -127,7 +127,7 @@ impl Replay {
     /// `deferred_segments`, which are the first of `deferred_numbers`.
     pub fn add_segments(
         &mut self,
-        context: &Context,
+        context: &RecoveryContext,
         summary: &StateSummary,
         deferred_segments: &[Segment],
         segments: &[Segment],
@@ -233,7 +233,12 @@ impl Piece<'_> {
 }
 
 /// Takes a snapshot if `tables` are at `image` and it is neither on disk nor taken.
-fn cut_image(context: &Context, tables: &mut Tables, image: ImageRef, slot: &mut Option<NewImage>) {
+fn cut_image(
+    context: &RecoveryContext,
+    tables: &mut Tables,
+    image: ImageRef,
+    slot: &mut Option<NewImage>,
+) {
     if tables.get_record_count() == image.record_count
         && context.get_image(image).is_none()
         && slot.as_ref().is_none_or(|taken| taken.image != image)
@@ -246,7 +251,7 @@ fn cut_image(context: &Context, tables: &mut Tables, image: ImageRef, slot: &mut
     }
 }
 
-fn create_index(context: &Context, summary: &StateSummary) -> HistoryIndex {
+fn create_index(context: &RecoveryContext, summary: &StateSummary) -> HistoryIndex {
     let retained_indexes = summary.first_retained_index..summary.record_count;
     HistoryIndex::new(
         &context.parameters,
@@ -256,7 +261,7 @@ fn create_index(context: &Context, summary: &StateSummary) -> HistoryIndex {
 }
 
 /// Returns the start of the oldest segment that the state at `summary` keeps on disk.
-pub fn get_first_stored_index(context: &Context, summary: &StateSummary) -> u64 {
+pub fn get_first_stored_index(context: &RecoveryContext, summary: &StateSummary) -> u64 {
     let index = summary.get_first_stored_index();
     index - context.geometry.get_record_offset(index)
 }

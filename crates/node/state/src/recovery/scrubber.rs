@@ -12,7 +12,7 @@ use heronfield_state_files::image::{ImageLayout, open_image};
 use heronfield_state_files::pacer::Pacer;
 use heronfield_storage::IoError;
 
-use crate::context::Context;
+use crate::context::RecoveryContext;
 
 /// The records that one step verifies.
 const STEP_RECORD_COUNT: u64 = 4096;
@@ -41,7 +41,7 @@ pub struct Scrubber {
 
 impl Scrubber {
     /// Starts with the oldest segment, after one step's delay.
-    pub fn new(context: &Context, stored_summary: StateSummary, now: Duration) -> Self {
+    pub fn new(context: &RecoveryContext, stored_summary: StateSummary, now: Duration) -> Self {
         let mut pacer = Pacer::default();
         pacer.charge_work(
             MIN_STEP_COST_BYTES,
@@ -59,7 +59,11 @@ impl Scrubber {
 
     /// Publishes `image` if it has a file that the load has not read, so that it is scrubbed and
     /// served. Each read of a chunk verifies it.
-    pub fn adopt_image(&mut self, context: &Context, image: ImageRef) -> Result<(), IoError> {
+    pub fn adopt_image(
+        &mut self,
+        context: &RecoveryContext,
+        image: ImageRef,
+    ) -> Result<(), IoError> {
         let (directory, file) = (
             &context.store.directory,
             StateFile::Image(image.record_count),
@@ -74,12 +78,12 @@ impl Scrubber {
     }
 
     /// Returns when the next step is due.
-    pub fn get_deadline(&self, context: &Context) -> Option<Duration> {
+    pub fn get_deadline(&self, context: &RecoveryContext) -> Option<Duration> {
         (context.config.scrub_bytes_per_second > 0).then(|| self.pacer.get_next_start())
     }
 
     /// Verifies the next piece if that is due. Returns its file if it is damaged.
-    pub fn scrub_next(&mut self, context: &Context, now: Duration) -> Option<StateFile> {
+    pub fn scrub_next(&mut self, context: &RecoveryContext, now: Duration) -> Option<StateFile> {
         self.get_deadline(context).filter(|&time| time <= now)?;
         if let Some(file) = self.unopened_image.take() {
             return Some(file);
@@ -97,7 +101,11 @@ impl Scrubber {
         result.err()
     }
 
-    fn scrub_records(&mut self, context: &Context, first_index: u64) -> Result<usize, StateFile> {
+    fn scrub_records(
+        &mut self,
+        context: &RecoveryContext,
+        first_index: u64,
+    ) -> Result<usize, StateFile> {
         let geometry = context.geometry;
         let number = context
             .store
@@ -123,7 +131,7 @@ impl Scrubber {
         }
     }
 
-    fn scrub_roots(&self, context: &Context) -> Result<usize, StateFile> {
+    fn scrub_roots(&self, context: &RecoveryContext) -> Result<usize, StateFile> {
         let summary = &self.stored_summary;
         let count = context.geometry.get_segment_number(summary.record_count);
         match read_segment_roots(&context.store.directory, count, summary.sealed_root) {
@@ -134,7 +142,7 @@ impl Scrubber {
 
     fn scrub_chunk(
         &mut self,
-        context: &Context,
+        context: &RecoveryContext,
         min_record_count: u64,
         index: usize,
     ) -> Result<usize, StateFile> {

@@ -7,7 +7,7 @@ use heronfield_state_files::history::{Segment, SegmentTarget, complete_seal};
 use heronfield_storage::{AlignedBuffer, IoError};
 
 use super::segment_download::SegmentDownload;
-use crate::context::Context;
+use crate::context::RecoveryContext;
 
 /// A unit of work on one segment.
 pub enum SegmentTask {
@@ -29,7 +29,7 @@ impl SegmentTask {
     /// Runs the task. The files below `synced_count` are known to be durable.
     pub fn run_task(
         self,
-        context: &Context,
+        context: &RecoveryContext,
         write_size: IoSize,
         synced_count: u64,
     ) -> Result<Verdict, IoError> {

@@ -8,14 +8,13 @@
 //! so certificates keep forming.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::time::Duration;
 
 use heronfield_ledger::Mirror;
 use heronfield_protocol::{ImageRef, Now, Parameters};
 use heronfield_state_files::image::NewImage;
 
-use crate::context::Context;
+use crate::context::CheckpointContext;
 use crate::internal::{Batch, Message};
 use crate::{StageId, StateAction, StateCounter, StateError, StateInput, StateStage};
 
@@ -35,7 +34,7 @@ const MANDATORY_STRIDE: u64 = 8;
 
 /// See the module documentation.
 pub struct CheckpointStage {
-    context: Arc<Context>,
+    context: CheckpointContext,
     /// `None` while recovery owns the state.
     mirror: Option<Mirror>,
     images: [ImageRef; 2],
@@ -43,7 +42,7 @@ pub struct CheckpointStage {
 }
 
 impl CheckpointStage {
-    pub fn new(context: Arc<Context>) -> Self {
+    pub fn new(context: CheckpointContext) -> Self {
         Self {
             context,
             mirror: None,
@@ -93,7 +92,7 @@ impl CheckpointStage {
         }
         let thread_count = match self.queue.len() {
             ..MIN_PARALLEL_BACKLOG_COUNT => 1,
-            _ => self.context.get_hashing_thread_count(),
+            _ => self.context.hashing_thread_count,
         };
         checkpoint.summary.tables_root = mirror.compute_root(thread_count);
         checkpoint.summary.first_retained_index = mirror.get_first_retained_index();

@@ -1,6 +1,5 @@
 //! Executes committed blocks, replies to banks and decides where checkpoints fall.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,7 +8,7 @@ use heronfield_pipeline::{CommittedBlock, StateCommand, StateEvent};
 use heronfield_protocol::{Height, Now, StateSummary, Timestamp};
 
 use crate::block_reader::{BatchMap, BlockReader};
-use crate::context::Context;
+use crate::context::ExecutionContext;
 use crate::internal::{Batch, LoadedState, Message, PendingCheckpoint, Suspension};
 use crate::replies::{FeedInput, build_messages, list_request_contents};
 use crate::{BankKeys, StageId, StateAction, StateError, StateInput, StateStage};
@@ -21,7 +20,7 @@ const CHECKPOINT_REQUEST_BYTES: usize = 4 << 20;
 
 /// See the module documentation.
 pub struct ExecutionStage {
-    context: Arc<Context>,
+    context: ExecutionContext,
     /// `None` while recovery owns the state.
     loaded: Option<Execution>,
 }
@@ -62,7 +61,7 @@ impl CheckpointInterval {
 }
 
 impl ExecutionStage {
-    pub fn new(context: Arc<Context>) -> Self {
+    pub fn new(context: ExecutionContext) -> Self {
         Self {
             context,
             loaded: None,
@@ -169,7 +168,7 @@ fn get_current(loaded: &mut Option<Execution>, generation: u64) -> Option<&mut E
 impl Execution {
     fn execute_block(
         &mut self,
-        context: &Context,
+        context: &ExecutionContext,
         committed: &CommittedBlock,
         actions: &mut Vec<StateAction>,
     ) -> Result<(), String> {
@@ -197,7 +196,6 @@ impl Execution {
         }
         if !records.is_empty() {
             context
-                .store
                 .history
                 .push_recent(output.first_record_index, records.clone());
             self.interval.records.push(records);
@@ -212,7 +210,7 @@ impl Execution {
 
     fn advance_interval(
         &mut self,
-        context: &Context,
+        context: &ExecutionContext,
         committed: &CommittedBlock,
         actions: &mut Vec<StateAction>,
     ) {

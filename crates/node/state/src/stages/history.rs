@@ -14,7 +14,7 @@ use heronfield_protocol::{Checkpoint, Height, Now, StableCertificate, StateSumma
 use heronfield_state_files::certified::CertifiedState;
 use heronfield_state_files::history::HistoryWriter;
 
-use crate::context::Context;
+use crate::context::HistoryContext;
 use crate::counter::report_divergence;
 use crate::internal::{Batch, LoadedState, Message, Suspension};
 use crate::{StageId, StateAction, StateError, StateInput, StateStage};
@@ -31,7 +31,7 @@ const MIN_SYNC_INTERVAL: Duration = Duration::from_millis(12);
 
 /// See the module documentation.
 pub struct HistoryStage {
-    context: Arc<Context>,
+    context: HistoryContext,
     /// `None` while recovery owns the state.
     loaded: Option<Loaded>,
     /// By checkpoint number.
@@ -50,7 +50,7 @@ struct Loaded {
 }
 
 impl HistoryStage {
-    pub fn new(context: Arc<Context>) -> Self {
+    pub fn new(context: HistoryContext) -> Self {
         Self {
             context,
             loaded: None,
@@ -146,7 +146,7 @@ impl HistoryStage {
             return Ok(());
         };
         loaded.writer.sync_records()?;
-        let cache_bytes = self.context.config.history_cache_bytes;
+        let cache_bytes = self.context.history_cache_bytes;
         self.context
             .store
             .history

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use heronfield_pipeline::StateCommand;
 use heronfield_protocol::{BlockRef, Now, ReplicaIndex};
 
-use crate::context::Context;
+use crate::context::RecoveryContext;
 use crate::internal::Message;
 use crate::recovery::{Loader, Maintenance, POLL_REQUEST_ID, Resources};
 use crate::{StageId, StateAction, StateError, StateInput, StateStage, TransferMessage};
@@ -31,7 +31,7 @@ enum Mode {
 }
 
 impl RecoveryStage {
-    pub fn new(context: Arc<Context>) -> Self {
+    pub fn new(context: Arc<RecoveryContext>) -> Self {
         Self {
             resources: Resources::new(context),
             mode: Mode::Starting,

@@ -15,7 +15,7 @@ use heronfield_state_files::directory::StateFile;
 use heronfield_state_files::history::ReadError;
 use heronfield_state_files::pacer::Pacer;
 
-use crate::context::Context;
+use crate::context::ServerContext;
 use crate::internal::Message;
 use crate::message::{FULL_ANSWER_BYTES, MAX_REQUEST_PAGES, MAX_REQUESTS_IN_FLIGHT, RootGroup};
 use crate::{
@@ -31,7 +31,7 @@ type Lookup = Result<Option<Bytes>, StateFile>;
 
 /// See the module documentation.
 pub struct ServerStage {
-    context: Arc<Context>,
+    context: ServerContext,
     archive: ArchiveReader,
     /// Only peers with waiting requests have an entry.
     queues: BTreeMap<ReplicaIndex, VecDeque<(u64, TransferRequest)>>,
@@ -43,7 +43,7 @@ pub struct ServerStage {
 }
 
 impl ServerStage {
-    pub fn new(context: Arc<Context>) -> Self {
+    pub fn new(context: ServerContext) -> Self {
         Self {
             archive: ArchiveReader::new(Arc::clone(&context.store)),
             context,
@@ -97,7 +97,7 @@ impl ServerStage {
                 self.rate_sample = Some((now, history_bytes));
             }
         }
-        let configured_rate = self.context.config.serve_bytes_per_second;
+        let configured_rate = self.context.serve_bytes_per_second;
         configured_rate.max(2 * self.commit_bytes_per_second)
     }
 
@@ -168,7 +168,7 @@ impl ServerStage {
             .read_page_hashes(number, record_count)
         {
             Err(error @ ReadError::Missing(_))
-                if record_count == self.context.geometry.get_segment_size() =>
+                if record_count == self.context.store.geometry.get_segment_size() =>
             {
                 let table = self.archive.get_page_table(number).ok_or(error)?;
                 Ok(table.get_page_hashes().to_vec())
@@ -178,7 +178,7 @@ impl ServerStage {
     }
 
     fn read_records(&self, first_index: u64, record_count: u64) -> Result<Bytes, ReadError> {
-        let geometry = self.context.geometry;
+        let geometry = self.context.store.geometry;
         let page_size = geometry.get_page_size();
         let offset = geometry.get_record_offset(first_index);
         let number = geometry.get_segment_number(first_index);

@@ -11,7 +11,7 @@ use heronfield_state_files::history::{Segment, SegmentTarget};
 use heronfield_storage::AlignedBuffer;
 
 use super::{StateBuilder, Step, get_mean_record_size};
-use crate::context::Context;
+use crate::context::RecoveryContext;
 use crate::recovery::Resources;
 use crate::recovery::replay::ReplayError;
 use crate::recovery::segment_task::{SegmentTask, Verdict};
@@ -121,7 +121,7 @@ impl StateBuilder {
     }
 
     /// Small reads protect the latency of commits, unless there are none or the load would take too long.
-    fn choose_read_size(&self, context: &Context) -> IoSize {
+    fn choose_read_size(&self, context: &RecoveryContext) -> IoSize {
         let (_, record_count) = self.count_records(context);
         let history_bytes = record_count * get_mean_record_size(&self.target.summary);
         let has_commits = context.has_queued_certificates.load(Ordering::Relaxed);

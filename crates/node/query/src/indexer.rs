@@ -8,17 +8,16 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use heronfield_ledger::{ActivityCollector, ApplyError, Span};
-use heronfield_protocol::{Now, StateSummary};
+use heronfield_protocol::StateSummary;
+use heronfield_state_files::StateError;
 use heronfield_state_files::directory::StateFile;
 use heronfield_state_files::pacer::Pacer;
 
-use crate::context::Context;
-use crate::internal::Message;
-use crate::{StateAction, StateError, StateInput, StateStage};
+use crate::QueryContext;
 
 /// The most records that the collector takes in one step, during which queries wait for it.
 const STEP_RECORD_COUNT: u64 = 8192;
@@ -36,15 +35,19 @@ const MIN_LISTING_INTERVAL: Duration = Duration::from_secs(5);
 /// A large archive is listed less often.
 const LISTING_INTERVAL_PER_FILE: Duration = Duration::from_millis(1);
 
-/// See the module documentation.
-pub struct IndexStage {
-    context: Arc<Context>,
+/// Builds the indexes while the state is loaded.
+pub struct Indexer {
+    context: Arc<QueryContext>,
+    bytes_per_second: u64,
+    served_bytes: Arc<AtomicUsize>,
     /// `None` while the state is not loaded, or indexing is disabled.
-    indexer: Option<Indexer>,
+    progress: Option<IndexProgress>,
 }
 
 #[derive(Default)]
-struct Indexer {
+struct IndexProgress {
+    bytes_per_second: u64,
+    served_bytes: Arc<AtomicUsize>,
     next_poll: Duration,
     pacer: Pacer,
     /// The levels and numbers of spans that may lack an index: children first, then the newest.
@@ -58,29 +61,67 @@ struct Indexer {
     is_paused: bool,
 }
 
-impl IndexStage {
-    pub fn new(context: Arc<Context>) -> Self {
+impl Indexer {
+    /// Reads at most `bytes_per_second`, of which it deducts the `served_bytes` that it takes from that
+    /// counter. A rate of zero disables it.
+    pub fn new(
+        context: Arc<QueryContext>,
+        bytes_per_second: u64,
+        served_bytes: Arc<AtomicUsize>,
+    ) -> Self {
         Self {
             context,
-            indexer: None,
+            bytes_per_second,
+            served_bytes,
+            progress: None,
         }
+    }
+
+    /// Discards all progress, and starts again if `is_loaded`.
+    pub fn set_loaded(&mut self, is_loaded: bool) {
+        self.progress = (is_loaded && self.bytes_per_second > 0).then(|| IndexProgress {
+            bytes_per_second: self.bytes_per_second,
+            served_bytes: Arc::clone(&self.served_bytes),
+            ..IndexProgress::default()
+        });
+        *self.context.activity_collector.write() = None;
+    }
+
+    /// Does one bounded step.
+    pub fn advance_indexing(&mut self, now: Duration) -> Result<(), StateError> {
+        let progress = self.progress.as_mut();
+        progress.map_or(Ok(()), |progress| {
+            progress.advance_indexing(&self.context, now)
+        })
+    }
+
+    /// Returns when [`Self::advance_indexing`] must next run.
+    pub fn get_deadline(&self) -> Option<Duration> {
+        self.progress.as_ref().map(|progress| progress.next_poll)
     }
 }
 
-impl Indexer {
-    fn advance_indexing(&mut self, context: &Context, now: Duration) -> Result<(), StateError> {
+impl IndexProgress {
+    fn advance_indexing(
+        &mut self,
+        context: &QueryContext,
+        now: Duration,
+    ) -> Result<(), StateError> {
         self.next_poll = now + POLL_INTERVAL;
         let Some(summary) = context.store.get_certified().map(|state| state.summary) else {
             return Ok(());
         };
-        self.sample_growth(context, summary.history_bytes, now);
+        self.sample_growth(summary.history_bytes, now);
         if self.is_paused {
             // A collector that stays behind would hide the index that a query builds.
             *context.activity_collector.write() = None;
             self.next_listing = now;
             return Ok(());
         }
-        let sealed_count = context.geometry.get_segment_number(summary.record_count);
+        let sealed_count = context
+            .store
+            .geometry
+            .get_segment_number(summary.record_count);
         if context.store.index_files.take_missing_index_flag() || now >= self.next_listing {
             self.list_backlog(context, sealed_count, now)?;
         }
@@ -92,18 +133,18 @@ impl Indexer {
         Ok(context.store.index_files.check_writes()?)
     }
 
-    fn sample_growth(&mut self, context: &Context, history_bytes: u64, now: Duration) {
+    fn sample_growth(&mut self, history_bytes: u64, now: Duration) {
         let (time, bytes) = *self.growth_sample.get_or_insert((now, history_bytes));
         if now >= time + GROWTH_INTERVAL {
             let rate = history_bytes.saturating_sub(bytes) as f64 / (now - time).as_secs_f64();
-            self.is_paused = rate > context.config.index_bytes_per_second as f64;
+            self.is_paused = rate > self.bytes_per_second as f64;
             self.growth_sample = Some((now, history_bytes));
         }
     }
 
     fn list_backlog(
         &mut self,
-        context: &Context,
+        context: &QueryContext,
         sealed_count: u64,
         now: Duration,
     ) -> Result<(), StateError> {
@@ -134,10 +175,10 @@ impl Indexer {
     /// Gives the collector its next certified records. Returns whether more are waiting.
     fn collect_records(
         &mut self,
-        context: &Context,
+        context: &QueryContext,
         record_count: u64,
     ) -> Result<bool, StateError> {
-        let geometry = context.geometry;
+        let geometry = context.store.geometry;
         let open_number = geometry.get_segment_number(record_count);
         let start_collector = |number| ActivityCollector::new(number, geometry.get_segment_size());
         let (number, start) = {
@@ -176,7 +217,7 @@ impl Indexer {
     }
 
     /// A span that cannot be indexed is left until its last missing child is, or the next listing.
-    fn index_next_span(&mut self, context: &Context, summary: &StateSummary, now: Duration) {
+    fn index_next_span(&mut self, context: &QueryContext, summary: &StateSummary, now: Duration) {
         let Some((level, Reverse(number))) = self.backlog.pop_first() else {
             return;
         };
@@ -191,13 +232,16 @@ impl Indexer {
             files.build_span_index(span)
         };
         self.checked_spans.extend(cost_bytes.map(|_| span));
-        let sealed_count = context.geometry.get_segment_number(summary.record_count);
+        let sealed_count = context
+            .store
+            .geometry
+            .get_segment_number(summary.record_count);
         self.add_to_backlog(cost_bytes.and(span.get_parent()), sealed_count);
         let cost_bytes = MIN_COST_BYTES.max(cost_bytes.unwrap_or(0));
-        let served_bytes = context.served_bytes.swap(0, Ordering::Relaxed);
+        let served_bytes = self.served_bytes.swap(0, Ordering::Relaxed);
         let cost_bytes = (cost_bytes + served_bytes).min(cost_bytes * MAX_SERVING_SLOWDOWN);
         self.pacer
-            .charge_work(cost_bytes, context.config.index_bytes_per_second, now);
+            .charge_work(cost_bytes, self.bytes_per_second, now);
         if !self.backlog.is_empty() {
             self.next_poll = self.next_poll.min(self.pacer.get_next_start());
         }
@@ -205,7 +249,10 @@ impl Indexer {
 }
 
 /// Appends the records at `indexes` to the collector. Returns whether they could be read.
-fn append_records(context: &Context, indexes: std::ops::Range<u64>) -> Result<bool, ApplyError> {
+fn append_records(
+    context: &QueryContext,
+    indexes: std::ops::Range<u64>,
+) -> Result<bool, ApplyError> {
     let Ok(records) = context.store.history.read_executed_records(indexes) else {
         return Ok(false);
     };
@@ -213,33 +260,4 @@ fn append_records(context: &Context, indexes: std::ops::Range<u64>) -> Result<bo
         collector.append_records(&mut &records[..])?;
     }
     Ok(true)
-}
-
-impl StateStage for IndexStage {
-    fn handle_input(
-        &mut self,
-        input: StateInput,
-        now: Now,
-        _actions: &mut Vec<StateAction>,
-    ) -> Result<(), StateError> {
-        match (input, &mut self.indexer) {
-            (StateInput::Timer, Some(indexer)) => {
-                indexer.advance_indexing(&self.context, now.monotonic)?
-            }
-            (StateInput::Internal(message), _) => {
-                let Message::SetLoaded(is_loaded) = *message.0 else {
-                    unreachable!("the message is not for the index stage");
-                };
-                let is_enabled = self.context.config.index_bytes_per_second > 0;
-                self.indexer = (is_loaded && is_enabled).then(Indexer::default);
-                *self.context.activity_collector.write() = None;
-            }
-            _ => {}
-        }
-        Ok(())
-    }
-
-    fn get_deadline(&self) -> Option<Duration> {
-        self.indexer.as_ref().map(|indexer| indexer.next_poll)
-    }
 }

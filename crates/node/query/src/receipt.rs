@@ -6,14 +6,14 @@ use heronfield_protocol::record::split_records;
 use heronfield_protocol::{Digest, Receipt};
 use heronfield_state_files::history::ReadError;
 
-use super::HistorySource;
+use crate::source::HistorySource;
 
 /// Returns `None` if the record is not stored, or no certificate covers it yet.
 pub fn build_receipt(
     source: &HistorySource,
     record_index: u64,
 ) -> Result<Option<Receipt>, ReadError> {
-    let (context, geometry) = (&source.context, source.context.geometry);
+    let (context, geometry) = (&source.context, source.context.store.geometry);
     let number = geometry.get_segment_number(record_index);
     let Some(certified) = context
         .store

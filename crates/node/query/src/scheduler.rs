@@ -9,16 +9,13 @@ use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
-use heronfield_ledger::{PageError, PageJob, PageSource};
-use heronfield_protocol::{BankId, Now, View};
-use heronfield_state_files::directory::StateFile;
+use heronfield_ledger::{LedgerReply, PageError, PageJob, PageSource};
+use heronfield_protocol::{BankId, View};
+use heronfield_state_files::StateError;
 use heronfield_state_files::history::ReadError;
 
-use crate::context::Context;
-use crate::internal::Message;
-use crate::query::HistorySource;
-use crate::replies::build_messages;
-use crate::{StageId, StateAction, StateError, StateInput, StateStage};
+use crate::QueryContext;
+use crate::source::HistorySource;
 
 /// Only the oldest query of a bank holds a partial page, so these are small.
 const MAX_BANK_JOB_COUNT: usize = 256;
@@ -32,9 +29,17 @@ const CERTIFICATE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// A job, after the view of the block that has ordered it.
 type OrderedJob = (View, PageJob);
 
-/// See the module documentation.
-pub struct QueryStage {
-    context: Arc<Context>,
+/// The result of a job that has ended.
+pub enum QueryOutput {
+    /// The reply, with the view of the block that ordered the query.
+    Reply(View, LedgerReply),
+    /// The retained segment with this number failed verification.
+    DamagedSegment(u64),
+}
+
+/// Runs the queries of all banks in turn.
+pub struct QueryScheduler {
+    context: Arc<QueryContext>,
     source: HistorySource,
     /// Only banks with runnable jobs have an entry.
     queues: BTreeMap<BankId, VecDeque<OrderedJob>>,
@@ -47,10 +52,11 @@ pub struct QueryStage {
     next_refill_poll: Duration,
 }
 
-impl QueryStage {
-    pub fn new(context: Arc<Context>) -> Self {
+impl QueryScheduler {
+    /// With `is_parallel`, the reads of one step overlap on a thread pool.
+    pub fn new(context: Arc<QueryContext>, is_parallel: bool) -> Self {
         Self {
-            source: HistorySource::new(Arc::clone(&context)),
+            source: HistorySource::new(Arc::clone(&context), is_parallel),
             context,
             queues: BTreeMap::new(),
             last_bank: BankId(0),
@@ -61,7 +67,8 @@ impl QueryStage {
         }
     }
 
-    fn add_jobs(&mut self, jobs: impl IntoIterator<Item = OrderedJob>) {
+    /// Queues `jobs`, each with the view of its block.
+    pub fn add_jobs(&mut self, jobs: impl IntoIterator<Item = OrderedJob>) {
         // The opening state has no certificate to put into a receipt.
         let certified = self
             .context
@@ -83,28 +90,21 @@ impl QueryStage {
         }
     }
 
-    fn run_next_job(&mut self, actions: &mut Vec<StateAction>) {
+    fn run_next_job(&mut self) -> Option<QueryOutput> {
         let later_banks = (Bound::Excluded(self.last_bank), Bound::Unbounded);
-        let Some((&bank_id, _)) = self.queues.range(later_banks).chain(&self.queues).next() else {
-            return;
-        };
+        let (&bank_id, _) = self.queues.range(later_banks).chain(&self.queues).next()?;
         self.last_bank = bank_id;
         let queue = self
             .queues
             .get_mut(&bank_id)
             .expect("the key was just found");
         let (view, mut job) = queue.pop_front().expect("no queue is empty");
+        let mut output = None;
         match job.run_step(&self.source) {
             Ok(None) => queue.push_front((view, job)),
-            // A page names its history, but may be too late for a hint of the leader.
-            Ok(Some(reply)) => actions.push(StateAction::Replies(build_messages(
-                [reply],
-                view.get_reset_view(),
-            ))),
+            Ok(Some(reply)) => output = Some(QueryOutput::Reply(view, reply)),
             Err(PageError::Read(ReadError::Damaged(number))) => {
-                actions.push(
-                    Message::Damaged(StateFile::Segment(number)).address_to(StageId::Recovery),
-                );
+                output = Some(QueryOutput::DamagedSegment(number))
             }
             Err(PageError::Missing(record_index)) if job.is_expired_record(record_index) => {
                 if self.refill_jobs.len() == MAX_REFILL_JOB_COUNT {
@@ -117,6 +117,7 @@ impl QueryStage {
         if queue.is_empty() {
             self.queues.remove(&bank_id);
         }
+        output
     }
 
     /// Runs the jobs again whose segments are not known to be in the queue of the refill.
@@ -124,7 +125,7 @@ impl QueryStage {
         let status = self.context.archive.get_status();
         let missing_segments = status.map(|status| status.missing_segments);
         let is_waiting = |&(record_index, _): &(u64, OrderedJob)| {
-            let number = self.context.geometry.get_segment_number(record_index);
+            let number = self.context.store.geometry.get_segment_number(record_index);
             missing_segments
                 .iter()
                 .flatten()
@@ -136,11 +137,8 @@ impl QueryStage {
         self.add_jobs(resumed.into_iter().map(|(_, job)| job));
     }
 
-    fn advance_queries(
-        &mut self,
-        now: Duration,
-        actions: &mut Vec<StateAction>,
-    ) -> Result<(), StateError> {
+    /// Runs one step of the next job.
+    pub fn advance_queries(&mut self, now: Duration) -> Result<Option<QueryOutput>, StateError> {
         if self.next_poll <= now {
             self.next_poll = now + CERTIFICATE_POLL_INTERVAL;
             let jobs = std::mem::take(&mut self.waiting);
@@ -150,37 +148,20 @@ impl QueryStage {
             self.next_refill_poll = now + REFILL_POLL_INTERVAL;
             self.resume_refill_jobs();
         }
-        self.run_next_job(actions);
-        Ok(self.context.store.index_files.check_writes()?)
-    }
-}
-
-impl StateStage for QueryStage {
-    fn handle_input(
-        &mut self,
-        input: StateInput,
-        now: Now,
-        actions: &mut Vec<StateAction>,
-    ) -> Result<(), StateError> {
-        match input {
-            StateInput::Timer => self.advance_queries(now.monotonic, actions)?,
-            StateInput::Internal(message) => match *message.0 {
-                Message::Queries(view, jobs) => {
-                    self.add_jobs(jobs.into_iter().map(|job| (view, job)))
-                }
-                Message::SetLoaded(_) => {
-                    self.queues.clear();
-                    self.waiting.clear();
-                    self.refill_jobs.clear();
-                }
-                _ => unreachable!("the message is not for the query stage"),
-            },
-            _ => {}
-        }
-        Ok(())
+        let output = self.run_next_job();
+        self.context.store.index_files.check_writes()?;
+        Ok(output)
     }
 
-    fn get_deadline(&self) -> Option<Duration> {
+    /// Drops every job.
+    pub fn cancel_jobs(&mut self) {
+        self.queues.clear();
+        self.waiting.clear();
+        self.refill_jobs.clear();
+    }
+
+    /// Returns when [`Self::advance_queries`] must next run.
+    pub fn get_deadline(&self) -> Option<Duration> {
         let deadlines = [
             (!self.queues.is_empty()).then_some(Duration::ZERO),
             (!self.waiting.is_empty()).then_some(self.next_poll),

@@ -10,28 +10,28 @@ use heronfield_protocol::{Digest, Receipt};
 use heronfield_state_files::history::{ReadError, SegmentIndex};
 use heronfield_state_files::read_pool::ReadPool;
 
-use super::receipt::build_receipt;
-use crate::context::Context;
+use crate::QueryContext;
+use crate::receipt::build_receipt;
 
 /// See the module documentation. A missing index of a segment is written when a query needs it.
 #[derive(Debug)]
 pub struct HistorySource {
-    pub(super) context: Arc<Context>,
+    pub context: Arc<QueryContext>,
     archive: ArchiveReader,
     read_pool: ReadPool,
 }
 
 impl HistorySource {
-    pub fn new(context: Arc<Context>) -> Self {
+    pub fn new(context: Arc<QueryContext>, is_parallel: bool) -> Self {
         Self {
             archive: ArchiveReader::new(Arc::clone(&context.store)),
-            read_pool: ReadPool::new("query_read", context.config.is_parallel),
+            read_pool: ReadPool::new("query_read", is_parallel),
             context,
         }
     }
 
     /// Returns the page table of segment `number`, whether it is stored or archived.
-    pub(super) fn get_page_table(&self, number: u64) -> Option<Arc<SegmentIndex>> {
+    pub fn get_page_table(&self, number: u64) -> Option<Arc<SegmentIndex>> {
         self.context
             .store
             .history
@@ -66,6 +66,7 @@ impl IndexSource for HistorySource {
         let (context, numbers) = (&self.context, span.get_segment_numbers());
         let is_before_first_reset = context.store.get_certified().is_some_and(|state| {
             let sealed_count = context
+                .store
                 .geometry
                 .get_segment_number(state.summary.record_count);
             state.get_reset_number() == 0 && numbers.end <= sealed_count
@@ -103,7 +104,7 @@ impl PageSource for HistorySource {
 
     fn is_refill_expected(&self, record_index: u64) -> bool {
         let context = &self.context;
-        let number = context.geometry.get_segment_number(record_index);
+        let number = context.store.geometry.get_segment_number(record_index);
         context.archive.directory.is_some()
             && !context
                 .archive

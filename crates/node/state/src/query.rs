@@ -1,6 +1,0 @@
-//! Reads of the whole history, archive included, for statements, feed pages and receipts.
-
-mod receipt;
-mod source;
-
-pub use source::HistorySource;

@@ -16,7 +16,7 @@ use crate::directory::{Directory, StateFile};
 
 /// Every version has the layout of version 1, and marks a state that may hold records of the rules up
 /// to the same version.
-const FORMAT_VERSION: u32 = 3;
+const FORMAT_VERSION: u32 = 4;
 
 /// A [`CertifiedState`] as it is stored and sent, before verification.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -22,7 +22,7 @@ use crate::{
 
 /// Every version has the layout of version 1, and may hold blocks and records of the rules up to the same
 /// version. Opening a directory raises its version, so that an older program refuses it before reading those.
-const FORMAT_VERSION: u32 = 3;
+const FORMAT_VERSION: u32 = 4;
 const LOCK_NAME: &str = "lock";
 const IDENTITY_NAME: &str = "identity";
 const UPGRADE_MARKER_NAME: &str = "version-1";

@@ -51,7 +51,7 @@ fn raise_version_of_opened_data_directory() {
     let read_version = || fs::read(fixture.get_root().join("data/identity")).unwrap()[0];
     assert_eq!(read_version(), 1);
     fixture.load_replica();
-    assert_eq!(read_version(), 3);
+    assert_eq!(read_version(), 4);
 }
 
 /// A backup has no `identity`, so only this version keeps an older program from reading its records.

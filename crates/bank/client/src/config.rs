@@ -32,13 +32,26 @@ pub struct BankConfig {
     /// How many replicas beyond f+1 send each page of the feed immediately. With f, faulty replicas
     /// cannot delay a page; with the default of 0 they can, by up to a second, until they are replaced.
     /// Each spare adds a third to the messages of a feed (`journal/decisions/live-feeds.md`).
-    #[serde(default, skip_serializing_if = "is_zero")]
+    #[serde(default, skip_serializing_if = "is_default")]
     pub spare_feed_replica_count: usize,
     /// The IANA name of the business time zone, for a network whose genesis file names none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub time_zone: Option<String>,
+    /// The text of CSV files that `submit` does not ask about.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub csv: CsvSettings,
     /// The replicas, in index order.
     pub replicas: Vec<ReplicaEndpoint>,
+}
+
+/// The table `[csv]`: text that has no effect on the bank's payments.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct CsvSettings {
+    /// Names of columns, in either letter case.
+    pub ignored_columns: Vec<String>,
+    /// Exact titles.
+    pub ignored_titles: Vec<String>,
 }
 
 /// Where to reach one replica.
@@ -48,11 +61,11 @@ pub struct ReplicaEndpoint {
     /// `host:port`.
     pub address: String,
     /// Injected one-way delay, for test networks.
-    #[serde(default, skip_serializing_if = "is_zero")]
+    #[serde(default, skip_serializing_if = "is_default")]
     pub delay_us: u64,
 }
 
-fn is_zero<T: Default + PartialEq>(value: &T) -> bool {
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
     *value == T::default()
 }
 
@@ -133,6 +146,7 @@ mod tests {
             key_file: "bank.key".into(),
             genesis_file: "/etc/genesis.json".into(),
             spare_feed_replica_count: 0,
+            csv: Default::default(),
             time_zone: None,
             replicas,
         };

@@ -52,7 +52,7 @@ mod write_id;
 
 pub use batch::is_absent_write;
 pub use client::Client;
-pub use config::{BankConfig, ConfigError, ReplicaEndpoint};
+pub use config::{BankConfig, ConfigError, CsvSettings, ReplicaEndpoint};
 pub use error::{CallResult, ClientError, NotSent, OutcomeUnknown};
 pub use pool::ClientPool;
 pub use query::{Feed, PageReader, QueryError, Statement, StatementEntry};

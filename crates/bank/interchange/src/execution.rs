@@ -9,7 +9,9 @@ use std::time::{Duration, Instant};
 
 use heronfield_client::session::discard_reordered_reads;
 use heronfield_client::{CallResult, Client, ClientError, NotSent, OutcomeUnknown};
-use heronfield_protocol::{Detail, Operation, Outcome, ResultCode, StoredWrite, Timestamp};
+use heronfield_protocol::{
+    Detail, Operation, OperationId, Outcome, ResultCode, StoredWrite, Timestamp,
+};
 use serde::Serialize;
 
 use self::batch::PendingBatch;
@@ -116,6 +118,22 @@ pub async fn execute_in_order(
         report_progress,
     )
     .await
+}
+
+/// Looks up `ids`. Fails unless each answer is an outcome, `not_found` or `too_old`.
+pub(crate) async fn look_up_ids(
+    client: &IndexedClient,
+    ids: impl IntoIterator<Item = (OperationId, Timestamp)>,
+) -> Result<Vec<CallResult>, ClientError> {
+    let build_lookup = |(id, created_at)| Operation::GetTransfer { id, created_at };
+    let lookups = Vec::from_iter(ids.into_iter().map(build_lookup));
+    // Concurrent calls would each have their own request window, and together overload a slow link.
+    let answers = client.execute_in_order(&lookups, |_| {}).await;
+    let check_answer = |answer: CallResult| match answer {
+        Err(error) if error.get_result_code() != Some(ResultCode::TooOld) => Err(error),
+        answer => Ok(answer),
+    };
+    answers.into_iter().map(check_answer).collect()
 }
 
 /// What the client's timeout limits.

@@ -2,17 +2,9 @@
 //!
 //! The mapping is part of the format: after a change to it, an old file would pay a second time.
 
-mod simplification;
-mod spelling;
-
 use std::num::NonZeroU32;
 
 use heronfield_protocol::{BankId, Digest, OperationId, PublicKey};
-pub(crate) use simplification::{
-    list_lookup_spellings, list_simplified_spellings, may_be_simplified,
-};
-pub(crate) use spelling::is_placeholder;
-pub use spelling::{SpellingError, check_id_characters, check_spreadsheet_id};
 
 /// Returns the UUID that `text` spells, or else the hash of `text`.
 pub fn derive_id(text: &str) -> OperationId {

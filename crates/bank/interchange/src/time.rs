@@ -1,7 +1,5 @@
 //! Parses dates and times as standards and spreadsheets write them, and formats them as RFC 3339.
 
-pub(crate) mod shapes;
-
 use std::time::Duration;
 
 use heronfield_protocol::Timestamp;

@@ -92,7 +92,7 @@ async fn end_the_call_when_a_short_request_of_reads_times_out() {
 
 /// An abandoned request still occupies the link, so only one may precede each retry.
 #[tokio::test]
-async fn look_up_the_spellings_of_a_file_in_one_request_window() {
+async fn look_up_the_ids_of_a_file_in_one_request_window() {
     let cluster = MockCluster::start_replicas([Behavior::AnswersUpTo(100); 7]);
     let limits = Limits {
         timeout: Duration::from_secs(3),
@@ -104,7 +104,7 @@ async fn look_up_the_spellings_of_a_file_in_one_request_window() {
     let mut text = String::from("id,created_at,debit_account,credit_account,amount,currency\n");
     text.extend((0..16_000).map(|index| format!("TX-{index},2026-12-15,1,2,1.00,EUR\n")));
     let mut file = TransferFile::read_file(text.as_bytes(), Default::default()).unwrap();
-    assert!(file.check_simplified_ids(&client).await.is_err());
+    assert!(file.submit_file(&client, false, |_| {}).await.is_err());
     let request_count = cluster.ignored_queries.lock().unwrap().len();
     assert!(
         (1..=3).contains(&request_count),

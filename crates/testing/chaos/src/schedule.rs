@@ -199,7 +199,7 @@ pub fn read_schedule(
     is_shipped_binary: bool,
 ) -> Result<Vec<Fault>> {
     let read_rows = || -> Result<Vec<Fault>> {
-        let mut reader = TableReader::open_file(path, COLUMNS)?;
+        let mut reader = TableReader::open_test_input(path, COLUMNS)?;
         let mut faults = Vec::new();
         while let Some(cells) = reader.read_row()? {
             faults.push(parse_fault(cells, replica_count, is_shipped_binary)?);

@@ -61,7 +61,7 @@ impl TraceReader {
             externally_credited_accounts: HashSet::new(),
         };
         Ok(Self {
-            rows: TableReader::open_file(path, COLUMNS)?,
+            rows: TableReader::open_test_input(path, COLUMNS)?,
             parser,
         })
     }
@@ -167,7 +167,7 @@ impl RowParser {
         debit: Cell<'_>,
     ) -> Result<(u32, Call), TableError> {
         let id = parse_id(id)?;
-        let bank_index = match (debit.to_non_empty()?, self.find_first_use(id)) {
+        let bank_index = match (debit.to_non_empty(), self.find_first_use(id)) {
             (Some(debit), _) => self.parse_sender(debit)?.0,
             (None, Some((bank_index, _))) => bank_index,
             (None, None) if self.table.get_selected_bank_ranks().start == 0 => 0,

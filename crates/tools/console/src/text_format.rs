@@ -2,7 +2,7 @@
 
 use clap::Args;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use heronfield_interchange::table::{DecimalSeparator, TableOptions};
+use heronfield_interchange::table::{DecimalSeparator, IgnoredText, TableOptions};
 use heronfield_interchange::text::Encoding;
 
 /// How the text and the amounts of a file are written.
@@ -15,6 +15,12 @@ pub struct TextFormat {
     #[arg(long, value_parser = PossibleValuesParser::new(["point", "comma"])
         .map(|name| if name == "point" { DecimalSeparator::Point } else { DecimalSeparator::Comma }))]
     pub decimal_separator: Option<DecimalSeparator>,
+    /// Accept a CSV file with text above its header or in a total row; that text has no effect
+    #[arg(long)]
+    pub ignore_titles: bool,
+    /// Accept a CSV file with this further column, whose values have no effect; may be repeated
+    #[arg(long = "ignore-column", value_name = "NAME")]
+    pub ignored_columns: Vec<String>,
 }
 
 impl TextFormat {
@@ -24,6 +30,11 @@ impl TextFormat {
             encoding: self.encoding,
             decimal_separator: self.decimal_separator,
             date_order: None,
+            ignored_text: IgnoredText {
+                has_all_titles: self.ignore_titles,
+                titles: Vec::new(),
+                column_names: self.ignored_columns.clone(),
+            },
         }
     }
 }

@@ -262,6 +262,7 @@ pub fn write_replica_configs(
         key_file: OPERATOR_KEY_NAME.into(),
         genesis_file: config.genesis_file.clone(),
         spare_feed_replica_count: 0,
+        csv: Default::default(),
         time_zone: None,
         replicas: endpoints.collect(),
     };
@@ -285,6 +286,7 @@ pub fn write_bank_config(
         key_file: BANK_KEY_NAME.into(),
         genesis_file: genesis_file.into(),
         spare_feed_replica_count: 0,
+        csv: Default::default(),
         time_zone: None,
         replicas,
     };

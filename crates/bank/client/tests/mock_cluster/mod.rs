@@ -511,6 +511,7 @@ impl MockCluster {
             key_file: directory.path().join("bank.key"),
             genesis_file: directory.path().join("genesis.json"),
             spare_feed_replica_count: 0,
+            csv: Default::default(),
             time_zone: None,
             replicas: replicas.iter().map(describe_endpoint).collect(),
         };

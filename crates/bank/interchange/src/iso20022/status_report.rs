@@ -109,11 +109,10 @@ fn write_status(writer: &mut XmlWriter<impl Write>, status: &TransactionStatus) 
         .map_or(Ok(()), |sequence| writer.write_value("ClrSysRef", sequence))
 }
 
-/// Reads a report of [`write_status_report`]. Passes the id of each transaction to `visit`,
-/// and whether its status is final.
+/// Reads a report of [`write_status_report`]. Passes the id and the status of each transaction to `visit`.
 pub fn read_status_report(
     input: &mut dyn BufRead,
-    visit: &mut dyn FnMut(&str, bool),
+    visit: &mut dyn FnMut(OperationId, WriteStatus),
 ) -> io::Result<()> {
     const NAMES: [&str; 5] = [
         "OrgnlUETR",
@@ -154,8 +153,13 @@ pub fn read_status_report(
                         "" => derive_end_to_end_id(&shorten(&message_id), &shorten(&end_to_end_id)),
                         text => derive_id(&shorten(text)),
                     });
+                let status = match status.as_str() {
+                    "PDNG" => WriteStatus::Unknown,
+                    "RJCT" => WriteStatus::Rejected,
+                    _ => WriteStatus::Applied,
+                };
                 for id in uetr.into_iter().chain(shortened_id) {
-                    visit(&id.to_string(), status != "PDNG");
+                    visit(id, status);
                 }
             }
             Event::Eof => return Ok(()),

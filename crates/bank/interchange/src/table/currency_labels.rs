@@ -14,7 +14,7 @@ const MULTIPLIER_SYMBOLS: [&str; 3] = ["K", "M", "E"];
 /// The currencies that have each code or symbol.
 static CURRENCIES_BY_LABEL: LazyLock<HashMap<String, Vec<Currency>>> = LazyLock::new(|| {
     let mut currencies = HashMap::<_, Vec<_>>::new();
-    for (currency, _) in list_currencies() {
+    for currency in list_currencies() {
         for label in CurrencyLabels(Some(currency)).list_labels() {
             currencies.entry(label).or_default().push(currency);
         }
@@ -22,18 +22,12 @@ static CURRENCIES_BY_LABEL: LazyLock<HashMap<String, Vec<Currency>>> = LazyLock:
     currencies
 });
 
-/// Lists the ledger's currencies, each with its names and symbol.
-pub(super) fn list_currencies() -> impl Iterator<Item = (Currency, iso_currency::Currency)> {
-    iso_currency::Currency::iter().filter_map(|entry| Some((entry.code().parse().ok()?, entry)))
-}
-
-/// Returns the currencies whose code or symbol is `label`.
-pub(super) fn find_label_currencies(label: &str) -> Option<&'static [Currency]> {
-    CURRENCIES_BY_LABEL.get(label).map(Vec::as_slice)
+fn list_currencies() -> impl Iterator<Item = Currency> {
+    iso_currency::Currency::iter().filter_map(|entry| entry.code().parse().ok())
 }
 
 /// Returns the text before and after the digits of `amount`, without signs.
-pub(super) fn split_affixes(amount: &str) -> [&str; 2] {
+fn split_affixes(amount: &str) -> [&str; 2] {
     let is_digit = |character: char| character.is_ascii_digit();
     let is_sign = |character: char| character.is_whitespace() || "+-\u{2212}()".contains(character);
     [
@@ -43,9 +37,21 @@ pub(super) fn split_affixes(amount: &str) -> [&str; 2] {
     .map(|affix| affix.unwrap_or_default().trim_matches(is_sign))
 }
 
-/// Returns the code or symbol that `amount` carries, and the currencies that have it. One letter after
+/// Returns the currency that the unit in a column name identifies. Most symbols identify none.
+pub(super) fn find_unit_currency(unit: &str) -> Option<Currency> {
+    (unit == "€").then_some(Currency::EUR).or(unit.parse().ok())
+}
+
+/// The code or symbol in an amount, and the currencies that have it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct AmountLabel {
+    pub(crate) text: &'static str,
+    pub(crate) currencies: &'static [Currency],
+}
+
+/// Returns the code or symbol that `amount` carries. One letter after
 /// the digits is more likely to be a multiplier or a direction.
-pub(super) fn find_amount_label(amount: &str) -> Option<(&str, &'static [Currency])> {
+pub(super) fn find_amount_label(amount: &str) -> Option<AmountLabel> {
     let [prefix, suffix] = split_affixes(amount);
     let is_letter = suffix.len() == 1 && suffix != "$";
     let labels = [
@@ -55,7 +61,8 @@ pub(super) fn find_amount_label(amount: &str) -> Option<(&str, &'static [Currenc
     ];
     labels
         .into_iter()
-        .find_map(|label| Some((label, find_label_currencies(label)?)))
+        .find_map(|label| CURRENCIES_BY_LABEL.get_key_value(label))
+        .map(|(text, currencies)| AmountLabel { text, currencies })
 }
 
 /// The labels that an amount in a currency may carry. An unknown currency has none.
@@ -102,7 +109,7 @@ impl CurrencyLabels {
         Ok(text)
     }
 
-    pub(super) fn list_labels(self) -> impl Iterator<Item = String> {
+    fn list_labels(self) -> impl Iterator<Item = String> {
         let entry = self
             .0
             .and_then(|currency| iso_currency::Currency::from_code(currency.as_str()));

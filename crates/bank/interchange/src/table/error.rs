@@ -2,8 +2,6 @@
 
 use std::io;
 
-use super::vocabulary::DATE_TOPIC;
-
 /// Why a table, or one of its rows, was refused.
 #[derive(Debug, thiserror::Error)]
 #[allow(
@@ -36,30 +34,10 @@ pub enum TableError {
         name: String,
     },
     #[error(
-        "row {row_number}: {value} is not UTF-8; save the file as \"CSV UTF-8\", or pass --encoding"
+        "unconfirmed text: {text}. Such text is never interpreted; if the rows are right without it, \
+         delete it or pass {options}"
     )]
-    UndecodableText { row_number: u64, value: String },
-    #[error(
-        "row {row_number}, column {name}: {value} may state {topic}, but this column is not \
-         supported; if the rows are valid without it, remove it, or name it \"note\" if it only describes them{}",
-        suggest_option(topic)
-    )]
-    UnsupportedColumn {
-        row_number: u64,
-        name: String,
-        value: String,
-        topic: &'static str,
-    },
-    #[error(
-        "row {row_number}: the title {title} may state {topic}, which is not supported; \
-         remove it if the rows are valid without it{}",
-        suggest_option(topic)
-    )]
-    UnsupportedTitle {
-        row_number: u64,
-        title: String,
-        topic: &'static str,
-    },
+    UnconfirmedText { text: String, options: String },
     #[error("row {row_number} holds data but is above the header in row {header_row_number}")]
     DataAboveHeader {
         row_number: u64,
@@ -72,7 +50,7 @@ pub enum TableError {
     RowInsideQuotes { row_number: u64, value: String },
     #[error(
         "row {row_number} has {field_count} fields but the header has {header_field_count}, \
-         and no line break follows it; the file may be truncated"
+         and no line break follows it; the file may be truncated. If it is complete, end it with a line break"
     )]
     TruncatedRow {
         row_number: u64,
@@ -100,6 +78,8 @@ pub enum TableError {
         header_field_count: usize,
         separator: char,
     },
+    #[error("{0}")]
+    WrongTotal(String),
     #[error("the file has more than {max_row_count} rows; split it")]
     TooManyRows { max_row_count: usize },
     #[error("row {row_number}, column {column_name}: {reason}")]
@@ -114,12 +94,5 @@ impl TableError {
     /// Whether the rows after this error can still be read.
     pub fn is_confined_to_row(&self) -> bool {
         matches!(self, Self::TooManyFields { .. } | Self::InvalidCell { .. })
-    }
-}
-
-fn suggest_option(topic: &str) -> &'static str {
-    match topic {
-        DATE_TOPIC => ". A past date whose day and month are ambiguous needs --date-order",
-        _ => "",
     }
 }

@@ -1,7 +1,7 @@
 //! Finds the header row and the separator.
 
+use super::column::ColumnName;
 use super::record::RecordReader;
-use super::vocabulary::Words;
 use super::{Column, TableError};
 use crate::text::Quoted;
 
@@ -12,14 +12,14 @@ pub(super) struct Header<const N: usize> {
     pub(super) separator: u8,
     pub(super) row_number: u64,
     /// The text of each field.
-    pub(super) names: Vec<String>,
+    pub(super) names: Vec<ColumnName>,
     /// The field index of each requested column.
     pub(super) field_indexes: [Option<usize>; N],
     /// The code or symbol in the name of each requested column, as in `amount (EUR)`, or nothing.
     pub(super) units: [String; N],
     /// A requested column and two field indexes that name it.
     duplicate_column: Option<(&'static str, [usize; 2])>,
-    /// A requested column whose field has further words in another script, and that field's index.
+    /// A required column whose field has further words in another script, and that field's index.
     extended_column: Option<(&'static str, usize)>,
 }
 
@@ -47,7 +47,7 @@ impl<const N: usize> Header<N> {
         let row_number = header.row_number;
         let missing_columns = header.list_missing_columns(columns);
         let missing_columns =
-            Vec::from_iter(missing_columns.map(|name| header.describe_missing_column(name)))
+            Vec::from_iter(missing_columns.map(|column| header.describe_missing_column(column)))
                 .join(", ");
         if !missing_columns.is_empty() {
             return Err(TableError::MissingColumns {
@@ -60,7 +60,7 @@ impl<const N: usize> Header<N> {
                 row_number,
                 column_name,
                 names: indexes
-                    .map(|index| Quoted(&header.names[index]).to_string())
+                    .map(|index| Quoted(&header.names[index].text).to_string())
                     .join(" and "),
             }),
             None => Ok(header),
@@ -93,10 +93,9 @@ impl<const N: usize> Header<N> {
             extended_column: None,
         };
         for (field_index, field) in record.iterate_fields().enumerate() {
-            let name = String::from_utf8_lossy(field);
-            let words = Words::split_text(&name);
+            let name = ColumnName::new(field);
             for (column_index, column) in columns.iter().enumerate() {
-                let Some(unit) = words.match_column(column) else {
+                let Some(unit) = column.match_name(&name) else {
                     continue;
                 };
                 header.units[column_index] = unit;
@@ -104,14 +103,14 @@ impl<const N: usize> Header<N> {
                     header.duplicate_column = Some((column.name, [first_index, field_index]));
                 }
             }
-            header.names.push(name.into_owned());
+            header.names.push(name);
         }
         for (column, field_index) in columns.iter().zip(&mut header.field_indexes) {
-            if field_index.is_none() {
+            if column.is_required && field_index.is_none() {
                 *field_index = header
                     .names
                     .iter()
-                    .position(|name| Words::split_text(name).extends_column_name(column));
+                    .position(|name| column.is_extended_by(name));
                 let extended_column = field_index.map(|index| (column.name, index));
                 header.extended_column = header.extended_column.or(extended_column);
             }
@@ -125,29 +124,24 @@ impl<const N: usize> Header<N> {
             Err(TableError::AmbiguousColumn {
                 row_number: self.row_number,
                 column_name,
-                name: Quoted(&self.names[index]).to_string(),
+                name: Quoted(&self.names[index].text).to_string(),
             })
         })
     }
 
-    fn list_missing_columns(&self, columns: &[Column; N]) -> impl Iterator<Item = &'static str> {
+    fn list_missing_columns(&self, columns: &[Column; N]) -> impl Iterator<Item = Column> {
         columns
             .iter()
             .zip(self.field_indexes)
             .filter(|(column, field_index)| column.is_required && field_index.is_none())
-            .map(|(column, _)| column.name)
+            .map(|(column, _)| *column)
     }
 
     /// Adds the field that resembles the column, such as `amount (cents)`.
-    fn describe_missing_column(&self, column_name: &str) -> String {
-        let term = column_name.replace('_', "");
-        match self
-            .names
-            .iter()
-            .find(|name| Words::split_text(name).contains_term(&term))
-        {
-            Some(name) => format!("{column_name} ({} is not supported)", Quoted(name)),
-            None => column_name.to_owned(),
+    fn describe_missing_column(&self, column: Column) -> String {
+        match self.names.iter().find(|name| column.is_prefix_of(name)) {
+            Some(name) => format!("{} ({} is not supported)", column.name, Quoted(&name.text)),
+            None => column.name.to_owned(),
         }
     }
 }

@@ -1,7 +1,7 @@
 //! A streaming reader for CSV tables as spreadsheets save them.
 //!
-//! The header is the first row that names every required column. Empty rows, plain titles and
-//! descriptive columns are ignored. In a table of money, a column that is not known to be descriptive is refused.
+//! The header is the first row that names every required column. Empty rows and empty columns are skipped. A title or
+//! another filled column refuses the table, unless the options [ignore](IgnoredText) it.
 //! Column names match regardless of case, spaces and punctuation.
 //!
 //! The separator is whichever of `,`, `;`, tab and `|` yields a header. Row numbers are those that
@@ -11,7 +11,7 @@
 //! use heronfield_interchange::table::{Column, TableOptions, TableReader};
 //!
 //! const COLUMNS: [Column; 2] = [Column::new_required("account_id"), Column::new_optional("note")];
-//! let text = "Accounts, January\n\nNote;Account ID\nfirst;7\n";
+//! let text = "\nNote;Account ID\nfirst;7\n";
 //! let mut reader = TableReader::new(text.as_bytes(), COLUMNS, TableOptions::default())?;
 //! while let Some([account_id, note]) = reader.read_row()? {
 //!     assert_eq!((account_id.parse_u64()?, note.text), (7, "first"));
@@ -19,83 +19,47 @@
 //! # Ok::<(), heronfield_interchange::table::TableError>(())
 //! ```
 
-mod amount_notation;
 mod cell;
+mod column;
 mod currency_labels;
-mod currency_mentions;
-mod descriptive_names;
 mod error;
-mod flags;
 mod header;
-mod ignored_text;
+mod hidden_rows;
 mod number;
-mod other_columns;
+mod other_text;
+mod readings;
 mod record;
-mod scale;
-mod split_amount;
-mod split_text;
 #[cfg(test)]
 mod tests;
-mod titles;
-mod vocabulary;
 
 use std::fs::File;
-use std::io::{BufReader, Chain, Cursor, Read};
+use std::io::{BufRead, BufReader, Chain, Cursor, Read};
 use std::path::Path;
 
-use amount_notation::AmountNotation;
 pub use cell::Cell;
-pub(crate) use cell::{DEFAULT_DECIMAL_PLACES, TRUNCATION_REASON};
-pub(crate) use currency_mentions::CurrencyMention;
+pub(crate) use cell::DEFAULT_DECIMAL_PLACES;
+pub use column::Column;
+pub(crate) use currency_labels::AmountLabel;
 use encoding_rs_io::DecodeReaderBytes;
 pub use error::TableError;
-pub(crate) use flags::{is_day_prefix, is_listed, is_scheduling_word};
 use header::Header;
-use heronfield_protocol::{Currency, Timestamp};
-use ignored_text::IgnoredText;
+use heronfield_protocol::Currency;
+use hidden_rows::HiddenRowChecker;
+pub(crate) use number::remove_trailing_zeros;
 pub use number::{DecimalSeparator, is_digits};
-pub(crate) use number::{is_leading_group, remove_trailing_zeros};
-use other_columns::OtherColumns;
+pub use other_text::{IgnoredText, MAX_SHOWN_VALUE_COUNT, OtherText};
+use readings::ReadingChecker;
 use record::RecordReader;
-use split_text::SplitTextChecker;
-use titles::Titles;
-pub(crate) use titles::{has_subject, is_subject_word};
 
 use crate::text::{Encoding, decode_text};
 use crate::time::DateOrder;
-use crate::time::shapes::FutureDateFinder;
 
 /// The header must end within this many bytes of the start of the text.
 const HEADER_SEARCH_BYTES: u64 = 64 * 1024;
 const READ_BUFFER_BYTES: usize = 256 * 1024;
 
-/// A column to find by name.
-#[derive(Clone, Copy, Debug)]
-pub struct Column {
-    name: &'static str,
-    is_required: bool,
-}
-
-impl Column {
-    /// A column that the header must name.
-    pub const fn new_required(name: &'static str) -> Self {
-        Self {
-            name,
-            is_required: true,
-        }
-    }
-
-    /// A column whose cells are empty if the header does not name it.
-    pub const fn new_optional(name: &'static str) -> Self {
-        Self {
-            name,
-            is_required: false,
-        }
-    }
-}
-
 /// The user's statements about a file that is otherwise ambiguous.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct TableOptions {
     /// The encoding of a file without a byte-order mark. The default is UTF-8.
     pub encoding: Option<&'static Encoding>,
@@ -103,6 +67,8 @@ pub struct TableOptions {
     pub decimal_separator: Option<DecimalSeparator>,
     /// Resolves dates such as `03/04/2027`.
     pub date_order: Option<DateOrder>,
+    /// The titles and other columns that do not refuse the table.
+    pub ignored_text: IgnoredText,
 }
 
 type DecodedInput<R> = BufReader<Chain<Cursor<Vec<u8>>, DecodeReaderBytes<R, Vec<u8>>>>;
@@ -115,24 +81,36 @@ pub struct TableReader<R, const N: usize> {
     records: RecordReader<DecodedInput<R>>,
     columns: [Column; N],
     header: Header<N>,
-    ignored_text: IgnoredText,
-    titles: Titles,
-    last_field_notation: AmountNotation,
-    other_columns: OtherColumns,
-    split_text_checker: SplitTextChecker,
+    hidden_row_checker: HiddenRowChecker,
+    reading_checker: ReadingChecker,
+    other_text: OtherText,
     /// The currency in the name of an amount column. It is the default of the column `currency`.
     header_currency: Option<Currency>,
-    /// The fewest fields in a row so far, at most `named_field_count`.
-    min_field_count: usize,
     /// The number of fields in the header up to its last name.
     named_field_count: usize,
     options: TableOptions,
 }
 
 impl<const N: usize> TableReader<File, N> {
-    /// Opens `path` with the default options. Errors do not name the path; the caller adds it.
-    pub fn open_file(path: &Path, columns: [Column; N]) -> Result<Self, TableError> {
-        Self::new(File::open(path)?, columns, TableOptions::default())
+    /// Like [`Self::new`] for the file at `path`. Errors do not name the path; the caller adds it.
+    pub fn open_file(
+        path: &Path,
+        columns: [Column; N],
+        options: TableOptions,
+    ) -> Result<Self, TableError> {
+        Self::new(File::open(path)?, columns, options)
+    }
+
+    /// Opens the input of a benchmark or a test, which moves no real money. Its titles and the names of its other
+    /// columns are logged, and then ignored.
+    pub fn open_test_input(path: &Path, columns: [Column; N]) -> Result<Self, TableError> {
+        let (mut reader, check) =
+            Self::open_leniently(File::open(path)?, columns, TableOptions::default())?;
+        let text = std::mem::take(&mut reader.other_text);
+        if !text.is_empty() {
+            tracing::warn!(path = %path.display(), "{text}");
+        }
+        check.map(|()| reader)
     }
 }
 
@@ -140,10 +118,13 @@ impl<R: Read, const N: usize> TableReader<R, N> {
     /// Reads `input` up to the end of the header.
     pub fn new(input: R, columns: [Column; N], options: TableOptions) -> Result<Self, TableError> {
         let (reader, check) = Self::open_leniently(input, columns, options)?;
-        check.map(|()| reader)
+        check?;
+        reader.other_text.check_ignored()?;
+        Ok(reader)
     }
 
-    /// Like [`Self::new`], but also returns a reader if the titles or the header are ambiguous.
+    /// Like [`Self::new`], but also returns a reader if the header is ambiguous. The caller must check
+    /// [`Self::get_other_text`] after the last row.
     pub(crate) fn open_leniently(
         input: R,
         columns: [Column; N],
@@ -158,75 +139,75 @@ impl<R: Read, const N: usize> TableReader<R, N> {
 
         let text = BufReader::with_capacity(READ_BUFFER_BYTES, Cursor::new(prefix).chain(decoder));
         let mut records = RecordReader::new(text, header.separator);
-        let ignored_text = IgnoredText::new(&header, &columns);
-        let date_finder = columns
-            .iter()
-            .any(|column| column.name == "amount")
-            .then(|| FutureDateFinder::new(Timestamp::read_clock(), options.date_order));
-        let (mut titles, mut check) = (Titles::new(date_finder), Ok(()));
+        let hidden_row_checker = HiddenRowChecker::new(&header, &columns);
+        let mut other_text = OtherText::new(&header, &options.ignored_text);
+        let mut check = Ok(());
         while records.get_row_number() < header.row_number && records.read_record()? {
-            check = check.and(ignored_text.check_quoted_values(&records));
+            check = check.and(hidden_row_checker.check_quoted_values(&records));
             if records.get_row_number() < header.row_number {
-                check = check
-                    .and(ignored_text.check_title_row(&records))
-                    .and(titles.read_title(&records, &columns));
+                check = check.and(hidden_row_checker.check_title_row(&records));
+                let title = read_title(&records, header.separator);
+                other_text.add_title(records.get_row_number(), &title, &options.ignored_text);
             }
         }
         check = check.and(header.check_names());
-        let last_named_index = header.names.iter().rposition(|name| !name.is_empty());
+        let last_named_index = header.names.iter().rposition(|name| !name.text.is_empty());
         let named_field_count = last_named_index.map_or(0, |index| index + 1);
         let reader = Self {
             records,
-            titles,
-            last_field_notation: AmountNotation::default(),
-            other_columns: OtherColumns::new(&header, &columns, date_finder),
-            split_text_checker: SplitTextChecker::default(),
+            hidden_row_checker,
+            reading_checker: ReadingChecker::new(&columns, &header.field_indexes),
+            other_text,
             columns,
             header_currency: header
                 .units
                 .iter()
-                .find_map(|unit| vocabulary::find_unit_currency(unit)),
+                .find_map(|unit| currency_labels::find_unit_currency(unit)),
             header,
-            ignored_text,
-            min_field_count: named_field_count,
             named_field_count,
             options,
         };
         Ok((reader, check))
     }
 
-    /// Returns the currencies that the rows above the header name. They may apply to any amount that
-    /// has no currency.
-    pub(crate) fn get_title_currencies(&self) -> &[CurrencyMention] {
-        self.titles.get_currencies()
+    /// Returns the titles, and the other columns that are filled in the rows so far.
+    pub(crate) fn get_other_text(&self) -> OtherText {
+        self.other_text.filter_text(|_| true)
     }
 
-    /// Returns whether the currency is read from a column such as `Ccy`, which release 0.1 ignored.
-    pub(crate) fn has_currency_synonym(&self) -> bool {
-        self.columns
-            .iter()
-            .zip(self.header.field_indexes)
-            .any(|(column, index)| {
-                column.name == "currency"
-                    && index.is_some_and(|index| {
-                        !self.header.names[index].eq_ignore_ascii_case(column.name)
-                    })
-            })
+    /// Treats `text`, which the caller does not interpret, as a title.
+    pub(crate) fn add_title(&mut self, row_number: u64, text: &str) {
+        self.other_text
+            .add_title(row_number, text, &self.options.ignored_text);
     }
 
     /// Returns the cells of the next non-empty row in the order of the requested columns, or
     /// `None` at the end. Reading may continue after an error for which
     /// [`TableError::is_confined_to_row`] holds.
     pub fn read_row(&mut self) -> Result<Option<[Cell<'_>; N]>, TableError> {
-        if !self.advance_to_row()? {
+        if !self.skip_blank_rows()? {
             return Ok(None);
         }
-        let (cells, check) = self.read_cells_leniently()?;
+        if self.other_text.add_values(&self.records) {
+            self.other_text.check_ignored()?;
+        }
+        let (cells, check) = self.read_cells()?;
         check.map(|()| Some(cells))
     }
 
+    /// Like [`Self::read_row`], but also returns the cells of an ambiguous row, and only collects other text.
+    pub(crate) fn read_row_leniently(
+        &mut self,
+    ) -> Result<Option<Checked<[Cell<'_>; N]>>, TableError> {
+        if !self.skip_blank_rows()? {
+            return Ok(None);
+        }
+        self.other_text.add_values(&self.records);
+        self.read_cells().map(Some)
+    }
+
     /// Advances to the next non-empty row. Returns `false` at the end of the input.
-    pub(crate) fn advance_to_row(&mut self) -> Result<bool, TableError> {
+    fn skip_blank_rows(&mut self) -> Result<bool, TableError> {
         while self.records.read_record()? {
             if !self.records.is_blank() {
                 return Ok(true);
@@ -236,33 +217,20 @@ impl<R: Read, const N: usize> TableReader<R, N> {
     }
 
     /// Returns the cells of the current row, even if the row is ambiguous.
-    pub(crate) fn read_cells_leniently(&mut self) -> Result<Checked<[Cell<'_>; N]>, TableError> {
-        let check = self.ignored_text.check_quoted_values(&self.records);
-        let (open_field_index, check) = match self.check_field_count() {
-            Ok(index) => (index, check),
-            Err(error) => (None, check.and(Err(error))),
-        };
-        let last_field = self
-            .records
-            .get_field(self.min_field_count.saturating_sub(1));
-        let has_known_notation = self.last_field_notation.add_value(last_field);
+    fn read_cells(&self) -> Result<Checked<[Cell<'_>; N]>, TableError> {
+        let check = self.hidden_row_checker.check_quoted_values(&self.records);
+        let check = check.and(self.check_field_count());
         let mut cells = std::array::from_fn(|index| Cell {
             text: "",
             row_number: self.records.get_row_number(),
             column_name: self.columns[index].name,
             unit: &self.header.units[index],
-            may_be_truncated: false,
-            is_unterminated: false,
-            is_ascii: true,
             separator: self.header.separator,
             options: &self.options,
         });
         for (cell, field_index) in cells.iter_mut().zip(self.header.field_indexes) {
             if let Some(index) = field_index {
                 cell.set_text(self.records.get_field(index))?;
-                cell.may_be_truncated = field_index == open_field_index;
-                cell.is_unterminated =
-                    cell.may_be_truncated && !self.records.has_terminator() && !has_known_notation;
             }
         }
         let misquoted_indexes = self.records.list_misquoted_fields(self.header.separator);
@@ -275,59 +243,44 @@ impl<R: Read, const N: usize> TableReader<R, N> {
                 "has text after its closing quote; remove the stray quote, or double it and quote the value",
             ))
         }));
-        let (mut currency, mut title_check) = (None, Ok(()));
-        if let Some(cell) = cells.iter_mut().find(|cell| cell.column_name == "currency") {
-            if let ("", Some(currency)) = (cell.text, &self.header_currency) {
-                cell.text = currency.as_str();
-            }
-            currency = cell.text.parse().ok();
-            title_check = currency.map_or(Ok(()), |currency| {
-                self.titles.check_currency(*cell, currency)
-            });
-        }
+        let checker = &self.reading_checker;
         let check = check
-            .and_then(|()| self.other_columns.check_values(&self.records, currency))
-            .and_then(|()| {
-                let field_indexes = &self.header.field_indexes;
-                split_amount::check_amounts(&self.records, &cells, field_indexes, currency)?;
-                self.split_text_checker.check_row(
-                    &self.records,
-                    &cells,
-                    field_indexes,
-                    &self.other_columns,
-                    self.min_field_count,
-                )
-            })
-            .and(title_check);
+            .and_then(|()| checker.check_end(&self.records, &cells, self.named_field_count))
+            .and_then(|()| checker.check_separators(&self.records, &cells));
+        if let Some(currency) = &self.header_currency
+            && let Some(cell) = cells.iter_mut().find(|cell| cell.column_name == "currency")
+            && cell.text.is_empty()
+        {
+            cell.text = currency.as_str();
+        }
         Ok((cells, check))
     }
 
-    /// Returns the index of the last field if the layout does not show that it is complete.
-    fn check_field_count(&mut self) -> Result<Option<usize>, TableError> {
-        let record = &self.records;
-        let (row_number, field_count) = (record.get_row_number(), record.get_field_count());
+    /// An unquoted separator inside a value shifts every later value into the wrong column.
+    fn check_field_count(&self) -> Result<(), TableError> {
+        let field_count = self.records.get_field_count();
         let header_field_count = self.header.names.len();
-        // An unquoted separator inside a value shifts every later value into the wrong column.
         if field_count > header_field_count {
             return Err(TableError::TooManyFields {
-                row_number,
+                row_number: self.records.get_row_number(),
                 field_count,
                 header_field_count,
                 separator: char::from(self.header.separator),
             });
         }
-        let is_full_row = record.has_terminator() && field_count >= self.named_field_count;
-        if is_full_row || !vocabulary::has_amounts(&self.columns) {
-            return Ok(None);
-        }
-        if !record.has_terminator() && field_count < self.min_field_count {
-            return Err(TableError::TruncatedRow {
-                row_number,
-                field_count,
-                header_field_count,
-            });
-        }
-        self.min_field_count = self.min_field_count.min(field_count);
-        Ok((!record.ends_with_quote()).then(|| field_count - 1))
+        Ok(())
     }
+}
+
+/// Returns the text of a row above the header, without its empty outer fields. Excel's `sep=;` has none.
+fn read_title(record: &RecordReader<impl BufRead>, separator: u8) -> String {
+    let fields = (0..record.get_field_count()).map(|index| record.get_field(index));
+    let bytes = Vec::from_iter(fields).join(&separator);
+    if bytes.strip_prefix(b"sep=") == Some(&[separator]) {
+        return String::new();
+    }
+    let is_padding = |next: char| next.is_whitespace() || next == char::from(separator);
+    String::from_utf8_lossy(&bytes)
+        .trim_matches(is_padding)
+        .to_owned()
 }

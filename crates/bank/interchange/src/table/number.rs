@@ -138,7 +138,7 @@ fn remove_group_separators(integer: &str) -> Result<String, NumberError> {
         .ok_or(NumberError::Malformed)
 }
 
-pub(crate) fn is_leading_group(text: &str) -> bool {
+fn is_leading_group(text: &str) -> bool {
     is_digits(text) && text.len() <= 3 && !text.starts_with('0')
 }
 

@@ -146,15 +146,6 @@ impl<R: BufRead> RecordReader<R> {
         bytes.contains(&b'\n') || bytes.contains(&b'\r')
     }
 
-    /// Whether `text` is written in the record without a quote inside it.
-    pub(super) fn contains_unquoted(&self, text: &str) -> bool {
-        let mut parts = self.source_bytes.split(|&byte| byte == b'"');
-        parts.any(|part| {
-            part.windows(text.len())
-                .any(|window| window == text.as_bytes())
-        })
-    }
-
     /// Returns the indexes of the fields in which text follows the closing quote, as in `"12"50`. The
     /// parser joins both parts.
     pub(super) fn list_misquoted_fields(&self, separator: u8) -> Vec<usize> {

@@ -1,29 +1,8 @@
 //! The amount of a row, whose currency may be known only from its debit account.
 
-use std::sync::Arc;
-
 use heronfield_protocol::{Amount, Currency};
 
-use crate::table::{Cell, CurrencyMention, DEFAULT_DECIMAL_PLACES, TRUNCATION_REASON, TableError};
-
-/// The currency that the titles name, if any, or else the labels of two that differ.
-pub(super) type TitleCurrency = Result<Option<Arc<CurrencyMention>>, String>;
-
-/// Returns the currencies that agree with all `mentions`.
-pub(super) fn combine_mentions(mentions: &[CurrencyMention]) -> TitleCurrency {
-    let Some(mut combined) = mentions.first().cloned() else {
-        return Ok(None);
-    };
-    for mention in mentions {
-        combined
-            .currencies
-            .retain(|currency| mention.currencies.contains(currency));
-        if combined.currencies.is_empty() {
-            return Err(format!("{} and {}", combined.label, mention.label));
-        }
-    }
-    Ok(Some(Arc::new(combined)))
-}
+use crate::table::{AmountLabel, Cell, DEFAULT_DECIMAL_PLACES, TableError};
 
 /// The amount of a row.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,34 +14,19 @@ pub enum RowAmount {
 }
 
 impl RowAmount {
-    /// `title_currency` is what the rows above the header say about a missing currency.
-    pub(super) fn parse_cells(
-        amount: Cell,
-        currency: Cell,
-        title_currency: &TitleCurrency,
-    ) -> Result<Self, TableError> {
-        let (row_amount, is_positive) = if let Some(cell) = currency.to_non_empty()? {
+    pub(super) fn parse_cells(amount: Cell, currency: Cell) -> Result<Self, TableError> {
+        let (row_amount, is_positive) = if let Some(cell) = currency.to_non_empty() {
             let currency = cell.parse_currency()?;
             let minor_units = amount.parse_amount(currency)?;
             (Self::Resolved(minor_units, currency), minor_units.0 > 0)
         } else {
-            let title_currency = title_currency.clone().map_err(|labels| {
-                currency.create_bare_error(format!(
-                    "a value is required, because the title names both {labels}"
-                ))
-            })?;
             let (decimal, label, min_decimal_places) = amount.normalize_unresolved_amount()?;
             let is_positive =
                 !decimal.starts_with('-') && decimal.contains(|digit| matches!(digit, '1'..='9'));
             let unresolved = UnresolvedAmount {
                 decimal: decimal.into(),
-                title_currency,
-                label: label.map(Box::new),
+                label,
                 min_decimal_places,
-                max_decimal_places: amount.may_be_truncated.then(|| {
-                    let digits = amount.text.bytes().rev().take_while(u8::is_ascii_digit);
-                    digits.count().try_into().unwrap_or(u8::MAX)
-                }),
             };
             (Self::Unresolved(unresolved), is_positive)
         };
@@ -95,33 +59,25 @@ impl RowAmount {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct UnresolvedAmount {
     decimal: Box<str>,
-    title_currency: Option<Arc<CurrencyMention>>,
     /// The code or symbol in the amount.
-    label: Option<Box<CurrencyMention>>,
+    label: Option<AmountLabel>,
     /// In a currency with fewer decimal places, the point in `1.250` may separate thousands.
     min_decimal_places: u8,
-    /// In a currency with more decimal places, the amount may be truncated.
-    max_decimal_places: Option<u8>,
 }
 
 impl UnresolvedAmount {
     /// Converts to minor units of the debit account's `currency`, or returns the reason not to.
     pub fn resolve_amount(&self, currency: Currency) -> Result<Amount, String> {
-        for (source, mention) in self.list_mentions() {
-            if !mention.currencies.contains(&currency) {
-                return Err(format!(
-                    "the {source} names {}, but the debit account is in {currency}; add a currency column",
-                    mention.label
-                ));
-            }
+        if let Some(label) = self
+            .label
+            .filter(|label| !label.currencies.contains(&currency))
+        {
+            return Err(format!(
+                "the amount names {}, but the debit account is in {currency}; add a currency column",
+                label.text
+            ));
         }
         self.check_decimal_places(&[currency])?;
-        if self
-            .max_decimal_places
-            .is_some_and(|count| currency.get_decimal_places() > count.into())
-        {
-            return Err(format!("{:?} {TRUNCATION_REASON}", self.decimal));
-        }
         self.convert_amount(currency)
     }
 
@@ -132,19 +88,10 @@ impl UnresolvedAmount {
 
     /// Refuses an amount whose value cannot be told without the debit account.
     pub(super) fn check_unambiguous(&self) -> Result<(), String> {
-        let mention = self.list_mentions().next();
         self.check_decimal_places(
-            mention.map_or(&[Currency::EUR], |(_, mention)| &mention.currencies),
+            self.label
+                .map_or(&[Currency::EUR], |label| label.currencies),
         )
-    }
-
-    fn list_mentions(&self) -> impl Iterator<Item = (&'static str, &CurrencyMention)> {
-        [
-            ("amount", self.label.as_deref()),
-            ("title", self.title_currency.as_deref()),
-        ]
-        .into_iter()
-        .filter_map(|(source, mention)| Some((source, mention?)))
     }
 
     fn check_decimal_places(&self, currencies: &[Currency]) -> Result<(), String> {

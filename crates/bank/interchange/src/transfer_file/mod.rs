@@ -1,27 +1,31 @@
 //! CSV files of transfers: `id,created_at,debit_account,credit_account,amount,currency,reference`.
 
 mod amount;
+mod duplicate_check;
 mod earlier_submissions;
-mod month_ids;
-mod simplified_ids;
+mod file_lock;
+mod results;
 mod submission;
 #[cfg(test)]
 mod tests;
+mod text_id;
+mod totals;
 
 use std::collections::HashMap;
 use std::fmt;
 use std::io::Read;
 
 pub use amount::{RowAmount, UnresolvedAmount};
-use amount::{TitleCurrency, combine_mentions};
 pub use earlier_submissions::{EarlierOutcomes, UsedIds};
-use heronfield_client::ClientError;
-use heronfield_protocol::{AccountId, OperationId, Reference, Timestamp};
-pub use submission::{read_results, submit_rows, write_results};
+pub use file_lock::FileLock;
+use heronfield_protocol::{AccountId, Amount, Currency, OperationId, Reference, Timestamp};
+pub use results::{RowResult, read_results, write_results};
+pub use submission::SubmissionError;
+use totals::TotalRow;
+pub use totals::{ControlTotals, DecimalSum};
 
-use crate::identity::{SpellingError, check_spreadsheet_id, derive_id};
-use crate::table::{Cell, Column, TableError, TableOptions, TableReader};
-use crate::text::Quoted;
+use crate::identity::derive_id;
+use crate::table::{Cell, Column, OtherText, TableError, TableOptions, TableReader};
 
 /// The largest number of transfers in one file. All of them are held in memory.
 pub const MAX_TRANSFER_COUNT: usize = 10_000_000;
@@ -56,6 +60,31 @@ pub struct TransferRow {
     pub amount: RowAmount,
     /// Text for the receiver.
     pub reference: Reference<'static>,
+}
+
+impl TransferRow {
+    /// Returns whether `id` is the hash of `source_id`.
+    fn has_text_id(&self) -> bool {
+        self.source_id.parse::<OperationId>().is_err()
+    }
+
+    fn get_resolved_amount(&self) -> (Amount, Currency) {
+        let RowAmount::Resolved(amount, currency) = self.amount else {
+            panic!(
+                "row {} has no currency: prepare_rows was not called",
+                self.row_number
+            );
+        };
+        (amount, currency)
+    }
+
+    fn create_error(&self, column_name: &'static str, reason: String) -> TableError {
+        TableError::InvalidCell {
+            row_number: self.row_number,
+            column_name,
+            reason,
+        }
+    }
 }
 
 /// The first errors of a file, and the number of all.
@@ -110,15 +139,10 @@ pub struct TransferFile {
     rows: Vec<TransferRow>,
     /// The rows that have an id, but no valid terms.
     unreadable_rows: Vec<RowId>,
-    /// Whether a part of the file has no id and date of its own.
-    has_unreadable_text: bool,
-    has_currency_synonym: bool,
-    /// The indexes of the rows in which such a column differs from the currency of the debit account.
-    foreign_currency_indexes: Vec<usize>,
-    /// The indexes of the rows whose id depends on the encoding. A trimmed space may be a letter in another.
-    non_ascii_id_indexes: Vec<usize>,
-    /// The answer to each new id, if the id index could not answer [`Self::check_simplified_ids`].
-    new_id_error: Option<ClientError>,
+    /// Whether the file has, or should have, payments that neither list holds.
+    has_missing_rows: bool,
+    total_rows: Vec<TotalRow>,
+    other_text: OtherText,
     errors: FileErrors,
 }
 
@@ -126,43 +150,46 @@ impl TransferFile {
     /// Reads and validates a whole file. Fails only if it has no header or too many rows.
     pub fn read_file(input: impl Read, options: TableOptions) -> Result<Self, TableError> {
         let (mut reader, check) = TableReader::open_leniently(input, COLUMNS, options)?;
-        let title_currency = combine_mentions(reader.get_title_currencies());
         let (mut file, mut row_numbers) = (Self::default(), HashMap::new());
-        file.has_currency_synonym = reader.has_currency_synonym();
         file.errors.add_check(check);
         loop {
-            let result = match reader.advance_to_row() {
-                Ok(false) => break,
-                Ok(true) => reader.read_cells_leniently(),
-                Err(error) => Err(error),
-            };
-            match result {
-                Ok((cells, check)) => file.add_row(cells, check, &title_currency, &mut row_numbers),
+            match reader.read_row_leniently() {
+                Ok(None) => break,
+                Ok(Some((cells, check))) => match TotalRow::parse_cells(cells) {
+                    Some((total_row, label)) => {
+                        // A truncated total differs from the sum.
+                        if !matches!(
+                            check,
+                            Err(TableError::TruncatedRow { .. } | TableError::InvalidCell { .. })
+                        ) {
+                            file.errors.add_check(check);
+                        }
+                        reader.add_title(total_row.row_number, &label);
+                        file.total_rows.push(total_row);
+                    }
+                    None => file.add_row(cells, check, &mut row_numbers),
+                },
                 Err(error) => {
                     let can_continue = error.is_confined_to_row();
-                    file.has_unreadable_text = true;
+                    file.has_missing_rows = true;
                     file.errors.push_error(error);
                     if !can_continue {
                         break;
                     }
                 }
             }
-            if file.rows.len() + file.unreadable_rows.len() > MAX_TRANSFER_COUNT {
+            if file.rows.len() + file.unreadable_rows.len() + file.total_rows.len()
+                > MAX_TRANSFER_COUNT
+            {
                 return Err(TableError::TooManyRows {
                     max_row_count: MAX_TRANSFER_COUNT,
                 });
             }
         }
-        if let Some(row) = find_commented_row(&file.rows) {
-            file.errors.push_error(TableError::InvalidCell {
-                row_number: row.row_number,
-                column_name: "id",
-                reason: format!(
-                    "{} {}",
-                    Quoted(&row.source_id),
-                    SpellingError::CommentMarker
-                ),
-            });
+        file.other_text = reader.get_other_text();
+        if let Err(error) = file.other_text.check_ignored() {
+            file.errors.listed.insert(0, error);
+            file.errors.total_count += 1;
         }
         Ok(file)
     }
@@ -172,17 +199,13 @@ impl TransferFile {
         &mut self,
         cells: [Cell; 7],
         check: Result<(), TableError>,
-        title_currency: &TitleCurrency,
         row_numbers: &mut HashMap<OperationId, u64>,
     ) {
         let [id_cell, created_at, ..] = cells;
-        let check = check.and_then(|()| check_id(id_cell));
-        let (row, check) = match parse_row(cells, title_currency) {
+        let check = check.and_then(|()| text_id::check_id(id_cell));
+        let (row, check) = match parse_row(cells) {
             Ok(row) => (Some(row), check),
-            Err(error) => {
-                let row = parse_row(cells.map(Cell::assume_complete), &Ok(None));
-                (row.ok(), check.and(Err(error)))
-            }
+            Err(error) => (None, check.and(Err(error))),
         };
         let Some(row) = row else {
             self.errors.add_check(check);
@@ -194,7 +217,7 @@ impl TransferFile {
                     created_at,
                 });
             } else {
-                self.has_unreadable_text = true;
+                self.has_missing_rows = true;
             }
             return;
         };
@@ -203,13 +226,10 @@ impl TransferFile {
         if first_row_number == row.row_number {
             self.errors.add_check(check);
         } else {
-            self.has_unreadable_text = true;
+            self.has_missing_rows = true;
             let error =
                 id_cell.create_error(format_args!("repeats the id of row {first_row_number}"));
             self.errors.add_check(check.and(Err(error)));
-        }
-        if !id_cell.is_ascii {
-            self.non_ascii_id_indexes.push(self.rows.len());
         }
         self.rows.push(row);
     }
@@ -224,26 +244,41 @@ impl TransferFile {
         (self.errors.total_count > 0).then_some(&self.errors)
     }
 
-    /// Refuses the amounts whose value depends on the debit account, for a caller that cannot read it.
-    pub fn check_without_ledger(&mut self) {
+    /// Returns the titles and the other filled columns, ignored or not.
+    pub fn get_other_text(&self) -> &OtherText {
+        &self.other_text
+    }
+
+    /// Returns the text that a person must confirm, if nothing else refuses the file.
+    pub fn find_confirmable_text(&self) -> Option<OtherText> {
+        let text = self.other_text.find_unconfirmed();
+        text.filter(|_| matches!(self.errors.listed[..], [TableError::UnconfirmedText { .. }]))
+    }
+
+    /// Records that a person has seen [that text](Self::find_confirmable_text) and accepted the rows.
+    pub fn confirm_text(&mut self) {
+        if self.find_confirmable_text().is_some() {
+            self.errors = FileErrors::default();
+        }
+    }
+
+    /// Completes the validation for a caller that cannot read the ledger. Refuses the amounts whose value depends
+    /// on the debit account.
+    pub fn check_without_ledger(&mut self, control_totals: ControlTotals) {
         for row in &self.rows {
-            if let RowAmount::Unresolved(amount) = &row.amount {
-                self.errors
-                    .add_check(amount.check_unambiguous().map_err(|reason| {
-                        TableError::InvalidCell {
-                            row_number: row.row_number,
-                            column_name: "amount",
-                            reason,
-                        }
-                    }));
+            if let RowAmount::Unresolved(amount) = &row.amount
+                && let Err(reason) = amount.check_unambiguous()
+            {
+                self.errors.push_error(row.create_error("amount", reason));
             }
         }
+        self.check_totals(control_totals);
     }
 
     /// Returns whether the file has rows, and each has the complete terms of a transfer.
     fn has_all_terms(&self) -> bool {
         !self.rows.is_empty()
-            && !self.has_unreadable_text
+            && !self.has_missing_rows
             && self.unreadable_rows.is_empty()
             && self
                 .rows
@@ -252,15 +287,7 @@ impl TransferFile {
     }
 }
 
-/// `#17` is an ordinary id among others of that form, and a disabled row among ids such as `18`.
-fn find_commented_row(rows: &[TransferRow]) -> Option<&TransferRow> {
-    let has_marker = |row: &TransferRow| row.source_id.starts_with('#');
-    rows.iter()
-        .find(|row| has_marker(row))
-        .filter(|_| !rows.iter().all(has_marker))
-}
-
-fn parse_row(cells: [Cell; 7], title_currency: &TitleCurrency) -> Result<TransferRow, TableError> {
+fn parse_row(cells: [Cell; 7]) -> Result<TransferRow, TableError> {
     let [
         id_cell,
         created_at,
@@ -275,7 +302,7 @@ fn parse_row(cells: [Cell; 7], title_currency: &TitleCurrency) -> Result<Transfe
         row_number: id_cell.row_number,
         source_id: id_cell.text.into(),
         id,
-        created_at: match created_at.to_non_empty()? {
+        created_at: match created_at.to_non_empty() {
             Some(cell) => cell.parse_time()?,
             None => id.get_created_at().ok_or_else(|| {
                 created_at.create_bare_error("a value is required unless id is a UUIDv7".into())
@@ -283,18 +310,8 @@ fn parse_row(cells: [Cell; 7], title_currency: &TitleCurrency) -> Result<Transfe
         },
         debit_account: AccountId(debit_account.parse_u64()?),
         credit_account: AccountId(credit_account.parse_u64()?),
-        amount: RowAmount::parse_cells(amount, currency, title_currency)?,
+        amount: RowAmount::parse_cells(amount, currency)?,
         reference: Reference::new(reference.text.to_owned())
             .map_err(|error| reference.create_bare_error(error.to_string()))?,
-    })
-}
-
-fn check_id(cell: Cell) -> Result<(), TableError> {
-    let text = cell.require_text()?;
-    cell.check_complete(|text| text.parse::<uuid::fmt::Hyphenated>().is_ok())?;
-    check_spreadsheet_id(text).map_err(|error| {
-        cell.create_error(format_args!(
-            "{error}. Another spelling is another id: look this one up before changing it"
-        ))
     })
 }

@@ -1,29 +1,40 @@
-//! Sends the rows of a transfer file and writes their results.
+//! Sends the rows of a transfer file.
 
 use std::collections::{BTreeSet, HashMap};
-use std::io::{self, BufRead, Write};
 
-use heronfield_client::{CallResult, Client, ClientError};
+use heronfield_client::{CallResult, Client, ClientError, QueryError};
 use heronfield_protocol::{
-    AccountId, Command, Currency, Detail, Operation, OperationId, Reference, ResultCode, Timestamp,
-    Transfer,
+    AccountId, Command, Currency, Detail, Operation, Reference, ResultCode, Timestamp, Transfer,
 };
-use serde::Serialize;
 
-use super::{RowAmount, TransferFile, TransferRow};
-use crate::execution::{
-    WriteStatus, execute_in_order, get_first_created_at, get_result_name, get_sequence,
-};
+use super::results::resolve_answers;
+use super::{ControlTotals, RowAmount, RowResult, TransferFile, TransferRow};
+use crate::duplicates::{build_row_digest, hash_id_pattern};
+use crate::execution::{execute_in_order, get_stored_write};
 use crate::id_index::IndexedClient;
-use crate::table::TableError;
-use crate::text::escape_formula;
-use crate::time::{check_not_in_future, format_time};
+use crate::time::check_not_in_future;
+
+/// Why a file could not be checked for duplicates. No transfer was sent.
+#[derive(Debug, thiserror::Error)]
+pub enum SubmissionError {
+    /// A look-up or a marker has no answer.
+    #[error(transparent)]
+    Call(#[from] ClientError),
+    /// The bank's earlier writes cannot be read.
+    #[error("cannot read the bank's earlier transfers")]
+    Query(#[from] QueryError),
+}
 
 impl TransferFile {
-    /// Completes the validation that needs the ledger or a clock, and resolves missing currencies.
+    /// Completes the validation that needs the ledger or the time `now`, and resolves missing currencies.
     ///
     /// Every debit account must be one of the bank's: a file meant for another bank is refused whole.
-    pub async fn prepare_rows(&mut self, client: &Client) -> Result<(), ClientError> {
+    pub async fn prepare_rows(
+        &mut self,
+        client: &Client,
+        control_totals: ControlTotals,
+        now: Timestamp,
+    ) -> Result<(), ClientError> {
         let account_ids: BTreeSet<_> = self.rows.iter().map(|row| row.debit_account).collect();
         let reads: Vec<_> = account_ids.into_iter().map(Operation::GetAccount).collect();
         let mut currencies = HashMap::new();
@@ -38,24 +49,48 @@ impl TransferFile {
                 _ => {}
             }
         }
-        let now = Timestamp::read_clock();
-        for (index, row) in self.rows.iter_mut().enumerate() {
-            let pair = row
-                .amount
-                .get_currency()
-                .zip(currencies.get(&row.debit_account));
-            if self.has_currency_synonym && pair.is_some_and(|(stated, &actual)| stated != actual) {
-                self.foreign_currency_indexes.push(index);
-            }
+        for row in &mut self.rows {
             if let Err((column_name, reason)) = prepare_row(row, &currencies, now) {
-                self.errors.push_error(TableError::InvalidCell {
-                    row_number: row.row_number,
-                    column_name,
-                    reason,
-                });
+                self.errors
+                    .push_error(row.create_error(column_name, reason));
             }
         }
+        self.check_totals(control_totals);
         Ok(())
+    }
+
+    /// Checks the file for duplicates, unless `has_only_new_payments`, and executes its rows in order. Returns
+    /// `None`, and sends no transfer, if the file [is refused](Self::get_errors).
+    ///
+    /// # Panics
+    /// If a row has no currency because [`Self::prepare_rows`] was not called.
+    pub async fn submit_file(
+        &mut self,
+        client: &IndexedClient,
+        has_only_new_payments: bool,
+        report_progress: impl Fn(usize),
+    ) -> Result<Option<Vec<RowResult>>, SubmissionError> {
+        let lock = match has_only_new_payments || self.get_errors().is_some() {
+            true => Ok(None),
+            false => self.check_duplicates(client).await,
+        };
+        let answers = match lock {
+            Ok(_) if self.get_errors().is_some() => return Ok(None),
+            Ok(lock) => {
+                let answers = submit_rows(client, &self.rows, report_progress).await;
+                if let Some(lock) = lock {
+                    lock.release_if_rejected(client, &answers).await;
+                }
+                answers
+            }
+            Err(SubmissionError::Call(error))
+                if error.get_result_code() == Some(ResultCode::IndexBehind) =>
+            {
+                submit_known_rows(client, &self.rows, error).await
+            }
+            Err(error) => return Err(error),
+        };
+        Ok(Some(resolve_answers(client, &self.rows, &answers).await))
     }
 }
 
@@ -83,25 +118,40 @@ fn prepare_row(
 }
 
 /// Executes `rows` in order.
-///
-/// # Panics
-/// If [`TransferFile::prepare_rows`] has not accepted `rows`.
-pub async fn submit_rows(
+pub(super) async fn submit_rows<'a>(
     client: &IndexedClient,
-    rows: &[TransferRow],
+    rows: impl IntoIterator<Item = &'a TransferRow>,
     report_progress: impl Fn(usize),
 ) -> Vec<CallResult> {
-    let operations: Vec<_> = rows.iter().map(build_operation).collect();
+    let operations: Vec<_> = rows.into_iter().map(build_operation).collect();
     client.execute_in_order(&operations, report_progress).await
 }
 
-fn build_operation(row: &TransferRow) -> Operation<'_> {
-    let RowAmount::Resolved(amount, currency) = row.amount else {
-        panic!(
-            "row {} has no currency: prepare_rows was not called",
-            row.row_number
-        );
+/// Repeats those of `rows` whose ids are known, which gives their outcomes. A new id is answered with `error`.
+async fn submit_known_rows(
+    client: &IndexedClient,
+    rows: &[TransferRow],
+    error: ClientError,
+) -> Vec<CallResult> {
+    let lookups = Vec::from_iter(rows.iter().map(|row| Operation::GetTransfer {
+        id: row.id,
+        created_at: row.created_at,
+    }));
+    let answers = client.execute_in_order(&lookups, |_| {}).await;
+    let known_rows = rows
+        .iter()
+        .zip(&answers)
+        .filter_map(|(row, answer)| get_stored_write(answer).map(|_| row));
+    let mut outcomes = submit_rows(client, known_rows, |_| {}).await.into_iter();
+    let select_answer = |answer: CallResult| match get_stored_write(&answer) {
+        Some(_) => outcomes.next().expect("each known row has an answer"),
+        None => answer.and(Err(error)),
     };
+    Vec::from_iter(answers.into_iter().map(select_answer))
+}
+
+fn build_operation(row: &TransferRow) -> Operation<'_> {
+    let (amount, currency) = row.get_resolved_amount();
     let transfer = Transfer {
         debit_account: row.debit_account,
         credit_account: row.credit_account,
@@ -109,62 +159,7 @@ fn build_operation(row: &TransferRow) -> Operation<'_> {
         currency: Some(currency),
         reference: Reference::new(row.reference.as_str()).expect("the length was checked"),
     };
+    let id_pattern = row.has_text_id().then(|| hash_id_pattern(&row.source_id));
     Operation::build_write(row.id, row.created_at, Command::Transfer(transfer))
-}
-
-#[derive(Serialize)]
-struct ResultRow<'a> {
-    row: u64,
-    source_id: &'a str,
-    id: OperationId,
-    status: WriteStatus,
-    result: &'static str,
-    sequence: Option<u64>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    repeat_of: Option<String>,
-}
-
-/// Writes one CSV row per transfer: `row,source_id,id,status,result,sequence`. If any row repeats a
-/// write with another `created_at`, the column `repeat_of` follows with that time.
-pub fn write_results(
-    output: impl Write,
-    rows: &[TransferRow],
-    answers: &[CallResult],
-) -> io::Result<()> {
-    let mut writer = csv::Writer::from_writer(output);
-    let has_repeats = answers.iter().find_map(get_first_created_at).is_some();
-    for (row, answer) in rows.iter().zip(answers) {
-        let repeat_of = get_first_created_at(answer).map(|time| format_time(time).to_string());
-        writer.serialize(ResultRow {
-            row: row.row_number,
-            source_id: &escape_formula(&row.source_id),
-            id: row.id,
-            status: WriteStatus::from_answer(answer),
-            result: get_result_name(answer),
-            sequence: get_sequence(answer),
-            repeat_of: has_repeats.then(|| repeat_of.unwrap_or_default()),
-        })?;
-    }
-    writer.flush()
-}
-
-/// Reads a file of [`write_results`]. Passes the id of each row to `visit`, and whether its status is final.
-pub fn read_results(input: &mut dyn BufRead, visit: &mut dyn FnMut(&str, bool)) -> io::Result<()> {
-    let mut reader = csv::Reader::from_reader(input);
-    if !reader
-        .headers()?
-        .iter()
-        .take(4)
-        .eq(["row", "source_id", "id", "status"])
-    {
-        return Err(io::Error::other("the header is not that of a result file"));
-    }
-    for record in reader.records() {
-        let record = record?;
-        let id: OperationId = record[2]
-            .parse()
-            .map_err(|_| io::Error::other("an id is no UUID"))?;
-        visit(&id.to_string(), &record[3] != "unknown");
-    }
-    Ok(())
+        .with_terms_digest(id_pattern.flatten().map(build_row_digest))
 }

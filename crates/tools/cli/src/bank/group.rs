@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use clap::Args;
-use heronfield_console::Output;
+use heronfield_console::{Output, TextFormat};
 use heronfield_interchange::table::{Cell, Column, TableReader};
 use heronfield_protocol::operation::MAX_GROUP_LEGS;
 use heronfield_protocol::{AccountId, Command, Group, GroupLeg, Reference};
@@ -27,6 +27,8 @@ pub struct GroupArguments {
     #[arg(value_name = "FILE")]
     group_file: PathBuf,
     #[command(flatten)]
+    format: TextFormat,
+    #[command(flatten)]
     reference: ReferenceOption,
     #[command(flatten)]
     options: WriteOptions,
@@ -36,6 +38,7 @@ pub struct GroupArguments {
 pub fn run_transfer_group(arguments: &GroupArguments, output: &Output) -> Result<()> {
     let group = read_group(
         &arguments.group_file,
+        &arguments.format,
         arguments.reference.parse_reference()?,
     )
     .map_err(|error| arguments.options.explain_refusal(error))?;
@@ -44,9 +47,16 @@ pub fn run_transfer_group(arguments: &GroupArguments, output: &Output) -> Result
         .execute_command(Command::TransferGroup(group), output)
 }
 
-pub(super) fn read_group<'a>(path: &Path, reference: Reference<'a>) -> Result<Group<'a>> {
+pub(super) fn read_group<'a>(
+    path: &Path,
+    format: &TextFormat,
+    reference: Reference<'a>,
+) -> Result<Group<'a>> {
     let read_legs = || {
-        let (mut reader, mut legs) = (TableReader::open_file(path, COLUMNS)?, Vec::new());
+        let (mut reader, mut legs) = (
+            TableReader::open_file(path, COLUMNS, format.to_table_options())?,
+            Vec::new(),
+        );
         while let Some(cells) = reader.read_row()? {
             anyhow::ensure!(
                 legs.len() < MAX_GROUP_LEGS,
@@ -74,9 +84,6 @@ fn parse_leg(
         credit_account: AccountId(credit_account.parse_u64()?),
         amount: amount.parse_amount(currency)?,
         currency,
-        // It may end a file without a line break. A leg that has lost it moves the same money or none.
-        hold_id: (!hold_id.text.is_empty())
-            .then(|| parse_id(hold_id))
-            .transpose()?,
+        hold_id: hold_id.to_non_empty().map(parse_id).transpose()?,
     })
 }

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use clap::Subcommand;
-use heronfield_console::Output;
 use heronfield_console::parsers::parse_seconds;
+use heronfield_console::{Output, TextFormat};
 use heronfield_interchange::time::format_time;
 use heronfield_protocol::time::convert_to_microseconds;
 use heronfield_protocol::{
@@ -36,6 +36,9 @@ pub enum HoldCommand {
         /// Consent that another bank posts the hold as a leg of exactly this group
         #[arg(long = "group", value_name = "FILE")]
         group_file: Option<PathBuf>,
+        /// How the group file is written.
+        #[command(flatten)]
+        format: TextFormat,
     },
     /// Show an open hold
     #[command(
@@ -86,9 +89,10 @@ impl HoldCommand {
                 transfer,
                 expires_in,
                 group_file,
+                format,
             } => {
                 let group_digest = group_file
-                    .map(|path| read_group(&path, Reference::default()))
+                    .map(|path| read_group(&path, &format, Reference::default()))
                     .transpose()
                     .map_err(|error| transfer.options.explain_refusal(error))?
                     .map(|group| group.compute_digest());

@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use heronfield_console::{Output, format_table};
 use heronfield_interchange::iso20022::Transaction;
+use heronfield_interchange::table::OtherText;
+use heronfield_interchange::text::Escaped;
 use heronfield_interchange::time::format_time;
 use heronfield_interchange::transfer_file::{RowAmount, TransferRow};
 use heronfield_protocol::money::format_minor_units;
@@ -42,14 +44,26 @@ struct Listing<'a> {
     /// Reasons why the file parses but would be refused.
     #[serde(skip_serializing_if = "<[_]>::is_empty")]
     warnings: &'a [String],
+    #[serde(flatten)]
+    other_text: Option<&'a OtherText>,
 }
 
 pub(super) fn print_listing(content: &Content, output: &Output) -> Result<()> {
+    let text_refusal;
     let listing = match content {
-        Content::Csv(file) => Listing {
-            transfers: file.get_rows().iter().map(list_row).collect(),
-            ..Listing::default()
-        },
+        Content::Csv(file) => {
+            let other_text = file.get_other_text();
+            text_refusal = other_text
+                .check_ignored()
+                .err()
+                .map(|error| error.to_string());
+            Listing {
+                transfers: file.get_rows().iter().map(list_row).collect(),
+                warnings: text_refusal.as_slice(),
+                other_text: (!other_text.is_empty()).then_some(other_text),
+                ..Listing::default()
+            }
+        }
         Content::Iso20022(document) => Listing {
             transfers: document
                 .transactions
@@ -63,6 +77,7 @@ pub(super) fn print_listing(content: &Content, output: &Output) -> Result<()> {
                 .map(|transaction| transaction.id)
                 .collect(),
             warnings: &document.inconsistencies,
+            other_text: None,
         },
     };
     for warning in listing.warnings {
@@ -131,7 +146,7 @@ fn format_listing(listing: &Listing) -> String {
                     .currency
                     .map(|currency| currency.to_string())
                     .unwrap_or_default(),
-                transfer.reference.replace(char::is_control, " "),
+                Escaped(transfer.reference).to_string(),
             ]
         });
     let mut lines = vec![format_table(
@@ -149,15 +164,11 @@ fn format_listing(listing: &Listing) -> String {
     if listing.transfers.len() > MAX_TABLE_ROW_COUNT {
         lines.push("... (--json lists all)".into());
     }
-    let mut totals = BTreeMap::<Currency, i128>::new();
-    for transfer in &listing.transfers {
-        if let Some(currency) = transfer.currency {
-            *totals.entry(currency).or_default() += i128::from(transfer.minor_units.0);
-        }
-    }
-    lines.extend(totals.into_iter().map(|(currency, total)| {
-        format!("Total: {} {currency}", format_minor_units(total, currency))
-    }));
+    let transfers = listing.transfers.iter();
+    lines.extend(format_totals(transfers.filter_map(|transfer| {
+        Some((transfer.minor_units, transfer.currency?))
+    })));
+    lines.extend(listing.other_text.map(OtherText::to_string));
     lines.extend(
         listing
             .status_requests
@@ -169,4 +180,22 @@ fn format_listing(listing: &Listing) -> String {
         listing.transfers.len()
     ));
     lines.join("\n")
+}
+
+/// Returns one line for each currency in `rows`.
+pub(super) fn format_row_totals(rows: &[TransferRow]) -> Vec<String> {
+    format_totals(rows.iter().filter_map(|row| match row.amount {
+        RowAmount::Resolved(amount, currency) => Some((amount, currency)),
+        RowAmount::Unresolved(_) => None,
+    }))
+}
+
+fn format_totals(amounts: impl Iterator<Item = (Amount, Currency)>) -> Vec<String> {
+    let mut totals = BTreeMap::<Currency, i128>::new();
+    for (amount, currency) in amounts {
+        *totals.entry(currency).or_default() += i128::from(amount.0);
+    }
+    let format_total =
+        |(currency, total)| format!("Total: {} {currency}", format_minor_units(total, currency));
+    totals.into_iter().map(format_total).collect()
 }

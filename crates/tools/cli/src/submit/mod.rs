@@ -1,5 +1,6 @@
 //! `heronfield submit`: a CSV or ISO 20022 file of transfers.
 
+mod csv;
 mod listing;
 mod result_file;
 mod summary;
@@ -10,18 +11,16 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use heronfield_client::CallResult;
+use heronfield_client::BankConfig;
 use heronfield_console::UnknownOutcome;
 use heronfield_console::progress::{start_byte_progress, start_item_progress};
 use heronfield_console::system::run_async;
 use heronfield_console::{Output, TextFormat};
-use heronfield_interchange::execution::{WriteStatus, get_first_created_at, get_result_name};
 use heronfield_interchange::id_index::IndexedClient;
 use heronfield_interchange::iso20022::{self, BusinessTimeZone, Document, LedgerCache};
-use heronfield_interchange::table::TableOptions;
 use heronfield_interchange::text::decode_text;
 use heronfield_interchange::time::DateOrder;
-use heronfield_interchange::transfer_file::{self, EarlierOutcomes, TransferFile, TransferRow};
+use heronfield_interchange::transfer_file::{ControlTotals, TransferFile};
 use result_file::ResultFile;
 use summary::Summary;
 
@@ -50,6 +49,11 @@ pub struct SubmitArguments {
     #[arg(long, value_parser = PossibleValuesParser::new(["day-first", "month-first"])
         .map(|name| if name == "day-first" { DateOrder::DayFirst } else { DateOrder::MonthFirst }))]
     date_order: Option<DateOrder>,
+    #[command(flatten)]
+    control_totals: ControlTotals,
+    /// Pay new text ids even if transfers with their accounts, amounts and times are already paid
+    #[arg(long)]
+    new_payments: bool,
 }
 
 /// The validated content of a file.
@@ -73,8 +77,10 @@ pub fn run_submit(arguments: SubmitArguments, output: &Output) -> Result<()> {
         .with_context(|| format!("{} ({UNREAD_FILE_NOTE})", describe_refusal(&arguments)))?;
     let Some(connection) = connection.filter(|_| !arguments.dry_run) else {
         if let Content::Csv(file) = &mut content {
-            file.check_without_ledger();
-            if let Some(errors) = file.get_errors() {
+            file.check_without_ledger(arguments.control_totals);
+            if let Some(errors) = file.get_errors()
+                && file.find_confirmable_text().is_none()
+            {
                 bail!("{}: {errors}", describe_refusal(&arguments));
             }
         }
@@ -92,7 +98,9 @@ pub fn run_submit(arguments: SubmitArguments, output: &Output) -> Result<()> {
     )?;
     let summary = run_async(async {
         let summary = match content {
-            Content::Csv(file) => submit_csv(&client, file, &arguments, result_file, output).await,
+            Content::Csv(file) => {
+                csv::submit_csv(&client, file, &arguments, result_file, output).await
+            }
             Content::Iso20022(document) => submit_document(&client, &document, result_file).await,
         };
         client.save_recent_writes().await;
@@ -128,89 +136,29 @@ fn read_content(arguments: &SubmitArguments, time_zone: &BusinessTimeZone) -> Re
     let text = BufReader::with_capacity(READ_BUFFER_BYTES, prefix.as_slice().chain(decoder));
     if is_xml {
         let document = iso20022::read_document(text, time_zone)?;
+        let payments = document
+            .transactions
+            .iter()
+            .filter_map(|transaction| transaction.get_payment());
+        arguments
+            .control_totals
+            .check_amounts(payments, |payment| {
+                payment.amount.format_decimal(payment.currency)
+            })?;
         return Ok(Content::Iso20022(document));
     }
-    let options = TableOptions {
-        encoding: None,
-        decimal_separator: arguments.format.decimal_separator,
-        date_order: arguments.date_order,
-    };
+    let mut options = arguments.format.to_table_options();
+    // `text` is already decoded.
+    (options.encoding, options.date_order) = (None, arguments.date_order);
+    if let Some(connection) = &arguments.connection {
+        let settings = BankConfig::load_file(&connection.config)?.csv;
+        options.ignored_text.titles = settings.ignored_titles;
+        options
+            .ignored_text
+            .column_names
+            .extend(settings.ignored_columns);
+    }
     Ok(Content::Csv(TransferFile::read_file(text, options)?))
-}
-
-/// Executes `file`, or if it is refused, reports what earlier submissions did with its rows.
-async fn submit_csv(
-    client: &IndexedClient,
-    mut file: TransferFile,
-    arguments: &SubmitArguments,
-    result_file: ResultFile,
-    output: &Output,
-) -> Result<Summary> {
-    let name = arguments.file.display();
-    let find_outcomes = async {
-        file.prepare_rows(client.get_client()).await?;
-        file.check_other_encodings(client, arguments.format.encoding)
-            .await?;
-        file.check_ignored_currencies(client).await?;
-        file.check_simplified_ids(client).await?;
-        match file.get_errors() {
-            Some(_) => file.find_earlier_outcomes(client).await.map(Some),
-            None => Ok(None),
-        }
-    };
-    let outcomes = find_outcomes.await.with_context(|| {
-        let refusal = file
-            .get_errors()
-            .map(|errors| format!("{name} was refused: {errors}\n"));
-        UnknownOutcome(format!(
-            "{}nothing was sent, and the outcome of any earlier submission is unknown",
-            refusal.unwrap_or_default()
-        ))
-    })?;
-    let rows = file.get_rows();
-    let answers = match outcomes.zip(file.get_errors()) {
-        None => {
-            let progress = start_item_progress("Submitting", rows.len() as u64);
-            let report_progress = |count| progress.set_position(count as u64);
-            let mut answers = file.submit_checked_rows(client, report_progress).await;
-            file.resolve_reencoded_conflicts(client, &mut answers).await;
-            answers
-        }
-        Some((EarlierOutcomes::Complete(answers), errors)) => {
-            output.print_message(format_args!(
-                "warning: an earlier submission has executed all of {name}, and these are its results. \
-                 Check them, because a new file would be refused: {errors}"
-            ));
-            answers
-        }
-        Some((EarlierOutcomes::Partial(used_ids), errors)) if used_ids.is_empty() => {
-            bail!("{}: {errors}", describe_refusal(arguments))
-        }
-        Some((EarlierOutcomes::Partial(used_ids), errors)) => {
-            bail!("{name} was refused, but {used_ids}: {errors}")
-        }
-    };
-    write_csv_results(rows, &answers, result_file)
-}
-
-fn write_csv_results(
-    rows: &[TransferRow],
-    answers: &[CallResult],
-    result_file: ResultFile,
-) -> Result<Summary> {
-    let path = result_file.write_content(
-        answers.iter().any(Result::is_err),
-        |output| transfer_file::write_results(output, rows, answers),
-        transfer_file::read_results,
-    )?;
-    let results = answers.iter().map(|answer| {
-        (
-            WriteStatus::from_answer(answer),
-            get_result_name(answer),
-            get_first_created_at(answer).is_some(),
-        )
-    });
-    Ok(Summary::count_results(results, path))
 }
 
 async fn submit_document(
@@ -228,9 +176,6 @@ async fn submit_document(
         format!("the document was refused and nothing was sent ({UNREAD_FILE_NOTE})")
     })?;
     let path = result_file.write_content(
-        statuses
-            .iter()
-            .any(|status| status.status == WriteStatus::Unknown),
         |output| iso20022::write_status_report(output, document, &statuses),
         iso20022::read_status_report,
     )?;

@@ -1,6 +1,6 @@
 //! The file that receives the result of each transfer.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
@@ -8,9 +8,12 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use heronfield_console::UnknownOutcome;
 use heronfield_files::{Access, OutputFile};
+use heronfield_interchange::execution::WriteStatus;
+use heronfield_protocol::OperationId;
 
-/// Passes each id in a result file to a visitor, and whether its result is known.
-type ResultReader = fn(&mut dyn BufRead, &mut dyn FnMut(&str, bool)) -> io::Result<()>;
+/// Passes each id in a result file to a visitor, with its status.
+type ResultReader =
+    fn(&mut dyn BufRead, &mut dyn FnMut(OperationId, WriteStatus)) -> io::Result<()>;
 
 /// A result file whose location is checked before anything is sent, and which replaces an earlier
 /// one only when it is complete.
@@ -44,17 +47,16 @@ impl ResultFile {
         OutputFile::start_file(&self.path, Access::Private)
     }
 
-    /// Writes the results and returns their path. If that would replace a known result with an
-    /// unknown one, they go to a numbered file instead, such as `FILE.results.2.csv`.
+    /// Writes the results and returns their path. If that would replace a known result with a
+    /// different one, they go to a numbered file instead, such as `FILE.results.2.csv`.
     pub(super) fn write_content(
         mut self,
-        has_unknown_results: bool,
         write: impl Fn(&mut dyn Write) -> io::Result<()>,
         read: ResultReader,
     ) -> Result<PathBuf> {
         let mut replace_file = || -> io::Result<()> {
-            if has_unknown_results && self.path.exists() {
-                self.path = choose_path(&self.path, &list_unknown_ids(&write, read)?, read);
+            if self.path.exists() {
+                self.path = choose_path(&self.path, &list_statuses(&write, read)?, read);
             }
             let mut writer = BufWriter::new(self.create_temporary_file()?);
             write(&mut writer)?;
@@ -70,25 +72,32 @@ impl ResultFile {
     }
 }
 
-fn list_unknown_ids(
+fn list_statuses(
     write: impl Fn(&mut dyn Write) -> io::Result<()>,
     read: ResultReader,
-) -> io::Result<HashSet<String>> {
-    let (mut content, mut ids) = (Vec::new(), HashSet::new());
+) -> io::Result<HashMap<OperationId, WriteStatus>> {
+    let (mut content, mut statuses) = (Vec::new(), HashMap::new());
     write(&mut content)?;
-    read(&mut content.as_slice(), &mut |id, is_known| {
-        ids.extend((!is_known).then(|| id.to_owned()))
+    read(&mut content.as_slice(), &mut |id, status| {
+        statuses.insert(id, status);
     })?;
-    Ok(ids)
+    Ok(statuses)
 }
 
-/// Returns the first of `path` and its numbered variants that has no known result for `unknown_ids`.
-fn choose_path(path: &Path, unknown_ids: &HashSet<String>, read: ResultReader) -> PathBuf {
+/// Returns the first of `path` and its numbered variants that has no known result that differs from `statuses`.
+fn choose_path(
+    path: &Path,
+    statuses: &HashMap<OperationId, WriteStatus>,
+    read: ResultReader,
+) -> PathBuf {
     let is_replaceable = |path: &PathBuf| {
         let (mut has_results, mut loses_result) = (false, false);
-        let mut visit = |id: &str, is_known| {
+        let mut visit = |id, status| {
             has_results = true;
-            loses_result |= is_known && unknown_ids.contains(id);
+            loses_result |= status != WriteStatus::Unknown
+                && statuses
+                    .get(&id)
+                    .is_some_and(|&new_status| new_status != status);
         };
         let is_read = File::open(path)
             .and_then(|file| read(&mut BufReader::new(file), &mut visit))
@@ -122,6 +131,7 @@ mod tests {
         let text = format!("row,source_id,id,status,result,sequence\n2,a,{ID},applied,ok,1\n");
         for (content, is_replaceable) in [
             (text.replace("applied", "unknown"), true),
+            (text.replace("applied", "rejected"), true),
             (text.replace("083f", "083e"), true),
             (text.replace(',', ";"), false),
             (
@@ -132,7 +142,11 @@ mod tests {
             (text, false),
         ] {
             std::fs::write(&path, &content).unwrap();
-            let actual = choose_path(&path, &HashSet::from([ID.into()]), read_results);
+            let actual = choose_path(
+                &path,
+                &HashMap::from([(ID.parse().unwrap(), WriteStatus::Rejected)]),
+                read_results,
+            );
             assert_eq!(actual == path, is_replaceable, "{content}");
         }
     }

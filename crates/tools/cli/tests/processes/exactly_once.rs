@@ -1,5 +1,6 @@
 //! A resent transfer applies once, and every result reaches the user.
 
+mod expired_duplicates;
 pub mod expired_ids;
 mod index_history;
 pub mod redated_writes;

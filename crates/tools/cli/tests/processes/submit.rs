@@ -1,6 +1,8 @@
 //! `heronfield submit`.
 
 mod csv;
+mod csv_duplicates;
+mod csv_text;
 mod iso20022;
 mod iso_agents;
 mod iso_dates;
@@ -98,7 +100,7 @@ fn keep_the_order_of_rows_across_requests_in_flight() {
         }
         write_file(&cluster, "chain.csv", &text);
         cluster
-            .run_command(&format!("submit chain.csv {config}"))
+            .run_command(&format!("submit chain.csv --new-payments {config}"))
             .expect_success();
         let results = cluster.read_file("chain.csv.results.csv");
         let new_rows = results

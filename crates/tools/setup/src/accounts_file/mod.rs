@@ -119,11 +119,7 @@ fn parse_row(
         },
         currency,
         balance: balance.parse_amount(currency)?,
-        credit_limit: match credit_limit.text {
-            // It often ends a file without a line break, and starts no limit of a major unit or more.
-            "0" | "0.0" | "0.00" | "0,00" | "0.000" => Amount(0),
-            _ => credit_limit.parse_amount(currency)?,
-        },
+        credit_limit: credit_limit.parse_amount(currency)?,
     };
     if account.credit_limit.0 < 0 {
         return Err(credit_limit.create_error("is negative; give the limit as a positive amount"));

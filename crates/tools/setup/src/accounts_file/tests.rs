@@ -32,7 +32,7 @@ fn write_what_was_read() {
 
 #[test]
 fn read_spreadsheet_export_like_canonical_file() {
-    let exported = "\u{feff}Opening balances;;;;\r\n\r\nBank ID;Account ID;Currency;Credit Limit;Balance\r\n\
+    let exported = "\u{feff};;;;\r\n\r\nBank ID;Account ID;Currency;Credit Limit;Balance\r\n\
                     2;9;eur;0,5;1.234,56\r\n;;;;\r\n";
     let canonical = format!("{HEADER}9,2,EUR,1234.56,0.50\n");
     assert_eq!(
@@ -42,21 +42,19 @@ fn read_spreadsheet_export_like_canonical_file() {
 }
 
 #[test]
-fn ignore_only_descriptive_columns() {
-    let parse_with_column = |name| parse_text(&format!("{name},{HEADER}x,1,1,EUR,1,0"));
-    for name in ["Account name", "Account type", "IBAN", "BIC", "Opened on"] {
-        assert_eq!(parse_with_column(name).unwrap().len(), 1);
-    }
-    for name in [
-        "Status",
-        "Dr/Cr",
-        "Blocked",
-        "Overdraft",
-        "Available balance",
-    ] {
-        let message = parse_with_column(name).unwrap_err().to_string();
-        assert!(message.contains(&format!("column {name:?}")), "{message}");
-    }
+fn ignore_only_the_named_text() {
+    let text = format!("Opening balances\nStatus,{HEADER}open,1,1,EUR,1,0");
+    let mut options = TableOptions::default();
+    let read_error = |options: &TableOptions| {
+        parse_accounts(text.as_bytes(), options.clone())
+            .unwrap_err()
+            .to_string()
+    };
+    assert!(read_error(&options).contains("--ignore-titles"));
+    options.ignored_text.has_all_titles = true;
+    assert!(read_error(&options).contains("--ignore-column Status"));
+    options.ignored_text.column_names.push("status".into());
+    assert_eq!(parse_accounts(text.as_bytes(), options).unwrap().len(), 1);
 }
 
 #[test]
@@ -93,6 +91,9 @@ fn name_row_and_column_of_invalid_value() {
 #[test]
 fn refuse_balance_or_limit_that_an_unquoted_comma_may_split() {
     let header = HEADER.replace('\n', ",note\n");
+    let mut options = TableOptions::default();
+    options.ignored_text.column_names.push("note".into());
+    let parse_text = |text: &str| parse_accounts(text.as_bytes(), options.clone());
     for (row, column_name) in [
         ("1,1,EUR,1,250.50,0.00", "balance"),
         ("1,1,EUR,-1,250.50,0.00", "balance"),

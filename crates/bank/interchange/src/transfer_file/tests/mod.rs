@@ -1,9 +1,9 @@
 mod amounts;
 mod columns;
-mod exports;
 mod ids;
+mod other_text;
+mod properties;
 mod rows;
-mod shapes;
 
 use heronfield_client::{ClientError, NotSent, OutcomeUnknown};
 use heronfield_protocol::{Amount, Currency, Outcome, ResultCode};
@@ -12,12 +12,25 @@ use super::*;
 
 const HEADER: &str = "id,created_at,debit_account,credit_account,amount,currency,reference\n";
 
+/// Builds a file with one row for each line of `values`, which are those of the last columns `names`.
+fn build_file(names: &str, values: &str) -> String {
+    let rows = values
+        .lines()
+        .enumerate()
+        .map(|(index, row)| format!("t{index},2020-12-15,1,2,{row}\n"));
+    format!(
+        "id,created_at,debit_account,credit_account,{names}\n{}",
+        String::from_iter(rows)
+    )
+}
+
 fn read_text(rows: &str) -> Result<Vec<TransferRow>, String> {
     read_file(format!("{HEADER}{rows}"))
 }
 
 fn read_rows(bytes: &[u8], options: TableOptions) -> Result<Vec<TransferRow>, String> {
-    let file = TransferFile::read_file(bytes, options).map_err(|error| error.to_string())?;
+    let mut file = TransferFile::read_file(bytes, options).map_err(|error| error.to_string())?;
+    file.check_totals(ControlTotals::default());
     match file.get_errors() {
         Some(errors) => Err(errors.to_string()),
         None => Ok(file.rows),
@@ -117,7 +130,7 @@ fn list_every_invalid_row() {
         (&long_reference, "reference: reference has 457 bytes"),
         (
             "1.23457E+11,2027-01-15,1,2,1,EUR,",
-            "id: \"1.23457E+11\" is in scientific notation",
+            "id: \"1.23457E+11\" is a floating-point number",
         ),
     ];
     let invalid_rows = cases.map(|(row, _)| row).join("\n");
@@ -142,7 +155,7 @@ fn limit_listed_errors() {
 
 #[test]
 fn write_results_without_formulas_or_false_rejections() {
-    let rows = ["=1+1", "b", "c", "d"]
+    let rows = ["a;=1+1", "b", "c", "d"]
         .map(|id| format!("{id},2027-01-15,1,2,1,,\n"))
         .concat();
     let rows = read_text(&rows).unwrap();
@@ -153,11 +166,29 @@ fn write_results_without_formulas_or_false_rejections() {
         Err(ClientError::NotSent(NotSent::Closed)),
     ];
     let mut output = Vec::new();
-    write_results(&mut output, &rows, &answers).unwrap();
+    write_results(
+        &mut output,
+        &rows,
+        &answers.each_ref().map(RowResult::from_answer),
+    )
+    .unwrap();
     let [a, b, c, d] = [0, 1, 2, 3].map(|index| rows[index].id);
     let expected = format!(
-        "row,source_id,id,status,result,sequence\n2,'=1+1,{a},applied,ok,7\n\
+        "row,source_id,id,status,result,sequence\n2,a;'=1+1,{a},applied,ok,7\n\
          3,b,{b},rejected,insufficient_funds,8\n4,c,{c},unknown,too_old,\n5,d,{d},unknown,no_reply,\n"
     );
     assert_eq!(String::from_utf8(output).unwrap(), expected);
+}
+
+#[test]
+fn escape_formula_after_any_separator() {
+    for (text, expected) in [
+        ("rent;=1+1;May", "rent;'=1+1;May"),
+        ("a\t@b\n +c|\"-d", "a\t'@b\n' +c|'\"-d"),
+        ("=1,=2", "'=1,'=2"),
+        ("\tx", "'\tx"),
+        ("a-1; b = 2", "a-1; b = 2"),
+    ] {
+        assert_eq!(crate::text::escape_formula(text), expected);
+    }
 }

@@ -56,12 +56,6 @@ fn read_no_other_payment_from_any_prefix_of_file() {
                 for (mut row, expected) in prefix_rows.into_iter().zip(&complete_rows) {
                     // Nothing shows where an unquoted reference ends.
                     row.reference = expected.reference.clone();
-                    // Nor where a final date ends, which is not a term of the payment.
-                    if rows[0].ends_with(&["created_at"])
-                        && !text.as_bytes()[length].is_ascii_control()
-                    {
-                        row.created_at = expected.created_at;
-                    }
                     assert_eq!(row, *expected, "length={length} of {text:?}");
                 }
             }
@@ -71,7 +65,6 @@ fn read_no_other_payment_from_any_prefix_of_file() {
 
 #[test]
 fn read_complete_last_value_without_line_break() {
-    const UUID: &str = "6d0f8a52-1c3e-4b7a-8e94-2f5a7c1d9b38";
     for (columns, values) in [
         (
             "id,created_at,amount,currency,reference",
@@ -81,24 +74,8 @@ fn read_complete_last_value_without_line_break() {
             "id,created_at,amount,currency,reference",
             "a,2026-12-15,12.5,EUR,",
         ),
-        (
-            "id,created_at,amount,currency,reference",
-            "a,2026-12-15,12.5,EUR\nb,2026-12-15,1,EUR",
-        ),
-        (
-            "id,created_at,amount,currency,note",
-            "a,2026-12-15,12.5,EUR,7",
-        ),
         ("id,created_at,amount,currency,", "a,2026-12-15,12.5,EUR"),
         ("id,created_at,currency,amount", "a,2026-12-15,EUR,\"12.5\""),
-        (
-            "id,currency,amount,created_at",
-            "a,EUR,12.5,2026-12-15T09:30:00Z",
-        ),
-        (
-            "created_at,currency,amount,id",
-            &format!("2026-12-15,EUR,12.5,{UUID}"),
-        ),
     ] {
         let rows = format!("\n{values}").replace('\n', "\n1,2,");
         assert_amount(
@@ -107,18 +84,6 @@ fn read_complete_last_value_without_line_break() {
             "EUR",
         );
     }
-}
-
-#[test]
-fn refuse_last_amount_of_short_row_if_account_has_more_decimals() {
-    let text = "id,created_at,debit_account,credit_account,amount,note\na,2026-12-15,1,2,12.50\n";
-    assert_eq!(resolve_first_amount(text, "EUR"), Ok(Amount(1250)));
-    let message = resolve_first_amount(text, "KWD").unwrap_err();
-    assert!(message.contains("may be truncated"), "{message}");
-    assert_eq!(
-        resolve_first_amount(&text.replace("12.50", "12.50,"), "KWD"),
-        Ok(Amount(12_500))
-    );
 }
 
 #[test]
@@ -169,18 +134,6 @@ fn refuse_row_above_header() {
         format!("a,2026-12-15,1,2,5,EUR,\n{HEADER}z,2026-12-15,1,2,5,EUR,\n"),
         "row 1 holds data but is above the header in row 2",
     );
-}
-
-#[test]
-fn read_spreadsheet_export_without_final_line_break() {
-    for text in [
-        "id,debit_account,credit_account,currency,amount,created_at\r\na,1,2,EUR,12.5,2026-12-15",
-        "id,debit_account,credit_account,currency,amount,created_at\r\na,1,2,EUR,12.5,12/15/2026 9:30:00",
-        "id;created_at;debit_account;credit_account;amount;currency\r\na;15.12.2026;1;2;12,50;EUR",
-        "id;created_at;debit_account;credit_account;currency;amount\r\na;15.12.2026;1;2;EUR;12,50\r\nb;15.12.2026;1;2;EUR;7,25",
-    ] {
-        assert_amount(text, 1250, "EUR");
-    }
 }
 
 #[test]

@@ -6,7 +6,6 @@ use std::fs;
 use heronfield_client::WriteId;
 use heronfield_interchange::execution::execute_in_order;
 use heronfield_interchange::id_index::IndexedClient;
-use heronfield_interchange::identity::derive_id;
 use heronfield_interchange::time::format_time;
 use heronfield_interchange::transfer_file::TransferFile;
 use heronfield_protocol::{AccountId, Command, Operation, Timestamp};
@@ -118,7 +117,7 @@ fn answer_expired_ids_under_later_date_in_files() {
         ))
         .expect_success();
     // The last row funds the second, which is rejected before it.
-    let rows = format!("{CSV_HEADER}a,DATE,1,2,1,\nb,DATE,1001,2,5,\nc,DATE,1,1001,5,\n");
+    let rows = format!("{CSV_HEADER}a1,DATE,1,2,1,\na2,DATE,1001,2,5,\na3,DATE,1,1001,5,\n");
     cluster.submit_content("rows.csv", &rows.replace("DATE", FIRST_DATE));
     cluster.expect_status_report(&IsoPayment::FIRST.format_payment(), 0, &["ACSC"]);
     expire_records(&cluster);
@@ -151,7 +150,7 @@ fn pay_no_expired_id_again_without_its_diacritics() {
     };
     submit_ids(&cluster, &["Łódź-1", "rent-1"], FIRST_DATE).expect_success();
     expire_records(&cluster);
-    submit_ids(&cluster, &["Lodz-1"], LATER_DATE).expect_failure("differs only in diacritics");
+    submit_ids(&cluster, &["Lodz-1"], FIRST_DATE).expect_failure("1 of 1 transfers is unknown");
     submit_ids(&cluster, &["Łódź-1", "rent-1"], FIRST_DATE).expect_success();
     // With a gap in the index, known ids get their outcomes.
     delete_records(&mut cluster);
@@ -182,27 +181,6 @@ fn settle_no_expired_id_again_without_its_diacritics() {
 }
 
 #[test]
-fn add_markers_when_an_expired_row_is_submitted_again() {
-    let cluster = start_cluster("keep");
-    let submit_id = |id: &str, date: &str| {
-        cluster.submit_content("rows.csv", &format!("{CSV_HEADER}{id},{date},1,2,1,\n"))
-    };
-    // Like an earlier release, `transfer` leaves no marker.
-    let id = derive_id("Łódź-1").to_string();
-    cluster
-        .run_command(&format_transfer(&id, FIRST_DATE))
-        .expect_success();
-    expire_records(&cluster);
-    submit_id("Łódź-1", FIRST_DATE).expect_success();
-    submit_id("Lodz-1", LATER_DATE).expect_failure("differs only in diacritics");
-    assert_eq!(
-        cluster.read_balance(2),
-        "1000000001.00",
-        "the id without diacritics was paid again"
-    );
-}
-
-#[test]
 fn pay_other_file_after_markers_of_an_appended_row_have_expired() {
     let cluster = start_cluster("keep");
     let submit_rows = |rows: &[(&str, &str)]| {
@@ -221,9 +199,6 @@ fn pay_other_file_after_markers_of_an_appended_row_have_expired() {
     submit_rows(&rows).expect_success();
     expire_records(&cluster);
     submit_rows(&[("invoice-9", &other_date)]).expect_success();
-    // The appended row has its markers, although the first row's date is `too_old`.
-    let now = format_time(Timestamp::read_clock()).to_string();
-    submit_rows(&[("Lodz-2", &now)]).expect_failure("differs only in diacritics");
     assert_eq!(cluster.read_balance(2), "1000000003.00");
 }
 
@@ -235,8 +210,14 @@ fn write_file_markers(cluster: &TestCluster, content: &str) {
     runtime.block_on(async {
         let directories = vec![index_directory.path().into()];
         let client = IndexedClient::new(cluster.connect_bank(1), directories, || false);
-        file.prepare_rows(client.get_client()).await.unwrap();
-        file.check_simplified_ids(&client).await.unwrap();
+        file.prepare_rows(
+            client.get_client(),
+            Default::default(),
+            Timestamp::read_clock(),
+        )
+        .await
+        .unwrap();
+        file.check_duplicates(&client).await.unwrap();
     });
 }
 
@@ -260,11 +241,11 @@ fn write_markers_before_the_payments_of_a_file_with_an_expired_row() {
         .submit_content("rows.csv", &old_content)
         .expect_success();
     expire_records(&cluster);
-    let content = format!("{old_content}Łódź-1,{LATER_DATE},1,2,1,\n");
+    let content = format!("{old_content}Łódź-1,{LATER_DATE},1,2,2,\n");
     write_file_markers(&cluster, &content);
     cluster
         .submit_content("rows.csv", &content.replace("Łódź", "Lodz"))
-        .expect_failure("differs only in diacritics");
+        .expect_failure("is being submitted under other ids, or was interrupted");
     expect_later_file_paid_after_expiry(&cluster);
 }
 
@@ -404,7 +385,8 @@ fn report_outcome_of_expired_id() {
         &format!("lookup a --created-at {LATER_DATE}"),
         "receipt get a --output receipt.json",
     ] {
-        assert_eq!(run_command(command)["sequence"], 1, "{command}");
+        // The lock of the file is the first write.
+        assert_eq!(run_command(command)["sequence"], 2, "{command}");
     }
     cluster.expect_status_report(&IsoPayment::FIRST.format_status_request(true), 0, &["ACSC"]);
     cluster.submit_content("rows.csv", &rows).expect_success();
@@ -556,7 +538,7 @@ fn pay_new_file_once_on_network_without_archive() {
         // A running replica may still read a discarded segment from memory.
         (0..7).for_each(|index| cluster.stop_replica(index));
         cluster.restart_replicas(0..7);
-        let result = cluster.submit_content("rows.csv", &format!("{CSV_HEADER}a,{date},1,2,1,\n"));
+        let result = cluster.submit_content("rows.csv", &format!("{CSV_HEADER}a1,{date},1,2,1,\n"));
         result.expect_success();
         assert!(result.stderr.contains("keep no archive"), "{result:#?}");
     }

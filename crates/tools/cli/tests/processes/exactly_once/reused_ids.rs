@@ -26,7 +26,7 @@ fn distinguish_other_row_from_repeat() {
     );
     let results = cluster.read_file("rent.csv.results.csv");
     assert!(
-        results.ends_with(",applied,ok,1,2026-11-01T00:00:00Z\n"),
+        results.ends_with(",applied,ok,2,2026-11-01T00:00:00Z\n"),
         "{results}"
     );
     assert_eq!(cluster.read_balance(2), "1000000900.00");

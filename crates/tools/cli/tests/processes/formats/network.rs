@@ -354,3 +354,19 @@ test_each_release!(
     pay_nothing_for_files_that_were_paid,
     rejoin_from_backup_and_exported_archive
 );
+
+#[test]
+fn pay_no_converted_copy_of_a_csv_file_that_an_earlier_release_paid() {
+    for version in 1..=3 {
+        let (mut cluster, expected) = copy_network(&format!("format-{version}-network"));
+        cluster.restart_replicas(0..4);
+        for name in ["logged.csv", "expired.csv"] {
+            let result = cluster.submit_csv(cluster.read_file(name).replace("Nº 007", "No 7"), "");
+            match result.exit_code {
+                Some(1) => _ = result.expect_failure("already paid under another id"),
+                _ => assert_eq!(result.parse_json()["results"]["too_old"], 1, "{result:#?}"),
+            }
+        }
+        assert_balances(&cluster, &expected);
+    }
+}

@@ -114,6 +114,14 @@ impl TestCluster {
         assert_eq!(outcome.result, ResultCode::Ok);
     }
 
+    /// Writes `content` to `rows.csv` and submits it as bank 1 with the space-separated `options`.
+    pub fn submit_csv(&self, content: impl AsRef<[u8]>, options: &str) -> CommandResult {
+        fs::write(self.directory.get_root().join("rows.csv"), content).unwrap();
+        self.run_command(&format!(
+            "submit rows.csv {options} --config bank-1/bank.toml"
+        ))
+    }
+
     /// Submits `document`, and asserts the exit code and that the pacs.002 contains `expected_texts`.
     #[track_caller]
     pub fn expect_status_report(&self, document: &str, exit_code: i32, expected_texts: &[&str]) {

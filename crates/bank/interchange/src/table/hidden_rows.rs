@@ -1,19 +1,18 @@
 //! Checks that no payment is in the text that the reader does not interpret: title rows and the inside
 //! of quoted values.
 
-use std::borrow::Cow;
 use std::io::BufRead;
 
 use super::header::Header;
 use super::record::RecordReader;
 use super::{Column, TableError};
-use crate::text::{Quoted, normalize_digits};
+use crate::text::Quoted;
 use crate::time::parse_time;
 
 /// A row that moves or holds money has at least this many numbers: an account and an amount.
 const MIN_NUMBER_COUNT: usize = 2;
 
-pub(super) struct IgnoredText {
+pub(super) struct HiddenRowChecker {
     separator: u8,
     header_row_number: u64,
     required_indexes: Vec<usize>,
@@ -21,7 +20,7 @@ pub(super) struct IgnoredText {
     has_dated_rows: bool,
 }
 
-impl IgnoredText {
+impl HiddenRowChecker {
     pub(super) fn new<const N: usize>(header: &Header<N>, columns: &[Column; N]) -> Self {
         Self {
             separator: header.separator,
@@ -93,28 +92,6 @@ impl IgnoredText {
                 .all(|&index| index < field_count)
                 && !(self.has_dated_rows && values.all(is_undated_integer))
         })
-    }
-}
-
-/// Decodes a value only to judge its shape. Isolated bytes that are not UTF-8 are accents or signs such
-/// as `£`. A run of them is a word in an unknown script, which cannot be judged.
-pub(super) fn decode_ignored_value(
-    value: &[u8],
-    row_number: u64,
-) -> Result<Cow<'_, str>, TableError> {
-    match str::from_utf8(value) {
-        Ok(text) => Ok(normalize_digits(text.trim())),
-        Err(_)
-            if value
-                .windows(4)
-                .any(|bytes| !bytes.iter().any(u8::is_ascii)) =>
-        {
-            Err(TableError::UndecodableText {
-                row_number,
-                value: quote_bytes(value),
-            })
-        }
-        Err(_) => Ok((encoding_rs::WINDOWS_1252.decode_without_bom_handling(value.trim_ascii())).0),
     }
 }
 

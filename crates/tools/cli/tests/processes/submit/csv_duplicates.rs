@@ -1,0 +1,160 @@
+//! CSV files whose ids or references another program has rewritten.
+
+use heronfield_interchange::identity::derive_id;
+
+use super::csv::{HEADER, TERMS};
+use super::{format_balance, write_file};
+use crate::support::{BackgroundCommand, IsoPayment, TestCluster};
+
+const TIME: &str = "2026-12-15T09:30:45Z";
+
+fn format_file(id: &str, time: &str, amount: i64) -> String {
+    format!("{HEADER},currency\n{id},{time},1,2,{amount}.00,EUR\n")
+}
+
+#[test]
+fn refuse_a_paid_row_under_a_rewritten_id() {
+    let cluster = TestCluster::start_cluster("");
+    // Like a row that an earlier release paid, this one has no id pattern on the ledger.
+    let hashed_id = derive_id("Łódź-1").to_string();
+    let cases = [
+        (hashed_id.as_str(), "Lodz-1", TIME),
+        ("Dvoák-1", "Dvorak-1", TIME),
+        ("3-27", "adr.27", TIME),
+        ("2027-01", "Jan-27", TIME),
+        ("2027/1", "acme-27", TIME),
+        ("Ж1004", "1004", TIME),
+        ("ΤΙΜ-1001", "TIM-1001", TIME),
+        ("12345678901234567", "12345678901234500", TIME),
+        ("007", "7", "2026-12-15 09:30"),
+    ];
+    for (amount, (original, copy, copy_time)) in (1..).zip(cases) {
+        let original = format_file(original, TIME, amount);
+        cluster.submit_csv(&original, "").expect_success();
+        let copy = format_file(copy, copy_time, amount) + &format!("new-1,{TERMS},99,EUR\n");
+        cluster
+            .submit_csv(copy, "")
+            .expect_failure("already paid under another id")
+            .expect_failure("--new-payments");
+        cluster.submit_csv(&original, "").expect_success();
+    }
+    assert_eq!(cluster.read_balance(2), format_balance(4500));
+}
+
+#[test]
+fn pay_equal_amounts_that_are_other_payments() {
+    let cluster = TestCluster::start_cluster("");
+    for (id, time, options) in [
+        ("invoice-17", TIME, ""),
+        ("invoice-18", TIME, ""),
+        ("2027/1", "2026-12-15T09:30:46Z", ""),
+        ("acme-27", "2026-12-15T09:40:45Z", ""),
+        ("6d0f8a52-1c3e-4b7a-8e94-2f5a7c1d9b38", TIME, ""),
+        ("bonus-1", TIME, "--new-payments"),
+        ("bonus-1", TIME, ""),
+    ] {
+        cluster
+            .submit_csv(format_file(id, time, 1), options)
+            .expect_success();
+    }
+    // The file has the id under which its content was paid.
+    let text = format_file("a-1", TIME, 2);
+    cluster.submit_csv(&text, "").expect_success();
+    cluster
+        .submit_csv(format!("{text}b-1,{TIME},1,2,2,EUR\n"), "")
+        .expect_success();
+    assert_eq!(cluster.read_balance(2), format_balance(1000));
+}
+
+#[test]
+fn pay_a_file_once_under_any_encoding() {
+    let cluster = TestCluster::start_cluster("");
+    let text = format_file("Zamówienie-1", TIME, 5) + "a-1,1970-01-01,1,3,1,EUR\n";
+    cluster.submit_csv(&text, "");
+    for encoding in ["windows-1250", "windows-1252", "koi8-r", "gbk"] {
+        cluster
+            .submit_csv(&text, &format!("--encoding {encoding}"))
+            .expect_failure("already paid under another id");
+    }
+    assert_eq!(cluster.read_balance(2), format_balance(500));
+}
+
+#[test]
+fn pay_one_of_several_concurrent_copies() {
+    let cluster = TestCluster::start_cluster("--rtt-ms 100");
+    let copies = [
+        ("Łódź-1", TIME),
+        ("Lodz-1", TIME),
+        ("odz-1", "2026-12-15 09:30"),
+    ];
+    let commands = copies.map(|(id, time)| {
+        write_file(&cluster, id, &format_file(id, time, 5));
+        let arguments = format!("submit {id} --id-index {id}.index --config bank-1/bank.toml");
+        BackgroundCommand::start_program(cluster.directory.get_root(), &arguments)
+    });
+    let mut results = commands.map(BackgroundCommand::wait_for_exit);
+    results.sort_by_key(|result| result.exit_code);
+    assert_eq!(cluster.read_balance(2), format_balance(500));
+    results[0].expect_success();
+    for result in &results[1..] {
+        result.expect_failure("may be a duplicate");
+    }
+}
+
+#[test]
+fn pay_a_rejected_row_under_a_new_id() {
+    let cluster = TestCluster::start_cluster("");
+    let submit_id = |id| cluster.submit_csv(format!("{HEADER}\n{id},{TIME},1,1001,5.00\n"), "");
+    submit_id("a-1").expect_failure("1 of 1 transfers were rejected");
+    cluster
+        .run_command("account open 1001 --currency EUR --config bank-1/bank.toml")
+        .expect_success();
+    submit_id("a-1-retry").expect_success();
+    submit_id("A-1-RETRY").expect_failure("may be a duplicate");
+    assert_eq!(cluster.read_balance(1), format_balance(-500));
+}
+
+#[test]
+fn keep_the_first_result_of_an_id_that_is_used_again() {
+    let cluster = TestCluster::start_cluster("");
+    let text = format!("{HEADER},reference\nrent,{TIME},1,2,17.00,Müller\n");
+    cluster.submit_csv(&text, "").expect_success();
+    let first_results = cluster.read_file("rows.csv.results.csv");
+    for (old, new, exit_code, expected) in [
+        ("ü", "?", 3, "unknown,id_conflict"),
+        ("12-15", "12-16", 3, "unknown,id_conflict"),
+        ("17.00", "18.00", 1, "rejected,id_conflict"),
+    ] {
+        let result = cluster.submit_csv(text.replace(old, new), "");
+        assert_eq!(result.exit_code, Some(exit_code), "{result:#?}");
+        assert_eq!(cluster.read_file("rows.csv.results.csv"), first_results);
+        assert_eq!(
+            cluster.read_file("rows.csv.results.2.csv"),
+            first_results.replace("applied,ok", expected)
+        );
+    }
+    let document = IsoPayment::FIRST.format_payment();
+    cluster.expect_status_report(&document, 0, &["ACSC"]);
+    cluster.expect_status_report(&document.replace("8.50", "9.50"), 1, &["RJCT"]);
+    assert!(
+        cluster
+            .read_file("message.xml.pacs.002.xml")
+            .contains("ACSC")
+    );
+    assert_eq!(cluster.read_balance(2), format_balance(2550));
+}
+
+#[test]
+fn give_the_first_outcome_to_a_payment_in_the_other_format() {
+    let cluster = TestCluster::start_cluster("");
+    let (document, time) = (
+        IsoPayment::FIRST.format_payment(),
+        IsoPayment::FIRST.created_at,
+    );
+    let text =
+        format!("{HEADER},reference\nTILL01,{time},1,2,8.50,E-1\nTILL02,{time},1,2,8.50,E-1\n");
+    cluster.expect_status_report(&document, 0, &["ACSC"]);
+    cluster.submit_csv(text, "").expect_success();
+    cluster.expect_status_report(&document.replace("TILL01", "TILL02"), 0, &["ACSC"]);
+    assert_eq!(cluster.read_balance(2), format_balance(1700));
+}

@@ -3,12 +3,12 @@
 //! Those releases accepted ids in any script, and a program may have converted such an id to ASCII since. So new
 //! payments are [compared by content](crate::duplicates) with the transfers that have no [origin](super::origin).
 
+use std::collections::{BTreeMap, HashSet};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use heronfield_client::{Client, ClientError, QueryError};
 use heronfield_protocol::record::RecordedWrite;
 use heronfield_protocol::{OperationId, ResultCode, Timestamp};
-use std::collections::{BTreeMap, HashSet};
 
 use super::TransactionStatus;
 use super::decision::{refuse_payment, resolve_transfer};
@@ -24,7 +24,7 @@ use crate::id_index::IndexedClient;
 pub(super) struct EarlierTransfers {
     /// Every transfer of an earlier release is dated before this time, in microseconds.
     date_limit_us: AtomicU64,
-    /// Held during a read of the history, whose result may save the waiting documents theirs.
+    /// Held during the first read of the history, whose result may save the waiting documents theirs.
     read_lock: tokio::sync::Mutex<()>,
 }
 
@@ -120,9 +120,11 @@ impl EarlierTransfers {
         document_ids: &HashSet<OperationId>,
     ) -> Result<BTreeMap<usize, u64>, QueryError> {
         let timeout = client.get_limits().timeout;
-        let _guard = tokio::time::timeout(timeout, self.read_lock.lock())
+        let guard = tokio::time::timeout(timeout, self.read_lock.lock())
             .await
             .or(Err(QueryError::Timeout(timeout)))?;
+        let is_first_read = self.date_limit_us.load(Ordering::Relaxed) == u64::MAX;
+        let _guard = is_first_read.then_some(guard);
         let min_date = payments.iter().map(|payment| payment.created_at).min();
         let Some(min_date) = min_date.filter(|&date| self.may_have_date(date)) else {
             return Ok(BTreeMap::new());

@@ -54,15 +54,26 @@ pub async fn process_document(
     };
     let (mut answers, mut denials) =
         execute_attempts(client, &directory, &attempts, report_progress).await;
-    let (indexes, agent_attempts) =
+    let (indexes, mut agent_attempts) =
         prepare_agent_attempts(client, transactions, &mut answers).await;
+    let check =
+        cache
+            .earlier_transfers
+            .withhold_duplicates(client, &directory, &mut agent_attempts);
+    if let Err(error) = check.await {
+        let status = TransactionStatus::from_answer(&Err(error));
+        agent_attempts
+            .iter_mut()
+            .for_each(|attempt| attempt.withhold_payment(status.clone()));
+    }
     let (agent_answers, agent_denials) =
         execute_attempts(client, &directory, &agent_attempts, |_| {}).await;
-    for (index, result) in indexes
+    let agent_results = agent_attempts
         .into_iter()
-        .zip(agent_answers.into_iter().zip(agent_denials))
-    {
-        (answers[index], denials[index]) = result;
+        .zip(agent_answers)
+        .zip(agent_denials);
+    for (index, result) in indexes.into_iter().zip(agent_results) {
+        ((attempts[index], answers[index]), denials[index]) = result;
     }
     let mut statuses = Vec::from_iter(transactions.iter().zip(&answers).zip(denials).map(
         |((transaction, answer), denial)| match transaction.get_payment() {

@@ -124,6 +124,27 @@ fn settle_an_id_that_is_cancelled_for_another_debtor_agent() {
 }
 
 #[test]
+fn settle_nothing_again_under_an_agent_id_after_an_earlier_release() {
+    let cluster = TestCluster::start_cluster("");
+    let [first, second] = [("AAAADEFF", "1.00"), ("BBBBDEFF", "2.00")]
+        .map(|(agent, amount)| format_sponsored_payment(agent, amount));
+    // That release rejected the second payment, so the bank may have paid it under another id.
+    cluster.settle_as_earlier_release(&first);
+    cluster.expect_status_report(&first, 0, &["ACSC"]);
+    cluster.expect_status_report(&second, 1, &["RJCT", "AM05"]);
+
+    cluster.settle_as_earlier_release(&second.replace("TILL01", "Łódź-1"));
+    let other = format_sponsored_payment("AAAADEFF", "4.00");
+    cluster.expect_status_report(&other.replace("TILL01", "Lodz-1"), 0, &["ACSC"]);
+    cluster.expect_status_report(
+        &second.replace("TILL01", "Lodz-1"),
+        3,
+        &["PDNG", "under another id"],
+    );
+    assert_eq!(cluster.read_balance(2), format_balance(700));
+}
+
+#[test]
 fn answer_a_receiver_from_its_incoming_payments() {
     let cluster = TestCluster::start_cluster("");
     for identifier in [

@@ -8,15 +8,10 @@ use serde::{Deserialize, Serialize};
 pub(crate) const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
 /// A leader without requests proposes an empty block this often.
 pub(crate) const IDLE_BLOCK_INTERVAL: Duration = Duration::from_millis(100);
-/// While nothing commits, the last signed messages are repeated this often.
-pub(crate) const RESEND_INTERVAL: Duration = Duration::from_millis(250);
 /// The period of the timers, and of the pool scan that announces overdue requests and drops expired ones.
 pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(25);
 /// The WAL space that the appends of one block take beyond its requests.
 pub(crate) const WAL_BYTES_PER_BLOCK: usize = 16 << 10;
-/// The most memory of the blocks above a replica's high certificate that have its fast vote. The next
-/// leader must fetch that much from each reporter, and may have to verify the signatures in it.
-pub(crate) const MAX_FAST_CHAIN_BYTES: usize = 1 << 20;
 
 /// The limits of the ordering stage.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,36 +4,38 @@
 //! with the one-certificate view change of two-chain HotStuff. It performs no I/O and knows nothing
 //! of money. Whether a statement may be signed is decided in the `safety` crate alone: a mistake
 //! here can cost progress, but cannot make the replica contradict itself.
+//!
+//! | Module | Decides |
+//! |---|---|
+//! | `agreement` | Which blocks commit: votes, certificates, checkpoints and view changes |
+//! | `dissemination` | Which requests a leader proposes, when, and who is sent their bodies |
+//! | `block_sync` | Which missing blocks are fetched, from whom, and when to skip them |
+//! | `leader_monitor` | When a follower complains about its leader, and when it suspects it |
+//!
+//! No component calls another. `engine` passes their results on, and lends each the shared state that
+//! its `Context` lists.
 
+mod agreement;
 mod block_clock;
-mod block_tree;
-mod catch_up_window;
-mod checkpoint_tracker;
-mod committed_tail;
+mod block_store;
+mod block_sync;
 mod config;
+mod dissemination;
 mod engine;
-mod fetcher;
-mod flow_control;
-mod inventory;
-mod joining_window;
-mod lag_detector;
-mod lane;
-mod lane_window;
 mod leader_monitor;
 mod log_entry;
+mod outbox;
 mod peers;
-mod recent_requests;
-mod reported_blocks;
-mod request_pool;
-mod session_keys;
-mod start_builder;
+mod role;
 pub mod validation;
 mod verification;
-mod vote_log;
+mod view_change_budget;
 mod wal_queue;
 
 pub use block_clock::MAX_CLOCK_SKEW;
 pub use config::ConsensusConfig;
-pub use engine::{Consensus, ConsensusSetup, HandshakeEvent, Outbox, Participation};
+pub use engine::{Consensus, ConsensusSetup, HandshakeEvent};
 pub use log_entry::{FullBlock, LogEntry};
+pub use outbox::Outbox;
+pub use role::Participation;
 pub use verification::{VerificationJob, VerificationResult};

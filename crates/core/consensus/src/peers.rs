@@ -2,17 +2,16 @@
 
 use std::time::Duration;
 
-use heronfield_protocol::peer_message::Complaint;
+use heronfield_protocol::peer_message::{ComplaintSeverity, Heartbeat};
 use heronfield_protocol::status::PeerStatus;
 use heronfield_protocol::{Committee, Height, ReplicaIndex, TokenBucket, View};
 
-use crate::inventory::{Inventories, Inventory};
-use crate::joining_window::JoiningWindow;
-
 /// A peer that sends nothing for this long is treated as down.
 pub(crate) const SILENCE_TIMEOUT: Duration = Duration::from_millis(600);
+/// A voter must send a message within this time plus one vote delay: over two heartbeat intervals.
+const SILENCE_MARGIN: Duration = Duration::from_millis(125);
 /// A peer that sends an invalid signature is ignored for this long, which bounds wasted verification.
-const MUTE_DURATION: Duration = Duration::from_secs(1);
+const BAN_DURATION: Duration = Duration::from_secs(1);
 /// A peer that leaves a fetch unanswered is asked last for this long, which outlasts the attempts at f
 /// silent peers at the longest round trip.
 const AVOID_DURATION: Duration = Duration::from_secs(6);
@@ -22,11 +21,6 @@ const MAX_DELAY: Duration = Duration::from_millis(2_500);
 /// Serving a peer is limited to 125 MB/s, in bursts of 8 MB.
 const SERVING_COST_PER_BYTE: Duration = Duration::from_nanos(8);
 const SERVING_BURST: Duration = Duration::from_millis(64);
-/// One peer can obtain a view change this often, and four in a row.
-pub(crate) const VIEW_CHANGE_COST: Duration = Duration::from_secs(20);
-
-/// The cost of one announced digest or request. An honest follower limits itself to half of that rate.
-const LANE_ITEM_COST: Duration = Duration::from_micros(10);
 
 /// The last heartbeat on the current connection.
 #[derive(Clone, Copy, Debug)]
@@ -38,7 +32,7 @@ pub(crate) struct PeerReport {
     pub(crate) is_fetching: bool,
     pub(crate) tail_start: Height,
     pub(crate) view: View,
-    pub(crate) complaint: Option<Complaint>,
+    pub(crate) complaint: Option<ComplaintSeverity>,
     pub(crate) sync_time: Duration,
     pub(crate) last_sync_time: Duration,
     pub(crate) connected_bank_count: usize,
@@ -54,20 +48,16 @@ impl PeerReport {
 
 #[derive(Debug)]
 pub(crate) struct Peer {
-    pub(crate) report: Option<PeerReport>,
-    pub(crate) view_change_budget: TokenBucket,
-    lane_budget: TokenBucket,
-    /// The memory of its requests whose signatures are being verified.
-    pub(crate) unverified_bytes: usize,
-    pub(crate) inventory: Inventory,
-    pub(crate) joining_window: JoiningWindow,
+    report: Option<PeerReport>,
+    /// When a heartbeat last replaced a report that was not ready, or was the first on its connection.
+    unready_at: Option<Duration>,
     is_connected: bool,
-    pub(crate) last_heard_at: Duration,
-    pub(crate) round_trip: Option<Duration>,
-    pub(crate) last_round_trip: Duration,
+    last_heard_at: Duration,
+    round_trip: Option<Duration>,
+    last_round_trip: Duration,
     /// When the last heartbeat that it has echoed was sent.
-    pub(crate) echoed_at: Duration,
-    muted_until: Duration,
+    echoed_at: Duration,
+    banned_until: Duration,
     avoided_until: Duration,
     serving_budget: TokenBucket,
 }
@@ -76,17 +66,13 @@ impl Peer {
     fn new() -> Self {
         Self {
             report: None,
-            view_change_budget: TokenBucket::new(VIEW_CHANGE_COST * 4),
-            lane_budget: TokenBucket::new(SILENCE_TIMEOUT),
-            unverified_bytes: 0,
-            inventory: Inventory::default(),
-            joining_window: JoiningWindow::default(),
+            unready_at: None,
             is_connected: false,
             last_heard_at: Duration::ZERO,
             round_trip: None,
             last_round_trip: Duration::ZERO,
             echoed_at: Duration::ZERO,
-            muted_until: Duration::ZERO,
+            banned_until: Duration::ZERO,
             avoided_until: Duration::ZERO,
             serving_budget: TokenBucket::new(SERVING_BURST),
         }
@@ -96,40 +82,57 @@ impl Peer {
         self.is_connected = is_connected;
         self.last_heard_at = now;
         self.report = None;
-        self.inventory = Inventory::default();
-        self.joining_window = JoiningWindow::default();
+    }
+
+    pub(crate) fn record_heartbeat(
+        &mut self,
+        heartbeat: &Heartbeat,
+        is_clock_skewed: bool,
+        now: Duration,
+    ) {
+        if self.report.is_none_or(|report| !report.is_ready) {
+            self.unready_at = Some(now);
+        }
+        self.report = Some(PeerReport {
+            is_ready: heartbeat.is_ready,
+            is_joining: heartbeat.is_joining && !heartbeat.is_ready,
+            is_clock_skewed,
+            is_impaired: heartbeat.is_impaired,
+            is_fetching: heartbeat.is_fetching,
+            tail_start: heartbeat.tail_start,
+            view: heartbeat.view,
+            complaint: heartbeat.complaint,
+            sync_time: Duration::from_micros(heartbeat.sync_time_us),
+            last_sync_time: Duration::from_micros(heartbeat.last_sync_time_us),
+            connected_bank_count: heartbeat.connected_bank_count as usize,
+        });
+    }
+
+    pub(crate) fn get_report(&self) -> Option<PeerReport> {
+        self.report
+    }
+
+    pub(crate) fn get_unready_time(&self) -> Option<Duration> {
+        self.unready_at
+    }
+
+    /// Returns the time since its last message, or since its connection opened or closed.
+    pub(crate) fn get_silent_time(&self, now: Duration) -> Duration {
+        now.saturating_sub(self.last_heard_at)
     }
 
     /// Notes that a message arrived, and returns whether it should be processed.
     pub(crate) fn record_message(&mut self, now: Duration) -> bool {
         self.last_heard_at = now;
-        !self.is_muted(now)
+        !self.is_banned(now)
     }
 
-    pub(crate) fn is_muted(&self, now: Duration) -> bool {
-        now < self.muted_until
+    pub(crate) fn is_banned(&self, now: Duration) -> bool {
+        now < self.banned_until
     }
 
     pub(crate) fn is_live(&self, now: Duration) -> bool {
         self.is_connected && now < self.last_heard_at + SILENCE_TIMEOUT
-    }
-
-    pub(crate) fn has_lane_budget(&self, now: Duration) -> bool {
-        self.lane_budget.has_capacity(now)
-    }
-
-    /// Returns whether its budget allows `item_count` more digests or requests.
-    pub(crate) fn charge_lane_items(&mut self, item_count: usize, now: Duration) -> bool {
-        let has_capacity = self.has_lane_budget(now);
-        if has_capacity {
-            self.lane_budget
-                .charge_cost(LANE_ITEM_COST * (item_count as u32 + 1), now);
-        }
-        has_capacity
-    }
-
-    pub(crate) fn mute_messages(&mut self, now: Duration) {
-        self.muted_until = now + MUTE_DURATION;
     }
 
     pub(crate) fn avoid_as_source(&mut self, now: Duration) {
@@ -140,11 +143,27 @@ impl Peer {
         now < self.avoided_until
     }
 
-    /// Keeps a mean. One short sample removes most of the effect of a stall.
-    pub(crate) fn record_round_trip(&mut self, sample: Duration) {
-        let sample = sample.min(MAX_ROUND_TRIP_SAMPLE);
+    /// Records the echo of the heartbeat of `sent_at`, and updates the mean round trip. One short sample
+    /// removes most of the effect of a stall.
+    pub(crate) fn record_echo(&mut self, sent_at: Duration, now: Duration) {
+        self.echoed_at = sent_at;
+        let sample = (now - sent_at).min(MAX_ROUND_TRIP_SAMPLE);
         let mean = (self.round_trip.unwrap_or(sample) * 7 + sample) / 8;
         (self.round_trip, self.last_round_trip) = (Some(mean.min(2 * sample)), sample);
+    }
+
+    pub(crate) fn get_mean_round_trip(&self) -> Option<Duration> {
+        self.round_trip
+    }
+
+    pub(crate) fn get_last_round_trip(&self) -> Duration {
+        self.last_round_trip
+    }
+
+    /// Returns the longest time for which a message that arrives at `now` can have been in transit. The
+    /// connection is FIFO, so the peer sent it after receiving the last heartbeat that it has echoed.
+    pub(crate) fn get_max_transit_time(&self, now: Duration) -> Duration {
+        now.saturating_sub(self.echoed_at)
     }
 
     /// Returns whether it has answered or dropped the requests that were sent to it until `time`. The
@@ -155,6 +174,15 @@ impl Peer {
 
     pub(crate) fn can_be_served(&self, now: Duration) -> bool {
         self.serving_budget.has_capacity(now)
+    }
+
+    /// Charges it for a small response, and returns whether its budget allows one.
+    pub(crate) fn reserve_small_response(&mut self, now: Duration) -> bool {
+        let can_be_served = self.can_be_served(now);
+        if can_be_served {
+            self.charge_served_bytes(0, now);
+        }
+        can_be_served
     }
 
     pub(crate) fn charge_served_bytes(&mut self, byte_count: usize, now: Duration) {
@@ -169,6 +197,8 @@ impl Peer {
 pub(crate) struct Peers {
     own_index: ReplicaIndex,
     peers: Vec<Peer>,
+    round_trip: Duration,
+    vote_delay: Duration,
 }
 
 impl Peers {
@@ -176,7 +206,57 @@ impl Peers {
         Self {
             own_index,
             peers: committee.list_replicas().map(|_| Peer::new()).collect(),
+            round_trip: Duration::ZERO,
+            vote_delay: Duration::ZERO,
         }
+    }
+
+    /// Ignores the messages of `peer` for [`BAN_DURATION`].
+    pub(crate) fn ban_peer(&mut self, peer: ReplicaIndex, now: Duration) {
+        tracing::warn!(%peer, "ignoring a peer that sent an invalid signature or proof");
+        self[peer].banned_until = now + BAN_DURATION;
+    }
+
+    /// Measures what [`Self::get_round_trip`] and [`Self::get_vote_delay`] return.
+    pub(crate) fn update_delays(&mut self, committee: &Committee, now: Duration) {
+        let rank = committee.get_quorum_peer_count();
+        self.round_trip = self.select_delay(rank, now, Peer::get_mean_round_trip);
+        self.vote_delay = self.select_delay(rank, now, |peer| {
+            Some(peer.round_trip? + peer.report.filter(PeerReport::can_vote)?.sync_time)
+        });
+    }
+
+    /// Returns the round trip to the 2f-th fastest peer.
+    pub(crate) fn get_round_trip(&self) -> Duration {
+        self.round_trip
+    }
+
+    /// Returns the 2f-th lowest sum of round trip and sync time among the peers that can vote.
+    pub(crate) fn get_vote_delay(&self) -> Duration {
+        self.vote_delay
+    }
+
+    /// Returns the time without a message after which a voter is silent.
+    pub(crate) fn compute_silence_timeout(&self, own_sync_time: Duration) -> Duration {
+        SILENCE_MARGIN + self.vote_delay.max(own_sync_time)
+    }
+
+    /// Returns the peers that can vote and are within [`Self::compute_silence_timeout`].
+    pub(crate) fn list_voters(
+        &self,
+        own_sync_time: Duration,
+        now: Duration,
+    ) -> impl Iterator<Item = (ReplicaIndex, &Peer)> {
+        let timeout = self.compute_silence_timeout(own_sync_time);
+        self.list_live(now).filter(move |(_, peer)| {
+            peer.get_silent_time(now) < timeout
+                && peer.report.is_some_and(|report| report.can_vote())
+        })
+    }
+
+    /// Returns the last report of each live peer that has sent one.
+    pub(crate) fn list_reports(&self, now: Duration) -> impl Iterator<Item = PeerReport> {
+        self.list_live(now).filter_map(|(_, peer)| peer.report)
     }
 
     pub(crate) fn list_live(&self, now: Duration) -> impl Iterator<Item = (ReplicaIndex, &Peer)> {
@@ -196,22 +276,6 @@ impl Peers {
         delays.sort_unstable();
         delays.truncate(rank);
         delays.pop().unwrap_or_default().min(MAX_DELAY)
-    }
-
-    pub(crate) fn collect_inventories(
-        &self,
-        committee: &Committee,
-        now: Duration,
-    ) -> Inventories<'_> {
-        let followers = self
-            .list_live(now)
-            .filter(|(_, peer)| peer.report.is_none_or(|report| report.is_ready))
-            .map(|(index, peer)| (index, &peer.inventory));
-        Inventories {
-            followers: followers.collect(),
-            required_count: 2 * committee.get_fault_limit(),
-            now,
-        }
     }
 
     /// Chooses a live peer that may hold the block at `height`. Successive values of `rotation` give

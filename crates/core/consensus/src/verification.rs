@@ -1,12 +1,15 @@
 //! The signatures of requests from peers, which are verified off the ordering thread. The exception
 //! is a reported chain, which is short.
 
-use heronfield_protocol::{ClusterId, ReplicaIndex, Request, VerifiedRequest};
+use heronfield_protocol::{ClusterId, Committee, ReplicaIndex, Request, VerifiedRequest};
 
-use crate::block_tree::BlockKey;
+use crate::block_store::BlockKey;
 
 /// Larger batches gain little per signature, and smaller ones spread over the threads.
-pub(crate) const VERIFICATION_BATCH_SIZE: usize = 128;
+const VERIFICATION_BATCH_SIZE: usize = 128;
+/// The backlog per peer beyond which requests are dropped. An honest follower sends less, and a dropped
+/// body is fetched.
+const MAX_UNVERIFIED_BYTES: usize = 8 << 20;
 
 /// Returns the valid `requests` up to the first batch that has an invalid one. Such a batch is
 /// verified one signature at a time, which is too slow for a whole message on the ordering thread.
@@ -20,6 +23,67 @@ pub(crate) fn verify_until_invalid(requests: &[Request], cluster_id: ClusterId) 
         }
     }
     verified
+}
+
+/// The jobs for the runtime, and each peer's backlog in them.
+#[derive(Debug)]
+pub(crate) struct VerificationQueue {
+    cluster_id: ClusterId,
+    /// The memory of the requests without a result, by the index of their sender.
+    unverified_bytes: Vec<usize>,
+    jobs: Vec<VerificationJob>,
+}
+
+impl VerificationQueue {
+    pub(crate) fn new(committee: &Committee) -> Self {
+        Self {
+            cluster_id: committee.get_cluster_id(),
+            unverified_bytes: vec![0; committee.get_replica_count()],
+            jobs: Vec::new(),
+        }
+    }
+
+    /// Queues the verification of `requests`, which are for the pool unless they were fetched for
+    /// `block_key`. Returns the number of jobs.
+    pub(crate) fn queue_requests(
+        &mut self,
+        sender: ReplicaIndex,
+        requests: &[Request],
+        block_key: Option<BlockKey>,
+    ) -> usize {
+        let previous_count = self.jobs.len();
+        let unverified_bytes = &mut self.unverified_bytes[usize::from(sender)];
+        for requests in requests.chunks(VERIFICATION_BATCH_SIZE) {
+            if *unverified_bytes > MAX_UNVERIFIED_BYTES {
+                break;
+            }
+            *unverified_bytes += requests
+                .iter()
+                .map(Request::get_memory_bytes)
+                .sum::<usize>();
+            self.jobs.push(VerificationJob {
+                sender,
+                block_key,
+                requests: requests.to_vec(),
+                cluster_id: self.cluster_id,
+            });
+        }
+        self.jobs.len() - previous_count
+    }
+
+    pub(crate) fn take_jobs(&mut self) -> Vec<VerificationJob> {
+        std::mem::take(&mut self.jobs)
+    }
+
+    pub(crate) fn record_result(&mut self, result: &VerificationResult) {
+        let valid = result.valid.iter().map(|request| &**request);
+        let sizes = valid.chain(&result.invalid).map(Request::get_memory_bytes);
+        self.unverified_bytes[usize::from(result.sender)] -= sizes.sum::<usize>();
+    }
+
+    pub(crate) fn has_requests_from(&self, sender: ReplicaIndex) -> bool {
+        self.unverified_bytes[usize::from(sender)] > 0
+    }
 }
 
 /// One batch to verify. Jobs are independent, and may run on any thread and in any order.

@@ -11,6 +11,7 @@ const SLOW_SYNC_TIME: Duration = Duration::from_millis(100);
 /// The blocks for the next append, and the appends that await their sync.
 #[derive(Debug, Default)]
 pub(crate) struct WalQueue {
+    max_unsynced_bytes: usize,
     unlogged_blocks: Vec<FullBlock>,
     /// Includes `unlogged_blocks`.
     unsynced_bytes: usize,
@@ -24,6 +25,13 @@ pub(crate) struct WalQueue {
 }
 
 impl WalQueue {
+    pub(crate) fn new(max_unsynced_bytes: usize) -> Self {
+        Self {
+            max_unsynced_bytes,
+            ..Self::default()
+        }
+    }
+
     pub(crate) fn push_block(&mut self, full: FullBlock) {
         self.unsynced_bytes += full.get_memory_bytes();
         self.unlogged_blocks.push(full);
@@ -33,8 +41,9 @@ impl WalQueue {
         !self.unlogged_blocks.is_empty()
     }
 
-    pub(crate) fn get_unsynced_bytes(&self) -> usize {
-        self.unsynced_bytes
+    /// Returns whether votes, proposals and execution must wait for a sync.
+    pub(crate) fn is_congested(&self) -> bool {
+        self.unsynced_bytes > self.max_unsynced_bytes
     }
 
     /// Returns an offset within the next append.

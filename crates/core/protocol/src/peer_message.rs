@@ -124,7 +124,7 @@ pub struct Proposal {
 
 /// What a follower finds wrong with its leader, by increasing severity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub enum Complaint {
+pub enum ComplaintSeverity {
     /// Another replica would be faster. 2f+1 simultaneous complaints end the view, or 2f if few followers are live.
     Slow,
     /// The same, and the round trip to the leader is over twice the (f+1)-th shortest. 2f simultaneous complaints end the view.
@@ -149,7 +149,7 @@ pub struct Heartbeat {
     /// Whether it lacks uncommitted blocks that it needs to start `view` or to vote in it.
     pub is_fetching: bool,
     /// The sender's current complaint about the leader of `view`.
-    pub complaint: Option<Complaint>,
+    pub complaint: Option<ComplaintSeverity>,
     /// The smoothed duration of the sender's WAL syncs.
     pub sync_time_us: u64,
     /// The duration of its last one, or the age of the current one if that is more.

@@ -428,9 +428,12 @@ fn reject_view_proof_that_hides_highest_certificate() {
 #[test]
 fn vote_to_commit_only_ancestors_in_the_view_of_the_certificate() {
     let mut signer = start_unused_signer();
-    let (chain, rival) = (build_chain(3, 0), build_chain(3, 1));
+    let (chain, conflicting) = (build_chain(3, 0), build_chain(3, 1));
     let certificate = certify_block(&chain[2]);
-    for invalid in [&rival[..], &[rival[1].clone(), chain[2].clone()]] {
+    for invalid in [
+        &conflicting[..],
+        &[conflicting[1].clone(), chain[2].clone()],
+    ] {
         let result = signer.vote_commit_with_ancestors(&certificate, invalid);
         assert_eq!(result, Err(RuleViolation::Unanchored));
     }

@@ -4,7 +4,7 @@
 //! of them has suspected it, true echoes end their complaints. The view then changes while no honest
 //! follower complains, which evades a budget that is charged for the complaint. As leader, it hands over.
 
-use heronfield_protocol::peer_message::Complaint;
+use heronfield_protocol::peer_message::ComplaintSeverity;
 use heronfield_protocol::{PeerMessage, Suspect, View};
 
 use super::Signer;
@@ -44,7 +44,7 @@ impl DeferredSuspect {
                 if std::mem::replace(&mut self.view, heartbeat.view) != heartbeat.view {
                     self.suspected_at_us = None;
                 }
-                heartbeat.complaint = Some(Complaint::Slow);
+                heartbeat.complaint = Some(ComplaintSeverity::Slow);
                 if self.has_recovered() || signer.committee.get_leader(self.view) == signer.index {
                     let suspect = signer.sign_statement(Suspect(self.view));
                     return vec![message, PeerMessage::Suspect(suspect)];

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use heronfield_protocol::peer_message::Complaint;
+use heronfield_protocol::peer_message::ComplaintSeverity;
 use heronfield_protocol::time::convert_to_microseconds;
 use heronfield_protocol::{
     BankId, Digest, PeerMessage, ReplicaIndex, Request, RequestHeader, Route, SessionId, Suspect,
@@ -26,7 +26,8 @@ impl ByzantineReplica {
     pub(super) fn accuse_leader(&self, mut message: PeerMessage) -> Vec<PeerMessage> {
         match &mut message {
             PeerMessage::Heartbeat(heartbeat) => {
-                (heartbeat.complaint, heartbeat.sync_time_us) = (Some(Complaint::Faulty), 0);
+                (heartbeat.complaint, heartbeat.sync_time_us) =
+                    (Some(ComplaintSeverity::Faulty), 0);
                 let suspect = self.signer.sign_statement(Suspect(heartbeat.view));
                 return vec![message, PeerMessage::Suspect(suspect)];
             }
@@ -49,7 +50,7 @@ impl ByzantineReplica {
         match &mut message {
             PeerMessage::Heartbeat(heartbeat) => {
                 self.view = heartbeat.view;
-                heartbeat.complaint = Some(Complaint::Faulty);
+                heartbeat.complaint = Some(ComplaintSeverity::Faulty);
             }
             PeerMessage::HeartbeatEcho(sent_at_us) => {
                 let leaders = [self.view, self.view.get_next()]

@@ -11,7 +11,7 @@ use heronfield_checker::ViolationKind;
 use heronfield_consensus_stage::{OrderingAction, OrderingInput, Persisted};
 use heronfield_pipeline::{StateCommand, StateEvent};
 use heronfield_protocol::bank_message::AddressedMessage;
-use heronfield_protocol::peer_message::{Complaint, MAX_PEER_MESSAGE_BYTES};
+use heronfield_protocol::peer_message::{ComplaintSeverity, MAX_PEER_MESSAGE_BYTES};
 use heronfield_protocol::{
     BankId, BankMessage, PeerMessage, RefusalReason, ReplicaIndex, decode_value, encode_value,
 };
@@ -265,7 +265,7 @@ impl Simulation {
             if let PeerMessage::Heartbeat(heartbeat) = &message
                 && heartbeat
                     .complaint
-                    .is_some_and(|complaint| complaint < Complaint::Faulty)
+                    .is_some_and(|complaint| complaint < ComplaintSeverity::Faulty)
                 && !self.machines[machine].is_byzantine
             {
                 self.slow_leader_views.insert(heartbeat.view);

@@ -10,12 +10,13 @@ use hashbrown::HashMap;
 use heronfield_protocol::request::MAX_REQUEST_BYTES;
 use heronfield_protocol::{BankId, ReplicaIndex};
 
-use crate::lane::TOTAL_LANE_WEIGHT;
+use super::complaint::{Complaint, ComplaintKind};
+use crate::dissemination::TOTAL_LANE_WEIGHT;
 
 /// A replica is slow once its time as slow exceeds half of its time as fast by this much.
 const SLOW_DURATION: Duration = Duration::from_millis(700);
 
-/// See the module documentation. Loads are in payload weight per second.
+/// The slow time of each replica, and the committed load. Loads are in payload weight per second.
 #[derive(Debug, Default)]
 pub(super) struct SlownessDetector {
     pub(super) leader: ReplicaIndex,
@@ -27,8 +28,8 @@ pub(super) struct SlownessDetector {
     /// Whether the leader delays banks, and reports that over a third are not connected to it.
     pub(super) is_leader_unreachable: bool,
     /// For how long a slow leader's successors must still be fast, to show that it was the cause.
-    trial_time: Duration,
-    /// The slow leaders since `trial_time` was last zero. Of more than f, one was honest.
+    evaluation_period: Duration,
+    /// The slow leaders since `evaluation_period` was last zero. Of more than f, one was honest.
     slow_leader_count: usize,
     /// When each bank last had an overdue request that no block named.
     delayed_banks: HashMap<BankId, Duration>,
@@ -48,7 +49,7 @@ pub(super) struct SlownessDetector {
 impl SlownessDetector {
     pub(super) fn enter_view(&mut self, leader: ReplicaIndex) {
         if self.is_slow_for(SLOW_DURATION / 2) {
-            self.trial_time = 4 * SLOW_DURATION;
+            self.evaluation_period = 4 * SLOW_DURATION;
             self.slow_leader_count += 1;
         }
         self.leader = leader;
@@ -142,8 +143,8 @@ impl SlownessDetector {
         self.load = smooth_load(self.load, SLOW_DURATION);
         if !self.is_slow_for(SLOW_DURATION / 4) && !is_lane_full {
             self.was_slow_as_follower = false;
-            self.trial_time = self.trial_time.saturating_sub(elapsed);
-            self.slow_leader_count *= usize::from(!self.trial_time.is_zero());
+            self.evaluation_period = self.evaluation_period.saturating_sub(elapsed);
+            self.slow_leader_count *= usize::from(!self.evaluation_period.is_zero());
             self.steady_load =
                 smooth_load(self.steady_load, 2 * SLOW_DURATION).min(TOTAL_LANE_WEIGHT as f64);
         }
@@ -161,6 +162,16 @@ impl SlownessDetector {
             && (self.was_slow_as_follower
                 || self.slow_leader_count < fault_limit
                     && (self.is_leader_unreachable || !self.may_be_overloaded()))
+    }
+
+    /// Returns the measurement for which [`Self::is_leader_slow`] holds.
+    pub(super) fn build_complaint(&self, kind: ComplaintKind) -> Complaint {
+        let slow_time = self.slow_times.get(&self.leader).copied();
+        Complaint {
+            kind,
+            elapsed: slow_time.unwrap_or_default(),
+            limit: SLOW_DURATION + self.unconfirmed_time,
+        }
     }
 
     fn is_slow_for(&self, duration: Duration) -> bool {
@@ -254,7 +265,7 @@ mod tests {
     }
 
     #[test]
-    fn blame_the_leader_only_if_another_would_be_fast() {
+    fn find_the_leader_slow_only_if_another_would_be_fast() {
         let (fast, slow) = ((FAST, 5_000_000, 30), (SLOW, 5_000_000, 100));
         assert!(!is_last_leader_slow(&[&[fast, (SLOW, 40_000_000, 100)]]));
         assert!(is_last_leader_slow(&[&[(SLOW, 0, 10)]]));

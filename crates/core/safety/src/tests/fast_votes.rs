@@ -47,9 +47,9 @@ fn vote_fast_only_for_prepared_blocks_that_the_leader_has_signed() {
     ] {
         assert!(signer.vote_fast(&chain[1..], 1, vote.as_ref()).is_err());
     }
-    let rival = build_child(&chain[0].get_ref(), 0, 1);
-    let spliced = [rival.clone(), chain[2].clone(), chain[3].clone()];
-    for refused in [&[rival][..], &spliced, &chain[2..], &chain] {
+    let conflicting = build_child(&chain[0].get_ref(), 0, 1);
+    let spliced = [conflicting.clone(), chain[2].clone(), chain[3].clone()];
+    for refused in [&[conflicting][..], &spliced, &chain[2..], &chain] {
         assert!(vote_fast(&mut signer, refused, 1).is_err());
     }
     assert_eq!(vote_fast(&mut signer, &chain[1..], 2), Ok(()));

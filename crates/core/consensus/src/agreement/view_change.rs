@@ -1,0 +1,250 @@
+//! Suspects, timeouts and entering a view.
+
+use std::time::Duration;
+
+use heronfield_protocol::view_change::check_high_slot;
+use heronfield_protocol::{
+    Evidence, Now, PeerMessage, ReplicaIndex, Signed, Suspect, TimeoutCertificate, TimeoutMessage,
+    View,
+};
+use heronfield_safety::Verified;
+
+use super::{Agreement, Context, Event, ViewState};
+use crate::Participation;
+use crate::peers::Peers;
+use crate::view_change_budget::ViewChangeBudget;
+
+/// A replica that has lost its record can end a view only after the view has committed this long.
+const MIN_VIEW_DURATION: Duration = Duration::from_secs(5);
+
+/// Why a view has ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ViewEnd {
+    /// Its leader, or a replica that has lost its record, has asked for it. No limit was missed.
+    Request,
+    /// Its leader is down.
+    Disconnection,
+    /// Its leader is connected, and has missed a limit or signed conflicting blocks.
+    Failure,
+}
+
+impl Agreement {
+    /// Returns the highest view in which any replica can be, as far as this one knows.
+    pub(crate) fn compute_fence(&self) -> View {
+        match self.view.evidence {
+            Some(_) => self.get_view().get_next(),
+            None => self.get_view(),
+        }
+    }
+
+    /// Returns whether the leader of `view` has disconnected or handed over.
+    pub(crate) fn has_leader_left(&self, view: View, peers: &Peers, now: Now) -> bool {
+        matches!(self.view.evidence.as_deref(), Some(Evidence::Handover(_)))
+            || !peers[self.epoch.committee.get_leader(view)].is_live(now.monotonic)
+    }
+
+    pub(crate) fn handle_view_proof(
+        &mut self,
+        sender: ReplicaIndex,
+        proof: TimeoutCertificate,
+        context: &mut Context<'_>,
+    ) {
+        if proof.get_opened_view() > self.get_view()
+            && let Some(proof) = self.verify_from(sender, proof)
+        {
+            self.enter_view(&proof, context);
+        }
+    }
+
+    pub(crate) fn handle_evidence(&mut self, sender: ReplicaIndex, evidence: Evidence) {
+        if evidence.get_view() == self.get_view() && self.view.evidence.is_none() {
+            self.view.evidence = self.verify_from(sender, evidence);
+        }
+    }
+
+    pub(crate) fn handle_suspect(&mut self, suspect: Signed<Suspect>) {
+        self.suspects.insert_vote(suspect);
+    }
+
+    pub(crate) fn handle_timeout(&mut self, message: TimeoutMessage, context: &mut Context<'_>) {
+        let TimeoutMessage {
+            timeout,
+            evidence,
+            high_certificate,
+            view_proof,
+        } = message;
+        let sender = timeout.signer;
+        if self
+            .record_vote(|agreement| &mut agreement.timeouts, timeout)
+            .is_err()
+        {
+            return;
+        }
+        if let Some(proof) = view_proof {
+            self.handle_view_proof(sender, proof, context);
+        }
+        if timeout.statement.view != self.get_view() || self.view.timeouts.contains_key(&sender) {
+            return;
+        }
+        self.handle_evidence(sender, evidence);
+        if check_high_slot(&timeout.statement, &high_certificate).is_err()
+            || !timeout.verify_signature(&self.epoch.committee)
+        {
+            return self.report_invalid_message(sender);
+        }
+        // Only the highest certificate enters the timeout certificate, so only it needs verifying.
+        let highest = self.view.timeout_high_certificate.as_ref();
+        if highest.is_none_or(|highest| high_certificate.get_slot() > highest.get_slot()) {
+            let Some(certificate) = self.verify_from(sender, high_certificate) else {
+                return;
+            };
+            self.view.timeout_high_certificate = Some(certificate);
+        }
+        self.view.timeouts.insert(sender, timeout);
+        if let Some(proof) = self.build_timeout_certificate() {
+            self.enter_view(&proof, context);
+        }
+    }
+
+    fn build_timeout_certificate(&self) -> Option<Verified<TimeoutCertificate>> {
+        if !self.epoch.committee.is_quorum(self.view.timeouts.len()) {
+            return None;
+        }
+        let timeouts = self.view.timeouts.values();
+        let certificate = TimeoutCertificate {
+            view: self.get_view(),
+            timeouts: timeouts
+                .map(|timeout| {
+                    (
+                        timeout.signer,
+                        timeout.statement.high_slot,
+                        timeout.signature,
+                    )
+                })
+                .collect(),
+            high_certificate: self.view.timeout_high_certificate.as_deref()?.clone(),
+        };
+        Verified::new(certificate, &self.epoch.committee).ok()
+    }
+
+    fn enter_view(&mut self, proof: &Verified<TimeoutCertificate>, context: &mut Context<'_>) {
+        let (previous_view, view) = (self.get_view(), proof.get_opened_view());
+        if view <= previous_view {
+            return;
+        }
+        let has_leader_left = self.has_leader_left(previous_view, context.peers, context.now);
+        let view_end = match self.view.evidence.as_deref() {
+            Some(Evidence::Handover(_)) => ViewEnd::Request,
+            _ if self.view.is_end_requested => ViewEnd::Request,
+            _ if !self.is_leader() && has_leader_left => ViewEnd::Disconnection,
+            _ => ViewEnd::Failure,
+        };
+        self.signer.enter_view(proof);
+        if previous_view.precedes_reset_of(view) {
+            self.enter_reset(context);
+        }
+        let leader = self.get_leader();
+        tracing::info!(%view, %leader, "entered a view");
+        self.events.push(Event::ViewEntered { leader, view_end });
+        self.view = ViewState {
+            wal_offset: context.wal_queue.get_end_offset(),
+            ..ViewState::default()
+        };
+        context.store.get_tree_mut().drop_abandoned(proof.view);
+        if !self.is_leader() {
+            // The leader may have missed a timeout that a faulty replica sent only to some.
+            let message = PeerMessage::NewView(Box::new((**proof).clone()));
+            context.outbox.send_message(leader, message);
+        }
+    }
+
+    pub(crate) fn handle_view_change_request(
+        &mut self,
+        sender: ReplicaIndex,
+        view: View,
+        context: &mut Context<'_>,
+    ) {
+        let has_lasted = self
+            .view
+            .first_commit_at
+            .is_some_and(|at| context.now.monotonic >= at + MIN_VIEW_DURATION);
+        if view == self.get_view()
+            && has_lasted
+            && self.is_participating()
+            && self
+                .get_view_change_budget(sender)
+                .has_capacity(context.now.monotonic)
+            && self.signer.suspect_leader().is_ok()
+        {
+            self.view.is_end_requested = true;
+            tracing::info!(%view, peer = %sender, "ending the view for a peer that lost its record");
+            self.get_view_change_budget(sender)
+                .charge_view_change(context.now.monotonic);
+        }
+    }
+
+    fn get_view_change_budget(&mut self, peer: ReplicaIndex) -> &mut ViewChangeBudget {
+        self.view_change_budgets.entry(peer).or_default()
+    }
+
+    /// Signs a timeout if there is evidence against the view. Otherwise signs a suspect, as a leader
+    /// to hand over, or as a follower if `find_suspicion` returns a reason.
+    pub(crate) fn run_view_change<R: std::fmt::Display>(
+        &mut self,
+        find_suspicion: impl FnOnce() -> Option<R>,
+    ) {
+        if self.view.evidence.is_none() {
+            self.view.evidence = self.build_evidence();
+        }
+        if !self.is_participating() {
+            return;
+        }
+        if let Some(evidence) = &self.view.evidence {
+            // The signer refuses a second timeout in the view.
+            let _ = self.signer.time_out(evidence);
+        } else if self.is_leader() {
+            if let Some(reason) = self.find_handover_reason() {
+                self.suspect_leader(reason);
+            }
+        } else if let Some(reason) = find_suspicion() {
+            self.suspect_leader(reason);
+        }
+    }
+
+    fn find_handover_reason(&self) -> Option<&'static str> {
+        // Once its last block is prepared, the followers' commit votes precede their timeouts.
+        let prepared = self.view.prepared.as_ref();
+        let is_stopping = self.participation == Participation::Stopping
+            && self.get_last_vote_in_view() == prepared.map(|prepared| prepared.statement.0);
+        match self.signer.can_propose() {
+            true => is_stopping.then_some("this replica is stopping"),
+            false => Some("this replica has restarted in its own view"),
+        }
+    }
+
+    fn suspect_leader(&mut self, reason: impl std::fmt::Display) {
+        if self.signer.suspect_leader().is_ok() {
+            let (view, leader, reason) = (self.get_view(), self.get_leader(), reason.to_string());
+            tracing::info!(%view, %leader, reason, "suspecting the leader");
+        }
+    }
+
+    fn build_evidence(&mut self) -> Option<Verified<Evidence>> {
+        let (suspect, leader) = (Suspect(self.get_view()), self.get_leader());
+        let handover = self
+            .suspects
+            .list_matching(suspect)
+            .find(|signed| signed.signer == leader);
+        if let Some(handover) = handover {
+            self.suspects.remove_vote(&handover);
+            return self.verify_from(leader, Evidence::Handover(handover));
+        }
+        let signature_count = self.epoch.committee.get_weak_quorum_size();
+        self.build_proof(
+            |agreement| &mut agreement.suspects,
+            suspect,
+            signature_count,
+            |signatures| Evidence::Suspects(suspect.0, signatures),
+        )
+    }
+}

@@ -1,0 +1,214 @@
+//! How much a leader may propose, and when.
+//!
+//! A backlog belongs in the pool, where banks take turns. Every queue after a proposal is first in,
+//! first out, so one flooding bank in it would delay all others. Two [`DeliveryWindow`]s keep those
+//! queues short: one on the leader's uplink, and one on everything up to its own execution.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use heronfield_protocol::block::MAX_BLOCK_BYTES;
+use heronfield_protocol::{Committee, DeliveryWindow, Height, ReplicaIndex};
+
+use super::DisseminationConfig;
+use super::lane::TOTAL_LANE_WEIGHT;
+use super::request_pool::{Batch, Credit};
+use crate::config::IDLE_BLOCK_INTERVAL;
+
+/// Beyond what is in transit, each window queues this much work plus one largest block.
+const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(50);
+/// The most bytes in flight per follower. It bounds the queue when the rate of a fast uplink collapses.
+const MAX_RELAYED_BYTES: usize = 4 << 20;
+
+#[derive(Debug)]
+struct ProposedBlock {
+    height: Height,
+    proposed_at: Duration,
+    bank_weight: usize,
+    lane_weights: BTreeMap<ReplicaIndex, usize>,
+}
+
+/// The leader's state in one view. It starts with the smallest windows, so a new leader cannot overload
+/// its followers before anything commits.
+#[derive(Debug, Default)]
+pub(crate) struct FlowControl {
+    /// The bytes that were sent to all followers for each block that a quorum has not received.
+    unreceived: VecDeque<(Height, usize)>,
+    uplink_window: DeliveryWindow,
+    unexecuted: VecDeque<ProposedBlock>,
+    /// The executed blocks that still count in `lane_weights`.
+    executed: VecDeque<ProposedBlock>,
+    /// Counts the weight of the requests from banks' queues.
+    execution_window: DeliveryWindow,
+    /// The weight of those from each follower's lane, which an honest follower bounds by itself.
+    lane_weights: BTreeMap<ReplicaIndex, usize>,
+    /// A later round trip includes the leader's own queue, and would let the windows grow with it.
+    min_round_trip: Option<Duration>,
+    /// The sync time of the slowest follower that a quorum needs.
+    sync_time: Duration,
+    last_proposal_at: Option<Duration>,
+    /// When a batch was last selected, unless it filled its block.
+    last_partial_batch_at: Option<Duration>,
+}
+
+impl FlowControl {
+    pub(crate) fn record_delays(&mut self, round_trip: Duration, vote_delay: Duration) {
+        let samples = self.min_round_trip.into_iter().chain([round_trip]);
+        self.min_round_trip = samples.filter(|sample| !sample.is_zero()).min();
+        self.sync_time = vote_delay.saturating_sub(round_trip);
+    }
+
+    /// Returns the time from sending to a follower until its report arrives, when the uplink is full.
+    pub(crate) fn get_uplink_delay(&self) -> Duration {
+        MAX_QUEUEING_DELAY + self.min_round_trip.unwrap_or_default()
+    }
+
+    /// Returns what the next block may add to the windows.
+    pub(crate) fn compute_credit(&self, committee: &Committee) -> Credit {
+        // A commit takes two votes, each of which may wait for a sync in progress and then for its own.
+        // The factor of two lets the window double in each round.
+        let execution_delay = 2 * (self.get_uplink_delay() + 4 * self.sync_time);
+        let bank_weight = self
+            .execution_window
+            .count_free_bytes(MAX_BLOCK_BYTES, execution_delay);
+        let follower_count = committee.get_peer_count();
+        let uplink = &self.uplink_window;
+        let relay_bytes = uplink.count_free_bytes(MAX_BLOCK_BYTES, self.get_uplink_delay());
+        let max_relay_bytes =
+            (MAX_RELAYED_BYTES * follower_count).saturating_sub(uplink.count_in_flight_bytes());
+        // An honest follower announces its window, and beyond it about the sum of all windows per second.
+        let lane_fraction = (1.0 / follower_count as f64 + execution_delay.as_secs_f64()).min(1.0);
+        let max_lane_weight = (lane_fraction * TOTAL_LANE_WEIGHT as f64) as usize;
+        let full_lanes = self
+            .lane_weights
+            .iter()
+            .filter(|&(_, &weight)| weight > max_lane_weight);
+        Credit {
+            can_serve_lanes: true,
+            full_lanes: full_lanes.map(|(&follower, _)| follower).collect(),
+            can_serve_banks: bank_weight > 0,
+            // A block is released as a whole, so one that took the whole window would leave the uplink idle.
+            relay_bytes: relay_bytes.min(max_relay_bytes).min(MAX_BLOCK_BYTES / 2),
+        }
+    }
+
+    /// Returns the earliest time at which the next batch may be selected.
+    ///
+    /// The interval is proportional to the time that the uncommitted blocks span, over the free part of
+    /// `window_block_count`. That window then lasts however slow the votes become. It is proportional to
+    /// the quorum too, as is each replica's cost of a block. Seven replicas have 18 of 64 blocks in flight.
+    pub(crate) fn compute_batch_time(
+        &self,
+        committed_height: Height,
+        config: &DisseminationConfig,
+        committee: &Committee,
+    ) -> Duration {
+        let blocks = &self.unexecuted;
+        let index = blocks.partition_point(|block| block.height <= committed_height);
+        let span = blocks
+            .get(index)
+            .zip(blocks.back())
+            .map_or(Duration::ZERO, |(first, last)| {
+                last.proposed_at - first.proposed_at
+            });
+        let free_count = (config.window_block_count as usize).saturating_sub(blocks.len() - index);
+        let interval = span * committee.get_quorum_size() as u32 / 2 / free_count.max(1) as u32;
+        let min_interval = config.min_block_interval;
+        self.last_partial_batch_at
+            .map_or(Duration::ZERO, |at| at + interval.max(min_interval))
+    }
+
+    /// Returns when a block is due even if it is empty.
+    pub(crate) fn get_idle_block_time(&self) -> Duration {
+        self.last_proposal_at
+            .map_or(Duration::ZERO, |at| at + IDLE_BLOCK_INTERVAL)
+    }
+
+    pub(crate) fn get_time_since_proposal(&self, now: Duration) -> Duration {
+        now - self.last_proposal_at.unwrap_or(now)
+    }
+
+    /// Records a selection, whether or not a proposal follows.
+    pub(crate) fn record_batch(&mut self, batch: &Batch, now: Duration) {
+        self.last_partial_batch_at = (!batch.is_full).then_some(now);
+    }
+
+    /// Records a block whose headers take `header_bytes` on the links to all followers.
+    pub(crate) fn record_proposal(
+        &mut self,
+        height: Height,
+        batch: &Batch,
+        header_bytes: usize,
+        now: Duration,
+    ) {
+        self.last_proposal_at = Some(now);
+        let byte_count = header_bytes + batch.relay_bytes;
+        self.unreceived.push_back((height, byte_count));
+        self.uplink_window.record_send(byte_count);
+        self.unexecuted.push_back(ProposedBlock {
+            height,
+            proposed_at: now,
+            bank_weight: batch.bank_weight,
+            lane_weights: batch.lane_weights.clone(),
+        });
+        self.execution_window.record_send(batch.bank_weight);
+        for (&follower, weight) in &batch.lane_weights {
+            *self.lane_weights.entry(follower).or_default() += weight;
+        }
+    }
+
+    /// Records that a quorum has received the proposals up to `height`.
+    pub(crate) fn record_reception(&mut self, height: Height, now: Duration) {
+        while let Some((_, byte_count)) = self.unreceived.pop_front_if(|block| block.0 <= height) {
+            self.uplink_window.record_delivery(byte_count, now);
+        }
+    }
+
+    /// Records that this replica has executed the blocks up to `height`.
+    pub(crate) fn record_execution(&mut self, height: Height, now: Duration) {
+        self.record_reception(height, now);
+        while let Some(block) = self.unexecuted.pop_front_if(|block| block.height <= height) {
+            self.execution_window
+                .record_delivery(block.bank_weight, now);
+            self.executed.push_back(block);
+        }
+    }
+
+    /// Releases executed blocks from the lanes, but no sooner than an honest follower can refill its own.
+    /// Faulty followers could otherwise use all of execution.
+    pub(crate) fn release_lanes(&mut self, now: Duration) {
+        let min_age = self.get_uplink_delay();
+        while let Some(block) = self
+            .executed
+            .pop_front_if(|block| block.proposed_at + min_age <= now)
+        {
+            for (follower, weight) in block.lane_weights {
+                *self.lane_weights.entry(follower).or_default() -= weight;
+            }
+        }
+    }
+
+    /// Panics unless the windows hold exactly the blocks in flight.
+    pub(crate) fn check_invariants(&self) {
+        assert_eq!(
+            [
+                self.uplink_window.count_in_flight_bytes(),
+                self.execution_window.count_in_flight_bytes(),
+                self.lane_weights.values().sum(),
+            ],
+            [
+                self.unreceived.iter().map(|block| block.1).sum(),
+                self.unexecuted
+                    .iter()
+                    .map(|block| block.bank_weight)
+                    .sum::<usize>(),
+                self.unexecuted
+                    .iter()
+                    .chain(&self.executed)
+                    .flat_map(|block| block.lane_weights.values())
+                    .sum(),
+            ],
+            "uplink_window, execution_window or lane_weights differs from the blocks in flight"
+        );
+    }
+}

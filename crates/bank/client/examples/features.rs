@@ -96,7 +96,7 @@ async fn time_history_reads(client: &Client, large_account: AccountId) -> Result
         })
         .await?;
     }
-    let end_index = client.find_range(None, None, None).await?.record_count;
+    let end_index = client.find_feed_range(None).await?.end;
     for (label, cursor) in [("feed, last 10", end_index - 10), ("feed, all", 0)] {
         print_time(label.into(), async {
             let mut feed = client.open_feed(Some(cursor));

@@ -49,6 +49,7 @@ struct ClientState {
     replicas: Vec<DialOptions>,
     subscription_timer: Mutex<RenewalTimer>,
     query_limiter: QueryLimiter,
+    known_cursor: Mutex<Option<u64>>,
 }
 
 impl Drop for ClientState {
@@ -78,6 +79,7 @@ impl Client {
             replicas,
             subscription_timer: Mutex::default(),
             query_limiter: QueryLimiter::default(),
+            known_cursor: Mutex::default(),
         });
         Self {
             state,
@@ -288,9 +290,14 @@ impl Client {
             .fetch_max(reset_number, Ordering::Relaxed);
     }
 
-    /// Returns the highest sequence of any outcome so far, as `(reset_number, sequence)`.
-    pub(crate) fn get_max_sequence(&self) -> (u64, u64) {
-        *self.state.shared.max_sequence.lock()
+    /// Returns the end of the history when [`Self::find_feed_range`] or the id index last asked for it.
+    /// It needs no answer from the ledger, and precedes every record that is saved from now on.
+    pub fn get_known_cursor(&self) -> Option<u64> {
+        *self.state.known_cursor.lock()
+    }
+
+    pub(crate) fn record_known_cursor(&self, cursor: u64) {
+        *self.state.known_cursor.lock() = Some(cursor);
     }
 
     /// Returns the timeout and the queue size.

@@ -55,6 +55,8 @@ pub use client::Client;
 pub use config::{BankConfig, ConfigError, CsvSettings, ReplicaEndpoint};
 pub use error::{CallResult, ClientError, NotSent, OutcomeUnknown};
 pub use pool::ClientPool;
-pub use query::{Feed, PageReader, QueryError, Statement, StatementEntry};
+pub use query::{
+    Feed, Lineage, PageReader, QueryError, Statement, StatementEntry, get_record_index,
+};
 pub use session::{Limits, Session};
 pub use write_id::{MissingCreatedAt, WriteId};

@@ -37,8 +37,6 @@ pub(crate) type Callback = Box<dyn FnOnce(&[CallResult]) + Send>;
 pub(crate) struct SharedSession {
     pub queue: Arc<Mutex<BatchQueue<Callback>>>,
     pub request_count: AtomicU64,
-    /// The highest `(reset_number, sequence)` of any outcome that a caller has received.
-    pub max_sequence: Mutex<(u64, u64)>,
     /// The reset number in the replies to the batch whose callbacks are running.
     pub reset_number: AtomicU64,
     /// The highest reset number of any answer to a query that a caller has received.
@@ -162,14 +160,7 @@ impl NetworkThread {
                         .shared
                         .reset_number
                         .store(reset_number, Ordering::Relaxed);
-                    completion.deliver_results(|callback, results| {
-                        let sequences = results.iter().flatten().map(|outcome| outcome.sequence);
-                        if let Some(sequence) = sequences.max() {
-                            let mut max_sequence = client.shared.max_sequence.lock();
-                            *max_sequence = (reset_number, sequence).max(*max_sequence);
-                        }
-                        callback(results)
-                    })
+                    completion.deliver_results(|callback, results| callback(results))
                 }
             }
         }

@@ -93,7 +93,6 @@ impl ClientPool {
         let shared = Arc::new(SharedSession {
             queue: session.share_queue(),
             request_count: 0.into(),
-            max_sequence: (0, 0).into(),
             reset_number: 0.into(),
             query_reset_number: 0.into(),
             connection_errors: Mutex::new(vec![

@@ -430,74 +430,13 @@ fn answer_a_lookup_while_the_clock_is_ahead_by_more_than_the_timeout() {
 }
 
 #[test]
-fn keep_feed_records_that_reuse_known_sequences_after_a_reset() {
-    let cluster = MockCluster::start_replicas([ResetsAfterAccountRead; 7]);
-    let client = Client::connect_bank(&cluster.config).unwrap();
-    block_on(client.execute_operation(Operation::GetAccount(AccountId(1000)))).unwrap();
-    let page = block_on(client.open_feed(None).read_page()).unwrap();
-    assert_eq!(page.entries.iterate_records().count(), 2);
-}
-
-/// A leader change may step the block time before the first read.
-#[test]
-fn query_the_block_time_when_a_feed_is_opened() {
-    let cluster = MockCluster::start_replicas([IgnoresQueries; 7]);
-    let client = Client::connect_bank(&cluster.config).unwrap();
-    let _feed = client.open_feed(None);
-    wait_until("a query is sent", || {
-        !cluster.ignored_queries.lock().unwrap().is_empty()
-    });
-}
-
-/// Another client saves the writes as soon as `open_feed` has returned, under a leader with a slow clock.
-#[test]
-fn start_a_feed_before_writes_that_precede_a_step_of_block_time() {
-    for (step_s, query_delay_ms) in [(5, 200), (5, 600_000), (19, 600_000)] {
-        check_feed_start(step_s, query_delay_ms);
-    }
-}
-
-/// A block that was proposed before an outage keeps its time when it commits after the outage.
-#[test]
-fn start_a_feed_before_writes_that_were_proposed_before_a_long_outage() {
-    check_feed_start(25, 600_000);
-    check_feed_start(36_000, 600_000);
-}
-
-/// Known issue: no reply says which records were saved before the call. The mock's history has one record a day.
-#[test]
-#[should_panic(expected = "step_s=86425")]
-fn start_a_feed_before_uncommitted_writes_that_were_proposed_25_s_apart() {
-    check_feed_start(24 * 3600 + 25, 600_000);
-}
-
-fn check_feed_start(step_s: u64, query_delay_ms: u64) {
-    let is_written_first = &*Box::leak(Box::default());
-    let behavior = StepsBlockTime {
-        step: Duration::from_secs(step_s),
-        query_delay: Duration::from_millis(query_delay_ms),
-        is_written_first,
-    };
-    let cluster = MockCluster::start_replicas([behavior; 7]);
-    let mut feed = connect_with_timeout(&cluster, Duration::from_secs(600)).open_feed(None);
-    _ = is_written_first.set(true);
-    let page = block_on(feed.read_page()).unwrap();
-    assert_eq!(
-        page.entries.iterate_records().count(),
-        2,
-        "step_s={step_s} query_delay_ms={query_delay_ms}"
-    );
-}
-
-#[test]
 fn continue_a_feed_without_entries_after_a_lossless_reset_although_block_time_lags() {
     static RESET: std::sync::OnceLock<()> = std::sync::OnceLock::new();
     read_feed_across_reset(&RESET, false).unwrap();
 }
 
-/// Known issue: the new history's writes are dated no later than the feed's start, as after a fast clock.
+/// The new history's writes are dated no later than the feed's start, as after a fast clock.
 #[test]
-#[should_panic(expected = "the feed has skipped the writes")]
 fn end_a_feed_without_entries_after_a_lossy_reset_although_block_time_lags() {
     static RESET: std::sync::OnceLock<()> = std::sync::OnceLock::new();
     let result = read_feed_across_reset(&RESET, true);

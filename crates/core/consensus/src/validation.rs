@@ -104,8 +104,7 @@ pub(crate) fn has_steady_times(block: &Block, parent: &BlockContext) -> bool {
 pub fn build_checkpoint_context(timestamp: Timestamp) -> BlockContext {
     BlockContext {
         rules: RulesVersion::V1,
-        timestamp,
-        calendar_time: timestamp,
+        ..timestamp.into()
     }
 }
 

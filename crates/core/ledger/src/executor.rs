@@ -16,6 +16,7 @@ mod plan;
 mod proposals;
 mod recorder;
 mod repeats;
+mod reset;
 mod run;
 
 pub use budget::MAX_RECENT_BYTES;
@@ -172,10 +173,14 @@ impl Executor {
         requests: &[RequestContent<'_>],
         reader: &R,
     ) -> Result<BlockOutput, ExecutionError<R::Error>> {
-        let context = context.into();
+        let mut context = context.into();
+        let records_resets = context.rules.get_switches().records_resets;
+        context.reset_number = context.reset_number.filter(|_| records_resets);
+        let reset_request_count = context.reset_number.map_or(0, |_| requests.len());
+        let (reset_requests, requests) = requests.split_at(reset_request_count);
         self.index.finish_summaries();
         let plan = BlockPlan::build_plan(self, context, requests, reader)?;
-        Ok(self.run_plan(plan, context)?)
+        Ok(self.run_plan(plan, context, reset_requests)?)
     }
 
     /// The second phase, which does not depend on the type of the reader.
@@ -183,10 +188,14 @@ impl Executor {
         &mut self,
         plan: BlockPlan<'_>,
         context: BlockContext,
+        reset_requests: &[RequestContent<'_>],
     ) -> Result<BlockOutput, ApplyError> {
         let (parameters, cluster_id, genesis_time) =
             (self.parameters, self.cluster_id, self.genesis_time);
         let mut recorder = Recorder::new(self, context.timestamp, &plan);
+        if let Some(reset_number) = context.reset_number {
+            reset::record_reset(&mut recorder, reset_number, reset_requests)?;
+        }
         expiry::expire_holds_and_keys(&mut recorder)?;
         plan.budgets.record_charges(&mut recorder)?;
         let genesis_time =

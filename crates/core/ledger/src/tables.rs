@@ -1,4 +1,5 @@
-//! The mutable part of the state: accounts, banks, keys, issuance accounts, holds and a few counters.
+//! The mutable part of the state: accounts, banks, keys, issuance accounts, holds, view resets and
+//! a few counters.
 //!
 //! Invariants:
 //! - After the opening, only applying a record changes a row, so equal histories give equal
@@ -16,6 +17,7 @@ mod lookups;
 mod mirror;
 mod opening;
 mod pages;
+mod resets;
 pub(crate) mod rows;
 mod table;
 mod table_tree;
@@ -26,17 +28,21 @@ pub use apply::ApplyError;
 pub(crate) use apply::get_transfer_accounts;
 use borsh::{BorshDeserialize, BorshSerialize};
 use heronfield_prefetch::{PREFETCH_BURST_SIZE, prefetch_line};
-use heronfield_protocol::{AccountId, AccountState, BankId, Currency, Digest, Timestamp, Transfer};
+use heronfield_protocol::{
+    AccountId, AccountState, BankId, Currency, Digest, Timestamp, Transfer, encode_value,
+};
 pub use image::{ImageError, ImageImporter, ImageManifest, MAX_CHUNK_HEIGHT, Snapshot};
 use lookups::Lookups;
 pub use mirror::{Mirror, RowChanges};
 pub use opening::{OpeningAccount, OpeningError};
-use rows::{AccountRow, BankRow, HoldRow, IssuanceRow, KeyRow};
+use rows::{AccountRow, BankRow, HoldRow, IssuanceRow, KeyRow, ResetRow};
 use table::{RawTable, Table};
 
 use crate::tag_table::{KeyHash, SparseTable};
 
-const TABLE_COUNT: usize = 5;
+const TABLE_COUNT: usize = 6;
+/// The tables of rules before version 4.
+const BASE_TABLE_COUNT: usize = 5;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Counters {
@@ -68,6 +74,7 @@ pub struct Tables {
     keys: Table<KeyRow>,
     issuance: Table<IssuanceRow>,
     holds: Table<HoldRow>,
+    resets: Table<ResetRow>,
     lookups: Lookups,
 }
 
@@ -77,7 +84,7 @@ impl Tables {
         raw_tables: [RawTable; TABLE_COUNT],
         lookups: Lookups,
     ) -> Self {
-        let [accounts, banks, keys, issuance, holds] = raw_tables;
+        let [accounts, banks, keys, issuance, holds, resets] = raw_tables;
         Self {
             counters,
             accounts: accounts.into(),
@@ -85,6 +92,7 @@ impl Tables {
             keys: keys.into(),
             issuance: issuance.into(),
             holds: holds.into(),
+            resets: resets.into(),
             lookups,
         }
     }
@@ -97,6 +105,7 @@ impl Tables {
             &mut self.keys.raw,
             &mut self.issuance.raw,
             &mut self.holds.raw,
+            &mut self.resets.raw,
         ]
     }
 
@@ -282,5 +291,17 @@ fn compute_tables_root(
 
 /// Returns the root of the tables, given each one's size in bytes and Merkle root.
 fn hash_roots(counters: &Counters, roots: [(u64, Digest); TABLE_COUNT]) -> Digest {
-    Digest::compute_encoded("heronfield/tables", &(counters, roots))
+    let encoded_count = count_encoded_tables(roots.map(|(byte_count, _)| byte_count));
+    let mut bytes = encode_value(counters);
+    bytes.extend(roots[..encoded_count].iter().flat_map(encode_value));
+    Digest::hash_bytes("heronfield/tables", &bytes)
+}
+
+/// Returns how many tables a root and a manifest include. Added tables count only up to the last that has
+/// a row, so a state keeps the root and the images that it had under earlier rules.
+fn count_encoded_tables(byte_counts: [u64; TABLE_COUNT]) -> usize {
+    let last_index = byte_counts.iter().rposition(|&byte_count| byte_count > 0);
+    last_index
+        .map_or(0, |index| index + 1)
+        .max(BASE_TABLE_COUNT)
 }

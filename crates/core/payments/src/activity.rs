@@ -92,6 +92,8 @@ pub enum ActivityQuery {
         /// The most entries in the page, from 1 to [`MAX_PAGE_ENTRIES`].
         max_entry_count: u32,
     },
+    /// Reads the [`ResetList`](crate::ResetList).
+    ListResets,
 }
 
 implement_compact_enum!(<'a> ActivityQuery {
@@ -101,6 +103,7 @@ implement_compact_enum!(<'a> ActivityQuery {
     3 => GetReceipt { record_index },
     4 => OpenStatement { account_id, from, to, max_entry_count },
     5 => ReadWrites { start_index, end_index, max_entry_count },
+    10 => ListResets,
 });
 
 impl ActivityQuery {
@@ -109,7 +112,10 @@ impl ActivityQuery {
         match *self {
             Self::FindRange { account_id, .. } | Self::ReadPage { account_id, .. } => account_id,
             Self::OpenStatement { account_id, .. } => Some(account_id),
-            Self::Subscribe { .. } | Self::GetReceipt { .. } | Self::ReadWrites { .. } => None,
+            Self::Subscribe { .. }
+            | Self::GetReceipt { .. }
+            | Self::ReadWrites { .. }
+            | Self::ListResets => None,
         }
     }
 }

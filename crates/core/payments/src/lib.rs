@@ -10,6 +10,7 @@ pub mod money;
 pub mod operation;
 pub mod outcome;
 pub mod record;
+pub mod reset;
 pub mod rules;
 
 pub use activity::{ActivityQuery, HistoryRange, Page};
@@ -26,4 +27,5 @@ pub use outcome::{
 pub use record::{
     Event, Movement, Posting, Record, RecordedWrite, ReleaseReason, RepeatEvent, WriteEvent,
 };
+pub use reset::{CarriedRestriction, RecordedReset, ResetList, ResetPayload, Restriction};
 pub use rules::{RuleSwitches, RulesVersion};

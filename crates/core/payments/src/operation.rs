@@ -152,6 +152,7 @@ impl<'a> Operation<'a> {
                 name: BankName::Account(_),
                 ..
             } => RulesVersion::V3,
+            Self::Query(ActivityQuery::ListResets) => RulesVersion::V4,
             _ => RulesVersion::V1,
         }
     }

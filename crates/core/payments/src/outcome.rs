@@ -16,11 +16,11 @@ use heronfield_primitives::{BankId, Digest, Timestamp};
 
 use crate::activity::StatementStart;
 use crate::{
-    AccountId, Amount, Currency, DirectoryEntry, HistoryRange, OperationId, Page, TermsDigest,
-    Transfer, WriteKind,
+    AccountId, Amount, Currency, DirectoryEntry, HistoryRange, OperationId, Page, ResetList,
+    TermsDigest, Transfer, WriteKind,
 };
 
-/// An upper bound on the encoded size of one outcome, other than a [`Page`] or a receipt.
+/// An upper bound on the encoded size of one outcome, other than that of a query.
 pub const MAX_OUTCOME_BYTES: usize = 202 + crate::operation::MAX_REFERENCE_BYTES;
 
 /// The answer to one operation.
@@ -71,6 +71,8 @@ pub enum Detail {
     Statement(Box<StatementStart>),
     /// The answer to [`Operation::FindBank`](crate::Operation::FindBank).
     Bank(Box<DirectoryEntry>),
+    /// The answer to [`ActivityQuery::ListResets`](crate::ActivityQuery::ListResets).
+    Resets(Box<ResetList>),
     /// The write has the id and the terms of an earlier one, but another `created_at` or other
     /// fingerprints. The result and the sequence are those of the earlier write, and nothing took
     /// effect again.
@@ -97,6 +99,7 @@ implement_compact_enum!(<'a> Detail {
     8 => Statement(start),
     9 => Bank(entry),
     10 => Repeat { first_created_at },
+    20 => Resets(list),
 });
 
 /// Above the size of a receipt with the largest record and committee.

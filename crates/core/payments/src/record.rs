@@ -20,7 +20,7 @@ use heronfield_primitives::compact::{
 };
 use heronfield_primitives::{BankId, PublicKey, Timestamp};
 
-use crate::{Command, HoldState, OperationId, ResultCode, TermsDigest, Transfer};
+use crate::{Command, HoldState, OperationId, Restriction, ResultCode, TermsDigest, Transfer};
 
 /// An upper bound on the size of one record, with its length prefix.
 pub const MAX_RECORD_BYTES: usize = 8 << 10;
@@ -92,6 +92,10 @@ pub enum Event<'a> {
         /// The block time at which they have no debt.
         refilled_at: Timestamp,
     },
+    /// The view reset with this number has kept the records before this one.
+    ViewReset(u32),
+    /// That reset imposes a restriction of the history that it has dropped.
+    Restricted(Restriction),
 }
 
 implement_compact_enum!(<'a> Event<'a> {
@@ -107,6 +111,8 @@ implement_compact_enum!(<'a> Event<'a> {
     10 => RequestCharged(digest_prefix),
     11 => KeyRevoked(public_key),
     12 => LookupsCharged { bank_id, refilled_at },
+    20 => ViewReset(reset_number),
+    21 => Restricted(restriction),
 });
 
 /// Why a hold ended.

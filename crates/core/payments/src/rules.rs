@@ -46,6 +46,8 @@ pub struct RuleSwitches {
     pub limits_request_copies: bool,
     /// An old page is charged by its size, to its bank and to the shared budget.
     pub charges_old_pages_by_size: bool,
+    /// The block of a view reset records the reset, and imposes the restrictions that it carries.
+    pub records_resets: bool,
 }
 
 impl RulesVersion {
@@ -69,6 +71,7 @@ impl RulesVersion {
             has_free_subscriptions: self >= Self::V3,
             limits_request_copies: self >= Self::V3,
             charges_old_pages_by_size: self >= Self::V3,
+            records_resets: self >= Self::V4,
         }
     }
 }

@@ -89,6 +89,12 @@ impl View {
         self.get_reset_number() < later.get_reset_number()
     }
 
+    /// Returns the number of the view reset that is approved in this view, if there is one.
+    pub fn to_reset_number(self) -> Option<u32> {
+        let reset_number = u32::try_from(self.get_reset_number()).ok();
+        reset_number.filter(|&number| number > 0 && self == Self::for_reset(number))
+    }
+
     /// Returns the lowest view with the same reset number.
     pub fn get_reset_view(self) -> Self {
         Self(self.get_reset_number() * Self::RESET_STRIDE)

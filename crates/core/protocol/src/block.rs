@@ -123,6 +123,7 @@ impl BlockHeader {
             rules: self.rules,
             timestamp: self.timestamp,
             calendar_time: self.calendar_time,
+            reset_number: self.view.to_reset_number(),
         }
     }
 }
@@ -177,6 +178,8 @@ pub struct BlockContext {
     pub timestamp: Timestamp,
     /// See [`BlockHeader::calendar_time`].
     pub calendar_time: Timestamp,
+    /// Set for the block that the operators approve in a view reset.
+    pub reset_number: Option<u32>,
 }
 
 /// The context of a new block whose two times agree.
@@ -186,6 +189,7 @@ impl From<Timestamp> for BlockContext {
             rules: RulesVersion::CURRENT,
             timestamp,
             calendar_time: timestamp,
+            reset_number: None,
         }
     }
 }

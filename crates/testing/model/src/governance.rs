@@ -114,7 +114,7 @@ impl LedgerState {
         Ok(())
     }
 
-    fn get_member_mut(&mut self, bank_id: BankId) -> Verdict<&mut Bank> {
+    pub fn get_member_mut(&mut self, bank_id: BankId) -> Verdict<&mut Bank> {
         self.banks
             .get_mut(&bank_id)
             .filter(|_| bank_id != BankId::OPERATORS)

@@ -10,7 +10,7 @@ use crate::ledger_state::{Bank, LedgerState, Verdict, require_condition};
 pub struct Key {
     pub public_key: PublicKey,
     /// The end of the overlap, once the key is being retired.
-    expires_at: Option<Timestamp>,
+    pub expires_at: Option<Timestamp>,
     /// An ended key is remembered, so that nobody adds it again, until a new one takes its slot.
     pub is_ended: bool,
 }
@@ -102,7 +102,7 @@ impl LedgerState {
     }
 
     /// Earlier rules did not tell revoked keys from retired ones, so a bank's first ended keys count as revoked.
-    fn revoke_first_ended_keys(&mut self, bank_id: BankId) {
+    pub fn revoke_first_ended_keys(&mut self, bank_id: BankId) {
         if self.rules >= RulesVersion::V3
             && let Some(bank) = self
                 .banks

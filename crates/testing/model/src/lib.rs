@@ -11,6 +11,7 @@ mod holds;
 mod keys;
 mod ledger_state;
 mod reads;
+mod resets;
 mod terms;
 mod writes;
 
@@ -55,6 +56,7 @@ pub struct Model {
     first_retained_index: u64,
     horizons: BTreeMap<BankId, Timestamp>,
     genesis_time: Timestamp,
+    reset_numbers: Vec<u32>,
 }
 
 impl Model {
@@ -79,6 +81,7 @@ impl Model {
             first_retained_index: 0,
             horizons: BTreeMap::new(),
             genesis_time: Timestamp(0),
+            reset_numbers: Vec::new(),
         }
     }
 

@@ -124,6 +124,11 @@ impl Model {
                 Detail::Statement(start),
             ) => self.movements.check_statement(account, [from, to], start),
             (ActivityQuery::OpenStatement { .. }, ..) => Err("a statement".into()),
+            (ActivityQuery::ListResets, _, Detail::Resets(list)) => {
+                let reset_numbers = list.resets.iter().map(|reset| reset.reset_number);
+                require_equal(&reset_numbers.collect(), &self.reset_numbers)
+            }
+            (ActivityQuery::ListResets, ..) => Err("a list of resets".into()),
             (ActivityQuery::FindRange { .. }, _, Detail::Range(range)) => {
                 require_equal(&range.account, &account)
             }

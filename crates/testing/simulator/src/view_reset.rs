@@ -81,7 +81,7 @@ impl Simulation {
             .ok()
             .and_then(|state| state.get_certificate().cloned());
         let replica = self.open_stopped_replica(machine);
-        let report = replica.create_report(certificate, nonce, self.read_wall_clock(machine));
+        let report = replica.create_report(certificate, nonce);
         let key = &self.keys.tls_keys[usize::from(self.machines[machine].index)];
         let contents = report
             .expect("the disk has no faults")

@@ -10,14 +10,14 @@ mod fast_votes;
 mod plan;
 mod report;
 mod reported_tree;
+mod restrictions;
 
 use std::collections::HashSet;
 
 use heronfield_consensus::LogEntry;
 use heronfield_consensus_stage::{RecoveredLog, WalStage};
 use heronfield_protocol::{
-    BlockRef, CertificateError, Committee, ReplicaIndex, SigningKey, StableCertificate, Timestamp,
-    View,
+    BlockRef, CertificateError, Committee, ReplicaIndex, SigningKey, StableCertificate, View,
 };
 pub use heronfield_safety::ResetApproval;
 use heronfield_safety::{ResetRefusal, ResetSigner, Verified};
@@ -25,6 +25,7 @@ use heronfield_storage::WalError;
 
 pub use self::plan::{Plan, PlanError};
 pub use self::report::{Report, ReportError};
+pub use self::restrictions::{ReportedRestrictions, RestrictingWrite};
 use crate::StateInventory;
 
 /// Why a step of the procedure failed.
@@ -91,7 +92,6 @@ impl StoppedReplica {
         mut self,
         stored: Option<StableCertificate>,
         nonce: u64,
-        created_at: Timestamp,
     ) -> Result<Report, ResetError> {
         let append = self.build_empty_entry();
         self.signer
@@ -103,7 +103,7 @@ impl StoppedReplica {
         Ok(Report {
             index: self.index,
             nonce,
-            created_at,
+            last_prepare: record.get_last_prepare(),
             is_record_intact: !record.is_fenced(),
             view_proof: record.get_view_proof().cloned(),
             high_certificate: record.get_high_certificate().clone(),
@@ -112,6 +112,8 @@ impl StoppedReplica {
             stored,
             inventory: StateInventory::default(),
             blocks,
+            restricting_writes: Vec::new(),
+            has_saved_approvals: false,
         })
     }
 

@@ -72,8 +72,8 @@ impl Feeds {
     pub(super) fn finish_feeds(mut self) -> Result<FeedReport> {
         let mut latencies = Latencies::with_precision(SIGNIFICANT_DIGITS);
         self.runtime.block_on(async {
-            let range = self.client.find_range(None, None, None).await?;
-            self.end_index.send_replace(range.record_count);
+            let range = self.client.find_feed_range(None).await?;
+            self.end_index.send_replace(range.end);
             while let Some(result) = self.tasks.join_next().await {
                 for latency_us in result?? {
                     latencies.record_latency(Some(latency_us.into()), 1);

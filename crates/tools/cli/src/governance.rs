@@ -16,6 +16,7 @@ use heronfield_protocol::{Approval, BankId, Genesis, Proposal, SigningKey};
 use serde_json::json;
 
 use crate::bank::{ConnectionOptions, execute_write};
+use crate::view_reset::saved_approvals::save_approval;
 
 /// The subcommands of `governance`.
 #[derive(Debug, Subcommand)]
@@ -95,11 +96,12 @@ impl GovernanceCommand {
                 approval_file,
             } => {
                 let file: ProposalFile = read_json_file(&proposal_file)?;
-                create_json_file(
-                    &approval_file,
-                    Access::Private,
-                    &sign_approval(&file.parse_proposal()?, &config)?,
-                )?;
+                let approval = sign_approval(&file.parse_proposal()?, &config)?;
+                create_json_file(&approval_file, Access::Private, &approval)?;
+                // A read-only directory must not delay a revocation.
+                if let Err(error) = save_approval(&config, &file, &approval) {
+                    tracing::warn!("the approval is not saved for a view reset: {error:#}");
+                }
                 output.print_fields(&json!(file))
             }
             Self::Submit {

@@ -1,5 +1,6 @@
 //! `view-reset`: the three offline steps that resume commits after more than f lost voting records.
 
+pub(crate) mod saved_approvals;
 mod split_state;
 
 use std::collections::BTreeSet;
@@ -9,7 +10,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
-use heronfield_admin::view_reset::{Plan, Report, ResetApproval, StoppedReplica};
+use heronfield_admin::view_reset::{Plan, Report, ResetApproval, RestrictingWrite, StoppedReplica};
 use heronfield_admin::{StateInventory, withdraw_checkpoint};
 use heronfield_consensus_stage::WalStage;
 use heronfield_console::Output;
@@ -26,6 +27,9 @@ use serde_json::{Value, json};
 use self::split_state::{StatePart, find_complete_state};
 use crate::replica_files::ReplicaFiles;
 
+/// The most stored records with a restriction that a report includes.
+const MAX_REPORTED_WRITE_COUNT: usize = 100_000;
+
 /// The subcommands of `view-reset`, in the order of the procedure.
 #[derive(Debug, Subcommand)]
 pub enum ViewResetCommand {
@@ -40,6 +44,10 @@ pub enum ViewResetCommand {
         /// The file to create
         #[arg(long = "output", value_name = "FILE")]
         report_file: PathBuf,
+        /// A copy of the directory `restrictions` beside the operator's operator.toml, or an empty one if
+        /// there is none [default: that directory, if operator.toml is beside replica.toml]
+        #[arg(long = "restrictions", value_name = "DIR")]
+        restriction_directory: Option<PathBuf>,
     },
     /// Show what a reset from these reports keeps; changes nothing
     #[command(
@@ -99,7 +107,8 @@ impl ViewResetCommand {
             Self::Report {
                 config,
                 report_file,
-            } => write_report(&config, &report_file)?,
+                restriction_directory,
+            } => write_report(&config, &report_file, restriction_directory)?,
             Self::Plan(arguments) => {
                 let (plan, reports) = arguments.derive_plan()?;
                 describe_plan(&plan, &reports)
@@ -163,17 +172,24 @@ impl LockedReplica {
     }
 }
 
-fn write_report(config_path: &Path, report_path: &Path) -> Result<Value> {
+fn write_report(
+    config_path: &Path,
+    report_path: &Path,
+    restriction_directory: Option<PathBuf>,
+) -> Result<Value> {
     // Checked first, because a new report makes the earlier one unusable.
     ensure!(!report_path.exists(), "{} exists", report_path.display());
     let files = ReplicaFiles::read_config(config_path)?;
+    let approvals = saved_approvals::read_approvals(restriction_directory, config_path)?;
     let locked = LockedReplica::open_replica(config_path)?;
     let (inventory, loadable) = read_inventory(&files)?;
     let stored = loadable.and(inventory.get_certificate().cloned());
-    let mut report =
-        locked
-            .replica
-            .create_report(stored, rand::random(), Timestamp::read_clock())?;
+    let mut report = locked.replica.create_report(stored, rand::random())?;
+    report.restricting_writes = read_restricting_writes(&files, &inventory)?;
+    report.has_saved_approvals = approvals.is_some();
+    report
+        .restricting_writes
+        .extend(approvals.into_iter().flatten());
     report.inventory = inventory;
     let contents = report.sign_report(&files.committee, &locked.tls_key);
     create_file(report_path, Access::Private, contents)
@@ -184,6 +200,21 @@ fn write_report(config_path: &Path, report_path: &Path) -> Result<Value> {
         "checkpoint": report.stored.map(|stored| stored.statement.number),
         "block_count": report.blocks.len(),
     }))
+}
+
+fn read_restricting_writes(
+    files: &ReplicaFiles,
+    inventory: &StateInventory,
+) -> Result<Vec<RestrictingWrite>> {
+    let _spinner = start_spinner("Searching the history for restrictions");
+    let file_system: Arc<dyn FileSystem> = Arc::new(OsFileSystem);
+    Ok(inventory.select_records(
+        &file_system,
+        &files.genesis,
+        &files.get_state_path(),
+        MAX_REPORTED_WRITE_COUNT,
+        RestrictingWrite::from_record,
+    )?)
 }
 
 /// Returns the intact files, and the stored checkpoint if the replica can load it without a peer.
@@ -246,6 +277,16 @@ fn approve_plan(arguments: &PlanArguments, accepts_loss: bool, path: &Path) -> R
     );
     let locked = LockedReplica::open_replica(&arguments.config)?;
     let files = ReplicaFiles::read_config(&arguments.config)?;
+    let complete_count = reports
+        .iter()
+        .filter(|report| report.has_saved_approvals)
+        .count();
+    let quorum_size = files.committee.get_quorum_size();
+    ensure!(
+        plan.is_lossless || complete_count >= quorum_size,
+        "the plan may undo revocations and suspensions: {complete_count} reports have their operator's saved \
+         approvals, {quorum_size} are required; report again with --restrictions"
+    );
     let (inventory, loadable) = read_inventory(&files)?;
     let own_report = reports.iter().find(|report| report.index == locked.index);
     if let Some(report) = own_report {
@@ -320,6 +361,11 @@ fn describe_plan(plan: &Plan, reports: &[Report]) -> Value {
             .is_some_and(|stored| stored.statement == plan.checkpoint),
     };
     let holders = BTreeSet::from_iter(reports.iter().filter(is_holder).map(|report| report.index));
+    let restrictions = plan.restrictions.iter().map(|(restriction, reporters)| {
+        let mut fields = json!(restriction);
+        fields["reporters"] = json!(reporters);
+        fields
+    });
     json!({
         "fingerprint": plan.reset_block.digest,
         "reset_number": plan.reset_block.view.get_reset_number(),
@@ -331,5 +377,7 @@ fn describe_plan(plan: &Plan, reports: &[Report]) -> Value {
         "intact_record_count": plan.intact_record_count,
         "dropped_height": plan.dropped_height,
         "is_lossless": plan.is_lossless,
+        "restrictions": Vec::from_iter(restrictions),
+        "omitted_restriction_count": plan.omitted_restriction_count,
     })
 }

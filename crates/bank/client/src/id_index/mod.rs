@@ -245,7 +245,7 @@ impl IdIndex {
     async fn read_expiring_records(&self) {
         let retention = self.client.get_min_retention();
         // Records expire by block time, which may be far ahead of the wall clock.
-        if let Ok(range) = self.client.find_range(None, None, None).await {
+        if let Ok((range, _)) = self.client.find_retained_range(None).await {
             self.has_expired_records
                 .fetch_or(range.start_index > 0, Ordering::Relaxed);
             let to = range.timestamp.saturating_sub(retention / 2);

@@ -82,8 +82,9 @@ pub(super) fn create_tables(connection: &Connection, owner: &[u8]) -> Result<(),
 
 /// A position in the ledger's history: a read at the block time `timestamp` followed `record_count` records.
 ///
-/// The records that replace dropped ones have later block times, so a history that still has the
-/// position has the same records before it.
+/// The ledger's list of resets tells whether one has dropped the position. The time shows the replacements
+/// that leave no such record: a restart from the genesis file, older copies of all disks, and a reset under
+/// rules before version 4. Their records have later block times than those that they replace.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Anchor {
     pub timestamp: Timestamp,

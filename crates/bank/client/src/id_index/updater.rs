@@ -64,13 +64,8 @@ impl Updater {
     /// One attempt of [`Self::read_history`]. Returns `false` if the index has lost what this attempt
     /// appended, because the attempt's range may then be from a history that a reset has dropped.
     async fn extend_index(&mut self, to: Option<Timestamp>) -> Result<bool, IndexError> {
-        // These precede the verification, so a reset at any time invalidates the new anchor or the old one.
-        let reset_number = match self.client.read_reset_number().await {
-            // A queue that is full of writes must not stop the index, and a lower bound suffices.
-            Err(QueryError::Refused(_)) => 0,
-            number => number?,
-        };
-        let range = self.client.find_range(None, None, to).await?;
+        // This precedes the verification, so a reset at any time invalidates the new anchor or the old one.
+        let (range, lineage) = self.client.find_retained_range(to).await?;
         self.select_kept_records(&range).await?;
         let (mut skipped_indexes, mut source, mut appended_end) = (0..0, None, 0);
         loop {
@@ -107,7 +102,7 @@ impl Updater {
             let anchor = Anchor {
                 timestamp: range.timestamp,
                 record_count: range.record_count,
-                reset_number,
+                reset_number: lineage.reset_number,
             };
             let mut cursor = Cursor {
                 store: self.store.clone(),

@@ -128,6 +128,10 @@ impl Verifier {
             find_start(timestamp),
             find_start(Timestamp(timestamp.0 + 1))
         )?;
+        let lineage = self.client.read_lineage().await?;
+        if lineage.check_kept(reset_number, record_count).is_err() {
+            return Ok(AnchorStatus::Obsolete);
+        }
         let Some(next_block) = next_block else {
             // The records of that block time have expired. If the anchor's have not, they are others.
             let retained = self.client.find_range(None, None, None).await?;

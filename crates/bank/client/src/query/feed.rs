@@ -5,32 +5,20 @@
 //! history. Both kinds of page need f+1 matching replies, so f replicas can neither forge nor hide
 //! an entry.
 
-use std::ops::Range;
 use std::pin::pin;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
-use futures_channel::oneshot;
-use futures_util::future::{Either, FutureExt, Shared, select};
-use heronfield_protocol::activity::Page;
-use heronfield_protocol::{
-    ActivityQuery, Compact, Detail, Event, ReleaseReason, ReplicaMask, ResultCode, Timestamp,
-};
+use futures_util::future::{Either, select};
+use heronfield_protocol::{ActivityQuery, Compact, Detail, Page, ReplicaMask, ResultCode};
 
 use super::channel::{QueryEvent, QueryReceiver};
-use super::feed_history::FeedHistory;
+use super::cursor::{Lineage, get_record_index};
 use super::page_reader::PageReader;
 use super::renewal::{RENEWAL_INTERVAL, SILENCE_TIMEOUT};
 use super::{QueryError, decode_detail};
 use crate::Client;
 use crate::background::run_in_background;
-
-/// How long [`Client::open_feed`] waits for the block time.
-const START_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
-/// How far block time advances when a leader whose clock is 10 s slow is replaced by one that is 10 s fast.
-const MAX_BLOCK_TIME_STEP: Duration = Duration::from_secs(20);
-/// How closely [`FeedStart::find_early_cursor`] finds the time of a record.
-const START_RESOLUTION: Duration = Duration::from_secs(1);
 
 pub(super) fn build_subscription(standby_replicas: ReplicaMask) -> ActivityQuery {
     ActivityQuery::Subscribe {
@@ -58,82 +46,43 @@ pub(super) fn build_subscription(standby_replicas: ReplicaMask) -> ActivityQuery
 pub struct Feed {
     receiver: QueryReceiver,
     cursor: Option<u64>,
-    opened_at: Instant,
+    /// The cursor after the last entry that the feed has returned, or else that of its start.
+    entry_cursor: Option<u64>,
+    /// That of the history which was last found to have `cursor`.
+    lineage: Option<Lineage>,
     /// The reader of missed records, and the live page that follows them.
     gap: Option<(PageReader, Page)>,
-    /// Set if the feed starts when it was opened, and has no `cursor` yet.
-    start: Option<FeedStart>,
-    /// The writes up to this sequence were answered before the feed was opened.
-    known_sequence: u64,
-    /// The reset number under which `known_sequence` was answered.
-    reset_number: u64,
-    /// Set once `cursor` is known to be within the history.
-    history: Option<FeedHistory>,
-    /// The [`QueryError::InvalidCursor`] that has ended the feed.
+    /// The error that has ended the feed.
     failure: Option<QueryError>,
 }
 
-struct FeedStart {
-    /// The block time when the feed was opened.
-    block_time: Shared<oneshot::Receiver<Result<Timestamp, QueryError>>>,
-    /// Whether `block_time` was known before [`Client::open_feed`] returned, so that no later record is older.
-    is_exact: bool,
-    /// The progress of [`Self::find_early_cursor`]: the last record before `block_time` is in this period.
-    last_record_period: Option<Range<Timestamp>>,
-}
-
 impl Client {
-    /// Returns the record indexes from `cursor`, or from the oldest retained record, to the present.
-    pub async fn find_feed_range(&self, cursor: Option<u64>) -> Result<Range<u64>, QueryError> {
-        let range = self.find_range(None, None, None).await?;
-        let (cursor, record_count) = (cursor.unwrap_or(range.start_index), range.record_count);
-        if cursor > record_count {
-            return Err(QueryError::InvalidCursor {
-                cursor,
-                record_count,
-            });
-        }
-        Ok(cursor..record_count)
-    }
-
-    /// Opens the feed at the record index `cursor`. The feeds of one client share a subscription.
+    /// Opens the feed at `cursor`. The feeds of one client share a subscription.
     ///
-    /// Without a cursor it has every record that is saved after this call, whenever it is first read.
-    /// The call then blocks for one query, at most for a second. The feed may also have the records of
-    /// the last round trip, except for writes that this client knows to be older. If that query takes
-    /// longer, the feed starts 20 s before the ledger's last record before the call, however old that is.
-    /// It then misses a record only if that was proposed even earlier and is saved after the call. For an
-    /// exact start without blocking, pass the end of [`Self::find_feed_range`].
+    /// Without a cursor the call blocks for one ordered query, and the feed has exactly the records after
+    /// it. If the query times out, every read fails with [`QueryError::FeedNotStarted`]. For the same start
+    /// without blocking, pass the end of [`Self::find_feed_range`].
     pub fn open_feed(&self, cursor: Option<u64>) -> Feed {
-        let mut feed = self.open_live_feed(cursor);
-        if cursor.is_none() {
-            (feed.reset_number, feed.known_sequence) = self.get_max_sequence();
-            feed.start = Some(self.query_feed_start(feed.opened_at));
+        let start = cursor.map_or_else(|| self.wait_for_end_cursor(), Ok);
+        Feed {
+            failure: start.err(),
+            ..self.open_live_feed(start.ok())
         }
-        feed
     }
 
-    /// Block time never decreases, so no record after an answered query is older than its answer. Without
-    /// that answer, a record and then a step of block time, or an outage, may precede the query.
-    fn query_feed_start(&self, opened_at: Instant) -> FeedStart {
-        let client = self.clone();
-        let (time_sender, block_time) = oneshot::channel();
+    fn wait_for_end_cursor(&self) -> Result<u64, QueryError> {
         // `block_on` would panic inside the caller's own `block_on`.
-        let (success_sender, success_receiver) = mpsc::channel();
-        run_in_background(async move {
-            let result = client.find_block_time(opened_at).await;
-            _ = success_sender.send(result.is_ok());
-            _ = time_sender.send(result);
-        });
-        FeedStart {
-            block_time: block_time.shared(),
-            last_record_period: None,
-            is_exact: success_receiver.recv_timeout(START_QUERY_TIMEOUT) == Ok(true),
+        let (client, (sender, receiver)) = (self.clone(), mpsc::channel());
+        run_in_background(async move { _ = sender.send(client.find_feed_range(None).await) });
+        match receiver.recv() {
+            Ok(Ok(cursors)) => Ok(cursors.end),
+            Ok(Err(error)) if !error.is_transient() => Err(error),
+            _ => Err(QueryError::FeedNotStarted(self.get_limits().timeout)),
         }
     }
 
-    /// Like [`Self::open_feed`], but without a cursor the feed starts only during the first
-    /// [`Feed::read_page`] that succeeds, which saves two queries.
+    /// Like [`Self::open_feed`], but it never blocks: without a cursor the feed starts during the first
+    /// [`Feed::read_page`] that succeeds.
     pub fn open_live_feed(&self, cursor: Option<u64>) -> Feed {
         let receiver = QueryReceiver::register_query(self, true);
         // A new subscription starts with a page, so the feed need not wait for a heartbeat.
@@ -141,95 +90,23 @@ impl Client {
         Feed {
             receiver,
             cursor,
-            opened_at: Instant::now(),
+            entry_cursor: cursor,
+            lineage: None,
             gap: None,
-            start: None,
-            reset_number: 0,
-            known_sequence: 0,
-            history: None,
             failure: None,
         }
-    }
-
-    /// Returns the block time at `time`, unless it has stepped since. It uses the elapsed time, so an offset
-    /// between the bank's clock and block time does not matter.
-    async fn find_block_time(&self, time: Instant) -> Result<Timestamp, QueryError> {
-        let block_time = self.find_range(None, None, None).await?.timestamp;
-        Ok(block_time.saturating_sub(time.elapsed()))
-    }
-
-    async fn find_start_index(&self, from: Option<Timestamp>) -> Result<u64, QueryError> {
-        Ok(self.find_range(None, from, None).await?.start_index)
-    }
-}
-
-impl FeedStart {
-    /// Returns the cursor at [`MAX_BLOCK_TIME_STEP`] before the last record that precedes `block_time`.
-    /// A block keeps the time of its proposal, however long an outage delays its commit.
-    async fn find_early_cursor(
-        &mut self,
-        client: &Client,
-        block_time: Timestamp,
-    ) -> Result<u64, QueryError> {
-        let period = self
-            .last_record_period
-            .get_or_insert(Timestamp(0)..block_time);
-        let retained_index = client.find_start_index(None).await?;
-        let end_index = client.find_start_index(Some(period.end)).await?;
-        // The archives may lack what precedes the retention.
-        let find_index = async |time| match client.find_start_index(Some(time)).await {
-            Err(
-                QueryError::Refused(ResultCode::TooOld) | QueryError::HistoryUnavailable { .. },
-            ) => Ok(retained_index.min(end_index)),
-            result => result,
-        };
-        // The step doubles until it has passed a record, and then halves.
-        while end_index > 0 && period.end.duration_since(period.start) > START_RESOLUTION {
-            let step = block_time
-                .duration_since(period.end)
-                .max(START_RESOLUTION)
-                .min(period.end.duration_since(period.start) / 2);
-            let time = period.end.saturating_sub(step);
-            match find_index(time).await? < end_index {
-                true => period.start = time,
-                false => period.end = time,
-            }
-        }
-        find_index(period.start.saturating_sub(MAX_BLOCK_TIME_STEP)).await
     }
 }
 
 impl Feed {
-    /// Sets the cursor of a feed that starts at the time of [`Client::open_feed`].
-    async fn resolve_start(&mut self) -> Result<(), QueryError> {
-        let Some(start) = &mut self.start else {
-            return Ok(());
-        };
-        let client = self.receiver.get_client().with_shared_timeout();
-        let block_time = match start.block_time.clone().await {
-            Ok(Ok(time)) => time,
-            _ => client.find_block_time(self.opened_at).await?,
-        };
-        let reset_number = client.get_query_reset_number();
-        let cursor = match start.is_exact {
-            true => client.find_start_index(Some(block_time)).await?,
-            false => start.find_early_cursor(&client, block_time).await?,
-        };
-        self.history = Some(FeedHistory::new(
-            self.receiver.get_client(),
-            reset_number,
-            cursor,
-            self.opened_at,
-        ));
-        (self.cursor, self.start) = (Some(cursor), None);
-        Ok(())
-    }
-
-    /// Returns the page that starts where the previous one ended. On a quiet ledger an empty page
-    /// arrives every second. After an error, or if the future is dropped, call it again.
+    /// Returns the page that starts where the previous one ended. Its `start_index` and `end_index` are
+    /// cursors, which differ from record indexes after a view reset. On a quiet ledger an empty page
+    /// arrives every second. After a [transient](QueryError::is_transient) error, or if the future is
+    /// dropped, call it again.
     ///
-    /// Once a view reset has replaced records before the cursor, every call fails with
-    /// [`QueryError::InvalidCursor`]. No page of the new history precedes that error.
+    /// Once a view reset has dropped the feed's start or an entry that it has returned, every call fails
+    /// with [`QueryError::InvalidCursor`], before any page of the new history. If the reset has dropped
+    /// only the range of empty pages, the feed returns to where the new history begins.
     pub async fn read_page(&mut self) -> Result<Page, QueryError> {
         self.failure.map_or(Ok(()), Err)?;
         let result = self.read_next_page().await;
@@ -240,38 +117,52 @@ impl Feed {
     }
 
     async fn read_next_page(&mut self) -> Result<Page, QueryError> {
-        self.resolve_start().await?;
-        let client = self.receiver.get_client().clone();
         loop {
-            if let Some(history) = &mut self.history
-                && history.is_outdated(&client)
-            {
-                self.gap = None;
-                history.follow_reset(&client).await?;
+            if self.is_lineage_outdated() {
+                self.follow_reset().await?;
             }
-            let Some(page) = self.read_page_at_cursor().await.transpose() else {
+            let result = self.read_page_at_cursor().await.transpose();
+            // Neither a page nor an error counts that may be from another history.
+            let Some(page) = result.filter(|_| !self.is_lineage_outdated()) else {
                 continue;
             };
-            // Neither a page nor an error counts that may be from another history.
-            let history = match &mut self.history {
-                Some(history) if history.is_outdated(&client) => continue,
-                Some(history) => history,
-                None => return page,
-            };
-            let page = page?;
+            let mut page = page?;
+            page.start_index = self.build_cursor(page.start_index);
+            page.end_index = self.build_cursor(page.end_index);
+            if let Some((record_index, _)) = page.entries.iterate_records().last() {
+                self.entry_cursor = Some(self.build_cursor(record_index + 1));
+            }
             self.cursor = Some(page.end_index);
-            history.record_page(&page);
             self.receiver.renew_if_due();
-            // After a reset, other writes may have the known sequences.
-            return Ok(match history.get_reset_number() == self.reset_number {
-                true => skip_known_writes(page, self.known_sequence),
-                false => page,
-            });
+            return Ok(page);
         }
     }
 
+    /// Returns whether any query of the client has been answered after a later reset.
+    fn is_lineage_outdated(&self) -> bool {
+        let reset_number = self.receiver.get_client().get_query_reset_number();
+        let lineage = self.lineage.as_ref();
+        lineage.is_some_and(|lineage| lineage.reset_number < reset_number)
+    }
+
+    /// Moves to the history after the last known reset, unless that lacks what the feed has returned.
+    async fn follow_reset(&mut self) -> Result<(), QueryError> {
+        self.gap = None;
+        let lineage = self.receiver.get_client().read_lineage().await?;
+        if let Some((cursor, entry_cursor)) = self.cursor.zip(self.entry_cursor)
+            && let Err(QueryError::InvalidCursor { resume_cursor, .. }) =
+                lineage.resolve_cursor(cursor)
+        {
+            let entry_index = lineage.resolve_cursor(entry_cursor)?;
+            let resume_index = resume_cursor.map_or(0, get_record_index);
+            self.cursor = Some(lineage.build_cursor(entry_index.max(resume_index)));
+        }
+        self.lineage = Some(lineage);
+        Ok(())
+    }
+
     /// Returns the next page of the gap or of the subscription, or `None` if the live page does not
-    /// continue at the cursor. Sets `history` before it returns a page.
+    /// continue at the cursor. Sets `lineage` before it returns a page.
     async fn read_page_at_cursor(&mut self) -> Result<Option<Page>, QueryError> {
         if let Some((reader, _)) = &mut self.gap {
             // Whatever commits without a subscription during this read becomes the next gap.
@@ -285,33 +176,41 @@ impl Feed {
         }
         let (reset_number, live_page) = self.receive_live_page().await?;
         let client = self.receiver.get_client();
-        let cursor = self.cursor.unwrap_or(live_page.start_index);
-        match &self.history {
-            Some(history) if history.get_reset_number() != reset_number => return Ok(None),
+        match &self.lineage {
+            Some(lineage) if lineage.reset_number != reset_number => return Ok(None),
             Some(_) => {}
             None => {
-                // The page may be older than a valid cursor, which only a new query can tell.
-                if cursor > live_page.end_index {
-                    client.find_feed_range(Some(cursor)).await?;
+                let lineage = match self.cursor.map(get_record_index) > Some(live_page.end_index) {
+                    // The page may be older than a valid cursor, which only a new query can tell.
+                    true => client.locate_cursor(self.cursor).await?.1,
+                    false => client.read_lineage().await?,
+                };
+                if lineage.reset_number != reset_number {
+                    return Ok(None);
                 }
-                let started_at = self.cursor.map_or_else(Instant::now, |_| self.opened_at);
-                self.history = Some(FeedHistory::new(client, reset_number, cursor, started_at));
-                self.cursor = Some(cursor);
+                let start_cursor = lineage.build_cursor(live_page.start_index);
+                lineage.resolve_cursor(*self.cursor.get_or_insert(start_cursor))?;
+                (self.entry_cursor, self.lineage) = (self.cursor, Some(lineage));
             }
         }
-        if cursor >= live_page.start_index {
-            return Ok(Some(skip_records_before(live_page, cursor)));
+        let next_index = self.cursor.map_or(live_page.start_index, get_record_index);
+        if next_index >= live_page.start_index {
+            return Ok(Some(skip_records_before(live_page, next_index)));
         }
-        self.gap = Some((
-            client.open_gap_reader(cursor..live_page.start_index),
-            live_page,
-        ));
+        let reader = client.open_gap_reader(next_index..live_page.start_index);
+        self.gap = Some((reader, live_page));
         Ok(None)
     }
 
-    /// Returns the index at which the next page starts, once it is known.
+    /// Returns the cursor at which the next page starts, once it is known.
     pub fn get_cursor(&self) -> Option<u64> {
         self.cursor
+    }
+
+    /// Returns the cursor that precedes `record_index`, which is within the last page or at its end.
+    pub fn build_cursor(&self, record_index: u64) -> u64 {
+        let lineage = self.lineage.as_ref();
+        lineage.map_or(record_index, |lineage| lineage.build_cursor(record_index))
     }
 
     /// Returns the next page of the subscription, after its reset number.
@@ -346,39 +245,19 @@ impl Feed {
     }
 }
 
-/// Removes the entries up to the last record of the write with `known_sequence`. An expiry has the
-/// sequence of the write before it, however much later it happens.
-fn skip_known_writes(mut page: Page, known_sequence: u64) -> Page {
-    let known_records = page.entries.iterate_records().take_while(|(_, record)| {
-        let is_expiry = matches!(
-            record.event,
-            Event::KeyExpired(_)
-                | Event::HoldReleased {
-                    reason: ReleaseReason::Expired,
-                    ..
-                }
-        );
-        record.sequence + u64::from(is_expiry) <= known_sequence
-    });
-    if let Some((last_index, _)) = known_records.last() {
-        page.entries = skip_records_before(page.clone(), last_index + 1).entries;
-    }
-    page
-}
-
-/// Returns the part of `page` from `cursor`, which is not below its start.
-fn skip_records_before(page: Page, cursor: u64) -> Page {
-    if page.start_index == cursor {
+/// Returns the part of `page` from `start_index`, which is not below its start.
+fn skip_records_before(page: Page, start_index: u64) -> Page {
+    if page.start_index == start_index {
         return page;
     }
     let mut remainder = Page {
-        end_index: page.end_index.max(cursor),
-        ..Page::build_empty(cursor)
+        end_index: page.end_index.max(start_index),
+        ..Page::build_empty(start_index)
     };
     for (index, record) in page
         .entries
         .iterate_records()
-        .filter(|&(index, _)| index >= cursor)
+        .filter(|&(index, _)| index >= start_index)
     {
         remainder
             .entries

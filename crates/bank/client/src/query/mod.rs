@@ -5,8 +5,8 @@
 //! in the caller's future.
 
 mod channel;
+mod cursor;
 mod feed;
-mod feed_history;
 mod limiter;
 mod page_reader;
 mod page_window;
@@ -25,6 +25,7 @@ use heronfield_protocol::outcome::decode_outcomes;
 use heronfield_protocol::{AccountId, ActivityQuery, Detail, ResultCode, Timestamp};
 
 use self::channel::{QueryEvent, QueryReceiver};
+pub use self::cursor::{Lineage, get_record_index};
 pub use self::feed::Feed;
 pub(crate) use self::limiter::QueryLimiter;
 pub use self::page_reader::PageReader;
@@ -66,18 +67,28 @@ pub enum QueryError {
     /// The replicas agree on a reply that does not answer the query.
     #[error("the reply does not match the query; the SDK and the replicas may differ in version")]
     MalformedReply,
-    /// The cursor of a feed is not from this ledger, or a view reset has replaced records before it.
-    /// Accepting it would hide the records before it.
-    #[error("cursor={cursor} {} (record_count={record_count})", match cursor > record_count {
-        true => "is beyond the end of the history",
-        false => "follows records that a view reset has replaced; resume from before the reset",
+    /// The cursor is not from this ledger, or a view reset has dropped records before it. Accepting it
+    /// would skip the records that have replaced them.
+    #[error("cursor={cursor} {}", match resume_cursor {
+        None => format!("is beyond the end of the history (record_count={record_count})"),
+        Some(resume_cursor) => format!(
+            "follows records that a view reset has replaced; undo what was read after \
+             resume_cursor={resume_cursor}, and resume there"
+        ),
     })]
     InvalidCursor {
         /// The cursor.
         cursor: u64,
         /// The number of records in the history.
         record_count: u64,
+        /// After a reset, the last cursor that both histories are known to share.
+        resume_cursor: Option<u64>,
     },
+    /// [`Client::open_feed`] got no position to start from. A later start could skip records.
+    #[error(
+        "the feed has no start, because the ledger did not answer within {0:?}; open another feed"
+    )]
+    FeedNotStarted(Duration),
     /// The period of a statement does not start or end within the timeout, so later transfers would change it.
     #[error(
         "the period has not ended: `to`, or else `from`, is {remaining:?} after the ledger's time; repeat the query then"
@@ -177,6 +188,16 @@ impl Client {
         query: ActivityQuery,
         verify: impl Fn(&[u8]) -> Option<Detail>,
     ) -> Result<Detail, QueryError> {
+        Ok(self.run_numbered_query(query, verify).await?.1)
+    }
+
+    /// Like [`Self::run_query`]. It also returns the reset number that f+1 replicas name, or 0 with an
+    /// answer that `verify` has accepted.
+    async fn run_numbered_query(
+        &self,
+        query: ActivityQuery,
+        verify: impl Fn(&[u8]) -> Option<Detail>,
+    ) -> Result<(u64, Detail), QueryError> {
         let (timeout, limiter) = (self.get_limits().timeout, self.get_query_limiter());
         let (started_at, remaining_time) = (Instant::now(), self.get_remaining_time());
         let deadline = started_at + remaining_time;
@@ -203,7 +224,10 @@ impl Client {
                 retry_timeout *= 2;
             }
             match receiver.receive_until(send_at.min(deadline)).await {
-                Some(QueryEvent::Agreed { payload, .. }) => match decode_detail(&payload) {
+                Some(QueryEvent::Agreed {
+                    payload,
+                    reset_number,
+                }) => match decode_detail(&payload) {
                     Err(throttled @ QueryError::Refused(ResultCode::Throttled)) => {
                         (error, receiver) = (throttled, QueryReceiver::register_query(self, false));
                         (send_at, retry_timeout) =
@@ -211,11 +235,11 @@ impl Client {
                         throttle_delay = MAX_THROTTLE_DELAY.min(2 * throttle_delay);
                         limiter.record_throttling();
                     }
-                    result => return result,
+                    result => return Ok((reset_number, result?)),
                 },
                 Some(QueryEvent::Unconfirmed(payload)) => {
                     if let Some(detail) = verify(&payload) {
-                        return Ok(detail);
+                        return Ok((0, detail));
                     }
                 }
                 Some(QueryEvent::Lacking(lacking_count)) if lacking_count >= weak_quorum_size => {

@@ -16,6 +16,7 @@ use heronfield_protocol::activity::Page;
 use heronfield_protocol::{AccountId, ActivityQuery, Detail};
 
 use super::QueryError;
+use super::cursor::{Lineage, get_record_index};
 use super::page_window::{INITIAL_ENTRY_COUNT, MAX_PAGE_COUNT, PageWindow, Probe};
 use crate::Client;
 
@@ -25,12 +26,15 @@ const MIN_SAMPLE_ENTRY_COUNT: u64 = 32;
 /// is tried. A page that ends early holds back all that follow it.
 const GROWTH_DELAY_PAGE_COUNT: u32 = 32;
 
-/// Returns contiguous pages of records that are known to exist.
+/// Returns contiguous pages of records that are known to exist. If a view reset drops any of them
+/// meanwhile, it fails with [`QueryError::InvalidCursor`].
 pub struct PageReader {
     client: Client,
     subject: Subject,
     pages: PageBuffer,
     window: PageWindow,
+    /// The number of the last reset in the history of the pages, once it is known.
+    reset_number: Option<u64>,
 }
 
 /// Which records a [`PageReader`] returns.
@@ -51,16 +55,19 @@ impl Client {
     }
 
     /// Like [`Self::read_page`], for all of `record_indexes`, which must not reach beyond the history.
+    /// The cursors of [`Self::find_feed_range`] stand for their record indexes.
     pub fn open_page_reader(
         &self,
         account_id: Option<AccountId>,
         record_indexes: Range<u64>,
     ) -> PageReader {
+        let Range { start, end } = record_indexes;
         PageReader {
             client: self.clone(),
             subject: Subject::Activity(account_id),
-            pages: PageBuffer::new(record_indexes),
+            pages: PageBuffer::new(get_record_index(start)..get_record_index(end)),
             window: PageWindow::new(),
+            reset_number: None,
         }
     }
 
@@ -92,6 +99,23 @@ impl Client {
 }
 
 impl PageReader {
+    /// States that the record indexes are from the history of `lineage`, instead of that of the first page.
+    pub fn with_lineage(self, lineage: &Lineage) -> Self {
+        Self {
+            reset_number: Some(lineage.reset_number),
+            ..self
+        }
+    }
+
+    /// Returns the cursor after the last record of the range, unless a view reset has dropped that.
+    pub(super) async fn find_end_cursor(&mut self) -> Result<u64, QueryError> {
+        let lineage = self.client.read_lineage().await?;
+        let end_index = self.pages.remaining_indexes.end;
+        lineage.check_kept(self.reset_number.unwrap_or(lineage.reset_number), end_index)?;
+        self.reset_number = Some(lineage.reset_number);
+        Ok(lineage.build_cursor(end_index))
+    }
+
     /// Returns the next page, or `None` at the end. After an error it can be called again.
     pub async fn read_page(&mut self) -> Result<Option<Page>, QueryError> {
         while !self.pages.remaining_indexes.is_empty() {
@@ -102,6 +126,10 @@ impl PageReader {
             let pages = self.read_round(&spans, entry_count).await;
             // After any progress, the next round asks again for the pages that were late.
             let has_progressed = pages.iter().any(Result::is_ok);
+            let reset_number = self.client.get_query_reset_number();
+            if has_progressed && *self.reset_number.get_or_insert(reset_number) < reset_number {
+                self.find_end_cursor().await?;
+            }
             for (span, page) in spans.iter().zip(pages) {
                 match page {
                     Err(QueryError::Timeout(_)) if has_progressed => {}
@@ -172,6 +200,7 @@ impl PageReader {
 
     /// Takes the first page, which another query has returned.
     pub(super) fn insert_first_page(&mut self, page: Page) -> Result<(), QueryError> {
+        self.reset_number = Some(self.client.get_query_reset_number());
         match self.pages.remaining_indexes.clone() {
             indexes if indexes.is_empty() => Ok(()),
             indexes => self.pages.insert_page(&indexes, page),
@@ -254,11 +283,12 @@ impl PageBuffer {
 
     /// Buffers the answer to `span`, and adapts the span length to it.
     fn insert_page(&mut self, span: &Range<u64>, page: Page) -> Result<(), QueryError> {
-        // Replicas limit a span to their history, which only a view reset shortens.
+        // Replicas limit a span to their history.
         if page.end_index <= span.start {
             return Err(QueryError::InvalidCursor {
                 cursor: self.remaining_indexes.start,
                 record_count: page.end_index,
+                resume_cursor: None,
             });
         }
         if page.start_index != span.start || !(span.start + 1..=span.end).contains(&page.end_index)

@@ -199,6 +199,11 @@ impl Statement {
         (self.reader.get_next_index(), self.running_balance)
     }
 
+    /// Returns the cursor of the feed after the statement's last record.
+    pub async fn find_end_cursor(&mut self) -> Result<u64, QueryError> {
+        self.reader.find_end_cursor().await
+    }
+
     /// Returns the next entries, at least one, or `None` once they have added up to the closing
     /// balance. After an error, call it again.
     pub async fn read_entries(&mut self) -> Result<Option<Vec<StatementEntry>>, QueryError> {

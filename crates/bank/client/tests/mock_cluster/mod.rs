@@ -14,8 +14,8 @@ use heronfield_protocol::outcome::encode_outcomes;
 use heronfield_protocol::request::{BANK_WINDOW_BYTES, MAX_REQUEST_BYTES};
 use heronfield_protocol::{
     AccountId, ActivityQuery, BankId, BankMessage, Command, Compact, Detail, Digest, Event,
-    Genesis, GenesisReplica, Operation, OperationId, Outcome, Parameters, Record, Reply, Request,
-    ResultCode, SigningKey, Timestamp, Write, WriteEvent, encode_value,
+    Genesis, GenesisReplica, Operation, OperationId, Outcome, Parameters, Record, RecordedReset,
+    Reply, Request, ResetList, ResultCode, SigningKey, Timestamp, Write, WriteEvent, encode_value,
 };
 use heronfield_transport::{
     Admission, Authorizer, CloseReason, ConnectionId, ConnectionLimits, Connections, Dialer,
@@ -58,16 +58,6 @@ pub enum Behavior {
     /// Has the history of [`answer_archive_query`]. Its first `FindRange` ends at a block that is then dropped.
     #[allow(dead_code, reason = "only the unit tests of the id index use it")]
     DropsBlockAfterFirstRange,
-    /// Has the history of [`answer_archive_query`], and answers only `GetAccount` as before a view reset.
-    ResetsAfterAccountRead,
-    /// Has the history of [`answer_archive_query`], and answers `throttled` to `FindRange` for `query_delay`.
-    /// If `is_written_first` is set before that ends, the writes precede the first `FindRange` and a `step`
-    /// of block time. Otherwise they follow both.
-    StepsBlockTime {
-        step: Duration,
-        query_delay: Duration,
-        is_written_first: &'static OnceLock<bool>,
-    },
     /// Has the history of [`answer_archive_query`], and answers `too_old` to any id dated up to this time.
     #[allow(dead_code, reason = "only the unit tests of the id index use it")]
     HasHorizon(Timestamp),
@@ -84,7 +74,9 @@ pub enum Behavior {
         is_lossy: bool,
     },
     /// What [`Self::ResetsWithFrozenTime`] becomes.
-    HasResetWithFrozenTime,
+    HasResetWithFrozenTime {
+        is_lossy: bool,
+    },
     /// Counts queries and answers none.
     IgnoresQueries,
     /// Answers `throttled` for this long after its first request, and then nothing.
@@ -116,6 +108,21 @@ struct MockReplica {
 
 impl MockReplica {
     fn decide_outcome(&mut self, operation: &Operation<'_>) -> Outcome {
+        if *operation == Operation::Query(ActivityQuery::ListResets) {
+            // The other behaviors' resets are from before rules version 4.
+            let mut list = Box::<ResetList>::default();
+            if let Behavior::HasResetWithFrozenTime { is_lossy } = self.behavior {
+                let record_index = if is_lossy { 10 } else { 30 };
+                list.resets.push(RecordedReset {
+                    reset_number: 1,
+                    record_index,
+                });
+            }
+            return Outcome {
+                detail: Detail::Resets(list),
+                ..Outcome::new(ResultCode::Ok, 0)
+            };
+        }
         if self.behavior == Behavior::LacksHistory
             && !matches!(operation, Operation::Query(ActivityQuery::Subscribe { .. }))
         {
@@ -165,44 +172,15 @@ impl MockReplica {
                 }
                 return outcome;
             }
-            (Behavior::ResetsAfterAccountRead, Operation::Query(query)) => {
-                return answer_archive_query(select_whole_history(*query), 0);
-            }
             (
-                Behavior::StepsBlockTime {
-                    step,
-                    query_delay,
-                    is_written_first,
-                },
+                Behavior::ResetsWithFrozenTime { .. } | Behavior::HasResetWithFrozenTime { .. },
                 Operation::Query(query),
             ) => {
-                if let ActivityQuery::FindRange { from, .. } = query {
-                    if is_written_first.get().is_none()
-                        && self
-                            .first_request_at
-                            .is_none_or(|time| time.elapsed() < query_delay)
-                    {
-                        return Outcome::new(ResultCode::Throttled, 0);
-                    }
-                    let write_time = match is_written_first.get_or_init(|| false) {
-                        true => Timestamp(30 * DAY_US).saturating_sub(step),
-                        false => Timestamp(30 * DAY_US),
-                    };
-                    if *from > Some(write_time) {
-                        return answer_archive_query(*query, 0);
-                    }
-                }
-                return answer_archive_query(select_whole_history(*query), 0);
-            }
-            (
-                Behavior::ResetsWithFrozenTime { .. } | Behavior::HasResetWithFrozenTime,
-                Operation::Query(query),
-            ) => {
-                if let Behavior::ResetsWithFrozenTime { reset, .. } = self.behavior
+                if let Behavior::ResetsWithFrozenTime { reset, is_lossy } = self.behavior
                     && reset.get().is_some()
                     && matches!(query, ActivityQuery::Subscribe { .. })
                 {
-                    self.behavior = Behavior::HasResetWithFrozenTime;
+                    self.behavior = Behavior::HasResetWithFrozenTime { is_lossy };
                 }
                 let is_after_writes = matches!(query, ActivityQuery::FindRange { from, .. } if *from > Some(Timestamp(30 * DAY_US)));
                 let mut outcome = match is_after_writes {
@@ -377,13 +355,12 @@ impl Handler for MockReplica {
                 .iter()
                 .map(|operation| self.decide_outcome(operation)),
         );
-        let has_reset = match self.behavior {
+        let has_reset = matches!(
+            self.behavior,
             Behavior::KeepsRecordsAfterReset(_)
-            | Behavior::SendsReceiptOfReset(_)
-            | Behavior::HasResetWithFrozenTime => true,
-            Behavior::ResetsAfterAccountRead => !matches!(operations[0], Operation::GetAccount(_)),
-            _ => false,
-        };
+                | Behavior::SendsReceiptOfReset(_)
+                | Behavior::HasResetWithFrozenTime { .. }
+        );
         let reply = Reply {
             view: heronfield_protocol::View::for_reset(has_reset.into()),
             request_digest: request.get_digest(),

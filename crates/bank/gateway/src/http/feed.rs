@@ -2,12 +2,17 @@
 //!
 //! The `id` of an event is the cursor that resumes after it. The stream is pulled by the
 //! connection, so a slow reader buffers nothing here: the SDK reads what it missed from the history.
+//!
+//! An `EventSource` reconnects after the end of a stream, with its last `id`, and gives up for good on any
+//! status but 200. So only a refusal that no retry removes has another status, and a stream starts with an `id`.
 
 use std::convert::Infallible;
+use std::time::Duration;
 
 use axum::extract::{Query, State};
-use axum::http::HeaderMap;
-use axum::response::sse::{Event, Sse};
+use axum::http::{HeaderMap, HeaderName, header};
+use axum::response::sse::{Event, KeepAlive, Sse};
+use axum::response::{IntoResponse, Response};
 use futures_util::{Stream, StreamExt, stream};
 use heronfield_client::{Feed, QueryError};
 use heronfield_protocol::Page;
@@ -17,6 +22,11 @@ use utoipa::IntoParams;
 use super::SharedGateway;
 use super::feed_event::FeedEvent;
 use super::problem::Problem;
+
+/// How long a client waits before it reconnects.
+const RECONNECTION_DELAY: Duration = Duration::from_secs(1);
+/// The longest time without a byte, before or after the headers. Proxies end a silent request.
+const MAX_SILENCE: Duration = Duration::from_secs(15);
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -37,32 +47,66 @@ pub(super) async fn follow_feed(
     State(gateway): SharedGateway,
     Query(query): Query<FeedQuery>,
     headers: HeaderMap,
-) -> Result<Sse<impl Stream<Item = Result<Event, Infallible>>>, Problem> {
-    let permit = gateway.acquire_stream_permit()?;
-    let mut feed = gateway
-        .client
-        .open_live_feed(parse_last_event_id(&headers)?.or(query.cursor));
+) -> Result<Response, Problem> {
+    let cursor = parse_last_event_id(&headers)?.or(query.cursor);
+    let client = &gateway.client;
+    // Without an answer from the ledger, a later start would skip the transfers that commit first.
+    let early_cursor = cursor.or_else(|| client.get_known_cursor());
+    let permit = match gateway.acquire_stream_permit() {
+        Ok(permit) => permit,
+        Err(problem) if accepts_only_events(&headers) => {
+            let events = early_cursor.map(build_heartbeat).into_iter();
+            return Ok(build_response(stream::iter(
+                events.chain([build_error_event(problem)]),
+            )));
+        }
+        Err(problem) => return Err(problem),
+    };
+    let mut feed = client.open_live_feed(cursor);
     // The first page is read before the response starts, so that a refusal has its own status.
-    let first_events = list_events(&feed.read_page().await?);
+    let mut first_events = tokio::select! {
+        result = read_events(&mut feed) => result?,
+        () = tokio::time::sleep(MAX_SILENCE) => Vec::new(),
+        () = gateway.wait_for_shutdown() => Vec::new(),
+    };
+    if feed.get_cursor().is_none() {
+        feed = client.open_live_feed(early_cursor);
+        first_events.extend(early_cursor.map(build_heartbeat));
+    }
     let later_events = stream::unfold(Some((feed, permit)), |state| async {
         let (mut feed, permit) = state?;
         Some(match read_events(&mut feed).await {
             Ok(events) => (events, Some((feed, permit))),
-            Err(error) => (
-                vec![build_event(
-                    Event::default().event("error"),
-                    Problem::from(error),
-                )],
-                None,
-            ),
+            Err(error) => (vec![build_error_event(error.into())], None),
         })
     });
-    let events = stream::iter([first_events])
-        .chain(later_events)
-        .flat_map(stream::iter);
-    Ok(Sse::new(
-        events.map(Ok).take_until(gateway.wait_for_shutdown()),
+    let later_events = later_events
+        .flat_map(stream::iter)
+        .take_until(gateway.wait_for_shutdown());
+    Ok(build_response(
+        stream::iter(first_events).chain(later_events),
     ))
+}
+
+fn build_response(events: impl Stream<Item = Event> + Send + 'static) -> Response {
+    let events = stream::iter([Event::default().retry(RECONNECTION_DELAY)]).chain(events);
+    let body = Sse::new(events.map(Ok::<_, Infallible>));
+    // These keep proxies from buffering the events, or from compressing them in blocks.
+    let headers = [
+        (header::CACHE_CONTROL, "no-cache, no-transform"),
+        (HeaderName::from_static("x-accel-buffering"), "no"),
+    ];
+    (
+        headers,
+        body.keep_alive(KeepAlive::new().interval(MAX_SILENCE)),
+    )
+        .into_response()
+}
+
+/// Returns whether the request is that of an `EventSource`.
+fn accepts_only_events(headers: &HeaderMap) -> bool {
+    let accepted_types = headers.get(header::ACCEPT);
+    accepted_types.is_some_and(|value| value == "text/event-stream")
 }
 
 fn parse_last_event_id(headers: &HeaderMap) -> Result<Option<u64>, Problem> {
@@ -70,37 +114,42 @@ fn parse_last_event_id(headers: &HeaderMap) -> Result<Option<u64>, Problem> {
         let cursor = value.to_str().ok().and_then(|text| text.parse().ok());
         cursor.ok_or_else(|| Problem::from_field("Last-Event-ID", "expected the id of an event"))
     };
-    headers.get("last-event-id").map(parse_value).transpose()
+    let value = headers.get("last-event-id");
+    value
+        .filter(|value| !value.is_empty())
+        .map(parse_value)
+        .transpose()
 }
 
 /// An outage of the ledger does not end the stream: it continues without a gap afterwards.
 async fn read_events(feed: &mut Feed) -> Result<Vec<Event>, QueryError> {
     match feed.read_page().await {
         Err(error) if error.is_transient() => Ok(vec![Event::default().comment(error.to_string())]),
-        result => result.map(|page| list_events(&page)),
+        result => result.map(|page| list_events(feed, &page)),
     }
 }
 
-fn list_events(page: &Page) -> Vec<Event> {
-    let mut events: Vec<_> = page
-        .entries
-        .iterate_records()
-        .filter_map(|(index, record)| {
-            Some(build_event(
-                Event::default().id((index + 1).to_string()),
-                FeedEvent::from_record(index, &record)?,
-            ))
-        })
-        .collect();
+fn list_events(feed: &Feed, page: &Page) -> Vec<Event> {
+    let records = page.entries.iterate_records();
+    let mut events = Vec::from_iter(records.filter_map(|(index, record)| {
+        let event = Event::default().id(feed.build_cursor(index + 1).to_string());
+        Some(build_event(event, FeedEvent::from_record(index, &record)?))
+    }));
     if events.is_empty() {
-        events.push(
-            Event::default()
-                .event("heartbeat")
-                .id(page.end_index.to_string())
-                .data("{}"),
-        );
+        events.push(build_heartbeat(page.end_index));
     }
     events
+}
+
+fn build_heartbeat(cursor: u64) -> Event {
+    Event::default()
+        .event("heartbeat")
+        .id(cursor.to_string())
+        .data("{}")
+}
+
+fn build_error_event(problem: Problem) -> Event {
+    build_event(Event::default().event("error"), problem)
 }
 
 fn build_event(event: Event, data: impl serde::Serialize) -> Event {

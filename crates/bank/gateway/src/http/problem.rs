@@ -33,6 +33,10 @@ pub(super) struct Problem {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     write: Option<Box<WriteResult>>,
+    /// After a view reset has dropped the position of a cursor: the last event `id` that is still valid.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    resume_cursor: Option<u64>,
 }
 
 impl Problem {
@@ -46,6 +50,7 @@ impl Problem {
             code,
             detail,
             write: None,
+            resume_cursor: None,
         }
     }
 
@@ -105,10 +110,16 @@ impl From<QueryError> for Problem {
     fn from(error: QueryError) -> Self {
         match error {
             QueryError::Refused(result) => Self::from_result(result, error),
-            QueryError::Timeout(_) | QueryError::HistoryUnavailable { .. } => {
+            QueryError::Timeout(_)
+            | QueryError::FeedNotStarted(_)
+            | QueryError::HistoryUnavailable { .. } => {
                 Self::new(StatusCode::GATEWAY_TIMEOUT, "no_reply", error)
             }
-            QueryError::InvalidCursor { .. } | QueryError::OpenPeriod { .. } => {
+            QueryError::InvalidCursor { resume_cursor, .. } => Self {
+                resume_cursor,
+                ..Self::new(StatusCode::UNPROCESSABLE_ENTITY, "invalid_request", error)
+            },
+            QueryError::OpenPeriod { .. } => {
                 Self::new(StatusCode::UNPROCESSABLE_ENTITY, "invalid_request", error)
             }
             QueryError::MalformedReply => Self::new(StatusCode::BAD_GATEWAY, "no_reply", error),

@@ -7,7 +7,7 @@ use axum::body::Body;
 use axum::extract::{Path, Query, State};
 use axum::http::{StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
-use heronfield_client::{Client, QueryError};
+use heronfield_client::{Client, QueryError, get_record_index};
 use heronfield_interchange::statement_export::{
     StatementError, StatementExport, StatementFormat, open_statement,
 };
@@ -122,7 +122,8 @@ struct PageToken {
     account_id: AccountId,
     currency: Currency,
     start_index: u64,
-    end_index: u64,
+    /// A cursor, so that no page comes from another history than the balances.
+    end_cursor: u64,
     balance: Amount,
 }
 
@@ -132,11 +133,11 @@ impl PageToken {
             account_id,
             currency,
             start_index,
-            end_index,
+            end_cursor,
             balance,
         } = self;
         format!(
-            "{account_id}.{currency}.{start_index}.{end_index}.{}",
+            "{account_id}.{currency}.{start_index}.{end_cursor}.{}",
             balance.0
         )
     }
@@ -150,21 +151,25 @@ impl PageToken {
             account_id: parse_next(parts)?,
             currency: parse_next(parts)?,
             start_index: parse_next(parts)?,
-            end_index: parse_next(parts)?,
+            end_cursor: parse_next(parts)?,
             balance: Amount(parse_next(parts)?),
         })
     }
 
     async fn read_page(mut self, client: &Client) -> Result<StatementPage, QueryError> {
-        let mut entries = Vec::new();
-        while entries.is_empty() && self.start_index < self.end_index {
+        let (end_index, mut entries) = (get_record_index(self.end_cursor), Vec::new());
+        while entries.is_empty() && self.start_index < end_index {
             let page = client
                 .read_page(
                     Some(self.account_id),
-                    self.start_index..self.end_index,
+                    self.start_index..end_index,
                     heronfield_client::Statement::FIRST_PAGE_ENTRIES,
                 )
                 .await?;
+            client
+                .read_lineage()
+                .await?
+                .resolve_cursor(self.end_cursor)?;
             for (index, record) in page.entries.iterate_records() {
                 let entry = heronfield_client::StatementEntry::from_record(
                     index,
@@ -183,14 +188,14 @@ impl PageToken {
             }
             self.start_index = page.end_index;
         }
-        Ok(self.build_page(entries))
+        Ok(self.build_page(entries, end_index))
     }
 
     /// Returns the page of `entries`, which end where this token starts.
-    fn build_page(&self, entries: Vec<StatementEntry>) -> StatementPage {
+    fn build_page(&self, entries: Vec<StatementEntry>, end_index: u64) -> StatementPage {
         StatementPage {
             entries,
-            next_page: (self.start_index < self.end_index).then(|| self.format_token()),
+            next_page: (self.start_index < end_index).then(|| self.format_token()),
         }
     }
 }
@@ -214,7 +219,7 @@ pub(super) async fn get_statement(
         account_id,
         currency,
         start_index,
-        end_index: statement.range.end_index,
+        end_cursor: statement.find_end_cursor().await?,
         balance,
     };
     Ok(Json(Statement {
@@ -222,7 +227,7 @@ pub(super) async fn get_statement(
         currency: CurrencyCode(currency),
         opening_balance: Decimal::from_amount(statement.opening_balance, currency),
         closing_balance: Decimal::from_amount(statement.closing_balance, currency),
-        first_page: token.build_page(entries.collect()),
+        first_page: token.build_page(entries.collect(), statement.range.end_index),
     }))
 }
 

@@ -5,7 +5,8 @@ use std::mem::ManuallyDrop;
 
 use heronfield_protocol::record::MAX_RECORD_BYTES;
 use heronfield_protocol::{
-    AccountState, ActivityQuery, Command, Compact, Event, Record, Timestamp, WriteEvent,
+    AccountState, ActivityQuery, Command, Compact, Detail, Event, Outcome, Record, ResultCode,
+    Timestamp, WriteEvent,
 };
 
 use super::plan::BlockPlan;
@@ -196,6 +197,16 @@ impl<'a> Recorder<'a> {
             ),
             ActivityQuery::GetReceipt { record_index } => {
                 PageJob::build_receipt_job(address, position, record_index)
+            }
+            ActivityQuery::ListResets => {
+                let outcome = Outcome {
+                    detail: Detail::Resets(Box::new(self.tables.list_resets())),
+                    ..Outcome::new(ResultCode::Ok, position.sequence)
+                };
+                let reply = request
+                    .should_reply
+                    .then(|| address.build_single_reply(outcome));
+                return self.replies.extend(reply);
             }
             ActivityQuery::Subscribe {
                 interval_us,

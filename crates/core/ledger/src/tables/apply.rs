@@ -154,6 +154,11 @@ impl Tables {
             Event::HoldReleased { ref hold, .. } => self.remove_hold(hold.bank_id, hold.hold_id),
             Event::KeyExpired(public_key) => self.limit_key(public_key, KeyRow::ENDED),
             Event::KeyRevoked(public_key) => self.mark_key_revoked(public_key),
+            Event::ViewReset(reset_number) => {
+                self.insert_reset(reset_number);
+                Ok(())
+            }
+            Event::Restricted(restriction) => self.apply_restriction(restriction),
             Event::HorizonAdvanced { bank_id, horizon } => {
                 let bank = self.get_bank_mut(bank_id)?;
                 bank.min_created_at = bank.min_created_at.max(horizon.0.saturating_add(1));

@@ -5,6 +5,7 @@
 //! lists those nodes, so it hashes to the root of the tables, each chunk is verified on its own, and
 //! two images share every chunk whose digest is equal.
 
+use std::io;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -15,7 +16,7 @@ use heronfield_protocol::{AccountId, Currency, Digest};
 use super::lookups::Lookups;
 use super::pages::LEAF_BYTES;
 use super::table::RawTable;
-use super::{Counters, TABLE_COUNT, Tables, hash_roots};
+use super::{BASE_TABLE_COUNT, Counters, TABLE_COUNT, Tables, count_encoded_tables, hash_roots};
 use crate::HashSeed;
 
 /// The largest `chunk_height`, which gives chunks of 1 MiB. Each step down divides the size by 4.
@@ -39,12 +40,47 @@ pub enum ImageError {
 }
 
 /// The description of an image. Trust it only after [`Self::verify_root`].
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ImageManifest {
     counters: Counters,
     chunk_height: u8,
     table_byte_counts: [u64; TABLE_COUNT],
     chunk_digests: Vec<Digest>,
+}
+
+/// The fields in order. The high four bits of `chunk_height` count the encoded tables beyond the base ones.
+impl BorshSerialize for ImageManifest {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let table_count = count_encoded_tables(self.table_byte_counts);
+        let added_count = (table_count - BASE_TABLE_COUNT) as u8;
+        (self.counters, added_count << 4 | self.chunk_height).serialize(writer)?;
+        for byte_count in &self.table_byte_counts[..table_count] {
+            byte_count.serialize(writer)?;
+        }
+        self.chunk_digests.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for ImageManifest {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (counters, packed_byte) = <(Counters, u8)>::deserialize_reader(reader)?;
+        let table_count = BASE_TABLE_COUNT + usize::from(packed_byte >> 4);
+        let mut table_byte_counts = [0; TABLE_COUNT];
+        for byte_count in table_byte_counts.iter_mut().take(table_count) {
+            *byte_count = u64::deserialize_reader(reader)?;
+        }
+        if table_count != count_encoded_tables(table_byte_counts) {
+            return Err(io::Error::other(format!(
+                "invalid table_count {table_count}"
+            )));
+        }
+        Ok(Self {
+            counters,
+            chunk_height: packed_byte & 0xF,
+            table_byte_counts,
+            chunk_digests: Vec::deserialize_reader(reader)?,
+        })
+    }
 }
 
 struct ChunkLocation {

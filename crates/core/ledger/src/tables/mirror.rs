@@ -59,6 +59,7 @@ impl Tables {
             &self.keys.raw,
             &self.issuance.raw,
             &self.holds.raw,
+            &self.resets.raw,
         ];
         fold_samples(tables, sample_number)
     }

@@ -148,3 +148,12 @@ pub(crate) struct IssuanceRow {
     pub currency: [u8; 3],
     pub reserved: [u8; 13],
 }
+
+/// A view reset. Rows are never removed, so a cursor of any age can be checked.
+#[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+pub(crate) struct ResetRow {
+    pub record_index: u64,
+    pub reset_number: u32,
+    pub reserved: [u8; 20],
+}

@@ -142,6 +142,8 @@ pub struct TestLedger {
     pub rules: RulesVersion,
     /// How far the calendar time of the next block is behind `now`.
     pub calendar_lag_us: u64,
+    /// Makes the next block that of this view reset.
+    pub reset_number: Option<u32>,
     /// Takes effect at the next restart.
     pub genesis_time: Timestamp,
     last_id: u128,
@@ -178,6 +180,7 @@ impl TestLedger {
             now: START_TIME,
             rules: RulesVersion::CURRENT,
             calendar_lag_us: 0,
+            reset_number: None,
             genesis_time: Timestamp(0),
             last_id: 1 << 64,
         }
@@ -256,6 +259,7 @@ impl TestLedger {
             rules: self.rules,
             timestamp: self.now,
             calendar_time: Timestamp(self.now.0 - self.calendar_lag_us),
+            reset_number: self.reset_number.take(),
         };
         let output = self
             .executor

@@ -14,6 +14,7 @@ mod proposals;
 mod read_costs;
 mod repeats;
 mod replays;
+mod resets;
 mod transfers;
 mod version_1;
 mod workload;

@@ -7,9 +7,10 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use heronfield_protocol::merkle::{compute_root, compute_subtree_root, hash_leaves};
-use heronfield_protocol::record::take_record;
+use heronfield_protocol::record::{split_records, take_record};
 use heronfield_protocol::{
-    Checkpoint, Committee, Digest, Genesis, ImageRef, StableCertificate, StateSummary, Statement,
+    Checkpoint, Committee, Compact, Digest, Genesis, ImageRef, Record, StableCertificate,
+    StateSummary, Statement,
 };
 use heronfield_state_files::certified::{
     CheckpointWriter, ClaimedState, get_withdrawn_checkpoint_path, read_certificate_file,
@@ -126,6 +127,36 @@ impl StateInventory {
             .filter_map(hash_segment)
             .collect::<Result<_, _>>()?;
         Ok(inventory)
+    }
+
+    /// Returns the greatest `max_count` results of `select` for the records in the segments that
+    /// [`Self::read_directory`] found in `state_path`, whether or not a certificate covers them.
+    pub fn select_records<T: Ord + Send>(
+        &self,
+        file_system: &Arc<dyn FileSystem>,
+        genesis: &Genesis,
+        state_path: &Path,
+        max_count: usize,
+        select: fn(Record<'_>) -> Option<T>,
+    ) -> Result<Vec<T>, OfflineError> {
+        let directory = Directory::new(Arc::clone(file_system), state_path);
+        let geometry = Geometry::new(&genesis.parameters);
+        let select_in_segment = |&number| {
+            let segment = read_unverified_segment(&directory, geometry, number)?;
+            let records = split_records(&segment.bytes)
+                .flatten()
+                .flat_map(Record::decode_exact);
+            Ok(Vec::from_iter(records.filter_map(select)))
+        };
+        BTreeSet::from_iter(self.file_roots.keys().chain(self.record_hashes.keys()))
+            .into_par_iter()
+            .map(select_in_segment)
+            .try_reduce(Vec::new, |mut values, other_values| {
+                values.extend(other_values);
+                values.sort_by(|first, second| second.cmp(first));
+                values.truncate(max_count);
+                Ok(values)
+            })
     }
 
     /// Returns those of the ascending segment `numbers` that have no certified root. If they are too

@@ -8,16 +8,18 @@
 use std::collections::BTreeMap;
 
 use heronfield_consensus::validation::get_min_timestamp;
-use heronfield_consensus::{FullBlock, LogEntry, MAX_CLOCK_SKEW};
+use heronfield_consensus::{FullBlock, LogEntry};
 use heronfield_protocol::peer_message::LatestCertificates;
+use heronfield_protocol::reset::MAX_RESTRICTION_COUNT;
 use heronfield_protocol::{
     Block, BlockContext, BlockHeader, BlockRef, Checkpoint, Committee, EpochConfig, Genesis,
-    Height, ReplicaIndex, Statement, Timestamp, View,
+    Height, ReplicaIndex, Request, Statement, Timestamp, View,
 };
 
 use super::Report;
 use super::fast_votes::FastVotes;
 use super::reported_tree::ReportedTree;
+use super::restrictions::{ReportedRestrictions, build_reset_request, collect_restrictions};
 use crate::SplitState;
 
 /// Why the reports give no plan.
@@ -31,7 +33,10 @@ pub enum PlanError {
         report_count: usize,
         quorum_size: usize,
     },
-    #[error("the report of replica {0} is older than the newest certified block")]
+    #[error(
+        "the report of replica {0} lacks a vote that the replica has cast; use a new report of it, \
+         after deleting its `wal` if that is an older copy"
+    )]
     OutdatedReport(ReplicaIndex),
     #[error("no replica has a certified state; restore a backup, then report again")]
     NoState,
@@ -51,7 +56,7 @@ pub struct Plan {
     /// The timestamp of the last kept block that is proven committed. Every dropped transfer is later.
     /// The kept blocks after it may be a branch that never committed.
     pub last_timestamp: Timestamp,
-    /// The empty child of `last_block`, which the replicas approve.
+    /// The child of `last_block` that the replicas approve. It holds only `restrictions`.
     pub reset_block: BlockRef,
     /// The number of reports with an intact voting record.
     pub intact_record_count: usize,
@@ -59,6 +64,10 @@ pub struct Plan {
     pub dropped_height: Option<Height>,
     /// Whether the chain provably includes every committed block, if the reports are truthful and current.
     pub is_lossless: bool,
+    /// What the dropped history may have withdrawn, and the reset withdraws again.
+    pub restrictions: ReportedRestrictions,
+    /// How many more there are than a reset can carry.
+    pub omitted_restriction_count: usize,
     pub(crate) report_nonces: BTreeMap<ReplicaIndex, u64>,
     /// The blocks after the checkpoint up to the reset block, and their newest certificates.
     pub(crate) entry: LogEntry,
@@ -115,6 +124,7 @@ impl Plan {
         clock: Timestamp,
     ) -> Result<Self, PlanError> {
         let report_nonces = collect_nonces(reports, committee.get_quorum_size())?;
+        check_reports_current(reports)?;
         let checkpoint = checkpoint.ok_or(PlanError::NoState)?;
         let locks = Vec::from_iter(reports.iter().flat_map(list_locks));
         let view_proofs = reports.iter().flat_map(|report| &report.view_proof);
@@ -128,11 +138,6 @@ impl Plan {
         let epoch = EpochConfig::from_genesis(genesis, committee);
         let tree = ReportedTree::build_tree(&epoch, checkpoint, reports);
         let (locked, is_highest_lock) = choose_locked_block(locks, checkpoint.block, &tree);
-        check_report_times(
-            reports,
-            tree.get_context(&locked.digest).calendar_time,
-            clock,
-        )?;
         let fast_votes = FastVotes::collect_chains(committee, reports, locked);
         let attested = fast_votes.follow_branch(locked, |block, support_count| {
             // The leader's signature adds one.
@@ -147,7 +152,6 @@ impl Plan {
             .unwrap_or(voted);
 
         let last_context = tree.get_context(&last_block.digest);
-        let reset = build_reset_block(&epoch, reset_view, last_block, &last_context);
         let mut blocks = tree.list_chain(&last_block);
         let is_kept = |block: &BlockRef| {
             *block == checkpoint.block || blocks.iter().any(|full| full.block.get_ref() == *block)
@@ -172,6 +176,31 @@ impl Plan {
         let may_drop_fast_commit = fast_votes
             .list_possible_commits()
             .any(|block| !is_kept(block));
+        // Any f+1 replicas include one of the q that voted for a committed block.
+        let is_lossless = committee.is_weak_quorum(intact_record_count)
+            && is_highest_lock
+            && dropped_height.is_none()
+            && !may_drop_fast_commit;
+        let calendar_time = last_context.calendar_time;
+        let calendar_lag = last_context.timestamp.duration_since(calendar_time);
+        let restrictions = match is_lossless {
+            true => ReportedRestrictions::new(),
+            false => collect_restrictions(
+                genesis,
+                committee,
+                reports,
+                last_timestamp,
+                calendar_lag,
+                is_kept,
+            ),
+        };
+        let omitted_restriction_count = restrictions.len().saturating_sub(MAX_RESTRICTION_COUNT);
+        let restrictions = restrictions
+            .into_iter()
+            .take(MAX_RESTRICTION_COUNT)
+            .collect();
+        let request = build_reset_request(&restrictions, committee.get_cluster_id(), calendar_time);
+        let reset = build_reset_block(&epoch, reset_view, last_block, &last_context, request);
         let reset_block = reset.block.get_ref();
         blocks.push(reset);
         Ok(Self {
@@ -182,11 +211,9 @@ impl Plan {
             reset_block,
             intact_record_count,
             dropped_height,
-            // Any f+1 replicas include one of the q that voted for a committed block.
-            is_lossless: committee.is_weak_quorum(intact_record_count)
-                && is_highest_lock
-                && dropped_height.is_none()
-                && !may_drop_fast_commit,
+            is_lossless,
+            restrictions,
+            omitted_restriction_count,
             report_nonces,
             entry: LogEntry {
                 blocks,
@@ -217,14 +244,8 @@ fn collect_nonces(
 }
 
 /// Refuses a report from an earlier incident, which would claim an intact record without the votes.
-fn check_report_times(
-    reports: &[Report],
-    calendar_time: Timestamp,
-    clock: Timestamp,
-) -> Result<(), PlanError> {
-    let is_earlier = |time| calendar_time.duration_since(time) > MAX_CLOCK_SKEW;
-    // A block from the future was dated by wrong clocks, and shows nothing about the reports.
-    let is_outdated = |report: &&Report| is_earlier(report.created_at) && !is_earlier(clock);
+fn check_reports_current(reports: &[Report]) -> Result<(), PlanError> {
+    let is_outdated = |report: &&Report| reports.iter().any(|other| report.lacks_vote_in(other));
     match reports.iter().find(is_outdated) {
         Some(report) => Err(PlanError::OutdatedReport(report.index)),
         None => Ok(()),
@@ -309,6 +330,7 @@ fn build_reset_block(
     view: View,
     parent: BlockRef,
     parent_context: &BlockContext,
+    request: Option<Request>,
 ) -> FullBlock {
     FullBlock {
         block: Block::new(BlockHeader {
@@ -319,8 +341,8 @@ fn build_reset_block(
             parent_digest: parent.digest,
             timestamp: get_min_timestamp(parent_context.timestamp),
             calendar_time: parent_context.calendar_time,
-            request_digests: Vec::new(),
+            request_digests: request.iter().map(Request::get_digest).collect(),
         }),
-        requests: [].into(),
+        requests: request.into_iter().collect(),
     }
 }

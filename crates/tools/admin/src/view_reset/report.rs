@@ -9,16 +9,17 @@ use heronfield_protocol::peer_message::LatestCertificates;
 use heronfield_protocol::view_start::FastChain;
 use heronfield_protocol::{
     BlockRef, Certificate, CertificateError, Committee, Digest, Genesis, Prepare, ReplicaIndex,
-    Signature, SigningKey, StableCertificate, TimeoutCertificate, Timestamp, decode_value,
-    encode_value,
+    Signature, SigningKey, StableCertificate, TimeoutCertificate, decode_value, encode_value,
 };
 
 use crate::StateInventory;
 
+use super::RestrictingWrite;
+
 const DOMAIN: &str = "heronfield/reset-report";
 
 /// The version of the report file. A report serves one reset, so no earlier version is read.
-const FORMAT_VERSION: u32 = 3;
+const FORMAT_VERSION: u32 = 4;
 
 /// One replica's certificates, and its blocks from that of its stored state on.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -26,8 +27,7 @@ pub struct Report {
     /// The replica.
     pub index: ReplicaIndex,
     pub(crate) nonce: u64,
-    /// When the report was made.
-    pub created_at: Timestamp,
+    pub(crate) last_prepare: Option<Prepare>,
     /// Whether the voting record covers every vote of the replica's view.
     pub is_record_intact: bool,
     pub(crate) view_proof: Option<TimeoutCertificate>,
@@ -40,6 +40,10 @@ pub struct Report {
     pub inventory: StateInventory,
     /// The logged blocks, in any order and on any branch.
     pub blocks: Vec<FullBlock>,
+    /// From the records on that disk, whether or not they are certified, and the operator's saved approvals.
+    pub restricting_writes: Vec<RestrictingWrite>,
+    /// Whether the operator has provided its saved approvals, of which there may be none.
+    pub has_saved_approvals: bool,
 }
 
 /// Why a file is not a usable report.
@@ -105,6 +109,32 @@ impl Report {
         }
         report.verify_certificates(committee)?;
         Ok(report)
+    }
+
+    /// Returns whether this report claims an intact record, although a certificate in `other` has a later
+    /// vote of its replica.
+    pub(crate) fn lacks_vote_in(&self, other: &Self) -> bool {
+        let view = self
+            .view_proof
+            .as_ref()
+            .map(|proof| proof.get_opened_view());
+        let prepared_slot = self.last_prepare.map(|prepare| prepare.0.get_slot());
+        let last_slot = prepared_slot.max(Some(self.high_certificate.get_slot()));
+        let has_later_vote = |block: BlockRef, signatures: &[(ReplicaIndex, Signature)]| {
+            Some(block.view) >= view
+                && Some(block.get_slot()) > last_slot
+                && signatures.iter().any(|&(signer, _)| signer == self.index)
+        };
+        let (high, LatestCertificates { commit, fast, .. }) =
+            (&other.high_certificate, &other.certificates);
+        self.is_record_intact
+            && (has_later_vote(high.statement.0, &high.signatures)
+                || commit
+                    .iter()
+                    .any(|commit| has_later_vote(commit.statement.0, &commit.signatures))
+                || fast
+                    .iter()
+                    .any(|fast| has_later_vote(fast.statement.0, &fast.signatures)))
     }
 
     /// Returns the certificates of checkpoints.

@@ -1,7 +1,7 @@
 //! `feed`: everything that touches a bank, as one JSON object per line.
 
+use std::convert::Infallible;
 use std::io::{self, Write};
-use std::pin::pin;
 
 use anyhow::{Context, Result};
 use clap::Args;
@@ -10,6 +10,7 @@ use heronfield_console::Output;
 use heronfield_console::system::watch_termination_signals;
 use heronfield_gateway::http::FeedEvent;
 use heronfield_protocol::activity::Page;
+use serde::Serialize;
 use serde_json::json;
 
 use super::ConnectionOptions;
@@ -17,9 +18,9 @@ use super::ConnectionOptions;
 /// The arguments of `feed`.
 #[derive(Debug, Args)]
 pub struct FeedArguments {
-    /// The first record index: an earlier run's cursor, or an event's record_index + 1
-    /// [default: the oldest retained record; with --follow, now, or earlier if the ledger does not answer at once]
-    #[arg(long, value_name = "INDEX")]
+    /// The `cursor` of the last event that was processed, or of an earlier run's last line
+    /// [default: the oldest retained record; with --follow, the ledger's first answer]
+    #[arg(long, value_name = "CURSOR")]
     cursor: Option<u64>,
     /// Keep printing events as they commit, until interrupted
     #[arg(long)]
@@ -28,63 +29,83 @@ pub struct FeedArguments {
     connection: ConnectionOptions,
 }
 
+/// One line of the output.
+#[derive(Serialize)]
+struct EventLine {
+    #[serde(flatten)]
+    event: FeedEvent,
+    /// Resumes after the event.
+    cursor: u64,
+}
+
 /// Prints the events, and last the cursor at which another run continues.
 pub async fn run_feed(arguments: &FeedArguments, output: &Output) -> Result<()> {
     let client = arguments.connection.open_connection()?.client;
-    let cursor = match arguments.follow {
-        true => follow_feed(&client, arguments.cursor).await?,
-        false => Some(print_past_events(&client, arguments.cursor).await?),
-    };
+    let mut cursor = arguments.cursor;
+    if arguments.follow {
+        let termination = watch_termination_signals()?;
+        tokio::select! {
+            () = termination => {}
+            Err(error) = follow_feed(&client, &mut cursor) => return Err(error),
+        }
+    } else {
+        cursor = Some(print_past_events(&client, cursor).await?);
+    }
     let result = json!({ "cursor": cursor });
     output.print_result(&result, &result)
 }
 
 async fn print_past_events(client: &Client, cursor: Option<u64>) -> Result<u64> {
-    let record_indexes = client.find_feed_range(cursor).await?;
+    let (record_indexes, lineage) = client.locate_cursor(cursor).await?;
+    let build_cursor = |record_index| lineage.build_cursor(record_index);
     if cursor.is_none() && record_indexes.start > 0 {
         eprintln!(
             "Starting at cursor {}; --cursor 0 includes the archive",
-            record_indexes.start
+            build_cursor(record_indexes.start)
         );
     }
-    let mut reader = client.open_page_reader(None, record_indexes);
+    let mut reader = client
+        .open_page_reader(None, record_indexes)
+        .with_lineage(&lineage);
     while let Some(page) = reader
         .read_page()
         .await
-        .with_context(|| format!("feed at cursor {}", reader.get_next_index()))?
+        .with_context(|| format!("feed at cursor {}", build_cursor(reader.get_next_index())))?
     {
-        print_page(&page)?;
+        print_page(&page, build_cursor)?;
     }
-    Ok(reader.get_next_index())
+    Ok(build_cursor(reader.get_next_index()))
 }
 
-async fn follow_feed(client: &Client, cursor: Option<u64>) -> Result<Option<u64>> {
-    let mut termination = pin!(watch_termination_signals()?);
-    let mut feed = client.open_feed(cursor);
+/// Keeps `cursor` after the last event that it has printed.
+async fn follow_feed(client: &Client, cursor: &mut Option<u64>) -> Result<Infallible> {
+    let mut feed = client.open_live_feed(*cursor);
     loop {
-        tokio::select! {
-            () = &mut termination => return Ok(feed.get_cursor()),
-            page = feed.read_page() => match page {
-                Ok(page) => print_page(&page)?,
-                Err(error) if error.is_transient() => tracing::warn!(%error, "waiting for the ledger"),
-                Err(error) => {
-                    let position = feed.get_cursor().map(|cursor| format!(" at cursor {cursor}"));
-                    return Err(error).context(format!("the feed cannot continue{}", position.unwrap_or_default()));
+        match feed.read_page().await {
+            Ok(page) => {
+                if cursor.replace(page.end_index).is_none() {
+                    eprintln!("Starting at cursor {}", page.start_index);
                 }
-            },
+                print_page(&page, |record_index| feed.build_cursor(record_index))?;
+            }
+            Err(error) if error.is_transient() => tracing::warn!(%error, "waiting for the ledger"),
+            Err(error) => {
+                let position = cursor.map(|cursor| format!(" at cursor {cursor}"));
+                let position = position.unwrap_or_default();
+                return Err(error).context(format!("the feed cannot continue{position}"));
+            }
         }
     }
 }
 
-fn print_page(page: &Page) -> Result<()> {
+fn print_page(page: &Page, build_cursor: impl Fn(u64) -> u64) -> Result<()> {
     let mut lines = Vec::new();
-    for event in page
-        .entries
-        .iterate_records()
-        .filter_map(|(index, record)| FeedEvent::from_record(index, &record))
-    {
-        serde_json::to_writer(&mut lines, &event)?;
-        lines.push(b'\n');
+    for (record_index, record) in page.entries.iterate_records() {
+        if let Some(event) = FeedEvent::from_record(record_index, &record) {
+            let cursor = build_cursor(record_index + 1);
+            serde_json::to_writer(&mut lines, &EventLine { event, cursor })?;
+            lines.push(b'\n');
+        }
     }
     io::stdout()
         .write_all(&lines)

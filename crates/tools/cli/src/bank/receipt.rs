@@ -3,13 +3,14 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
+use heronfield_client::{Client, QueryError};
 use heronfield_console::parsers::parse_id;
 use heronfield_console::progress::start_spinner;
 use heronfield_console::{Output, UnknownOutcome};
 use heronfield_files::{Access, replace_file};
-use heronfield_protocol::{Detail, Genesis, Operation, OperationId, Receipt};
+use heronfield_protocol::{Detail, Genesis, Operation, OperationId, Receipt, ResultCode};
 use serde_json::{Value, json};
 
 use super::ConnectionOptions;
@@ -36,6 +37,18 @@ pub enum ReceiptCommand {
         #[arg(long, value_name = "FILE")]
         genesis: PathBuf,
     },
+    /// Check a receipt of the bank, and ask the ledger whether a view reset has dropped its record
+    #[command(
+        after_help = "Example:\n  heronfield receipt confirm receipt.json --config bank.toml"
+    )]
+    Confirm {
+        /// The receipt
+        #[arg(value_name = "FILE")]
+        receipt_file: PathBuf,
+        /// The connection of a bank that may see the record.
+        #[command(flatten)]
+        connection: ConnectionOptions,
+    },
 }
 
 /// The arguments of `receipt get`.
@@ -59,6 +72,13 @@ impl ReceiptCommand {
     pub fn run_command(self, output: &Output) -> Result<()> {
         match self {
             Self::Get(arguments) => fetch_receipt(&arguments, output),
+            Self::Confirm {
+                receipt_file,
+                connection,
+            } => output.print_fields(&confirm_receipt(
+                &read_receipt(&receipt_file)?,
+                &connection,
+            )?),
             Self::Verify {
                 receipt_file,
                 genesis,
@@ -86,16 +106,7 @@ fn fetch_receipt(arguments: &GetArguments, output: &Output) -> Result<()> {
         }
         (None, None) => unreachable!("clap requires ID or --record-index"),
     };
-    let spinner = start_spinner("Waiting for a stable checkpoint");
-    let receipt =
-        pollster::block_on(connection.client.get_receipt(record_index)).map_err(|error| {
-            let description = format!("receipt of record_index {record_index}");
-            match error.is_transient() {
-                true => anyhow::Error::new(error).context(UnknownOutcome(description)),
-                false => anyhow::Error::new(error).context(description),
-            }
-        })?;
-    drop(spinner);
+    let receipt = wait_for_receipt(&connection.client, record_index)?;
     let text = serde_json::to_string_pretty(&receipt)?;
     let Some(path) = &arguments.output_file else {
         return output.print_result(&receipt, text);
@@ -103,6 +114,37 @@ fn fetch_receipt(arguments: &GetArguments, output: &Output) -> Result<()> {
     replace_file(path, Access::Private, text + "\n")
         .with_context(|| format!("cannot write {}", path.display()))?;
     output.print_fields(&verify_receipt(&receipt, connection.client.get_genesis())?)
+}
+
+fn confirm_receipt(receipt: &Receipt, connection: &ConnectionOptions) -> Result<Value> {
+    let client = connection.open_connection()?.client;
+    let mut fields = verify_receipt(receipt, client.get_genesis())?;
+    let is_kept = match wait_for_receipt(&client, receipt.record_index) {
+        Err(error) if error.downcast_ref() == Some(&QueryError::Refused(ResultCode::NotFound)) => {
+            false
+        }
+        result => result?.record == receipt.record,
+    };
+    ensure!(
+        is_kept,
+        "the ledger has no such record of bank {} at record_index {}: a view reset has dropped it, or it is \
+         another bank's",
+        client.get_bank_id(),
+        receipt.record_index
+    );
+    fields["is_kept"] = true.into();
+    Ok(fields)
+}
+
+fn wait_for_receipt(client: &Client, record_index: u64) -> Result<Receipt> {
+    let _spinner = start_spinner("Waiting for a stable checkpoint");
+    pollster::block_on(client.get_receipt(record_index)).map_err(|error| {
+        let description = format!("receipt of record_index {record_index}");
+        match error.is_transient() {
+            true => anyhow::Error::new(error).context(UnknownOutcome(description)),
+            false => anyhow::Error::new(error).context(description),
+        }
+    })
 }
 
 fn read_receipt(path: &Path) -> Result<Receipt> {

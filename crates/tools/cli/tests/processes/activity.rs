@@ -253,7 +253,8 @@ fn answer_queries_while_another_client_resends_at_the_read_budget() {
 fn keep_following_the_feed_while_queries_are_throttled() {
     // One query exhausts the read budget for 100 s.
     let cluster = TestCluster::start_cluster("--parameter old_read_cost_us=4000000");
-    let arguments = "feed --follow --timeout 2 --config bank-1/bank.toml";
+    pollster::block_on(cluster.connect_bank(1).find_feed_range(None)).unwrap();
+    let arguments = "feed --follow --cursor 0 --timeout 2 --config bank-1/bank.toml";
     let mut follower = BackgroundCommand::start_program(cluster.directory.get_root(), arguments);
     follower.wait_for_message("throttled");
     follower.send_signal(Signal::INT);

@@ -1,6 +1,7 @@
 //! `heronfield gateway`. `.ci/gateway-checks` adds checks with outside tools.
 
 mod contract;
+mod event_source;
 mod large_integers;
 mod monitoring;
 mod postings;
@@ -114,7 +115,7 @@ impl Gateway {
     }
 
     /// Returns the id and the data of each event other than a heartbeat.
-    fn follow_feed(&self, query: &str) -> impl Iterator<Item = (String, Value)> + use<> {
+    pub fn follow_feed(&self, query: &str) -> impl Iterator<Item = (String, Value)> + use<> {
         let mut cursor = String::new();
         self.stream_lines(&format!("/v1/feed{query}"))
             .filter_map(move |line| {

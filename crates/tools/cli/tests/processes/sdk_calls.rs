@@ -260,3 +260,15 @@ fn start_a_feed_without_cursor_when_it_is_opened() {
     }
     assert_eq!(ids, expected_ids);
 }
+
+/// A later start would skip the transfers that commit first after the outage.
+#[test]
+fn fail_a_feed_without_cursor_whose_start_the_ledger_has_not_ordered() {
+    let mut cluster = TestCluster::init_cluster("");
+    let client = cluster.connect_bank(1);
+    let mut feed = client.open_feed(None);
+    cluster.restart_replicas(0..7);
+    let expected = heronfield_client::QueryError::FeedNotStarted(client.get_limits().timeout);
+    assert_eq!(block_on(feed.read_page()), Err(expected));
+    assert!(!expected.is_transient());
+}

@@ -1,5 +1,8 @@
 //! The operators' procedure after more than f lost voting records.
 
+mod cursors;
+mod restrictions;
+
 use std::fs;
 use std::sync::Arc;
 
@@ -63,6 +66,32 @@ pub fn reset_stopped_cluster(cluster: &mut TestCluster) {
         run_step(cluster, index, &apply).expect_success();
     }
     cluster.restart_replicas(0..7);
+}
+
+/// Returns once the stored checkpoint of replica 0 covers every saved write.
+fn wait_until_stored(cluster: &mut TestCluster) {
+    cluster.wait_for_new_checkpoint();
+    let number = cluster.fetch_report().replicas[0].stable_checkpoint;
+    wait_until("replica 0 stores a new checkpoint", || {
+        run_audit(cluster, 0).expect_success()["checkpoint"].as_u64() >= number
+    });
+}
+
+fn create_backup(cluster: &mut TestCluster) {
+    wait_until_stored(cluster);
+    cluster
+        .run_command("backup create saved --config replica-0/replica.toml")
+        .expect_success();
+}
+
+/// Stops the replicas, and leaves only the backup and, if `keeps_wal`, the WAL of replica 0.
+fn restore_backup(cluster: &mut TestCluster, keeps_wal: bool) {
+    cluster.processes.kill_all_replicas();
+    fs::remove_dir_all(cluster.directory.get_data_directory(0).join("state")).unwrap();
+    remove_data(cluster, usize::from(keeps_wal)..7);
+    cluster
+        .run_command("backup restore saved --config replica-0/replica.toml")
+        .expect_success();
 }
 
 /// Saves a transfer and writes its receipt to `name`.
@@ -224,27 +253,11 @@ fn resume_from_one_backup_after_every_disk_is_lost() {
 #[test]
 fn truncate_the_dropped_blocks_of_a_surviving_wal_after_a_lossy_reset() {
     let mut cluster = TestCluster::start_cluster("");
-    let wait_until_stored = |cluster: &mut TestCluster| {
-        cluster.wait_for_new_checkpoint();
-        let number = cluster.fetch_report().replicas[0].stable_checkpoint;
-        wait_until("replica 0 stores a new checkpoint", || {
-            run_audit(cluster, 0).expect_success()["checkpoint"].as_u64() >= number
-        });
-    };
-    wait_until_stored(&mut cluster);
-    let config = "--config replica-0/replica.toml";
-    cluster
-        .run_command(&format!("backup create saved {config}"))
-        .expect_success();
+    create_backup(&mut cluster);
     Load::start_load(&cluster).wait_for_transfers(20_000);
     wait_until_stored(&mut cluster);
-    cluster.processes.kill_all_replicas();
-    remove_data(&cluster, 1..7);
+    restore_backup(&mut cluster, true);
     let data_path = cluster.directory.get_data_directory(0);
-    fs::remove_dir_all(data_path.join("state")).unwrap();
-    cluster
-        .run_command(&format!("backup restore saved {config}"))
-        .expect_success();
 
     reset_stopped_cluster(&mut cluster);
     wait_until_stored(&mut cluster);

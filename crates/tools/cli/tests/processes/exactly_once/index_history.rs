@@ -270,9 +270,7 @@ fn end_a_feed_without_entries_whose_start_a_reset_has_dropped() {
     check_open_feed(|end_index| end_index);
 }
 
-/// Known issue: a cursor is a record index, which is the same in both histories.
 #[test]
-#[should_panic(expected = "the feed has skipped the transfers")]
 fn refuse_a_stored_cursor_of_a_dropped_history() {
     let (cluster, cursor, end_index) = replace_history(|_, end_index| end_index);
     assert_feed_ends(

@@ -1,0 +1,46 @@
+//! The block of a view reset. It precedes every request of the new history.
+
+use std::collections::BTreeSet;
+
+use heronfield_protocol::record::RecordHeader;
+use heronfield_protocol::{Compact, Event, ResetPayload};
+
+use super::RequestContent;
+use super::recorder::Recorder;
+use crate::ApplyError;
+
+/// Records the reset, and the restrictions in `requests`, which 2f+1 replicas have approved with the block.
+pub(super) fn record_reset(
+    recorder: &mut Recorder<'_>,
+    reset_number: u32,
+    requests: &[RequestContent<'_>],
+) -> Result<(), ApplyError> {
+    let resets = recorder.get_tables().list_resets().resets;
+    // Only the first block of a reset's view is approved. A faulty report could add more to a later plan.
+    if resets
+        .iter()
+        .any(|reset| reset.reset_number >= reset_number)
+    {
+        return Ok(());
+    }
+    let proposals = recorder
+        .index
+        .get_summaries()
+        .get_operator_records()
+        .values();
+    let headers = proposals.filter_map(|encoded| RecordHeader::decode_prefix(encoded).ok()?.write);
+    let decided_ids = BTreeSet::from_iter(headers.map(|(_, id, _)| id));
+    recorder.record_event(Event::ViewReset(reset_number))?;
+    let payloads = requests.iter().map(|request| request.payload);
+    for payload in payloads.flat_map(ResetPayload::decode_exact) {
+        for carried in payload.iter() {
+            if carried
+                .proposal_id
+                .is_none_or(|id| !decided_ids.contains(&id))
+            {
+                recorder.record_event(Event::Restricted(carried.restriction))?;
+            }
+        }
+    }
+    Ok(())
+}

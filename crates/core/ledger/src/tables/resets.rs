@@ -1,0 +1,125 @@
+//! The table of view resets, and the restrictions that a reset imposes.
+
+use heronfield_protocol::{BankId, PublicKey, RecordedReset, ResetList, Restriction};
+
+use super::rows::{KeyRow, ResetRow};
+use super::{ApplyError, Tables};
+
+impl Tables {
+    /// Returns the view resets that the history has recorded.
+    pub fn list_resets(&self) -> ResetList {
+        let resets = self.resets.iterate_rows().map(|(_, row)| RecordedReset {
+            reset_number: row.reset_number,
+            record_index: row.record_index,
+        });
+        ResetList {
+            record_count: self.get_record_count(),
+            resets: resets.collect(),
+        }
+    }
+
+    /// Adds the reset whose record is being applied.
+    pub(super) fn insert_reset(&mut self, reset_number: u32) {
+        self.resets.push_row(ResetRow {
+            record_index: self.get_record_count() - 1,
+            reset_number,
+            ..ResetRow::default()
+        });
+    }
+
+    pub(super) fn apply_restriction(&mut self, restriction: Restriction) -> Result<(), ApplyError> {
+        let Some(bank_index) = self.find_restricted_bank(restriction) else {
+            return Ok(());
+        };
+        match restriction {
+            Restriction::RevokeKey { public_key } => {
+                self.revoke_keys(bank_index, vec![public_key])?
+            }
+            Restriction::RevokeAllKeys { .. } => {
+                let keys = self.iterate_valid_keys(bank_index);
+                let public_keys = keys.map(|key| PublicKey(key.public_key)).collect();
+                self.revoke_keys(bank_index, public_keys)?;
+            }
+            Restriction::SuspendBank { .. } => {
+                let bank = self.banks.get_row_mut(bank_index);
+                self.lookups.suspended_bank_count += u32::from(bank.is_suspended == 0);
+                bank.is_suspended = true.into();
+            }
+            Restriction::LimitQuotas {
+                account_quota,
+                hold_quota,
+                ..
+            } => {
+                let bank = self.banks.get_row_mut(bank_index);
+                bank.account_quota = bank.account_quota.min(account_quota);
+                bank.hold_quota = bank.hold_quota.min(hold_quota);
+            }
+            Restriction::LimitCredit {
+                account_id,
+                minor_units,
+            } => {
+                let account = self.get_account_mut(account_id)?;
+                let limit = i64::try_from(minor_units).unwrap_or(i64::MAX);
+                account.credit_limit = account.credit_limit.min(limit);
+            }
+            Restriction::RetireKey {
+                public_key,
+                expires_at,
+                ..
+            } => self.limit_key(public_key, expires_at)?,
+            Restriction::BlockAccount {
+                account_id,
+                is_debit_blocked,
+                is_credit_blocked,
+                ..
+            } => {
+                let account = self.get_account_mut(account_id)?;
+                account.is_debit_blocked |= u8::from(is_debit_blocked);
+                account.is_credit_blocked |= u8::from(is_credit_blocked);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the row index of the member that `restriction` applies to, or `None` if it has no effect.
+    fn find_restricted_bank(&self, restriction: Restriction) -> Option<u32> {
+        let find_key_owner = |public_key| {
+            let (_, key) = self
+                .find_key(public_key)
+                .filter(|(_, key)| key.is_valid())?;
+            Some(BankId(self.get_bank(key.bank_index).bank_id))
+        };
+        let find_account_owner = |account_id| Some(self.get_account(account_id)?.0);
+        let bank_id = match restriction {
+            Restriction::RevokeKey { public_key } => find_key_owner(public_key),
+            Restriction::RevokeAllKeys { bank_id }
+            | Restriction::SuspendBank { bank_id }
+            | Restriction::LimitQuotas { bank_id, .. } => Some(bank_id),
+            Restriction::LimitCredit { account_id, .. } => find_account_owner(account_id),
+            Restriction::RetireKey {
+                bank_id,
+                public_key,
+                ..
+            } => find_key_owner(public_key).filter(|&owner_id| owner_id == bank_id),
+            Restriction::BlockAccount {
+                bank_id,
+                account_id,
+                ..
+            } => find_account_owner(account_id).filter(|&owner_id| owner_id == bank_id),
+        };
+        let (bank_index, _) = self.find_bank(bank_id.filter(|&id| id != BankId::OPERATORS)?)?;
+        Some(bank_index)
+    }
+
+    fn revoke_keys(
+        &mut self,
+        bank_index: u32,
+        public_keys: Vec<PublicKey>,
+    ) -> Result<(), ApplyError> {
+        for public_key in [self.list_unmarked_keys(bank_index), public_keys].concat() {
+            self.mark_key_revoked(public_key)?;
+            self.limit_key(public_key, KeyRow::ENDED)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,127 @@
+//! The block of a view reset.
+
+use heronfield_model::Model;
+use heronfield_protocol::*;
+use rand::RngExt as _;
+
+use crate::harness::*;
+use crate::workload::Workload;
+
+fn execute_reset(ledger: &mut TestLedger, reset_number: u32, carried: &[CarriedRestriction]) {
+    let mut request = ledger.build_request(0, &[Operation::CheckTime(Timestamp(0))]);
+    request.payload = ResetPayload::try_from(carried.to_vec())
+        .unwrap()
+        .encode_to_vec();
+    ledger.reset_number = Some(reset_number);
+    assert!(
+        ledger
+            .try_execute_block(&[request])
+            .unwrap()
+            .replies
+            .is_empty()
+    );
+}
+
+fn generate_restriction(workload: &mut Workload, now: Timestamp) -> CarriedRestriction {
+    let random = &mut workload.random;
+    let bank_id = BankId(random.random_range(0..=BANK_COUNT + 1));
+    let public_key = get_bank_key(random.random_range(0..=BANK_COUNT + 1));
+    let account_id = AccountId(random.random_range(0..=ACCOUNT_COUNT));
+    let restriction = match random.random_range(0..12) {
+        0 => Restriction::RevokeKey { public_key },
+        1 => Restriction::RevokeAllKeys { bank_id },
+        2 => Restriction::SuspendBank { bank_id },
+        3 => Restriction::LimitQuotas {
+            bank_id,
+            account_quota: 4,
+            hold_quota: random.random_range(0..3),
+        },
+        4..7 => Restriction::LimitCredit {
+            account_id,
+            minor_units: random.random_range(0..200),
+        },
+        7..9 => Restriction::RetireKey {
+            bank_id,
+            public_key,
+            expires_at: Timestamp(now.0 - 5000 + random.random_range(0..10_000)),
+        },
+        _ => Restriction::BlockAccount {
+            bank_id,
+            account_id,
+            is_debit_blocked: random.random(),
+            is_credit_blocked: random.random(),
+        },
+    };
+    CarriedRestriction {
+        restriction,
+        proposal_id: None,
+    }
+}
+
+#[test]
+fn agree_with_the_model_across_resets_and_restarts() {
+    let (operator_keys, banks) = list_genesis_members();
+    for seed in 0..60 {
+        let parameters = Parameters::default();
+        let (mut ledger, mut workload) = (TestLedger::new(parameters), Workload::new(seed));
+        let accounts = ledger.follower.iterate_accounts();
+        let mut model = Model::new(CLUSTER_ID, parameters, &operator_keys, &banks, accounts);
+        for reset_number in [1, 4, 4] {
+            let carried = [(); 3].map(|()| generate_restriction(&mut workload, ledger.now));
+            model.execute_reset(ledger.now, reset_number, &carried);
+            execute_reset(&mut ledger, reset_number, &carried);
+            ledger.restart_executor(seed as u8);
+            for _ in 0..15 {
+                let mut requests = workload.generate_block(&ledger);
+                requests
+                    .push(ledger.build_request(0, &[Operation::Query(ActivityQuery::ListResets)]));
+                model.start_block(ledger.now);
+                for (request, outcomes) in requests.iter().zip(ledger.execute_block(&requests)) {
+                    let result = model.check_request(&request.header, &request.payload, &outcomes);
+                    result.unwrap_or_else(|mismatch| panic!("seed={seed}: {mismatch}"));
+                }
+            }
+        }
+        let resets = ledger.follower.list_resets().resets;
+        let events = resets.iter().map(|reset| {
+            let encoded = &ledger.history.records[reset.record_index as usize];
+            Record::decode_exact(encoded).unwrap().event
+        });
+        assert!(events.eq([1, 4].map(Event::ViewReset)), "seed={seed}");
+    }
+}
+
+#[test]
+fn impose_no_proposal_that_the_kept_history_has_decided() {
+    let (mut ledger, bank_id) = (TestLedger::new(Parameters::default()), BankId(1));
+    let [kept, lifting, dropped] = [true, false, true].map(|is_suspended| {
+        ledger.build_proposal(GovernanceAction::SetSuspended {
+            bank_id,
+            is_suspended,
+        })
+    });
+    for proposal in [kept, lifting] {
+        ledger.submit_write(0, &approve_proposal(&proposal));
+    }
+    for (reset_number, proposal, expected) in [
+        (1, kept, ResultCode::Ok),
+        (2, dropped, ResultCode::BankSuspended),
+    ] {
+        let carried = CarriedRestriction {
+            restriction: Restriction::SuspendBank { bank_id },
+            proposal_id: Some(proposal.id),
+        };
+        execute_reset(&mut ledger, reset_number, &[carried]);
+        assert_eq!(
+            ledger.submit_command(1, build_transfer_command(1, 2, 1)),
+            expected
+        );
+    }
+}
+
+#[test]
+fn record_no_reset_under_rules_version_3() {
+    let mut ledger = TestLedger::new(Parameters::default());
+    (ledger.rules, ledger.reset_number) = (RulesVersion::V3, Some(1));
+    assert_eq!(ledger.try_execute_block(&[]).unwrap().record_count, 0);
+}

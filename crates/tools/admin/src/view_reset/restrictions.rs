@@ -1,0 +1,179 @@
+//! Finds the restrictions of the history that a reset may drop, so that the reset imposes them again.
+//!
+//! They come from the logged blocks that the plan does not keep, from stored records, and from the approvals
+//! that operators have saved. A proposal counts with f+1 valid approvals, so f operators cannot forge one.
+//! A later write that lifted a restriction is ignored, since an even later one may be lost.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use heronfield_consensus::FullBlock;
+use heronfield_protocol::operation::decode_operations;
+use heronfield_protocol::{
+    BankId, BlockRef, CarriedRestriction, ClusterId, Command, Committee, Compact, Event, Genesis,
+    Operation, Proposal, Record, ReplicaIndex, Request, RequestHeader, ResetPayload, Restriction,
+    ResultCode, Route, SessionId, SigningKey, Timestamp, Write,
+};
+
+use super::Report;
+
+/// A write with a [`Restriction`]. Proposals rank highest, and then the newest writes.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct RestrictingWrite {
+    is_proposal: bool,
+    /// When the write was executed, at the latest.
+    timestamp: Timestamp,
+    bank_id: BankId,
+    encoded_write: Vec<u8>,
+}
+
+impl RestrictingWrite {
+    /// Returns `None` if `write` has no restriction.
+    pub fn from_write(bank_id: BankId, write: &Write<'_>, timestamp: Timestamp) -> Option<Self> {
+        Restriction::from_command(bank_id, &write.command, timestamp).map(|_| Self {
+            is_proposal: matches!(write.command, Command::Govern(_)),
+            timestamp,
+            bank_id,
+            encoded_write: write.encode_to_vec(),
+        })
+    }
+
+    /// Returns `None` unless `record` has imposed a restriction.
+    pub fn from_record(record: Record<'_>) -> Option<Self> {
+        let Event::Write(event) = record.event else {
+            return None;
+        };
+        let write = Write {
+            id: event.id,
+            created_at: event.get_created_at(record.timestamp),
+            terms_digest: None,
+            command: event.command,
+        };
+        Self::from_write(event.bank_id, &write, record.timestamp)
+            .filter(|_| event.result == ResultCode::Ok)
+    }
+}
+
+/// Each restriction with the replicas whose reports have it. Those of the operators come first.
+pub type ReportedRestrictions = BTreeMap<CarriedRestriction, BTreeSet<ReplicaIndex>>;
+
+/// Returns the restrictions in `reports` that may date from after `kept_time`, outside the kept blocks.
+/// `calendar_lag` is how far the calendar time, by which proposals expire, was behind the block time.
+pub(crate) fn collect_restrictions(
+    genesis: &Genesis,
+    committee: &Committee,
+    reports: &[Report],
+    kept_time: Timestamp,
+    calendar_lag: Duration,
+    is_kept: impl Fn(&BlockRef) -> bool,
+) -> ReportedRestrictions {
+    let mut restrictions = ReportedRestrictions::new();
+    let mut approvers = BTreeMap::<_, BTreeSet<_>>::new();
+    for report in reports {
+        let blocks = report.blocks.iter();
+        let dropped_blocks = blocks
+            .filter(|full| full.block.timestamp > kept_time && !is_kept(&full.block.get_ref()));
+        let stored_writes = report.restricting_writes.iter().cloned();
+        for reported in dropped_blocks
+            .flat_map(list_restricting_writes)
+            .chain(stored_writes)
+        {
+            let Ok(write) = Write::decode_exact(&reported.encoded_write) else {
+                continue;
+            };
+            let RestrictingWrite {
+                bank_id, timestamp, ..
+            } = reported;
+            let Some(restriction) = Restriction::from_command(bank_id, &write.command, timestamp)
+            else {
+                continue;
+            };
+            let mut carried = CarriedRestriction {
+                restriction,
+                proposal_id: None,
+            };
+            match &write.command {
+                Command::Govern(governance)
+                    if governance.expires_at >= kept_time.saturating_sub(calendar_lag) =>
+                {
+                    let proposal = Proposal {
+                        id: write.id,
+                        created_at: write.created_at,
+                        expires_at: governance.expires_at,
+                        action: governance.action,
+                    };
+                    let approvals = governance.approvals.iter();
+                    let valid = approvals.filter(|approval| {
+                        proposal.verify_approval(committee.get_cluster_id(), approval)
+                    });
+                    carried.proposal_id = Some(write.id);
+                    approvers
+                        .entry(carried)
+                        .or_default()
+                        .extend(valid.map(|approval| approval.public_key));
+                }
+                Command::Govern(_) => continue,
+                _ if timestamp <= kept_time => continue,
+                _ => {}
+            }
+            restrictions
+                .entry(carried)
+                .or_default()
+                .insert(report.index);
+        }
+    }
+    for (carried, public_keys) in approvers {
+        let operator_keys = genesis.replicas.iter().map(|replica| replica.operator_key);
+        if operator_keys
+            .filter(|key| public_keys.contains(key))
+            .count()
+            < committee.get_weak_quorum_size()
+        {
+            restrictions.remove(&carried);
+        }
+    }
+    restrictions
+}
+
+fn list_restricting_writes(full: &FullBlock) -> Vec<RestrictingWrite> {
+    let mut writes = Vec::new();
+    for request in full.requests.iter() {
+        let (bank_id, mut operations) = (request.get_header().bank_id, Vec::new());
+        // A malformed request has no operations.
+        _ = decode_operations(
+            request.get_payload(),
+            request.get_operation_count(),
+            &mut operations,
+        );
+        writes.extend(operations.iter().filter_map(|operation| match operation {
+            Operation::Write(write) => {
+                RestrictingWrite::from_write(bank_id, write, full.block.timestamp)
+            }
+            _ => None,
+        }));
+    }
+    writes
+}
+
+/// Builds the request of a reset's block, unless there are no `restrictions`. The approvals of the block
+/// authorize it. Its key is public, and only lets every approver build the same well-formed request.
+pub(crate) fn build_reset_request(
+    restrictions: &ReportedRestrictions,
+    cluster_id: ClusterId,
+    calendar_time: Timestamp,
+) -> Option<Request> {
+    let payload = ResetPayload::try_from(Vec::from_iter(restrictions.keys().copied())).ok()?;
+    let key = SigningKey::from_seed([0; 32]);
+    let header = RequestHeader {
+        bank_id: BankId::OPERATORS,
+        public_key: key.get_public_key(),
+        session_id: SessionId(0),
+        route: Route::BROADCAST,
+        nonce: 0,
+        expires_at: calendar_time,
+        operation_count: 1,
+    };
+    let request = Request::build_signed(header, &payload.encode_to_vec(), cluster_id, &key);
+    Some(request.expect("MAX_RESTRICTION_COUNT restrictions fit in a request"))
+}

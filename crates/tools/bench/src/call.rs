@@ -20,6 +20,15 @@ pub(super) struct Transfer {
     pub amount: i64,
 }
 
+impl Transfer {
+    pub(super) fn build_lookup(self) -> Call {
+        Call::GetTransfer {
+            id: self.id,
+            created_offset_us: self.created_offset_us,
+        }
+    }
+}
+
 /// One operation of one bank.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Call {

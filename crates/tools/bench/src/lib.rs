@@ -11,6 +11,7 @@ mod balances;
 mod banks;
 mod call;
 mod commit_gap;
+mod cpu_usage;
 mod feeds;
 mod history;
 mod latency;
@@ -33,6 +34,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
+pub use cpu_usage::CpuCores;
 use heronfield_client::Limits;
 use heronfield_console::Output;
 use heronfield_protocol::time::convert_to_microseconds;
@@ -43,14 +45,14 @@ pub use load::RunControl;
 pub use options::{BankRange, LoadOptions};
 pub use profile::Profile;
 pub use report::BenchReport;
-use rustix::time::{ClockId, clock_gettime};
 
 use self::accounts::AccountTable;
 use self::banks::{Banks, RunClock};
+use self::cpu_usage::CpuMeter;
 use self::feeds::Feeds;
 use self::history::HistoryWriter;
 use self::load::Workload;
-use self::profile::Population;
+use self::profile::{Population, StreamSettings};
 use self::recorder::Recorder;
 use self::verification::BankAccounts;
 
@@ -118,7 +120,9 @@ pub fn run_bench(
         .transpose()?;
     options.start_at.map(sleep_until_start).transpose()?;
     let opening_request_count = banks.count_requests();
-    let opening_cpu_time = read_cpu_time();
+    let pid_paths = (0..directory.count_replicas()).map(|index| directory.get_pid_path(index));
+    let cpu_meter =
+        CpuMeter::start_sampling(pid_paths.collect()).context("cannot start a thread")?;
     let clock = RunClock::start_now();
     let control = RunControl::new(clock);
     on_start(control.clone());
@@ -132,7 +136,12 @@ pub fn run_bench(
         &mut recorder,
     )?;
     let request_count = banks.count_requests() - opening_request_count;
-    let cpu_time = read_cpu_time() - opening_cpu_time;
+    let duration_us = if options.trace.is_some() || control.is_stopped() {
+        recorder.statistics.last_scheduled_us
+    } else {
+        end_us
+    };
+    let cpu_cores = cpu_meter.finish_sampling(duration_us);
 
     let feeds = feeds.map(Feeds::finish_feeds).transpose()?;
     if options.start_at.is_some() {
@@ -150,16 +159,11 @@ pub fn run_bench(
     if let Some(path) = &options.plot {
         plot::write_plot(path, &describe_load(options), &statistics.timeline)?;
     }
-    let duration_us = if options.trace.is_some() || control.is_stopped() {
-        statistics.last_scheduled_us
-    } else {
-        end_us
-    };
     Ok(BenchReport::build_from_run(
         &statistics,
         duration_us,
         request_count,
-        cpu_time,
+        cpu_cores,
         verification,
         feeds,
     ))
@@ -183,11 +187,15 @@ fn build_workload(
     let seed = options
         .seed
         .wrapping_add((table.get_selected_bank_ranks().start as u64) << 24);
+    let streams = (0..stream_count).map(|index| StreamSettings {
+        rate: rate / stream_count as f64,
+        seed: seed.wrapping_add(index << 48),
+        variation_seed: options.seed,
+        duration_us: end_us,
+    });
     Ok(Workload::Profile {
         population,
-        rate,
-        stream_count,
-        seed,
+        streams: streams.collect(),
     })
 }
 
@@ -199,7 +207,8 @@ fn connect_banks(
     let thread_count = options
         .client_threads
         .map_or(get_core_count().div_ceil(3), NonZeroUsize::get);
-    let has_reference = options.trace.is_none() && options.profile == Profile::MonthEnd;
+    let has_reference =
+        options.trace.is_none() && matches!(options.profile, Profile::MonthEnd | Profile::National);
     let reference = Reference::new(if has_reference {
         MONTH_END_REFERENCE
     } else {
@@ -232,12 +241,6 @@ fn sleep_until_start(start_at: Timestamp) -> Result<()> {
 
 fn get_core_count() -> usize {
     std::thread::available_parallelism().map_or(1, NonZeroUsize::get)
-}
-
-fn read_cpu_time() -> Duration {
-    clock_gettime(ClockId::ProcessCPUTime)
-        .try_into()
-        .unwrap_or_default()
 }
 
 fn describe_load(options: &LoadOptions) -> String {

@@ -16,7 +16,7 @@ use smallvec::smallvec;
 use super::accounts::AccountTable;
 use super::banks::{Banks, RunClock};
 use super::call::{Answer, Arrival, CompletedArrival};
-use super::profile::{Population, ProfileStream};
+use super::profile::{Population, ProfileStream, StreamSettings};
 use super::recorder::Recorder;
 use super::resender::Resender;
 use super::trace::{TraceReader, TraceStreams};
@@ -26,12 +26,9 @@ const RECORDER_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Where arrivals come from.
 pub(super) enum Workload {
-    /// `rate` is this process's share, in transfers per second.
     Profile {
         population: Population,
-        rate: f64,
-        stream_count: u64,
-        seed: u64,
+        streams: Vec<StreamSettings>,
     },
     Trace {
         path: PathBuf,
@@ -204,21 +201,15 @@ pub(super) fn run_load(
     };
     let (sender, receiver) = crossbeam_channel::unbounded();
     thread::scope(|scope| {
-        let spawn_result = match *workload {
-            Workload::Trace { ref streams, .. } => streams
+        let spawn_result = match workload {
+            Workload::Trace { streams, .. } => streams
                 .list_streams()
                 .try_for_each(|stream| generator.spawn_stream(scope, stream, sender.clone())),
             Workload::Profile {
-                ref population,
-                rate,
-                stream_count,
-                seed,
-            } => (0..stream_count).try_for_each(|index| {
-                let stream = ProfileStream::new(
-                    population,
-                    rate / stream_count as f64,
-                    seed.wrapping_add(index << 48),
-                );
+                population,
+                streams,
+            } => streams.iter().try_for_each(|&settings| {
+                let stream = ProfileStream::new(population, settings);
                 generator.spawn_stream(scope, stream, sender.clone())
             }),
         };

@@ -4,6 +4,9 @@
 //! per generator thread. The seed fixes times, banks, accounts and amounts. Ids come from a separate
 //! generator that is seeded per run, so a repeated seed sends new transfers to a used cluster.
 
+mod arrival_times;
+mod repeats;
+
 use std::fmt;
 use std::ops::RangeInclusive;
 
@@ -11,15 +14,21 @@ use clap::ValueEnum;
 use rand::distr::Distribution;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
+use rand_distr::Zipf;
 use rand_distr::weighted::WeightedAliasIndex;
-use rand_distr::{Exp1, Zipf};
 use smallvec::smallvec;
 
+use self::arrival_times::ArrivalTimes;
+use self::repeats::RepeatSchedule;
 use super::accounts::{AccountReference, AccountTable};
 use super::call::{Arrival, Call, Transfer};
 
 /// With 1,800 banks, this exponent gives the largest a quarter of the traffic and the top five half.
 const MONTH_END_BANK_EXPONENT: f64 = 1.23;
+/// With the `month-end` weights of the other 1,798 banks, these two send 46% and 30% of the traffic.
+const NATIONAL_LARGEST_BANK_WEIGHTS: [f64; 2] = [5.2, 3.4];
+/// The most popular of 25 million accounts gets 18% of the skewed draws.
+const NATIONAL_ACCOUNT_EXPONENT: f64 = 1.2;
 const BULK_GROUP_SIZE: usize = 1000;
 /// In minor units.
 const AMOUNT_RANGE: RangeInclusive<i64> = 1..=10_000;
@@ -39,6 +48,8 @@ pub enum Profile {
     Uniform,
     /// Zipfian accounts, transfers only, in groups of 1,000 per bank
     Bulk,
+    /// A varying rate with bursts, two dominant banks, a few hot accounts, and repeats of old ids
+    National,
 }
 
 impl fmt::Display for Profile {
@@ -57,13 +68,15 @@ impl Profile {
         match self {
             Self::MonthEnd | Self::Uniform => 150_000.0,
             Self::Bulk => 1_000_000.0,
+            Self::National => 75_000.0,
         }
     }
 
     /// Returns the relative traffic of the bank at `rank`, from 1, in order of bank id.
     fn get_bank_weight(self, rank: usize) -> f64 {
         match self {
-            Self::MonthEnd => (rank as f64).powf(-MONTH_END_BANK_EXPONENT),
+            Self::National if rank <= 2 => NATIONAL_LARGEST_BANK_WEIGHTS[rank - 1],
+            Self::MonthEnd | Self::National => (rank as f64).powf(-MONTH_END_BANK_EXPONENT),
             Self::Uniform | Self::Bulk => 1.0,
         }
     }
@@ -72,7 +85,7 @@ impl Profile {
     fn get_arrivals_per_transfer(self) -> f64 {
         match self {
             Self::MonthEnd => 1.16,
-            Self::Uniform => 1.0,
+            Self::Uniform | Self::National => 1.0,
             Self::Bulk => 1.0 / BULK_GROUP_SIZE as f64,
         }
     }
@@ -84,13 +97,17 @@ struct AccountSampler {
     accounts: Vec<AccountReference>,
     /// `None` draws uniformly.
     ranks: Option<Zipf<f64>>,
+    /// Whether half of the draws ignore `ranks`.
+    is_half_uniform: bool,
 }
 
 impl AccountSampler {
     fn sample_account(&self, rng: &mut SmallRng) -> AccountReference {
         let index = match &self.ranks {
-            Some(ranks) => (ranks.sample(rng) as usize).min(self.accounts.len()) - 1,
-            None => rng.random_range(0..self.accounts.len()),
+            Some(ranks) if !self.is_half_uniform || rng.random() => {
+                (ranks.sample(rng) as usize).min(self.accounts.len()) - 1
+            }
+            _ => rng.random_range(0..self.accounts.len()),
         };
         self.accounts[index]
     }
@@ -121,8 +138,15 @@ impl Population {
                 .push(account);
         }
         if profile != Profile::Uniform {
+            let is_national = profile == Profile::National;
+            let exponent = if is_national {
+                NATIONAL_ACCOUNT_EXPONENT
+            } else {
+                1.0
+            };
             for sampler in debit_accounts.iter_mut().chain(&mut credit_accounts) {
-                sampler.ranks = Zipf::new(sampler.accounts.len() as f64, 1.0).ok();
+                sampler.ranks = Zipf::new(sampler.accounts.len() as f64, exponent).ok();
+                sampler.is_half_uniform = is_national;
             }
         }
         let weights = Vec::from_iter(
@@ -140,27 +164,46 @@ impl Population {
     }
 }
 
+/// The parameters of one stream.
+#[derive(Clone, Copy)]
+pub(super) struct StreamSettings {
+    /// In transfers per second.
+    pub rate: f64,
+    /// Differs among the streams of a load.
+    pub seed: u64,
+    /// Equal for all streams and processes of a load, so that their rates vary together.
+    pub variation_seed: u64,
+    pub duration_us: u64,
+}
+
 /// One Poisson stream of arrivals, in order of time and without end.
 pub(super) struct ProfileStream<'a> {
     population: &'a Population,
     rng: SmallRng,
     id_rng: SmallRng,
-    mean_gap_us: f64,
-    time_us: f64,
+    times: ArrivalTimes,
+    /// The time of the next arrival that is not in `repeats`.
+    time_us: u64,
+    repeats: RepeatSchedule,
     transfer_count: u64,
     /// Pairs of bank index and transfer.
     recent_transfers: Vec<(usize, Transfer)>,
 }
 
 impl<'a> ProfileStream<'a> {
-    /// Creates a stream of `rate` transfers per second.
-    pub(super) fn new(population: &'a Population, rate: f64, seed: u64) -> Self {
+    pub(super) fn new(population: &'a Population, settings: StreamSettings) -> Self {
+        let mut rng = SmallRng::seed_from_u64(settings.seed);
+        let mut times = ArrivalTimes::new(
+            settings.rate * population.profile.get_arrivals_per_transfer(),
+            (population.profile == Profile::National).then_some(settings.variation_seed),
+        );
         Self {
             population,
-            rng: SmallRng::seed_from_u64(seed),
+            time_us: times.draw_time(&mut rng),
+            times,
+            rng,
             id_rng: SmallRng::from_rng(&mut rand::rng()),
-            mean_gap_us: 1e6 / (rate * population.profile.get_arrivals_per_transfer()),
-            time_us: 0.0,
+            repeats: RepeatSchedule::new(settings.duration_us),
             transfer_count: 0,
             recent_transfers: Vec::new(),
         }
@@ -177,7 +220,7 @@ impl<'a> ProfileStream<'a> {
         };
         Transfer {
             id: self.id_rng.random(),
-            created_offset_us: self.time_us as u64,
+            created_offset_us: self.time_us,
             debit,
             credit,
             amount: self.rng.random_range(AMOUNT_RANGE),
@@ -207,18 +250,10 @@ impl<'a> ProfileStream<'a> {
         }
         let (bank_index, transfer) =
             self.recent_transfers[self.rng.random_range(0..self.recent_transfers.len())];
-        let Transfer {
-            id,
-            created_offset_us,
-            ..
-        } = transfer;
         (
             bank_index,
             if kind < 115 {
-                Call::GetTransfer {
-                    id,
-                    created_offset_us,
-                }
+                transfer.build_lookup()
             } else {
                 Call::Retry(transfer)
             },
@@ -244,11 +279,24 @@ impl Iterator for ProfileStream<'_> {
     type Item = Arrival;
 
     fn next(&mut self) -> Option<Arrival> {
-        self.time_us += self.mean_gap_us * self.rng.sample::<f64, _>(Exp1);
+        if let Some(repeat) = self.repeats.take_due_repeat(self.time_us) {
+            return Some(repeat);
+        }
         let bank_index = self.population.banks.sample(&mut self.rng);
         let (bank_index, calls) = match self.population.profile {
             Profile::MonthEnd => {
                 let (bank_index, call) = self.generate_month_end_call(bank_index);
+                (bank_index, smallvec![call])
+            }
+            Profile::National => {
+                let transfer = self.generate_transfer(bank_index);
+                let may_be_retried = self
+                    .repeats
+                    .draw_repeat(bank_index, transfer, &mut self.rng);
+                let call = Call::Transfer {
+                    transfer,
+                    may_be_retried,
+                };
                 (bank_index, smallvec![call])
             }
             profile => {
@@ -264,8 +312,9 @@ impl Iterator for ProfileStream<'_> {
                 (bank_index, (0..group_size).map(generate_call).collect())
             }
         };
+        let next_time_us = self.times.draw_time(&mut self.rng);
         Some(Arrival {
-            scheduled_us: self.time_us as u64,
+            scheduled_us: std::mem::replace(&mut self.time_us, next_time_us),
             bank_index,
             calls,
         })

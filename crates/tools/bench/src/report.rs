@@ -1,11 +1,11 @@
 //! The result of a run.
 
 use std::fmt;
-use std::time::Duration;
 
 use anyhow::Result;
 use serde::Serialize;
 
+use super::cpu_usage::CpuCores;
 use super::feeds::FeedReport;
 use super::statistics::Statistics;
 
@@ -40,8 +40,9 @@ pub struct BenchReport {
     pub not_sent_count: u64,
     /// The 99th percentile of the generator's own delay, which the latencies include.
     pub generator_lag_p99_ms: Option<f64>,
-    /// The CPU time of this process, SDK included, from the first call to the last answer, divided
-    /// by the duration of the load.
+    /// The CPU use of the local replicas and of this process.
+    pub cpu_cores: CpuCores,
+    /// Equals `cpu_cores.generator`.
     pub generator_cpu_cores: f64,
     /// How many balances were compared.
     pub verified_account_count: u64,
@@ -59,7 +60,7 @@ impl BenchReport {
         statistics: &Statistics,
         duration_us: u64,
         request_count: u64,
-        cpu_time: Duration,
+        cpu_cores: CpuCores,
         verification: Result<u64>,
         feeds: Option<FeedReport>,
     ) -> Self {
@@ -87,8 +88,8 @@ impl BenchReport {
             saved_count: statistics.saved_count,
             not_sent_count: statistics.not_sent_count,
             generator_lag_p99_ms: statistics.generator_lags.get_quantile_ms(0.99),
-            generator_cpu_cores: (cpu_time.as_secs_f64() * 1e8 / duration_us.max(1) as f64).round()
-                / 100.0,
+            cpu_cores,
+            generator_cpu_cores: cpu_cores.generator,
             verified_account_count: *verification.as_ref().unwrap_or(&0),
             feeds,
             verification_error: verification.err().map(|error| format!("{error:#}")),
@@ -109,8 +110,8 @@ impl fmt::Display for BenchReport {
         .map(format_latency);
         writeln!(
             formatter,
-            "offered      {:.0} transfers/s (generator: {:.1} cores, lag p99 {generator_lag})",
-            self.offered_per_s, self.generator_cpu_cores
+            "offered      {:.0} transfers/s (generator lag p99 {generator_lag})",
+            self.offered_per_s
         )?;
         writeln!(
             formatter,
@@ -130,6 +131,15 @@ impl fmt::Display for BenchReport {
                 "feeds        p50 {p50}, p99 {p99}, p99.9 {p999} over {count} credits"
             )?;
         }
+        let CpuCores {
+            replicas,
+            generator,
+            total,
+        } = self.cpu_cores;
+        writeln!(
+            formatter,
+            "CPU          {total:.1} cores: local replicas {replicas:.1}, generator {generator:.1}"
+        )?;
         writeln!(formatter, "commit gap   {} ms", self.max_commit_gap_ms)?;
         writeln!(
             formatter,

@@ -22,7 +22,7 @@ const TRACE: &str = "offset_us,operation,id,debit_account,credit_account,amount
 #[test]
 fn verify_every_profile_in_turn_under_one_seed() {
     let cluster = TestCluster::start_cluster("");
-    for profile in ["month-end", "uniform", "bulk", "month-end"] {
+    for profile in ["month-end", "uniform", "bulk", "national", "month-end"] {
         let options = format!(
             "--profile {profile} --rate 5000 --duration 1 --seed 1 --history history.csv --plot plot.svg"
         );
@@ -35,6 +35,12 @@ fn verify_every_profile_in_turn_under_one_seed() {
                 report["verified_account_count"].as_u64()
             ),
             (Some(true), Some(ACCOUNT_COUNT))
+        );
+        let [replicas, generator, total] = ["replicas", "generator", "total"]
+            .map(|name| report["cpu_cores"][name].as_f64().unwrap());
+        assert!(
+            replicas > 0.0 && (replicas + generator - total).abs() < 0.02,
+            "{report}"
         );
         let transfer_count = cluster
             .read_file("history.csv")

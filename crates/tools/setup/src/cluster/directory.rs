@@ -61,6 +61,11 @@ impl ClusterDirectory {
         self.get_replica_directory(index).join("replica.toml")
     }
 
+    /// Returns the file that holds the process id of replica `index`.
+    pub fn get_pid_path(&self, index: usize) -> PathBuf {
+        self.get_replica_directory(index).join("replica.pid")
+    }
+
     /// Returns the data directory of replica `index`.
     pub fn get_data_directory(&self, index: usize) -> PathBuf {
         self.get_replica_directory(index).join("data")

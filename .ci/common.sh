@@ -30,8 +30,15 @@ install_program() {
     command -v "$1" >/dev/null || micromamba create -q -y -p "$tools/$2" -c conda-forge "$2"
 }
 
+# Installs the Debian package $2 unless the program $1 is on the PATH.
+install_debian_package() {
+    command -v "$1" >/dev/null && return
+    apt-get update -qq
+    DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends "$2" >/dev/null
+}
+
 build_program() {
-    cargo build --quiet --package heronfield
+    cargo build --quiet --locked --workspace --bin heronfield
     PATH=$(realpath "${CARGO_TARGET_DIR:-target}")/debug:$PATH
 }
 

@@ -175,7 +175,7 @@ fn build_workload(
     end_us: u64,
 ) -> Result<Workload> {
     if let Some(path) = &options.trace {
-        let stream_count = get_core_count().div_ceil(16);
+        let stream_count = get_core_count().div_ceil(8);
         return Workload::open_trace(path, table.clone(), stream_count, end_us);
     }
     let population = Population::build_for_profile(options.profile, table);

@@ -64,11 +64,13 @@ impl fmt::Display for Profile {
 
 impl Profile {
     /// Returns the rate in transfers per second that one generator thread is given at most.
+    ///
+    /// A single submission often wakes an SDK thread, and then takes up to 17 µs. A thread without
+    /// slack for that falls behind its schedule (`journal/decisions/generator-lag.md`).
     pub(super) fn get_stream_capacity(self) -> f64 {
         match self {
-            Self::MonthEnd | Self::Uniform => 150_000.0,
+            Self::MonthEnd | Self::Uniform | Self::National => 25_000.0,
             Self::Bulk => 1_000_000.0,
-            Self::National => 75_000.0,
         }
     }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use heronfield_client::{Client, ClientError, Limits, OutcomeUnknown, WriteId};
 use heronfield_interchange::execution::execute_in_order;
 use heronfield_interchange::id_index::IndexedClient;
-use heronfield_interchange::transfer_file::TransferFile;
+use heronfield_interchange::transfer_file::{SubmissionError, TransferFile};
 use heronfield_protocol::{AccountId, Command, Operation};
 
 use self::mock_cluster::{Behavior, MockCluster};
@@ -104,7 +104,16 @@ async fn look_up_the_ids_of_a_file_in_one_request_window() {
     let mut text = String::from("id,created_at,debit_account,credit_account,amount,currency\n");
     text.extend((0..16_000).map(|index| format!("TX-{index},2026-12-15,1,2,1.00,EUR\n")));
     let mut file = TransferFile::read_file(text.as_bytes(), Default::default()).unwrap();
-    assert!(file.submit_file(&client, false, |_| {}).await.is_err());
+    let error = file.submit_file(&client, false, |_| {}).await.err();
+    assert!(
+        matches!(
+            error,
+            Some(SubmissionError::Call(ClientError::OutcomeUnknown(
+                OutcomeUnknown::Timeout { .. }
+            )))
+        ),
+        "error={error:?}"
+    );
     let request_count = cluster.ignored_queries.lock().unwrap().len();
     assert!(
         (1..=3).contains(&request_count),

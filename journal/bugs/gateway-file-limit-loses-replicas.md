@@ -8,6 +8,7 @@
 Idle authenticated connections stay, because closing one can fail a write that its pool sends at that moment. Unsent responses, which were outside the memory budget, now count against it.
 The separate timeouts for the first request, the headers and the TLS handshake are gone; the idle timeout covers them.
 
-**Not bounded.** The 401 responses that an HTTP/2 caller without the token leaves unread count against no budget, only against 4,096 streams a connection and the idle timeout.
+**Memory.** Fifty HTTP/2 connections without the token that left 4,096 refusals unread took 320 MB. Such requests now share a budget. A small limit per connection was rejected,
+because a busy client with a wrong token would see resets instead of 401.
 
-**Tests.** `reconnect_to_replicas_and_exit_with_more_callers_than_descriptors`, `serve_a_caller_while_connections_without_a_token_fill_the_limit`, `count_unsent_responses_against_the_budget`.
+**Tests.** `reconnect_to_replicas_and_exit_with_more_callers_than_descriptors`, `serve_a_caller_while_connections_without_a_token_fill_the_limit`, `close_connections_that_leave_too_many_refusals_unread`, `count_unsent_responses_against_the_budget`.

@@ -16,6 +16,7 @@ use axum::{BoxError, Router};
 use futures_util::future::BoxFuture;
 use heronfield_interchange::text::Quoted;
 use heronfield_protocol::Digest;
+use tokio::sync::Semaphore;
 use tower::Service;
 
 use super::body::BodyBudget;
@@ -28,6 +29,8 @@ const MIN_TOKEN_LENGTH: usize = 16;
 pub(super) const MAX_HEADER_COUNT: usize = 100;
 /// Includes the path and the query.
 pub(super) const MAX_HEADER_BYTES: usize = 32 << 10;
+/// HTTP/2 keeps about 1.6 kB for each response that is not read, and does not tell when one has been.
+const MAX_ANONYMOUS_REQUEST_COUNT: usize = 16_384;
 const MAX_JSON_BYTES: u32 = 8 << 20;
 const MAX_XML_BYTES: u32 = 32 << 20;
 
@@ -78,6 +81,7 @@ pub(super) struct Admission {
     read_only_router: Router,
     token: Token,
     budget: BodyBudget,
+    anonymous_budget: Arc<Semaphore>,
     array_properties: ArrayProperties,
     metrics: Arc<Metrics>,
 }
@@ -98,6 +102,7 @@ impl Admission {
             token,
             metrics,
             budget: BodyBudget::default(),
+            anonymous_budget: Arc::new(Semaphore::new(MAX_ANONYMOUS_REQUEST_COUNT)),
             array_properties: ArrayProperties::new(&document),
         }
     }
@@ -140,14 +145,20 @@ where
         ) = (self.clone(), request.map(Body::new));
         Box::pin(async move {
             let (started_at, is_write) = (Instant::now(), request.method() == Method::POST);
+            let has_token =
+                Token::find_in_headers(request.headers()).as_ref() == Some(&admission.token);
+            if !has_token && request.version() == Version::HTTP_2 {
+                activity.charge_anonymous_request(&admission.anonymous_budget);
+            }
             let response = match request.uri().path() {
                 super::readiness::PATH => answer_probe(&admission, request).await,
+                _ if !has_token => build_token_problem().into_response(),
                 _ => admit_request(&admission, activity, request)
                     .await
                     .into_response(),
             };
             admission.metrics.count_response(response.status());
-            if is_write && response.status() != StatusCode::UNAUTHORIZED {
+            if is_write && has_token {
                 admission.metrics.record_write(started_at.elapsed());
             }
             Ok(response)
@@ -187,7 +198,12 @@ fn check_headers(parts: &Parts) -> Result<(), Problem> {
     ))
 }
 
-/// Checks the token, and only then reads the body.
+fn build_token_problem() -> Problem {
+    let detail = "expected the header `Authorization: Bearer TOKEN` with the gateway's token";
+    Problem::new(StatusCode::UNAUTHORIZED, "invalid_token", detail)
+}
+
+/// Reads the body of a request that has the token, and runs its handler.
 async fn admit_request(
     admission: &Admission,
     activity: Arc<ConnectionActivity>,
@@ -195,14 +211,6 @@ async fn admit_request(
 ) -> Result<Response, Problem> {
     let (parts, body) = request.into_parts();
     check_headers(&parts)?;
-    if Token::find_in_headers(&parts.headers).as_ref() != Some(&admission.token) {
-        let detail = "expected the header `Authorization: Bearer TOKEN` with the gateway's token";
-        return Err(Problem::new(
-            StatusCode::UNAUTHORIZED,
-            "invalid_token",
-            detail,
-        ));
-    }
     let guard = activity.start_request();
     let has_query = parts.uri.query().is_some_and(|query| !query.is_empty());
     let is_write = parts.method == Method::POST;

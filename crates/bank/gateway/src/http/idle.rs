@@ -6,8 +6,8 @@
 use std::future::{Ready, ready};
 use std::io::{self, IoSlice};
 use std::pin::Pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -17,7 +17,7 @@ use http_body::{Frame, SizeHint};
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::sync::{OwnedSemaphorePermit, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval};
 
 use super::admission::ConnectionService;
@@ -25,6 +25,8 @@ use super::admission::ConnectionService;
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The timeout of a connection that has shown no token, while the limit on connections is reached.
 const EVICTION_TIMEOUT: Duration = Duration::from_secs(2);
+/// This many requests without the token need no budget, so that other callers cannot fail a probe.
+const FREE_ANONYMOUS_REQUEST_COUNT: usize = 4;
 /// The size of a response's frames, and of what the kernel and HTTP/2 may each hold unsent. Larger
 /// buffers would hide the progress of a slow reader.
 pub(super) const MAX_UNSENT_BYTES: usize = 32 << 10;
@@ -35,6 +37,9 @@ pub(super) struct ConnectionActivity {
     has_progressed: AtomicBool,
     has_shown_token: AtomicBool,
     handler_count: AtomicUsize,
+    anonymous_request_count: AtomicUsize,
+    anonymous_permits: Mutex<Vec<OwnedSemaphorePermit>>,
+    has_exceeded_budget: AtomicBool,
     /// The connection's share of the limit on connections.
     permit: Option<OwnedSemaphorePermit>,
 }
@@ -44,6 +49,25 @@ impl ConnectionActivity {
         Self {
             permit,
             ..Self::default()
+        }
+    }
+
+    /// Counts a request against `budget` until the connection closes, unless the connection has shown
+    /// the token. Closes the connection if `budget` is used up.
+    pub fn charge_anonymous_request(&self, budget: &Arc<Semaphore>) {
+        if self.has_shown_token.load(Ordering::Relaxed)
+            || self.anonymous_request_count.fetch_add(1, Ordering::Relaxed)
+                < FREE_ANONYMOUS_REQUEST_COUNT
+        {
+            return;
+        }
+        match budget.clone().try_acquire_owned() {
+            Ok(permit) => self
+                .anonymous_permits
+                .lock()
+                .expect("a push does not panic")
+                .push(permit),
+            Err(_) => self.has_exceeded_budget.store(true, Ordering::Relaxed),
         }
     }
 
@@ -159,6 +183,9 @@ pub(super) struct IdleStream {
 
 impl IdleStream {
     fn check_progress(&mut self, context: &mut Context<'_>) -> io::Result<()> {
+        if self.activity.has_exceeded_budget.load(Ordering::Relaxed) {
+            return Err(io::ErrorKind::QuotaExceeded.into());
+        }
         while self.checks.poll_tick(context).is_ready() {
             if self.activity.handler_count.load(Ordering::Relaxed) > 0
                 || self.activity.has_progressed.swap(false, Ordering::Relaxed)

@@ -18,10 +18,11 @@ const HEADERS: u8 = 1;
 const SETTINGS: u8 = 4;
 const PING: u8 = 6;
 
-fn encode_frame(frame_type: u8, flags: u8, stream_id: u8, payload: &[u8]) -> Vec<u8> {
+fn encode_frame(frame_type: u8, flags: u8, stream_id: u16, payload: &[u8]) -> Vec<u8> {
     let [high, low] = u16::try_from(payload.len()).unwrap().to_be_bytes();
     [
-        &[0, high, low, frame_type, flags, 0, 0, 0, stream_id],
+        &[0, high, low, frame_type, flags, 0, 0][..],
+        &stream_id.to_be_bytes(),
         payload,
     ]
     .concat()
@@ -230,4 +231,23 @@ fn serve_a_caller_while_connections_without_a_token_fill_the_limit() {
     stream.set_read_timeout(Some(TIMEOUT / 2)).unwrap();
     request_account(&gateway, &stream);
     expect_account(&stream);
+}
+
+#[test]
+fn close_connections_that_leave_too_many_refusals_unread() {
+    let cluster = TestCluster::init_cluster("");
+    let gateway = RawGateway::start_gateway(&cluster);
+    // `GET`, `http` and `/`, without a token.
+    let requests = Vec::from_iter(
+        (1..4000).flat_map(|index| encode_frame(HEADERS, 5, 2 * index + 1, &[0x82, 0x86, 0x84])),
+    );
+    let mut streams = Vec::from_iter((0..8).filter_map(|_| {
+        let mut stream = open_stalled_stream(&gateway, "wrong");
+        stream.write_all(&requests).ok().map(|()| stream)
+    }));
+    wait_until("the open connections have at most 16,384 refusals", || {
+        streams.retain_mut(|stream| stream.write_all(&encode_frame(PING, 0, 0, &[0; 8])).is_ok());
+        streams.len() <= 4
+    });
+    open_stalled_stream(&gateway, &gateway.token);
 }

@@ -38,7 +38,10 @@ fn answer_excessive_headers_with_a_problem_document() {
     let many_headers = "X-Header: a\r\n".repeat(120);
     let send_headers = |headers: &str| {
         let mut stream = TcpStream::connect(gateway.url.trim_start_matches("http://")).unwrap();
-        let request = format!("POST /v1/transfers HTTP/1.1\r\nConnection: close\r\n{headers}\r\n");
+        let request = format!(
+            "POST /v1/transfers HTTP/1.1\r\nConnection: close\r\nAuthorization: Bearer {}\r\n{headers}\r\n",
+            gateway.token
+        );
         stream.write_all(request.as_bytes()).unwrap();
         let mut response = String::new();
         stream.read_to_string(&mut response).unwrap();

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 
 use heronfield_protocol::statement::Equivocation;
-use heronfield_protocol::status::{ArchiveStatus, PeerStatus, RecoveryProgress};
+use heronfield_protocol::status::{ArchiveStatus, PeerStatus, Phase, RecoveryProgress};
 use heronfield_protocol::{Committee, Digest, ReplicaIndex, ReplicaStatus, encode_value};
 use serde::Serialize;
 
@@ -169,10 +169,13 @@ impl ReplicaReport {
         self.state == ReplicaState::Ready
     }
 
-    /// Returns `archive` if the replica is ready. Any other replica may describe a checkpoint that
+    /// Returns `archive` if the replica is ready or lacks only commits. Any other replica may describe a checkpoint that
     /// its peers' retention has passed.
     pub fn get_current_archive(&self) -> Option<&ArchiveStatus> {
-        self.archive.as_ref().filter(|_| self.is_ready())
+        let phase = self.recovery.map(|progress| progress.phase);
+        self.archive
+            .as_ref()
+            .filter(|_| self.is_ready() || phase == Some(Phase::NoCommits))
     }
 }
 

@@ -62,6 +62,9 @@ fn report_no_commits_and_name_the_view_reset_after_three_lost_disks() {
         response.contains(" 503 ") && response.ends_with("no_commits\n"),
         "{response}"
     );
+    cluster
+        .run_command("archive status --config replica-6/replica.toml --wait 30")
+        .expect_success();
 
     cluster.kill_replicas([0]);
     fs::remove_dir_all(&data_paths[0]).unwrap();

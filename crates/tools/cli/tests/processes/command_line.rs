@@ -174,7 +174,10 @@ fn run_four_replicas_with_accounts_file() {
         .run_command("account get 18446744073709551615 --config bank-1/bank.toml")
         .expect_success();
     let fields = ["account_id", "currency", "balance", "credit_limit"].map(|name| &account[name]);
-    assert_eq!(json!(fields), json!([u64::MAX, "JPY", "-50", "50"]));
+    assert_eq!(
+        json!(fields),
+        json!([u64::MAX.to_string(), "JPY", "-50", "50"])
+    );
 }
 
 #[test]

@@ -271,6 +271,23 @@ fn answer_too_old_before_the_timeout_if_too_few_replicas_remain() {
 }
 
 #[test]
+fn answer_too_old_only_if_a_quorum_has_removed_the_records() {
+    for (too_old_count, expected) in [
+        (0, ResultCode::HistoryUnavailable),
+        (4, ResultCode::HistoryUnavailable),
+        (5, ResultCode::TooOld),
+    ] {
+        let mut behaviors = [mock_cluster::Behavior::HasArchiveGap; 7];
+        behaviors[..too_old_count].fill(LacksHistory);
+        let cluster = MockCluster::start_replicas(behaviors);
+        let client = connect_with_timeout(&cluster, Duration::from_secs(60));
+        let error = block_on(client.read_page(None, 4..10, 1)).unwrap_err();
+        assert_eq!(error, QueryError::Refused(expected));
+        assert_eq!(error.is_transient(), expected != ResultCode::TooOld);
+    }
+}
+
+#[test]
 fn report_unavailable_history_while_possible_holders_are_down() {
     let timeout = Duration::from_secs(2);
     let (_cluster, client) = connect_to_holders(3, 2, timeout);

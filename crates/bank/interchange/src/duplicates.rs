@@ -228,7 +228,7 @@ async fn find_record_indexes(
             Ok(range.start_index.max(retained.start_index)..range.end_index)
         }
         Ok(range) => Ok(range.start_index..range.end_index),
-        Err(TOO_OLD | QueryError::HistoryUnavailable { .. }) if is_retained && to.is_none() => {
+        Err(error) if error.is_history_lacking() && is_retained && to.is_none() => {
             Ok(retained.start_index..retained.end_index)
         }
         Err(TOO_OLD) if is_retained => match client.find_range(None, None, to).await {

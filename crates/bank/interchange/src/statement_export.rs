@@ -20,16 +20,23 @@ const PROBE_COUNT: u32 = 7;
 #[derive(Debug, thiserror::Error)]
 pub enum StatementError {
     /// The period starts at records that the replicas lack.
-    #[error("too_old: the replicas no longer hold the start of the period; set `from` to {} or later", format_time(*.0))]
-    StartUnavailable(Timestamp),
+    #[error("{result}: the replicas do not hold the start of the period; set `from` to {} or later", format_time(*.start))]
+    StartUnavailable {
+        /// `too_old`, or `history_unavailable` if the records may come back.
+        result: ResultCode,
+        /// The earliest start that the replicas serve.
+        start: Timestamp,
+    },
     /// Like [`Self::StartUnavailable`], but the search for the earliest start has not finished.
     #[error(
-        "too_old: the replicas no longer hold the start of the period; the earliest `from` is after {} and at most {}, \
+        "{result}: the replicas do not hold the start of the period; the earliest `from` is after {} and at most {}, \
          but the search for it has not finished: {cause}",
         format_time(*.refused_start),
         format_time(*.served_start)
     )]
     StartUnknown {
+        /// As in [`Self::StartUnavailable`].
+        result: ResultCode,
         /// The latest start that the replicas have refused.
         refused_start: Timestamp,
         /// The earliest start that they have served. A statement from there may omit available entries.
@@ -55,9 +62,10 @@ pub async fn open_statement(
 ) -> Result<Statement, StatementError> {
     let (from, search_client) = (from.unwrap_or_default(), client.with_shared_timeout());
     match client.open_statement(account_id, Some(from), to).await {
-        Err(QueryError::Refused(ResultCode::TooOld)) => Err(StatementError::StartUnavailable(
-            find_earliest_start(&search_client, account_id, from).await?,
-        )),
+        Err(error @ QueryError::Refused(result)) if error.is_history_lacking() => {
+            let start = find_earliest_start(&search_client, account_id, result, from).await?;
+            Err(StatementError::StartUnavailable { result, start })
+        }
         result => Ok(result?),
     }
 }
@@ -67,6 +75,7 @@ pub async fn open_statement(
 async fn find_earliest_start(
     client: &Client,
     account_id: AccountId,
+    refusal: ResultCode,
     refused_start: Timestamp,
 ) -> Result<Timestamp, StatementError> {
     let retained_range = client.find_range(Some(account_id), None, None).await?;
@@ -77,10 +86,11 @@ async fn find_earliest_start(
             .await
             .map(drop)
     };
-    search_start(refused_start, served_start, open_period).await
+    search_start(refusal, refused_start, served_start, open_period).await
 }
 
 async fn search_start<F: Future<Output = Result<(), QueryError>>>(
+    refusal: ResultCode,
     mut refused_start: Timestamp,
     mut served_start: Timestamp,
     open_period: impl Fn(Timestamp, Timestamp) -> F,
@@ -105,7 +115,7 @@ async fn search_start<F: Future<Output = Result<(), QueryError>>>(
         for (start, result) in starts.into_iter().zip(results) {
             match result {
                 Ok(()) => (served_start, failure) = (start, None),
-                Err(QueryError::Refused(ResultCode::TooOld)) => {
+                Err(error @ QueryError::Refused(_)) if error.is_history_lacking() => {
                     refused_start = start;
                     break;
                 }
@@ -115,6 +125,7 @@ async fn search_start<F: Future<Output = Result<(), QueryError>>>(
         }
         if let Some(cause) = failure {
             return Err(StatementError::StartUnknown {
+                result: refusal,
                 refused_start,
                 served_start,
                 cause,
@@ -244,7 +255,9 @@ mod search_tests {
                 query_count.set(query_count.get() + 1);
                 ready(open_from(from, expected))
             };
-            let actual = search_start(Timestamp(0), NOW, open_period).await.unwrap();
+            let actual = search_start(ResultCode::TooOld, Timestamp(0), NOW, open_period)
+                .await
+                .unwrap();
             assert_eq!(actual, expected);
             assert!(
                 query_count.get() <= 19 * PROBE_COUNT,
@@ -274,9 +287,9 @@ mod search_tests {
                         },
                     )
                 };
-                let result = search_start(Timestamp(0), NOW, open_period).await;
+                let result = search_start(ResultCode::TooOld, Timestamp(0), NOW, open_period).await;
                 assert!(
-                    matches!(result, Err(StatementError::StartUnknown { refused_start, served_start, cause })
+                    matches!(result, Err(StatementError::StartUnknown { result: ResultCode::TooOld, refused_start, served_start, cause })
                         if refused_start < earliest_start && earliest_start <= served_start && cause == error),
                     "answered_count={answered_count} result={result:?}"
                 );

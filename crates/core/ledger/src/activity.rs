@@ -65,9 +65,9 @@ pub trait PageSource: IndexSource + Sync {
     /// replica does not store them.
     fn read_records(&self, record_indexes: Range<u64>) -> Result<Option<Bytes>, Self::Error>;
 
-    /// Returns whether an expired record that this replica does not store may still arrive from a peer.
-    fn is_refill_expected(&self, _record_index: u64) -> bool {
-        false
+    /// Returns why this replica cannot read the expired record at `record_index`.
+    fn classify_absence(&self, _record_index: u64) -> Absence {
+        Absence::Discarded
     }
 
     /// Returns the activity of `subject` in the segment's [`ActivityCollector`], if it has one, and
@@ -92,6 +92,19 @@ pub trait PageSource: IndexSource + Sync {
     fn map_all<T: Sync, R: Send>(&self, items: &[T], function: impl Fn(&T) -> R + Sync) -> Vec<R> {
         items.iter().map(function).collect()
     }
+}
+
+/// Why a replica cannot read an expired record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Absence {
+    /// The replica keeps no archive.
+    Discarded,
+    /// Its operator has pruned the segment.
+    Pruned,
+    /// The segment may be about to arrive from a peer.
+    Refilling,
+    /// The replica should have the segment, but cannot obtain it now.
+    Unavailable,
 }
 
 /// Why this replica cannot answer a query. Others still can.

@@ -13,8 +13,8 @@ mod tables;
 mod tag_table;
 
 pub use activity::{
-    Activity, ActivityCollector, FeedBlock, IndexSource, PageError, PageJob, PageSource, Span,
-    Subject, Subscriptions, build_activity_index, has_activity_index, merge_activity_indexes,
+    Absence, Activity, ActivityCollector, FeedBlock, IndexSource, PageError, PageJob, PageSource,
+    Span, Subject, Subscriptions, build_activity_index, has_activity_index, merge_activity_indexes,
 };
 pub use executor::{
     BlockOutput, ExecutionError, Executor, HistoryReader, MAX_RECENT_BYTES, RequestContent,

@@ -26,7 +26,7 @@ pub const MAX_SUBSCRIPTION_US: u64 = 300_000_000;
 pub const HEARTBEAT_INTERVAL_US: u64 = 1_000_000;
 
 /// A read of the history. Records before the retained ones come from the archive; a replica that
-/// has not kept them answers `too_old`.
+/// has pruned or discarded them answers `too_old`, and one with a gap `history_unavailable`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ActivityQuery {
     /// Converts a range of block time to a [`HistoryRange`].

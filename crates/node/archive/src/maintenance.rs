@@ -195,6 +195,7 @@ impl ArchiveMaintenance {
         }
         host.send_requests(now);
         self.publish_status(self.build_status(&inventory, summary), host);
+        *self.state.pruned_segments.write() = inventory.find_pruned_segments();
         *self.state.unobtainable_segments.write() =
             self.find_unobtainable_segments(&inventory, now);
         self.inventory = Some(inventory);

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use heronfield_ledger::Absence;
 use heronfield_protocol::status::ArchiveStatus;
 use heronfield_state_files::directory::Directory;
 use heronfield_storage::IoError;
@@ -17,6 +18,8 @@ pub struct ArchiveState {
     pub(crate) status: RwLock<Option<ArchiveStatus>>,
     /// The expired segments that the archive is known to lack and not to get from a peer.
     pub(crate) unobtainable_segments: RwLock<RangeSet<u64>>,
+    /// The part of `unobtainable_segments` that an export has pruned.
+    pub(crate) pruned_segments: RwLock<RangeSet<u64>>,
     /// The length of each archived segment that this process has verified or written, by its number.
     pub(crate) verified_lengths: RwLock<BTreeMap<u64, u64>>,
 }
@@ -38,6 +41,19 @@ impl ArchiveState {
     /// Returns whether the archive lacks one of the segments `numbers`, and expects it from no peer.
     pub fn has_unobtainable_segment(&self, numbers: &Range<u64>) -> bool {
         self.unobtainable_segments.read().overlaps(numbers)
+    }
+
+    /// Returns why the expired segment `number` cannot be read.
+    pub fn classify_absence(&self, number: u64) -> Absence {
+        if self.directory.is_none() {
+            Absence::Discarded
+        } else if !self.unobtainable_segments.read().contains(&number) {
+            Absence::Refilling
+        } else if self.pruned_segments.read().contains(&number) {
+            Absence::Pruned
+        } else {
+            Absence::Unavailable
+        }
     }
 
     /// Notes that segment `number` was archived intact, with `length` bytes.

@@ -2,14 +2,14 @@
 //!
 //! Banks take turns, one bounded step each. A query that does not fit or that fails is dropped: the
 //! other replicas answer it, or the bank asks again. One that needs an archived segment which a peer can
-//! supply waits for it, because `too_old` would say that the records are gone.
+//! supply waits for it.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
-use heronfield_ledger::{LedgerReply, PageError, PageJob, PageSource};
+use heronfield_ledger::{Absence, LedgerReply, PageError, PageJob, PageSource};
 use heronfield_protocol::{BankId, View};
 use heronfield_state_files::StateError;
 use heronfield_state_files::history::ReadError;
@@ -130,7 +130,7 @@ impl QueryScheduler {
                 .iter()
                 .flatten()
                 .any(|range| range.contains(&number))
-                && self.source.is_refill_expected(record_index)
+                && self.source.classify_absence(record_index) == Absence::Refilling
         };
         let resumed;
         (self.refill_jobs, resumed) = self.refill_jobs.drain(..).partition(is_waiting);

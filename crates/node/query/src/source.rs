@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use heronfield_archive::ArchiveReader;
-use heronfield_ledger::{Activity, IndexSource, PageSource, Span, Subject};
+use heronfield_ledger::{Absence, Activity, IndexSource, PageSource, Span, Subject};
 use heronfield_protocol::{Digest, Receipt};
 use heronfield_state_files::history::{ReadError, SegmentIndex};
 use heronfield_state_files::read_pool::ReadPool;
@@ -102,13 +102,9 @@ impl PageSource for HistorySource {
         }
     }
 
-    fn is_refill_expected(&self, record_index: u64) -> bool {
-        let context = &self.context;
-        let number = context.store.geometry.get_segment_number(record_index);
-        context.archive.directory.is_some()
-            && !context
-                .archive
-                .has_unobtainable_segment(&(number..number + 1))
+    fn classify_absence(&self, record_index: u64) -> Absence {
+        let number = self.context.store.geometry.get_segment_number(record_index);
+        self.context.archive.classify_absence(number)
     }
 
     fn find_collected_activity(&self, number: u64, subject: Subject) -> Option<(Activity, u64)> {

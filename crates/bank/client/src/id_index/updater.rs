@@ -11,7 +11,7 @@ use super::IndexError;
 use super::predecessor::{Format, Predecessor};
 use super::store::Store;
 use super::tables::{Anchor, IndexEntry, Update};
-use super::verifier::{AnchorStatus, Verification, Verifier, is_history_lacking};
+use super::verifier::{AnchorStatus, Verification, Verifier};
 use crate::background::run_blocking;
 use crate::{Client, PageReader, QueryError};
 
@@ -120,7 +120,7 @@ impl Updater {
                 .copy_writes(&mut cursor, start_index..range.end_index)
                 .await
             {
-                Err(IndexError::Query(error)) if is_history_lacking(&error) => {
+                Err(IndexError::Query(error)) if error.is_history_lacking() => {
                     let lacking_index = cursor.end_index.max(start_index);
                     skipped_indexes = self
                         .bridge_gap(&mut cursor, lacking_index, &range, &mut source)
@@ -269,7 +269,7 @@ impl Updater {
         let first_index = (record_indexes.start + 1).next_multiple_of(segment_record_count);
         let probe_segment = |index| async move {
             match self.client.read_writes(index..index + 1, 1).await {
-                Err(error) if is_history_lacking(&error) => Ok(None),
+                Err(error) if error.is_history_lacking() => Ok(None),
                 result => result.map(|_| Some(index)),
             }
         };
@@ -298,7 +298,7 @@ impl Updater {
     async fn find_required_index(&self, range: &HistoryRange) -> Result<u64, QueryError> {
         let from = range.timestamp.saturating_sub(REQUIRED_PERIOD);
         match self.client.find_range(None, Some(from), None).await {
-            Err(error) if is_history_lacking(&error) => Ok(0),
+            Err(error) if error.is_history_lacking() => Ok(0),
             result => Ok(result?.start_index),
         }
     }
@@ -308,7 +308,7 @@ impl Updater {
         let Some(entry) = entry else { return Ok(false) };
         let record_indexes = entry.record_index..entry.record_index + 1;
         match self.client.read_writes(record_indexes, 1).await {
-            Err(error) if is_history_lacking(&error) => Ok(false),
+            Err(error) if error.is_history_lacking() => Ok(false),
             page => Ok(list_entries(&page?).next().as_ref() != Some(entry)),
         }
     }

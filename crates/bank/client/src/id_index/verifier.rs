@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use heronfield_protocol::{ResultCode, Timestamp};
+use heronfield_protocol::Timestamp;
 
 use super::IndexError;
 use super::store::Store;
@@ -12,14 +12,6 @@ use super::tables::{Anchor, Coverage};
 use super::updater::REQUIRED_PERIOD;
 use crate::background::run_blocking;
 use crate::{Client, QueryError};
-
-/// Returns whether `error` says that too few replicas have the archived records.
-pub(super) fn is_history_lacking(error: &QueryError) -> bool {
-    matches!(
-        error,
-        QueryError::Refused(ResultCode::TooOld) | QueryError::HistoryUnavailable { .. }
-    )
-}
 
 /// The state of the index after a comparison with the history.
 #[derive(Clone, Copy)]
@@ -121,7 +113,7 @@ impl Verifier {
             reset_number,
         } = anchor;
         let find_start = async |time| match self.client.find_range(None, Some(time), None).await {
-            Err(error) if is_history_lacking(&error) => Ok(None),
+            Err(error) if error.is_history_lacking() => Ok(None),
             result => result.map(Some),
         };
         let (block, next_block) = tokio::try_join!(

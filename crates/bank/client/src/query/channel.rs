@@ -27,8 +27,11 @@ pub(crate) enum QueryEvent {
     Agreed { payload: Bytes, reset_number: u64 },
     /// One replica's first reply to a request, which counts only if it carries its own proof.
     Unconfirmed(Bytes),
-    /// This many replicas have answered `too_old`, which describes only their own archives.
-    Lacking(usize),
+    /// `lacking_count` replicas lack the records, of which `too_old_count` have removed them on purpose.
+    Lacking {
+        lacking_count: usize,
+        too_old_count: usize,
+    },
 }
 
 impl QueryEvent {
@@ -37,7 +40,7 @@ impl QueryEvent {
             Self::Agreed { payload, .. } | Self::Unconfirmed(payload) => {
                 payload.len() + EVENT_OVERHEAD_BYTES
             }
-            Self::Lacking(_) => EVENT_OVERHEAD_BYTES,
+            Self::Lacking { .. } => EVENT_OVERHEAD_BYTES,
         }
     }
 }

@@ -47,7 +47,8 @@ const MAX_REFUSAL_BYTES: usize = 32;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum QueryError {
     /// f+1 replicas answered with this result, such as `unauthorized`. The result is `too_old` if
-    /// 2f+1 replicas have not kept the records, so that no f+1 can confirm them.
+    /// 2f+1 replicas have pruned or discarded the records, so that no f+1 can confirm them. It is
+    /// `history_unavailable` if 2f+1 lack them, but some of those only for now.
     #[error("the ledger answered {0}")]
     Refused(ResultCode),
     /// No f+1 replicas sent matching replies in time.
@@ -55,7 +56,7 @@ pub enum QueryError {
     Timeout(Duration),
     /// More than f replicas have not kept the records, and too few of the others answered in time.
     #[error(
-        "{lacking_count} replicas answered too_old because their archives lack the records, and too \
+        "{lacking_count} replicas lack the records in their archives, and too \
          few of the others answered within {timeout:?}; repeat the query when they are ready"
     )]
     HistoryUnavailable {
@@ -106,8 +107,25 @@ impl QueryError {
             self,
             Self::Timeout(_)
                 | Self::HistoryUnavailable { .. }
-                | Self::Refused(ResultCode::Throttled)
+                | Self::Refused(ResultCode::Throttled | ResultCode::HistoryUnavailable)
         )
+    }
+
+    /// Returns whether too few replicas have the expired records, for now or for good.
+    pub fn is_history_lacking(self) -> bool {
+        matches!(
+            self,
+            Self::Refused(ResultCode::TooOld | ResultCode::HistoryUnavailable)
+                | Self::HistoryUnavailable { .. }
+        )
+    }
+
+    /// Returns how long to wait before repeating the query. Other transient errors have already taken a timeout.
+    pub fn get_retry_delay(self) -> Duration {
+        match self {
+            Self::Refused(ResultCode::HistoryUnavailable) => Duration::from_secs(1),
+            _ => Duration::ZERO,
+        }
     }
 }
 
@@ -122,10 +140,12 @@ fn decode_detail(payload: &[u8]) -> Result<Detail, QueryError> {
     }
 }
 
-/// Returns whether `payload` is the outcome `too_old`, without decoding a page.
-fn is_too_old(payload: &[u8]) -> bool {
-    payload.len() <= MAX_REFUSAL_BYTES
-        && decode_detail(payload) == Err(QueryError::Refused(ResultCode::TooOld))
+/// Returns the result with which `payload` says that its sender lacks the records, without decoding a page.
+fn decode_lack(payload: &[u8]) -> Option<ResultCode> {
+    match (payload.len() <= MAX_REFUSAL_BYTES).then(|| decode_detail(payload))? {
+        Err(error @ QueryError::Refused(result)) if error.is_history_lacking() => Some(result),
+        _ => None,
+    }
 }
 
 impl Client {
@@ -242,20 +262,30 @@ impl Client {
                         return Ok((0, detail));
                     }
                 }
-                Some(QueryEvent::Lacking(lacking_count)) if lacking_count >= weak_quorum_size => {
+                Some(QueryEvent::Lacking {
+                    lacking_count,
+                    too_old_count,
+                }) if lacking_count >= weak_quorum_size => {
                     let remaining_count = replica_count - lacking_count;
-                    error = match remaining_count >= weak_quorum_size {
-                        true => QueryError::HistoryUnavailable {
+                    let is_too_old = replica_count - too_old_count < weak_quorum_size;
+                    error = if is_too_old {
+                        QueryError::Refused(ResultCode::TooOld)
+                    } else if remaining_count < weak_quorum_size {
+                        QueryError::Refused(ResultCode::HistoryUnavailable)
+                    } else {
+                        QueryError::HistoryUnavailable {
                             lacking_count,
                             timeout,
-                        },
-                        false => QueryError::Refused(ResultCode::TooOld),
+                        }
                     };
-                    if remaining_count < required_count {
+                    // Otherwise the remaining replicas could still make it `too_old`.
+                    let is_decided =
+                        is_too_old || lacking_count - too_old_count >= weak_quorum_size;
+                    if remaining_count < required_count && is_decided {
                         break;
                     }
                 }
-                Some(QueryEvent::Lacking(_)) | None => {}
+                Some(QueryEvent::Lacking { .. }) | None => {}
             }
         }
         Err(error)

@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use heronfield_protocol::outcome::peek_page_bounds;
 use heronfield_protocol::{
-    ActivityQuery, Committee, Digest, ReplicaIndex, ReplicaMask, Reply, Request,
+    ActivityQuery, Committee, Digest, ReplicaIndex, ReplicaMask, Reply, Request, ResultCode,
 };
 use rand::seq::SliceRandom;
 
 use super::channel::{QueryEvent, QuerySender};
+use super::decode_lack;
 use super::feed::build_subscription;
-use super::is_too_old;
 use super::sources::FeedSources;
 use super::tally::Tally;
 use crate::session::REQUEST_LIFETIME;
@@ -63,8 +63,9 @@ struct Entry {
     /// Newest first.
     attempts: VecDeque<Attempt>,
     tally: Tally,
-    /// The replicas that have answered `too_old` to any attempt.
+    /// The replicas that have answered `too_old` or `history_unavailable` to any attempt.
     lacking_replicas: ReplicaMask,
+    too_old_replicas: ReplicaMask,
 }
 
 impl Entry {
@@ -145,6 +146,7 @@ impl QueryTable {
                         attempts: VecDeque::new(),
                         tally: Tally::new(&self.committee),
                         lacking_replicas: ReplicaMask::default(),
+                        too_old_replicas: ReplicaMask::default(),
                     }),
                 }
                 None
@@ -240,11 +242,16 @@ impl QueryTable {
             else {
                 continue;
             };
-            if !entry.is_feed && is_too_old(&reply.payload) {
-                if entry.lacking_replicas.insert_replica(replica) {
-                    entry.send_event(&QueryEvent::Lacking(
-                        entry.lacking_replicas.count_replicas(),
-                    ));
+            if !entry.is_feed
+                && let Some(result) = decode_lack(&reply.payload)
+            {
+                let is_new_too_old =
+                    result == ResultCode::TooOld && entry.too_old_replicas.insert_replica(replica);
+                if entry.lacking_replicas.insert_replica(replica) || is_new_too_old {
+                    entry.send_event(&QueryEvent::Lacking {
+                        lacking_count: entry.lacking_replicas.count_replicas(),
+                        too_old_count: entry.too_old_replicas.count_replicas(),
+                    });
                 }
                 return true;
             }
@@ -307,6 +314,7 @@ mod tests {
             attempts: VecDeque::new(),
             tally: Tally::new(&table.committee),
             lacking_replicas: ReplicaMask::default(),
+            too_old_replicas: ReplicaMask::default(),
         });
         table
     }

@@ -48,6 +48,8 @@ pub enum Behavior {
     DisconnectsBeforeEachPage,
     /// Answers `too_old` to everything but a subscription, which needs no history.
     LacksHistory,
+    /// Answers `history_unavailable` to everything.
+    HasArchiveGap,
     /// Sends its pages over a link that takes this long per record index.
     SendsPagesSlowly(Duration),
     /// Has the records from this index on of the history of [`answer_archive_query`].
@@ -122,6 +124,9 @@ impl MockReplica {
                 detail: Detail::Resets(list),
                 ..Outcome::new(ResultCode::Ok, 0)
             };
+        }
+        if self.behavior == Behavior::HasArchiveGap {
+            return Outcome::new(ResultCode::HistoryUnavailable, 0);
         }
         if self.behavior == Behavior::LacksHistory
             && !matches!(operation, Operation::Query(ActivityQuery::Subscribe { .. }))

@@ -124,7 +124,10 @@ fn parse_last_event_id(headers: &HeaderMap) -> Result<Option<u64>, Problem> {
 /// An outage of the ledger does not end the stream: it continues without a gap afterwards.
 async fn read_events(feed: &mut Feed) -> Result<Vec<Event>, QueryError> {
     match feed.read_page().await {
-        Err(error) if error.is_transient() => Ok(vec![Event::default().comment(error.to_string())]),
+        Err(error) if error.is_transient() => {
+            tokio::time::sleep(error.get_retry_delay()).await;
+            Ok(vec![Event::default().comment(error.to_string())])
+        }
         result => result.map(|page| list_events(feed, &page)),
     }
 }

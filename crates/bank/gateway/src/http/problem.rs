@@ -73,11 +73,13 @@ impl Problem {
     }
 
     /// Describes an indeterminate result, or the refusal of a query.
-    fn from_result(result: ResultCode, detail: impl Display) -> Self {
+    pub(super) fn from_result(result: ResultCode, detail: impl Display) -> Self {
         let status = match result {
             ResultCode::Unauthorized | ResultCode::NotApproved => StatusCode::FORBIDDEN,
             ResultCode::Throttled => StatusCode::TOO_MANY_REQUESTS,
-            ResultCode::IndexBehind => StatusCode::SERVICE_UNAVAILABLE,
+            ResultCode::IndexBehind | ResultCode::HistoryUnavailable => {
+                StatusCode::SERVICE_UNAVAILABLE
+            }
             ResultCode::TooOld => StatusCode::GONE,
             ResultCode::TooNew => StatusCode::UNPROCESSABLE_ENTITY,
             ResultCode::Malformed => StatusCode::BAD_GATEWAY,
@@ -195,7 +197,7 @@ pub(super) fn add_problem_responses(document: &mut OpenApi) {
         (502, "The replicas cannot decode the request."),
         (
             503,
-            "The gateway is overloaded or reaches too few replicas, or its id index is behind. Repeat the request.",
+            "The gateway is overloaded or reaches too few replicas, its id index is behind, or the history is unavailable. Repeat the request.",
         ),
         (
             504,

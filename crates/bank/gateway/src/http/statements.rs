@@ -22,9 +22,8 @@ use super::{Gateway, SharedGateway};
 impl From<StatementError> for Problem {
     fn from(error: StatementError) -> Self {
         match error {
-            StatementError::StartUnavailable(_) | StatementError::StartUnknown { .. } => {
-                Self::new(StatusCode::GONE, "too_old", error)
-            }
+            StatementError::StartUnavailable { result, .. }
+            | StatementError::StartUnknown { result, .. } => Self::from_result(result, error),
             StatementError::AmountTooLarge(_) => {
                 Self::new(StatusCode::UNPROCESSABLE_ENTITY, "invalid_request", error)
             }

@@ -6,7 +6,7 @@ use heronfield_protocol::{
 };
 
 use super::pager::Pager;
-use super::{PageError, PageSource, Subject};
+use super::{Absence, PageError, PageSource, Subject};
 use crate::reply_address::{LedgerReply, ReplyAddress};
 
 /// The state of the ledger where a query was ordered.
@@ -184,10 +184,19 @@ impl PageJob {
                 sequence,
                 detail,
             },
-            Err(PageError::Missing(index))
-                if self.is_expired_record(index) && !source.is_refill_expected(index) =>
-            {
-                Outcome::new(ResultCode::TooOld, sequence)
+            Err(PageError::Missing(index)) if self.is_expired_record(index) => {
+                let result = match (source.classify_absence(index), &self.task) {
+                    (Absence::Refilling, _) => return Err(PageError::Missing(index)),
+                    (Absence::Unavailable, _) => ResultCode::HistoryUnavailable,
+                    // The page may have no entry in the pruned segment.
+                    (Absence::Pruned, Task::ReadPage(pager))
+                        if !pager.has_span_index(source, index) =>
+                    {
+                        ResultCode::HistoryUnavailable
+                    }
+                    (Absence::Discarded | Absence::Pruned, _) => ResultCode::TooOld,
+                };
+                Outcome::new(result, sequence)
             }
             Err(error) => return Err(error),
         };

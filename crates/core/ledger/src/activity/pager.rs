@@ -69,6 +69,12 @@ impl Pager {
         }
     }
 
+    /// Returns whether the index above the segment of `record_index` can be used for this page.
+    pub fn has_span_index(&self, source: &impl PageSource, record_index: u64) -> bool {
+        let span = Span::from_segment(1, record_index / self.search.segment_record_count);
+        self.search.find_stored_activity(source, span).is_some()
+    }
+
     pub fn is_complete(&self) -> bool {
         self.candidates.is_empty()
     }

@@ -84,7 +84,8 @@ impl Search {
         Some(self.expand_runs(indexes, &activity, indexed_end))
     }
 
-    fn find_stored_activity(&self, source: &impl PageSource, span: Span) -> Option<Activity> {
+    /// Returns `None` if `span` has no index that answers for the subject.
+    pub fn find_stored_activity(&self, source: &impl PageSource, span: Span) -> Option<Activity> {
         let cursor = IndexCursor::open_span(source, span)?;
         if cursor.has_senders || self.subject.get_bank_id().is_none() {
             return cursor.find_activity(self.subject.into());

@@ -107,6 +107,8 @@ define_result_codes! {
     NotApproved = 71 "not_approved",
     /// The id is not in the retained history, and the bank's own id index ends before that begins.
     IndexBehind = 72 "index_behind",
+    /// A query needs expired records that the replica cannot read now. It may succeed later.
+    HistoryUnavailable = 80 "history_unavailable",
 }
 
 impl ResultCode {
@@ -124,6 +126,7 @@ impl ResultCode {
                 | Self::Malformed
                 | Self::NotApproved
                 | Self::IndexBehind
+                | Self::HistoryUnavailable
         )
     }
 

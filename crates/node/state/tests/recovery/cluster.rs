@@ -197,10 +197,13 @@ impl Cluster {
                         .replies
                         .insert(reply.request_digest, reply.payload.clone());
                     let outcomes = outcome::decode_outcomes(&reply.payload, 1).unwrap_or_default();
-                    // Receipts depend on the newest certificate, and `too_old` on the archive.
+                    // Receipts depend on the newest certificate, and missing history on the archive.
                     if outcomes.iter().any(|outcome| {
                         matches!(outcome.detail, Detail::Receipt(_))
-                            || outcome.result == ResultCode::TooOld
+                            || matches!(
+                                outcome.result,
+                                ResultCode::TooOld | ResultCode::HistoryUnavailable
+                            )
                     }) {
                         continue;
                     }

@@ -181,15 +181,16 @@ fn answer_no_too_old_for_a_gap_that_can_be_refilled() {
 }
 
 #[test]
-fn answer_too_old_for_a_gap_that_no_peer_can_refill() {
+fn answer_history_unavailable_for_a_gap_that_no_peer_can_refill() {
     let mut cluster = start_cluster_with_gaps(4);
     for outcome in read_statement(&mut cluster, u64::MAX) {
-        assert_eq!(outcome.result, ResultCode::TooOld);
+        assert_eq!(outcome.result, ResultCode::HistoryUnavailable);
     }
 }
 
-/// Damages the segments `numbers` of the only holder, and asserts that all replicas prove the first record.
-fn assert_receipt_despite_damaged_segments(numbers: std::ops::Range<usize>) {
+/// Damages the segments `numbers` of the only holder, and returns how many queries it takes until all
+/// replicas prove the first record.
+fn count_queries_for_receipt(numbers: std::ops::Range<usize>) -> usize {
     let mut cluster = start_cluster_with_gaps(3);
     cluster.has_load = false;
     // A refill starts with the newest segments.
@@ -197,19 +198,30 @@ fn assert_receipt_despite_damaged_segments(numbers: std::ops::Range<usize>) {
     for (path, _) in &holder.list_files(ARCHIVE_PATH, "segment-")[numbers] {
         holder.disk.flip_bit(path, 800);
     }
-    for outcome in run_query(&mut cluster, ActivityQuery::GetReceipt { record_index: 0 }) {
-        assert_eq!(outcome.result, ResultCode::Ok);
+    for query_count in 1..=2 {
+        let mut outcomes = run_query(&mut cluster, ActivityQuery::GetReceipt { record_index: 0 });
+        outcomes.retain(|outcome| outcome.result != ResultCode::Ok);
+        if outcomes.is_empty() {
+            return query_count;
+        }
+        for outcome in outcomes {
+            assert_eq!(outcome.result, ResultCode::HistoryUnavailable);
+        }
+        for _ in 0..21 {
+            let end_time = cluster.now.monotonic + std::time::Duration::from_secs(1);
+            cluster.run_until(|cluster| cluster.now.monotonic >= end_time);
+        }
     }
+    panic!("the receipt is still unavailable after the exclusion");
 }
 
 #[test]
 fn answer_no_too_old_for_the_intact_segments_of_a_holder_with_a_damaged_one() {
-    assert_receipt_despite_damaged_segments(20..21);
+    assert_eq!(count_queries_for_receipt(20..21), 1);
 }
 
-/// An open bug: two stalled downloads in a row exclude the holder and all its offers.
+/// Two stalled downloads in a row exclude the holder and all its offers for 20 s.
 #[test]
-#[should_panic(expected = "left: TooOld")]
 fn answer_no_too_old_for_the_intact_segments_of_a_holder_with_two_adjacent_damaged_ones() {
-    assert_receipt_despite_damaged_segments(20..22);
+    assert!(count_queries_for_receipt(20..22) <= 2);
 }

@@ -40,8 +40,12 @@ impl Invariants {
         }
         // Replicas differ in how much of the archive they keep.
         let is_archive_missing = request.is_query
-            && decode_outcomes(&reply.payload, 1)
-                .is_ok_and(|outcomes| outcomes[0].result == ResultCode::TooOld);
+            && decode_outcomes(&reply.payload, 1).is_ok_and(|outcomes| {
+                matches!(
+                    outcomes[0].result,
+                    ResultCode::TooOld | ResultCode::HistoryUnavailable
+                )
+            });
         if !facts.has_diverged
             && !is_archive_missing
             && !request.expected_payloads.contains(&reply.payload)

@@ -88,7 +88,10 @@ async fn follow_feed(client: &Client, cursor: &mut Option<u64>) -> Result<Infall
                 }
                 print_page(&page, |record_index| feed.build_cursor(record_index))?;
             }
-            Err(error) if error.is_transient() => tracing::warn!(%error, "waiting for the ledger"),
+            Err(error) if error.is_transient() => {
+                tracing::warn!(%error, "waiting for the ledger");
+                tokio::time::sleep(error.get_retry_delay()).await;
+            }
             Err(error) => {
                 let position = cursor.map(|cursor| format!(" at cursor {cursor}"));
                 let position = position.unwrap_or_default();

@@ -51,7 +51,7 @@ fn end_the_search_for_a_start_at_the_timeout() {
     assert!(
         matches!(
             error,
-            Some(StatementError::StartUnavailable(_) | StatementError::StartUnknown { .. })
+            Some(StatementError::StartUnavailable { .. } | StatementError::StartUnknown { .. })
         ),
         "error={error:?}"
     );
@@ -77,7 +77,7 @@ fn name_earliest_start_that_archives_serve() {
     let (_cluster, client) = connect_to_pruned_cluster(Duration::from_secs(10), 0);
     let open_from = |from| block_on(open_statement(&client, AccountId(1), from, None));
     let get_named_start = |from| match open_from(from).err() {
-        Some(StatementError::StartUnavailable(start)) => start,
+        Some(StatementError::StartUnavailable { start, .. }) => start,
         error => panic!("expected StartUnavailable for from={from:?}, got error={error:?}"),
     };
     let start = get_named_start(None);

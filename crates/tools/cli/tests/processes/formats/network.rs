@@ -252,14 +252,16 @@ fn skip_pruned_segments_with_released_span_index_until_a_view_reset() {
     }
     cluster.restart_replicas(0..4);
     wait_until("a checkpoint after the reset is certified", || {
-        cluster.run_command(FEED).stderr.contains("too_old")
+        cluster
+            .run_command(FEED)
+            .stderr
+            .contains("history_unavailable")
     });
 }
 
-/// An open bug: the end of a feed's page depends on the bank's rejections, which that index omits.
+/// The end of a feed's page depends on the bank's rejections, which that index omits.
 #[test]
-#[should_panic(expected = "the feed across pruned segments is too_old")]
-fn skip_pruned_segments_with_span_index_of_format_1() {
+fn report_unavailable_history_across_pruned_segments_of_format_1() {
     const FEED: &str = "feed --cursor 0 --config bank-3/bank.toml";
     let (mut cluster, _) = copy_network("format-1-network");
     run_on_replicas(&cluster, "archive export store-INDEX --prune-above 0");
@@ -267,10 +269,7 @@ fn skip_pruned_segments_with_span_index_of_format_1() {
     let pruned_feed = cluster.run_command(FEED);
     run_on_replicas(&cluster, "archive fetch store-INDEX");
     cluster.run_command(FEED).expect_success();
-    assert!(
-        !pruned_feed.stderr.contains("too_old"),
-        "the feed across pruned segments is too_old"
-    );
+    pruned_feed.expect_failure("history_unavailable");
 }
 
 #[test]

@@ -3,21 +3,20 @@
 //! `pruned-segments` lists the segments that `archive export` has left to its store. It lies in the
 //! state directory, so that it outlives a separate disk of the archive.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use heronfield_ledger::Span;
 use heronfield_state_files::directory::{Directory, StateFile};
 use heronfield_storage::{
-    ChecksummedFile, DataDirectory, FileSystem, IoError, read_checksummed_file,
-    replace_checksummed_file,
+    ChecksummedFile, FileSystem, IoError, read_checksummed_file, replace_checksummed_file,
 };
 use rangemap::RangeSet;
 
+use crate::compat::is_unconfirmed_list;
+
 const PRUNED_LIST_NAME: &str = "pruned-segments";
-const PRUNED_LIST_VERSION: u32 = 1;
+const PRUNED_LIST_VERSION: u32 = 4;
 
 /// A listing of the expired segments, by their numbers.
 #[derive(Debug)]
@@ -34,8 +33,6 @@ pub struct ArchiveInventory {
     pruned: RangeSet<u64>,
     /// Whether `pruned` was read from an intact file.
     pub(crate) has_pruned_list: bool,
-    /// Whether version 0.1.0, which kept no list, may have pruned this archive.
-    is_upgrade_pending: bool,
     /// The number of files in both directories.
     pub(crate) file_count: usize,
 }
@@ -52,15 +49,15 @@ impl ArchiveInventory {
         let state_directory = Directory::new(Arc::clone(file_system), state_path);
         let state_files = state_directory.list_files()?;
         let archive_files = Directory::new(Arc::clone(file_system), archive_path).list_files()?;
-        // The list is written before the upgrade is finished, so it is read second.
-        let is_upgrade_pending =
-            DataDirectory::is_version_1_upgrade_pending(&**file_system, get_data_path(state_path))?;
         let list_path = state_path.join(PRUNED_LIST_NAME);
-        let pruned_list = read_checksummed_file::<Vec<Range<u64>>>(
-            &**file_system,
-            &list_path,
-            PRUNED_LIST_VERSION,
-        )?;
+        let pruned_list = match is_unconfirmed_list(&state_directory, &list_path)? {
+            true => ChecksummedFile::Missing,
+            false => read_checksummed_file::<Vec<Range<u64>>>(
+                &**file_system,
+                &list_path,
+                PRUNED_LIST_VERSION,
+            )?,
+        };
 
         let get_expired_number = |file: &StateFile| match *file {
             StateFile::Segment(number) if number < expired_count => Some(number),
@@ -89,10 +86,8 @@ impl ArchiveInventory {
                     .into_iter()
                     .filter(|range| !range.is_empty())
                     .collect(),
-                _ if is_upgrade_pending => infer_pruned_segments(&archive_files, expired_count),
                 _ => RangeSet::new(),
             },
-            is_upgrade_pending,
             file_count: state_files.len() + archive_files.len(),
         })
     }
@@ -145,49 +140,9 @@ impl ArchiveInventory {
             &Vec::from_iter(self.pruned.iter()),
         )
     }
-
-    /// Ends the inference of pruned segments. The list must have been recorded.
-    pub(crate) fn finish_upgrade(&self) -> Result<(), IoError> {
-        if !self.is_upgrade_pending {
-            return Ok(());
-        }
-        let directory = &self.state_directory;
-        DataDirectory::finish_version_1_upgrade(
-            &*directory.file_system,
-            get_data_path(&directory.path),
-        )
-    }
-}
-
-fn get_data_path(state_path: &Path) -> &Path {
-    let parent = state_path
-        .parent()
-        .filter(|path| !path.as_os_str().is_empty());
-    parent.unwrap_or(Path::new("."))
 }
 
 /// Returns the range that holds only `number`.
 pub fn build_unit_range(number: u64) -> Range<u64> {
     number..number + 1
-}
-
-/// Recognizes pruning by version 0.1.0. It removes a segment together with its index, but leaves
-/// the index of its span. A lost disk or an outage leaves no such index. An incomplete copy does,
-/// so this must not be applied to the data directory of a later version.
-fn infer_pruned_segments(archive_files: &[StateFile], expired_count: u64) -> RangeSet<u64> {
-    let files = BTreeSet::from_iter(archive_files);
-    let has_index =
-        |level, number| files.contains(&StateFile::Index(Span::from_segment(level, number)));
-    let mut pruned = RangeSet::new();
-    for number in 0..expired_count {
-        // The index of the newest span is not archived yet.
-        let is_in_newest_span =
-            Span::from_segment(1, number) == Span::from_segment(1, expired_count);
-        let was_archived = has_index(1, number)
-            || (is_in_newest_span && pruned.contains(&number.saturating_sub(1)));
-        if was_archived && !has_index(0, number) && !files.contains(&StateFile::Segment(number)) {
-            pruned.insert(build_unit_range(number));
-        }
-    }
-    pruned
 }

@@ -3,6 +3,7 @@
 //! The recovery stage drives [`ArchiveMaintenance`], which publishes its findings in [`ArchiveState`].
 
 mod access_check;
+mod compat;
 mod inventory;
 mod maintenance;
 mod reader;
@@ -22,6 +23,9 @@ pub use self::inventory::ArchiveInventory;
 pub use self::maintenance::ArchiveMaintenance;
 pub use self::reader::ArchiveReader;
 pub use self::state::ArchiveState;
+
+/// The file in the state directory in which exports record their stores.
+pub const EXPORT_STORES_NAME: &str = "export-stores";
 
 /// The settings of [`ArchiveMaintenance`].
 #[derive(Clone, Debug)]

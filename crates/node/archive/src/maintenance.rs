@@ -265,9 +265,7 @@ impl ArchiveMaintenance {
                 result => result?,
             }
         }
-        if inventory.has_pruned_list {
-            inventory.finish_upgrade()?;
-        }
+
         self.access_check.start_pass(&inventory.archived);
         let is_archived = |number: &u64| inventory.archived.contains(number);
         for number in inventory.partial.iter().copied().filter(is_archived) {

@@ -3,7 +3,6 @@
 //! ```text
 //! lock       held while a process uses the directory
 //! identity   format version, cluster id and replica index
-//! version-1  empty; from an upgrade of version 1 until its pruned segments are recorded
 //! wal/       the write-ahead log
 //! state/     base images and history
 //! archive/   history that has left the state
@@ -17,7 +16,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     ChecksummedFile, FileLock, FileSystem, IoError, create_directory_durably,
-    read_checksummed_file, replace_checksummed_file, replace_file, wal,
+    read_checksummed_file, replace_checksummed_file, wal,
 };
 
 /// Every version has the layout of version 1, and may hold blocks and records of the rules up to the same
@@ -25,7 +24,6 @@ use crate::{
 const FORMAT_VERSION: u32 = 4;
 const LOCK_NAME: &str = "lock";
 const IDENTITY_NAME: &str = "identity";
-const UPGRADE_MARKER_NAME: &str = "version-1";
 const WAL_NAME: &str = "wal";
 const STATE_NAME: &str = "state";
 const ARCHIVE_NAME: &str = "archive";
@@ -129,9 +127,6 @@ impl DataDirectory {
         };
         match read_identity(FORMAT_VERSION)? {
             ChecksummedFile::Intact(actual) if actual == identity => {
-                if has_version_1(file_system, path)? {
-                    replace_file(file_system, &path.join(UPGRADE_MARKER_NAME), &[])?;
-                }
                 if read_identity(FORMAT_VERSION - 1)?
                     != ChecksummedFile::UnsupportedVersion(FORMAT_VERSION)
                 {
@@ -162,31 +157,6 @@ impl DataDirectory {
     /// Returns whether [`DataDirectory::open_for_replica`] adopted the directory as a lost disk.
     pub fn was_adopted(&self) -> bool {
         self.was_adopted
-    }
-
-    /// Returns whether the data directory `path` has format version 1, or had it and awaits
-    /// [`DataDirectory::finish_version_1_upgrade`]. It needs no lock.
-    pub fn is_version_1_upgrade_pending(
-        file_system: &dyn FileSystem,
-        path: &Path,
-    ) -> Result<bool, IoError> {
-        // The marker is written before the version is raised, so it is read second.
-        Ok(has_version_1(file_system, path)?
-            || file_system
-                .list_directory(path)?
-                .iter()
-                .any(|name| name == UPGRADE_MARKER_NAME))
-    }
-
-    /// Notes that the data directory `path` has a list of its pruned segments, which version 1 lacks.
-    pub fn finish_version_1_upgrade(
-        file_system: &dyn FileSystem,
-        path: &Path,
-    ) -> Result<(), IoError> {
-        match file_system.remove_file(&path.join(UPGRADE_MARKER_NAME)) {
-            Err(error) if error.is_not_found() => Ok(()),
-            result => result.and_then(|()| file_system.sync_directory(path)),
-        }
     }
 
     /// Returns the directory of the write-ahead log.
@@ -244,9 +214,4 @@ impl DataDirectory {
         }
         file_system.sync_directory(&self.path)
     }
-}
-
-fn has_version_1(file_system: &dyn FileSystem, path: &Path) -> Result<bool, IoError> {
-    let identity = read_checksummed_file::<Identity>(file_system, &path.join(IDENTITY_NAME), 1)?;
-    Ok(matches!(identity, ChecksummedFile::Intact(_)))
 }

@@ -211,25 +211,13 @@ fn limit_the_rate_of_a_refill_and_suspend_it_without_disk_space() {
 }
 
 #[test]
-fn refill_no_pruned_segment_whether_or_not_a_list_records_it() {
+fn refill_no_segment_that_an_export_has_pruned() {
     let mut cluster = start_archiving_cluster(4);
-    // Replica 1 was pruned by a version that kept no list.
+    // Replica 1 was pruned by format 3.
     cluster.replicas[1].kill_process();
     remove_segments(&cluster, 1, 0..20);
-    let file_system = cluster.replicas[1].disk.mount_file_system();
-    file_system
-        .remove_file(&Path::new(STATE_PATH).join("pruned-segments"))
-        .unwrap();
-    let data_path = Path::new("/");
-    let identity = Identity {
-        cluster_id: [0; 32],
-        replica_index: 1,
-    };
-    replace_checksummed_file(&*file_system, &data_path.join("identity"), 1, &identity).unwrap();
-    // The first process raises the version, and exits before it lists the archive.
-    for _ in 0..2 {
-        DataDirectory::open_for_replica(&*file_system, data_path, identity).unwrap();
-    }
+    write_version_1_file(&cluster, "pruned-segments", &vec![(0, 20)]);
+    write_version_1_file(&cluster, "export-stores", &vec![]);
     cluster.start_replica(1);
     let file_system = cluster.replicas[2].disk.mount_file_system();
     ArchiveInventory::read_directories(
@@ -249,8 +237,42 @@ fn refill_no_pruned_segment_whether_or_not_a_list_records_it() {
         wait_for_missing_count(&mut cluster, index, 0);
         assert!(read_segments(&cluster, index) == read_segments(&cluster, 0)[20..]);
     }
+}
+
+/// Writes `ranges` to the file `name` in the state directory of replica 1.
+fn write_version_1_file(cluster: &Cluster, name: &str, ranges: &Vec<(u64, u64)>) {
     let file_system = cluster.replicas[1].disk.mount_file_system();
-    assert!(!DataDirectory::is_version_1_upgrade_pending(&*file_system, data_path).unwrap());
+    replace_checksummed_file(&*file_system, &Path::new(STATE_PATH).join(name), 1, ranges).unwrap();
+}
+
+#[test]
+fn refill_the_gaps_of_format_1_even_if_a_later_release_listed_them_as_pruned() {
+    for has_inferred_list in [false, true] {
+        let mut cluster = start_archiving_cluster(4);
+        cluster.replicas[1].kill_process();
+        remove_segments(&cluster, 1, 0..20);
+        if has_inferred_list {
+            write_version_1_file(&cluster, "pruned-segments", &vec![(0, 20)]);
+        } else {
+            let file_system = cluster.replicas[1].disk.mount_file_system();
+            file_system
+                .remove_file(&Path::new(STATE_PATH).join("pruned-segments"))
+                .unwrap();
+            let identity = Identity {
+                cluster_id: [0; 32],
+                replica_index: 1,
+            };
+            replace_checksummed_file(&*file_system, "/identity".as_ref(), 1, &identity).unwrap();
+            DataDirectory::open_for_replica(&*file_system, "/".as_ref(), identity).unwrap();
+        }
+        cluster.start_replica(1);
+        cluster.run_blocks(300);
+        wait_for_missing_count(&mut cluster, 1, 0);
+        assert!(
+            read_segments(&cluster, 1) == read_segments(&cluster, 0),
+            "has_inferred_list={has_inferred_list}"
+        );
+    }
 }
 
 #[test]

@@ -9,6 +9,7 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use heronfield_archive::EXPORT_STORES_NAME;
 use heronfield_files::{Access, replace_file};
 use heronfield_protocol::ReplicaIndex;
 
@@ -16,7 +17,6 @@ use super::store::{Store, read_prefix};
 
 /// The name of the object with the id, without the replica's index.
 pub const STORE_ID_PREFIX: &str = "store-id-";
-const FILE_NAME: &str = "export-stores";
 const MAX_ID_BYTES: usize = 64;
 
 /// The recorded id of the store at one location.
@@ -30,7 +30,7 @@ pub struct StoreIdentity {
 impl StoreIdentity {
     /// Reads the ids in `state_path`. `location` is a URL or an absolute path.
     pub fn read_ids(state_path: &Path, index: ReplicaIndex, location: String) -> Result<Self> {
-        let path = state_path.join(FILE_NAME);
+        let path = state_path.join(EXPORT_STORES_NAME);
         let read_file = || match std::fs::read(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(BTreeMap::new()),
             result => anyhow::Ok(serde_json::from_slice(&result?)?),

@@ -1,14 +1,16 @@
 //! Creates and opens the data directory that a replica's configuration names.
 
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use heronfield_consensus_stage::create_voting_record;
 use heronfield_files::{create_private_directories, restrict_directory, transfer_empty_directory};
 use heronfield_protocol::Committee;
-use heronfield_storage::{DataDirectory, FileSystem, Identity, OsFileSystem};
+use heronfield_storage::{
+    DataDirectory, DataDirectoryError, FileSystem, Identity, IoError, OsFileSystem, VolumeMarker,
+};
 
 use crate::{ReplicaConfig, ReplicaError};
 
@@ -22,6 +24,7 @@ pub fn initialize_data_directory(
     committee: &Committee,
 ) -> Result<DataDirectory, ReplicaError> {
     let (file_system, identity) = (Arc::new(OsFileSystem), build_identity(config, committee));
+    verify_required_mounts(config).map_err(DataDirectoryError::from)?;
     prepare_top_directory(config);
     let directory =
         DataDirectory::create_for_replica(&*file_system, &config.data_directory, identity)?;
@@ -33,6 +36,7 @@ pub fn initialize_data_directory(
         committee,
     )
     .map_err(ReplicaError::WalCreation)?;
+    build_volume_markers(config).iter().for_each(record_mount);
     Ok(directory)
 }
 
@@ -43,20 +47,54 @@ pub fn open_data_directory(
     committee: &Committee,
 ) -> Result<DataDirectory, ReplicaError> {
     let identity = build_identity(config, committee);
+    verify_required_mounts(config).map_err(DataDirectoryError::from)?;
     prepare_top_directory(config);
     let directory = DataDirectory::open_for_replica(file_system, &config.data_directory, identity)?;
     for path in [directory.get_wal_path(), directory.get_state_path()] {
         warn_on_error(&path, restrict_directory(&path));
     }
-    let path = directory.get_archive_path();
-    warn_on_error(&path, restrict_archive(path.clone()));
+    let [required_markers @ .., archive_marker] = build_volume_markers(config);
+    required_markers.iter().for_each(record_mount);
+    warn_on_error(
+        &directory.get_archive_path(),
+        prepare_archive(archive_marker),
+    );
     Ok(directory)
 }
 
-/// Makes the archive private. After [`RESTRICTION_TIMEOUT`] that goes on in the background.
-fn restrict_archive(path: PathBuf) -> io::Result<()> {
+/// Returns the markers of the data directory, the WAL, the state and the archive. The first lies beside
+/// the consensus key, which outlives the data directory.
+fn build_volume_markers(config: &ReplicaConfig) -> [VolumeMarker; 4] {
+    let [wal, state, archive] = DataDirectory::build_volume_markers(&config.data_directory);
+    let data = VolumeMarker {
+        path: config.consensus_key_file.with_file_name("data.volume"),
+        directory: config.data_directory.clone(),
+    };
+    [data, wal, state, archive]
+}
+
+/// Fails if a volume is not mounted, except that of the archive, without which a replica can run.
+fn verify_required_mounts(config: &ReplicaConfig) -> Result<(), IoError> {
+    let [required_markers @ .., _] = build_volume_markers(config);
+    required_markers
+        .iter()
+        .try_for_each(VolumeMarker::verify_mount)
+}
+
+/// The directory of the keys may be read-only.
+fn record_mount(marker: &VolumeMarker) {
+    if let Err(error) = marker.record_mount() {
+        tracing::warn!(%error, directory = %marker.directory.display(), "cannot record the mount point");
+    }
+}
+
+/// Records the archive's mount point and makes it private. After [`RESTRICTION_TIMEOUT`] that goes on in the background.
+fn prepare_archive(marker: VolumeMarker) -> io::Result<()> {
     let (sender, receiver) = mpsc::channel();
-    std::thread::Builder::new().spawn(move || sender.send(restrict_directory(&path)))?;
+    std::thread::Builder::new().spawn(move || {
+        record_mount(&marker);
+        sender.send(restrict_directory(&marker.directory))
+    })?;
     receiver
         .recv_timeout(RESTRICTION_TIMEOUT)
         .map_err(|_| io::ErrorKind::TimedOut)?

@@ -3,6 +3,7 @@
 //! ```text
 //! lock       held while a process uses the directory
 //! identity   format version, cluster id and replica index
+//! *.volume   the mount point of a subdirectory that is on another volume
 //! wal/       the write-ahead log
 //! state/     base images and history
 //! archive/   history that has left the state
@@ -15,7 +16,7 @@ use std::path::{Path, PathBuf};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    ChecksummedFile, FileLock, FileSystem, IoError, create_directory_durably,
+    ChecksummedFile, FileLock, FileSystem, IoError, VolumeMarker, create_directory_durably,
     read_checksummed_file, replace_checksummed_file, wal,
 };
 
@@ -157,6 +158,14 @@ impl DataDirectory {
     /// Returns whether [`DataDirectory::open_for_replica`] adopted the directory as a lost disk.
     pub fn was_adopted(&self) -> bool {
         self.was_adopted
+    }
+
+    /// Returns the markers of the WAL, the state and the archive of the data directory `path`.
+    pub fn build_volume_markers(path: &Path) -> [VolumeMarker; 3] {
+        [WAL_NAME, STATE_NAME, ARCHIVE_NAME].map(|name| VolumeMarker {
+            path: path.join(name).with_extension("volume"),
+            directory: path.join(name),
+        })
     }
 
     /// Returns the directory of the write-ahead log.

@@ -9,6 +9,7 @@ mod data_directory;
 mod file_system;
 mod os_file_system;
 mod timeout_file_system;
+mod volume;
 mod wal;
 
 pub use aligned_buffer::{AlignedBuffer, SECTOR_SIZE};
@@ -20,4 +21,5 @@ pub use data_directory::{DataDirectory, DataDirectoryError, Identity};
 pub use file_system::{File, FileLock, FileSystem, IoError, IoOperation, OpenMode, is_media_error};
 pub use os_file_system::OsFileSystem;
 pub use timeout_file_system::TimeoutFileSystem;
+pub use volume::VolumeMarker;
 pub use wal::{Wal, WalAppend, WalConfig, WalError, WalLoss, WalRecovery};

@@ -10,7 +10,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use self::call_pool::CallPool;
-use crate::{AlignedBuffer, File, FileLock, FileSystem, IoError, IoOperation, OpenMode};
+use crate::{
+    AlignedBuffer, File, FileLock, FileSystem, IoError, IoOperation, OpenMode, VolumeMarker,
+};
 
 /// A file system whose calls below one directory fail with [`std::io::ErrorKind::TimedOut`] instead of
 /// blocking. Such a call may still take effect.
@@ -18,6 +20,7 @@ use crate::{AlignedBuffer, File, FileLock, FileSystem, IoError, IoOperation, Ope
 pub struct TimeoutFileSystem {
     inner: Arc<dyn FileSystem>,
     directory: PathBuf,
+    marker: Option<VolumeMarker>,
     pool: Arc<CallPool>,
 }
 
@@ -28,7 +31,16 @@ impl TimeoutFileSystem {
         Self {
             inner,
             directory,
+            marker: None,
             pool: Arc::new(CallPool::new(timeout)),
+        }
+    }
+
+    /// Makes the calls on paths below the directory fail while the volume of `marker` is not mounted.
+    pub fn with_volume_marker(self, marker: VolumeMarker) -> Self {
+        Self {
+            marker: Some(marker),
+            ..self
         }
     }
 
@@ -47,9 +59,11 @@ impl TimeoutFileSystem {
         if !path.starts_with(&self.directory) {
             return call(&*self.inner, path);
         }
-        let inner = Arc::clone(&self.inner);
-        self.pool
-            .run_call(operation, path, move |path| call(&*inner, path))
+        let (inner, marker) = (Arc::clone(&self.inner), self.marker.clone());
+        self.pool.run_call(operation, path, move |path| {
+            marker.iter().try_for_each(VolumeMarker::verify_mount)?;
+            call(&*inner, path)
+        })
     }
 }
 

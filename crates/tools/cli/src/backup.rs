@@ -71,6 +71,7 @@ impl BackupCommand {
 
 fn create_backup(replica: &ReplicaFiles, backup: &ReplicaFiles) -> Result<Checkpoint> {
     let directory = &backup.directory;
+    replica.verify_destination_mount(directory)?;
     create_directory_durably(&OsFileSystem, directory)?;
     let names = OsFileSystem.list_directory(directory)?;
     ensure!(
@@ -136,6 +137,9 @@ fn restore_backup(
     let config = ReplicaConfig::read_file(config_path)?;
     let _lock = open_data_directory(&OsFileSystem, &config, &replica.committee)?;
     let archive_path = (config.archive == ArchivePolicy::Keep).then(|| replica.get_archive_path());
+    if archive_path.is_some() {
+        replica.verify_archive_mount()?;
+    }
     copy_state(backup, |state, report_progress| {
         state.restore_state(
             &replica.get_state_path(),

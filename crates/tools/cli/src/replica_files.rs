@@ -6,9 +6,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use heronfield_admin::{OfflineError, StoredState};
-use heronfield_protocol::{Committee, Genesis};
+use heronfield_protocol::{Committee, Digest, Genesis};
 use heronfield_replica::ReplicaConfig;
-use heronfield_storage::{FileSystem, OsFileSystem, TimeoutFileSystem};
+use heronfield_storage::{
+    DataDirectory, FileSystem, OsFileSystem, TimeoutFileSystem, VolumeMarker,
+};
 
 /// How often a read is attempted while a running replica replaces the files.
 const ATTEMPT_COUNT: usize = 3;
@@ -44,6 +46,33 @@ impl ReplicaFiles {
 
     pub fn get_archive_path(&self) -> PathBuf {
         self.directory.join("archive")
+    }
+
+    /// Fails if the volume of the archive is not mounted.
+    pub fn verify_archive_mount(&self) -> Result<()> {
+        let [.., marker] = DataDirectory::build_volume_markers(&self.directory);
+        Ok(marker.verify_mount()?)
+    }
+
+    /// Fails if `directory`, a backup or a store of this replica, lacks the volume that it had before.
+    /// Otherwise records its present one.
+    pub fn verify_destination_mount(&self, directory: &Path) -> Result<()> {
+        let directory = PathBuf::from_iter(std::path::absolute(directory)?.components());
+        let digest = Digest::hash_bytes(
+            "heronfield/destination",
+            directory.as_os_str().as_encoded_bytes(),
+        );
+        let name = format!("destination-{}.volume", hex::encode(&digest.0[..8]));
+        let marker = VolumeMarker {
+            path: self.directory.join(name),
+            directory,
+        };
+        marker.verify_mount()?;
+        // A full or read-only data directory must not prevent a backup or pruning.
+        if let Err(error) = marker.record_mount() {
+            tracing::warn!(%error, "cannot record the mount point of the destination");
+        }
+        Ok(())
     }
 
     /// Returns a file system whose calls on the archive fail instead of hanging.

@@ -9,7 +9,7 @@ use heronfield_admission::{KeyDirectory, compute_bank_loop_count};
 use heronfield_consensus_stage::{ConsensusSetup, OrderingStage, WalCommand, WalStage};
 use heronfield_protocol::{Committee, EpochConfig, Genesis, SigningKey};
 use heronfield_state::{FeedInput, StageId, StateConfig};
-use heronfield_storage::{FileSystem, TimeoutFileSystem};
+use heronfield_storage::{DataDirectory, FileSystem, TimeoutFileSystem};
 use heronfield_transport::{
     ConnectionKind, Dialer, EventLoop, Identity, Listener, ListenerOptions, raise_file_limit,
 };
@@ -53,11 +53,15 @@ pub(super) fn start_replica(
     let file_limit = raise_file_limit(genesis.banks.len() as u64 + RESERVED_FILE_COUNT)?;
     let (router, inputs) = build_router(config, &genesis, &committee, &environment)?;
     let directory = open_data_directory(&*environment.file_system, config, &committee)?;
-    let file_system = Arc::new(TimeoutFileSystem::new(
-        environment.file_system,
-        directory.get_archive_path(),
-        ARCHIVE_TIMEOUT,
-    ));
+    let [.., archive_marker] = DataDirectory::build_volume_markers(&config.data_directory);
+    let file_system = Arc::new(
+        TimeoutFileSystem::new(
+            environment.file_system,
+            directory.get_archive_path(),
+            ARCHIVE_TIMEOUT,
+        )
+        .with_volume_marker(archive_marker),
+    );
 
     let monitoring_server = MonitoringServer::start_server(MonitoringSources {
         metrics: router.metrics.clone(),

@@ -35,6 +35,7 @@ pub fn run_export(arguments: &ExportArguments, output: &Output) -> Result<()> {
     }
     let files = ReplicaFiles::read_config(&arguments.config)?;
     let config = ReplicaConfig::read_file(&arguments.config)?;
+    arguments.store.verify_mount(&files)?;
     let store = arguments.store.open_for_export(&files.directory)?;
     let source = format!("{} and in the store", files.get_archive_path().display());
     loop {
@@ -57,6 +58,7 @@ fn export_segments(
     arguments: &ExportArguments,
 ) -> Result<Summary> {
     let _lock = lock_archive(files)?;
+    arguments.store.verify_mount(files)?;
     let (archive, policy) = (DirectoryStore(files.get_archive_path()), config.archive);
     let location = arguments.store.normalize_location()?;
     let mut identity = StoreIdentity::read_ids(&files.get_state_path(), config.index, location)?;

@@ -170,6 +170,7 @@ impl Summary {
 /// Waits until no other export or fetch works on the replica of `files`, and holds that lock until
 /// the result is dropped. The directory itself is locked, because a full disk must not prevent pruning.
 fn lock_archive(files: &ReplicaFiles) -> Result<File> {
+    files.verify_archive_mount()?;
     let path = files.get_state_path();
     let lock_directory = || {
         let directory = File::open(&path)?;

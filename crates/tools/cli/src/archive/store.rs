@@ -17,6 +17,7 @@ use heronfield_storage::{FileSystem, OpenMode, OsFileSystem, create_directory_du
 use super::overlap::{ensure_outside, get_file_id};
 use super::s3::S3Store;
 use super::store_identity::STORE_ID_PREFIX;
+use crate::replica_files::ReplicaFiles;
 
 /// A flat collection of named objects.
 pub trait Store {
@@ -120,6 +121,13 @@ impl StoreOptions {
         let path = self.get_directory().map(std::path::absolute).transpose()?;
         let location = path.map_or(self.location.clone(), |path| path.display().to_string());
         Ok(location.trim_end_matches('/').to_owned())
+    }
+
+    /// Fails if the store is a directory whose volume is not mounted.
+    pub fn verify_mount(&self, files: &ReplicaFiles) -> Result<()> {
+        self.get_directory().map_or(Ok(()), |directory| {
+            files.verify_destination_mount(directory)
+        })
     }
 
     fn get_directory(&self) -> Option<&Path> {

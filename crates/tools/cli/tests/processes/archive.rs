@@ -6,6 +6,8 @@ mod other_tools;
 mod refill;
 mod removed_state;
 mod statement_start;
+#[cfg(target_os = "linux")]
+mod volumes;
 
 use std::fs;
 

@@ -3,6 +3,7 @@
 //! ```text
 //! lock       held while a process uses the directory
 //! identity   format version, cluster id and replica index
+//! unfinished empty; from the start of an initialization until its end or the first use
 //! *.volume   the mount point of a subdirectory that is on another volume
 //! wal/       the write-ahead log
 //! state/     base images and history
@@ -17,7 +18,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     ChecksummedFile, FileLock, FileSystem, IoError, VolumeMarker, create_directory_durably,
-    read_checksummed_file, replace_checksummed_file, wal,
+    read_checksummed_file, replace_checksummed_file, replace_file, wal,
 };
 
 /// Every version has the layout of version 1, and may hold blocks and records of the rules up to the same
@@ -25,6 +26,7 @@ use crate::{
 const FORMAT_VERSION: u32 = 4;
 const LOCK_NAME: &str = "lock";
 const IDENTITY_NAME: &str = "identity";
+const UNFINISHED_NAME: &str = "unfinished";
 const WAL_NAME: &str = "wal";
 const STATE_NAME: &str = "state";
 const ARCHIVE_NAME: &str = "archive";
@@ -81,7 +83,8 @@ pub struct DataDirectory {
 }
 
 impl DataDirectory {
-    /// Initializes the directory `path` for a new replica. The caller then creates the WAL.
+    /// Initializes the directory `path` for a new replica. The caller then creates the WAL, and
+    /// may repeat both until it calls [`Self::finish_creation`].
     ///
     /// Refuses a directory that has an identity file or a WAL, since creating a WAL there would
     /// erase a voting record.
@@ -92,18 +95,38 @@ impl DataDirectory {
     ) -> Result<Self, DataDirectoryError> {
         let directory = Self::lock_directory(file_system, path)?;
         Self::verify_unused(file_system, path)?;
+        replace_file(file_system, &path.join(UNFINISHED_NAME), &[])?;
         directory.write_identity(file_system, identity)?;
         directory.create_subdirectories(file_system)?;
         Ok(directory)
     }
 
-    /// Fails if the existing directory `path` has an identity or a WAL.
+    /// Prevents another [`Self::create_for_replica`]. Opening the directory does so too, before any vote.
+    pub fn finish_creation(&self, file_system: &dyn FileSystem) -> Result<(), IoError> {
+        if file_system
+            .list_directory(&self.path)?
+            .iter()
+            .any(|name| name == UNFINISHED_NAME)
+        {
+            file_system.remove_file(&self.path.join(UNFINISHED_NAME))?;
+            file_system.sync_directory(&self.path)?;
+        }
+        Ok(())
+    }
+
+    /// Fails if the existing directory `path` has an identity or a WAL, unless its creation is unfinished.
     pub fn verify_unused(
         file_system: &dyn FileSystem,
         path: &Path,
     ) -> Result<(), DataDirectoryError> {
-        let mut entry_names = file_system.list_directory(path)?.into_iter();
-        match entry_names.find(|name| name == IDENTITY_NAME || name == WAL_NAME) {
+        let entry_names = file_system.list_directory(path)?;
+        if entry_names.iter().any(|name| name == UNFINISHED_NAME) {
+            return Ok(());
+        }
+        match entry_names
+            .into_iter()
+            .find(|name| name == IDENTITY_NAME || name == WAL_NAME)
+        {
             Some(entry_name) => Err(DataDirectoryError::NotEmpty {
                 path: path.into(),
                 entry_name,
@@ -151,6 +174,7 @@ impl DataDirectory {
                 directory.was_adopted = true;
             }
         }
+        directory.finish_creation(file_system)?;
         directory.create_subdirectories(file_system)?;
         Ok(directory)
     }

@@ -13,6 +13,8 @@ use heronfield_protocol::{BankId, Bic, GenesisBank, GenesisReplica, PublicKey, S
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
+use crate::unfinished_run::UnfinishedRun;
+
 pub(super) const CONSENSUS_KEY_NAME: &str = "consensus.key";
 pub(super) const OPERATOR_KEY_NAME: &str = "operator.key";
 pub(super) const BANK_KEY_NAME: &str = "bank.key";
@@ -56,18 +58,30 @@ pub enum KeysCommand {
 impl KeysCommand {
     /// Runs the subcommand and prints its result to `output`.
     pub fn run_command(self, output: &Output) -> Result<()> {
-        let (descriptor, directory) = match self {
-            Self::Replica { directory } => (
-                Descriptor::Replica(generate_replica_keys(&directory)?),
-                directory,
-            ),
+        let (run, descriptor, directory) = match self {
+            Self::Replica { directory } => {
+                let run = start_key_run(
+                    &directory,
+                    &[CONSENSUS_KEY_NAME, TLS_KEY_NAME, OPERATOR_KEY_NAME],
+                )?;
+                (
+                    run,
+                    Descriptor::Replica(generate_replica_keys(&directory)?),
+                    directory,
+                )
+            }
             Self::Bank {
                 directory,
                 bank_id,
                 bic,
             } => {
+                let run = start_key_run(&directory, &[BANK_KEY_NAME])?;
                 let bank = generate_bank_keys(&directory, bank_id)?;
-                (Descriptor::Bank(GenesisBank { bic, ..bank }), directory)
+                (
+                    run,
+                    Descriptor::Bank(GenesisBank { bic, ..bank }),
+                    directory,
+                )
             }
             Self::Show { key_file } => {
                 let public_key = SigningKey::read_file(&key_file)?.get_public_key();
@@ -75,7 +89,12 @@ impl KeysCommand {
             }
         };
         let path = directory.join(DESCRIPTOR_NAME);
+        // Only an interrupted run can have left one.
+        if path.is_file() {
+            std::fs::remove_file(&path)?;
+        }
         create_json_file(&path, Access::Public, &descriptor)?;
+        run.finish_run()?;
         output.print_result(
             &json!({ "descriptor_file": path, "descriptor": descriptor }),
             format!(
@@ -84,6 +103,21 @@ impl KeysCommand {
             ),
         )
     }
+}
+
+/// Refuses a `directory` with a descriptor or one of `key_names`, unless an interrupted run left them.
+fn start_key_run(directory: &Path, key_names: &[&str]) -> Result<UnfinishedRun> {
+    UnfinishedRun::start_run(directory, key_names[0], || {
+        for name in key_names.iter().chain(&[DESCRIPTOR_NAME]) {
+            let path = directory.join(name);
+            ensure!(
+                !path.exists(),
+                "cannot create {}: File exists",
+                path.display()
+            );
+        }
+        Ok(())
+    })
 }
 
 /// The public part of a member: its entry in the genesis file.
@@ -96,16 +130,8 @@ pub enum Descriptor {
     Bank(GenesisBank),
 }
 
-/// Writes a new consensus, TLS and operator key into `directory`. Never replaces a key.
+/// Writes a new consensus, TLS and operator key into `directory`. Keeps an existing key.
 pub fn generate_replica_keys(directory: &Path) -> Result<GenesisReplica> {
-    for name in [CONSENSUS_KEY_NAME, TLS_KEY_NAME, OPERATOR_KEY_NAME] {
-        let path = directory.join(name);
-        ensure!(
-            !path.exists(),
-            "cannot create {}: File exists",
-            path.display()
-        );
-    }
     Ok(GenesisReplica {
         consensus_key: generate_key(directory, CONSENSUS_KEY_NAME)?,
         tls_key: generate_key(directory, TLS_KEY_NAME)?,
@@ -113,7 +139,7 @@ pub fn generate_replica_keys(directory: &Path) -> Result<GenesisReplica> {
     })
 }
 
-/// Writes a new bank key into `directory`. Never replaces a key.
+/// Writes a new bank key into `directory`. Keeps an existing key.
 pub fn generate_bank_keys(directory: &Path, bank_id: BankId) -> Result<GenesisBank> {
     let public_key = generate_key(directory, BANK_KEY_NAME)?;
     Ok(GenesisBank {
@@ -127,7 +153,11 @@ pub fn generate_bank_keys(directory: &Path, bank_id: BankId) -> Result<GenesisBa
 fn generate_key(directory: &Path, file_name: &str) -> Result<PublicKey> {
     create_private_directories(directory)
         .with_context(|| format!("cannot create directory {}", directory.display()))?;
+    let path = directory.join(file_name);
+    if path.exists() {
+        return Ok(SigningKey::read_file(&path)?.get_public_key());
+    }
     let key = SigningKey::generate_random();
-    key.write_file(&directory.join(file_name))?;
+    key.write_file(&path)?;
     Ok(key.get_public_key())
 }

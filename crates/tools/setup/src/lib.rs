@@ -15,6 +15,7 @@ mod keys;
 mod member;
 mod opening_state;
 mod overrides;
+mod unfinished_run;
 
 pub use genesis::{GenesisCommand, ParameterOptions, assemble_genesis};
 pub use keys::{Descriptor, KeysCommand, generate_bank_keys, generate_replica_keys};

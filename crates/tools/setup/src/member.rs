@@ -153,6 +153,7 @@ pub fn run_replica_init(arguments: &ReplicaInitArguments, output: &Output) -> Re
     opening_state.link_into(&data_directory.get_state_path())?;
     // `replica.toml` prevents a repetition, so it follows the data directory, which may be unwritable.
     write_replica_configs(directory, &config, &genesis)?;
+    data_directory.finish_creation(&OsFileSystem)?;
     output.print_result(
         &json!({ "index": index, "config_file": config_path }),
         format!(

@@ -16,6 +16,7 @@ use tempfile::TempDir;
 
 use crate::accounts_file::OpeningAccount;
 
+pub(crate) const TEMPORARY_PREFIX: &str = "opening-state-";
 /// Prefilled history ends this long before the genesis block.
 const HISTORY_AGE: Duration = Duration::from_secs(86_400);
 
@@ -48,7 +49,7 @@ pub fn write_opening_state(
     mut accounts: Vec<OpeningAccount>,
     history_bytes: u64,
 ) -> Result<OpeningState> {
-    let directory = create_temporary_directory(parent, "opening-state-")
+    let directory = create_temporary_directory(parent, TEMPORARY_PREFIX)
         .with_context(|| format!("cannot create a directory in {}", parent.display()))?;
     let tables = build_opening_tables(genesis, &accounts)?;
     let mut writer = OpeningWriter::new(

@@ -4,6 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use heronfield_setup::cluster::ClusterDirectory;
+use heronfield_storage::{DataDirectory, OsFileSystem};
 use serde_json::{Value, json};
 
 use crate::support::{TestCluster, list_entries, run_command, wait_until};
@@ -104,6 +105,67 @@ fn repeat_an_init_that_could_not_create_the_data_directory() {
     run_command(root, &init).expect_failure("replica-0/data");
     fs::create_dir(root.join("volume")).unwrap();
     run_command(root, &init).expect_success();
+}
+
+/// Runs `command` until `SIGXFSZ` kills it, at its first write beyond `max_block_count` blocks of a file.
+fn kill_at_file_size(root: &Path, command: &str, max_block_count: u32) {
+    let script = format!("ulimit -c 0; ulimit -f {max_block_count}; exec \"$0\" {command}");
+    let output = std::process::Command::new("sh")
+        .args(["-c", &script, env!("CARGO_BIN_EXE_heronfield")])
+        .current_dir(root)
+        .output()
+        .unwrap();
+    assert_eq!(output.status.code(), None, "output={output:?}");
+}
+
+#[test]
+fn repeat_each_setup_command_after_a_kill() {
+    let directory = tempfile::tempdir().unwrap();
+    let root = directory.path();
+    let options = assemble_genesis(root, 7400);
+    let replica_init =
+        format!("replica init replica-0 {options} --accounts-file public/accounts.csv");
+    let bank_init = format!("bank init bank-1 {options}");
+    // Only the WAL exceeds 1,000 blocks.
+    for (command, limits, refusal) in [
+        (replica_init.as_str(), &[0, 1000][..], "already exists"),
+        (&bank_init, &[0], "already exists"),
+        (
+            "cluster init network --replicas 4 --accounts 12 --banks 4",
+            &[0, 1000],
+            "is not empty",
+        ),
+        ("keys replica operator", &[0], "File exists"),
+    ] {
+        limits
+            .iter()
+            .for_each(|&limit| kill_at_file_size(root, command, limit));
+        run_command(root, command).expect_success();
+        run_command(root, command).expect_failure(refusal);
+    }
+}
+
+#[test]
+fn keep_the_first_key_when_an_interrupted_generation_is_repeated() {
+    let directory = tempfile::tempdir().unwrap();
+    let root = directory.path();
+    std::os::unix::fs::symlink("missing/file", root.join("tls.key")).unwrap();
+    run_command(root, "keys replica .").expect_failure("tls.key");
+    let expected_key = fs::read(root.join("consensus.key")).unwrap();
+    fs::remove_file(root.join("tls.key")).unwrap();
+    run_command(root, "keys replica .").expect_success();
+    assert_eq!(fs::read(root.join("consensus.key")).unwrap(), expected_key);
+}
+
+/// A kill just after `replica.toml` is written leaves a replica that can start and vote.
+#[test]
+fn refuse_to_repeat_an_unfinished_init_once_the_replica_has_run() {
+    let mut cluster = TestCluster::build_cluster(join_members);
+    let data_directory = cluster.directory.get_data_directory(0);
+    fs::write(data_directory.join("unfinished"), "").unwrap();
+    DataDirectory::verify_unused(&OsFileSystem, &data_directory).unwrap();
+    cluster.restart_replicas(0..4);
+    DataDirectory::verify_unused(&OsFileSystem, &data_directory).unwrap_err();
 }
 
 #[test]

@@ -8,15 +8,18 @@ use bytesize::ByteSize;
 use clap::Args;
 use heronfield_console::TextFormat;
 use heronfield_console::progress::start_spinner;
-use heronfield_files::{create_private_directories, defer_syncs, sync_file_system};
+use heronfield_files::{defer_syncs, sync_file_system};
 use heronfield_protocol::genesis::MAX_REPLICA_COUNT;
 use heronfield_protocol::{BankId, Genesis, Parameters, ReplicaIndex, Timestamp};
 use heronfield_replica::{ArchivePolicy, ReplicaConfig, initialize_data_directory};
+use heronfield_storage::OsFileSystem;
 use rayon::prelude::*;
 
 use super::ClusterDirectory;
 use super::topology::{Topology, TopologyOptions};
 use crate::accounts_file::{OpeningAccount, generate_accounts, read_accounts, write_accounts};
+use crate::opening_state::TEMPORARY_PREFIX;
+use crate::unfinished_run::UnfinishedRun;
 use crate::{
     ParameterOptions, apply_overrides, assemble_genesis, generate_bank_keys, generate_replica_keys,
     parse_override, write_bank_config, write_opening_state, write_replica_configs,
@@ -132,27 +135,40 @@ impl InitOptions {
     }
 }
 
-/// Writes a test network into `root`, which must be missing or empty, and is empty after an error.
+/// What a killed run may have left. The genesis file is not among these, because it completes the network.
+const PARTIAL_ENTRY_PREFIXES: [&str; 5] = [
+    "replica-",
+    "bank-",
+    "accounts.csv",
+    TEMPORARY_PREFIX,
+    ".tmp",
+];
+
+/// Writes a test network into `root`, which must be missing, empty or that of a killed run, and is empty after an error.
 pub fn init_cluster(root: &Path, options: &InitOptions) -> Result<ClusterDirectory> {
     let is_new = !root.exists();
-    let mut entries = create_private_directories(root)
-        .and_then(|()| fs::read_dir(root))
-        .with_context(|| format!("cannot create directory {}", root.display()))?;
-    ensure!(
-        entries.next().is_none(),
-        "directory {} is not empty",
-        root.display()
-    );
+    let message = format!("directory {} is not empty", root.display());
+    let run = UnfinishedRun::start_run(root, "cluster-init", || {
+        ensure!(fs::read_dir(root)?.next().is_none(), "{message}");
+        Ok(())
+    })?;
     let directory = ClusterDirectory::new(root);
+    for entry in fs::read_dir(root)? {
+        let (path, name) = entry.map(|entry| (entry.path(), entry.file_name()))?;
+        let is_partial = PARTIAL_ENTRY_PREFIXES
+            .iter()
+            .any(|prefix| name.to_string_lossy().starts_with(prefix));
+        ensure!(is_partial || path == run.get_marker_path(), "{message}");
+    }
+    remove_entries(root, &run)?;
     if let Err(error) = write_cluster(&directory, options) {
         // The original error matters more than a failure to clean up.
-        let _ = if is_new {
-            fs::remove_dir_all(root)
-        } else {
-            remove_entries(root)
-        };
+        if remove_entries(root, &run).is_ok() && run.finish_run().is_ok() && is_new {
+            _ = fs::remove_dir(root);
+        }
         return Err(error);
     }
+    run.finish_run()?;
     Ok(directory)
 }
 
@@ -214,8 +230,9 @@ fn write_cluster(directory: &ClusterDirectory, options: &InitOptions) -> Result<
         .try_for_each(|(index, config)| {
             let config =
                 write_replica_configs(&directory.get_replica_directory(index), config, &genesis)?;
-            opening_state
-                .link_into(&initialize_data_directory(&config, &committee)?.get_state_path())
+            let data_directory = initialize_data_directory(&config, &committee)?;
+            opening_state.link_into(&data_directory.get_state_path())?;
+            anyhow::Ok(data_directory.finish_creation(&OsFileSystem)?)
         })?;
     if is_sync_deferred {
         let root = directory.get_root();
@@ -233,10 +250,12 @@ fn choose_segment_size(retention_bytes: u64, max_record_count: u64) -> u64 {
     1 << (record_count.ilog2() & !1)
 }
 
-fn remove_entries(directory: &Path) -> std::io::Result<()> {
+fn remove_entries(directory: &Path, run: &UnfinishedRun) -> std::io::Result<()> {
     fs::read_dir(directory)?.try_for_each(|entry| {
         let path = entry?.path();
-        if path.is_dir() {
+        if path == run.get_marker_path() {
+            Ok(())
+        } else if path.is_dir() {
             fs::remove_dir_all(path)
         } else {
             fs::remove_file(path)

@@ -64,11 +64,11 @@ pub trait ArchiveHost {
     /// Returns the state of the download.
     fn get_download_progress(&self) -> DownloadProgress;
 
-    /// Writes the segment to `directory` and returns it, if its download is complete.
+    /// Ends the download if it is complete, and returns the result of writing its segment to `directory`.
     fn finish_download(
         &mut self,
         directory: &Directory,
-    ) -> Result<Option<(SegmentTarget, Segment)>, IoError>;
+    ) -> Option<(SegmentTarget, Result<Segment, IoError>)>;
 
     /// Raises the alarm `kind` with `text`, or clears it.
     fn set_alarm(&mut self, kind: &'static str, text: Option<String>);

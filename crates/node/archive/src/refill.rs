@@ -161,11 +161,12 @@ impl Refill {
         {
             host.cancel_download();
         }
-        if let Some((target, segment)) = host.finish_download(&self.archive)? {
+        if let Some((target, result)) = host.finish_download(&self.archive) {
             (self.current, self.has_changed) = (None, true);
             if let Some(source) = self.sources.back_mut() {
                 source.stall_count = 0;
             }
+            let segment = result?;
             self.publish_segment(target, &segment)?;
             return Ok(Some((target.number, segment.bytes.len() as u64)));
         }

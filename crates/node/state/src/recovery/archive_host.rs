@@ -74,13 +74,11 @@ impl ArchiveHost for StageHost<'_> {
     fn finish_download(
         &mut self,
         directory: &Directory,
-    ) -> Result<Option<(SegmentTarget, Segment)>, IoError> {
-        let Some(download) = self.downloads.take_segments().pop() else {
-            return Ok(None);
-        };
+    ) -> Option<(SegmentTarget, Result<Segment, IoError>)> {
+        let download = self.downloads.take_segments().pop()?;
         let target = download.target;
-        let segment = download.finish_download(directory, AlignedBuffer::default())?;
-        Ok(Some((target, segment)))
+        let result = download.finish_download(directory, AlignedBuffer::default());
+        Some((target, result))
     }
 
     fn set_alarm(&mut self, kind: &'static str, text: Option<String>) {

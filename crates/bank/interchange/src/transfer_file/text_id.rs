@@ -3,6 +3,7 @@
 //! An id is exact text, and is never corrected: another spelling has another hash. The
 //! [duplicate check](super::duplicate_check) finds an id that a program has rewritten into another valid one.
 
+use icu_normalizer::ComposingNormalizerBorrowed;
 use uuid::Uuid;
 
 use crate::table::{Cell, TableError, is_digits};
@@ -33,6 +34,8 @@ fn find_defect(text: &str) -> Option<String> {
         "contains \"?\", which replaces a character when a file is saved in an encoding that lacks it"
     } else if !text.starts_with(char::is_alphanumeric) {
         "does not start with a letter or a digit; to withhold a row, delete it"
+    } else if !ComposingNormalizerBorrowed::new_nfc().is_normalized(text) {
+        "is not in Unicode normalization form C, as when an accent is a separate character"
     } else if is_floating_point(text) {
         "is a floating-point number, which may have lost digits; format the column as text"
     } else {

@@ -20,6 +20,7 @@ fn refuse_rewritten_ids() {
             "10\u{ad}01|a\u{2060}|\u{202a}a|a\u{fe0f}|a\u{3164}|a\u{34f}|a\u{e0041}|a\u{2800}|a\tb",
             "an invisible character",
         ),
+        ("cafe\u{301}", "normalization form C"),
         ("caf\u{fffd}", "invalid in the file's encoding"),
         ("M?ller-1|????-1", "contains \"?\""),
         (

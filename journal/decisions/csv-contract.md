@@ -12,7 +12,7 @@ It refused `Do not copy or circulate` and the Greek id `ΤΙΜ-1001`. Equal byte
 
 | Option | Result |
 |---|---|
-| More words | Twelve rows of the known issues were still open |
+| More words | Five known issues about titles and notes were still open |
 | A plain title (one cell, no colon or currency sign) and columns named like notes pay unattended | A prototype paid 53 of 85 harmful titles and 10 of 78 harmful columns |
 | **Show all text at a terminal, and otherwise refuse until it is named** | Pays none unseen. Every script with such files needs a setting once |
 
@@ -41,3 +41,19 @@ The pattern is a fingerprint of the transfer. That adds 14 bytes to its record, 
 - "A short row with a line break is complete." Without its credit account, `1,100,1001` pays 1001 to account 100, which 19bb28b refused. A short row may not end in a bare integer.
 - "An id without a digit from 1 to 9 is a placeholder." `row-0` is the first of many exports. Only an id without any digit, or with only zeros, is.
 - "A currency column after the amount rules out a shift." Under `reference,amount,currency,code`, `Rent,100,EUR,4711` is also the amount 4711 without a currency. It is refused, and the message advises moving the text.
+- "The content check makes every check of Unicode forms unnecessary." A file saved with separate accents listed other ids without a warning. An id must be in normalization form C.
+
+## Cost
+
+`submit` against four replicas on one host of 32 cores, whose load average was 74 to 140 from other work. Three alternating runs each, so only the CPU times are comparable.
+"Before" and "after" are development builds around this change; 19bb28b is a release build.
+
+| File | 19bb28b | Before | After |
+|---|---|---|---|
+| 10 rows, UUIDs | 0.07 to 0.18 s | 0.07 to 0.18 s | 0.08 to 0.14 s |
+| 10 rows, text ids | 0.07 to 0.20 s | 0.08 to 0.15 s | 0.15 to 0.20 s |
+| A million rows, UUIDs | 5.0 to 7.8 s, CPU 4.8 to 5.6 s, 392 MB | 8.7 to 12.3 s, CPU 8.0 to 9.0 s, 395 MB | 4.4 to 6.6 s, CPU 3.7 to 4.8 s, 434 MB |
+| A million rows, text ids | 6.7 to 10.4 s, CPU 5.4 to 5.9 s, 357 MB | 9.1 to 13.3 s, CPU 6.8 to 8.5 s, 365 MB | 8.2 to 11.5 s, CPU 5.8 to 6.7 s, 430 MB |
+
+New text ids need seven round trips before the first payment. The read of a busy bank's history is not measured; at the 170,000 records/s of a feed, ten minutes of
+17,500 writes/s and the five minutes of a request's lifetime would take about 90 s.

@@ -1,15 +1,54 @@
 //! The first frame in each direction.
 //!
-//! The dialer sends `format_version: u16` followed by a [`Hello`]. The listener answers with a
-//! `Result<(), Refusal>`. Both are borsh-encoded. The version prefix and the encoding of
-//! [`Refusal::UnsupportedVersion`] never change, so any two versions can refuse each other clearly.
+//! The dialer sends the lowest version that it speaks as a `u16`, a [`Hello`], and its highest version
+//! if that differs. The listener answers with a `Result<(), Refusal>`. If it accepts a range of
+//! versions, it appends the highest one that both ends speak. All of this is borsh-encoded, and no
+//! version may change this layout, so that any two can agree or refuse each other clearly.
 
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-/// The version of the wire format, including the messages inside frames.
-pub const FORMAT_VERSION: u16 = 4;
+use crate::CloseReason;
+
+/// The versions of the wire format, including the messages inside frames, that this program speaks.
+pub(crate) const FORMAT_VERSIONS: VersionRange = VersionRange { min: 4, max: 4 };
+
+/// The wire versions from `min` to `max`, inclusive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct VersionRange {
+    pub(crate) min: u16,
+    pub(crate) max: u16,
+}
+
+impl VersionRange {
+    /// Returns the highest version in both this range, which is the listener's, and `offered`.
+    fn select_version(self, offered: Self) -> Result<u16, Refusal> {
+        let version = self.max.min(offered.max);
+        if version >= self.min.max(offered.min) {
+            return Ok(version);
+        }
+        Err(Refusal::UnsupportedVersion {
+            offered: version.max(offered.min),
+            supported: version.max(self.min),
+        })
+    }
+
+    /// Decodes the answer to a hello that offered this range, and returns the selected version.
+    pub(crate) fn decode_answer(self, mut frame: &[u8]) -> Result<u16, CloseReason> {
+        Result::<(), Refusal>::deserialize(&mut frame)??;
+        if self.min == self.max && frame.is_empty() {
+            return Ok(self.min);
+        }
+        let (version, versions) = (u16::try_from_slice(frame)?, self.min..=self.max);
+        if !versions.contains(&version) {
+            let text =
+                format!("the listener selected format_version={version}, expected {versions:?}");
+            return Err(std::io::Error::new(std::io::ErrorKind::InvalidData, text).into());
+        }
+        Ok(version)
+    }
+}
 
 /// The largest accepted [`Hello::injected_delay_us`].
 pub const MAX_INJECTED_DELAY: Duration = Duration::from_secs(1);
@@ -71,14 +110,14 @@ pub struct Hello {
 /// Why a listener refused a dialer whose key it knows.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
 pub enum Refusal {
-    /// The two ends use different wire formats.
+    /// The two ends have no wire version in common.
     #[error(
         "unsupported format_version={offered}; the listener supports format_version={supported}"
     )]
     UnsupportedVersion {
-        /// The dialer's version.
+        /// The dialer's version that is nearest to the listener's.
         offered: u16,
-        /// The listener's version.
+        /// The listener's version that is nearest to the dialer's.
         supported: u16,
     },
     /// The hello could not be decoded, or a value is out of range.
@@ -118,27 +157,67 @@ impl Hello {
         Duration::from_micros(self.injected_delay_us.into())
     }
 
-    pub(crate) fn encode_frame(&self) -> Vec<u8> {
-        borsh::to_vec(&(FORMAT_VERSION, self)).expect("writing to a Vec does not fail")
-    }
-
-    /// Decodes `frame` and checks its version, its delay and that it names `cluster_id`.
-    pub(crate) fn decode_frame(mut frame: &[u8], cluster_id: &[u8; 32]) -> Result<Self, Refusal> {
-        let offered = u16::deserialize(&mut frame).map_err(|_| Refusal::MalformedHello)?;
-        if offered != FORMAT_VERSION {
-            return Err(Refusal::UnsupportedVersion {
-                offered,
-                supported: FORMAT_VERSION,
-            });
+    pub(crate) fn encode_frame(&self, versions: VersionRange) -> Vec<u8> {
+        let mut frame =
+            borsh::to_vec(&(versions.min, self)).expect("writing to a Vec does not fail");
+        if versions.max > versions.min {
+            frame.extend(versions.max.to_le_bytes());
         }
-        let hello = Self::try_from_slice(frame).map_err(|_| Refusal::MalformedHello)?;
+        frame
+    }
+}
+
+/// A hello that the listener has checked, and the version that it has selected.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct ReceivedHello {
+    pub(crate) hello: Hello,
+    pub(crate) format_version: u16,
+    offered: VersionRange,
+}
+
+impl ReceivedHello {
+    /// Decodes `frame` and checks that it offers one of the `supported` versions, its delay, and that
+    /// it names `cluster_id`.
+    pub(crate) fn decode_frame(
+        mut frame: &[u8],
+        supported: VersionRange,
+        cluster_id: &[u8; 32],
+    ) -> Result<Self, Refusal> {
+        let min = u16::deserialize(&mut frame).map_err(|_| Refusal::MalformedHello)?;
+        let decoded = Hello::deserialize(&mut frame)
+            .ok()
+            .and_then(|hello| match frame {
+                [] => Some((hello, min)),
+                _ => Some((
+                    hello,
+                    u16::try_from_slice(frame).ok().filter(|&max| max > min)?,
+                )),
+            });
+        // A version mismatch is the more useful refusal of a frame that does not decode.
+        let max = decoded.map_or(min, |(_, max)| max);
+        let offered = VersionRange { min, max };
+        let format_version = supported.select_version(offered)?;
+        let (hello, _) = decoded.ok_or(Refusal::MalformedHello)?;
         if hello.cluster_id != *cluster_id {
             return Err(Refusal::WrongCluster(*cluster_id));
         }
         if hello.get_injected_delay() > MAX_INJECTED_DELAY {
             return Err(Refusal::MalformedHello);
         }
-        Ok(hello)
+        Ok(Self {
+            hello,
+            format_version,
+            offered,
+        })
+    }
+
+    pub(crate) fn encode_acceptance(&self) -> Vec<u8> {
+        let mut frame =
+            borsh::to_vec(&Ok::<(), Refusal>(())).expect("writing to a Vec does not fail");
+        if self.offered.max > self.offered.min {
+            frame.extend(self.format_version.to_le_bytes());
+        }
+        frame
     }
 }
 
@@ -146,13 +225,73 @@ impl Hello {
 mod tests {
     use super::*;
 
+    fn decode_hello(frame: &[u8]) -> Result<Hello, Refusal> {
+        Ok(ReceivedHello::decode_frame(frame, FORMAT_VERSIONS, &[1; 32])?.hello)
+    }
+
+    /// Returns the version on which a dialer and a listener with these `(min, max)` agree.
+    fn negotiate_version(dialer: (u16, u16), listener: (u16, u16)) -> Result<u16, Refusal> {
+        let [dialer, listener] = [dialer, listener].map(|(min, max)| VersionRange { min, max });
+        let frame = Hello::new([1; 32], ConnectionKind::Consensus).encode_frame(dialer);
+        let received = ReceivedHello::decode_frame(&frame, listener, &[1; 32])?;
+        let version = dialer.decode_answer(&received.encode_acceptance()).unwrap();
+        assert_eq!(version, received.format_version);
+        Ok(version)
+    }
+
+    #[test]
+    fn select_highest_common_version_in_both_directions() {
+        for (first, second, expected) in [
+            ((4, 4), (4, 4), 4),
+            ((4, 4), (4, 5), 4),
+            ((4, 5), (4, 5), 5),
+            ((4, 5), (5, 6), 5),
+            ((4, 9), (5, 6), 6),
+        ] {
+            assert_eq!(negotiate_version(first, second), Ok(expected));
+            assert_eq!(negotiate_version(second, first), Ok(expected));
+        }
+    }
+
+    #[test]
+    fn name_nearest_versions_of_disjoint_ranges() {
+        let build_refusal =
+            |offered, supported| Err(Refusal::UnsupportedVersion { offered, supported });
+        assert_eq!(negotiate_version((3, 3), (4, 5)), build_refusal(3, 4));
+        assert_eq!(negotiate_version((4, 5), (7, 8)), build_refusal(5, 7));
+        assert_eq!(negotiate_version((7, 8), (4, 5)), build_refusal(7, 5));
+    }
+
+    /// The next version's dialer depends on these bytes.
+    #[test]
+    fn answer_a_range_with_the_selected_version() {
+        let compute_answer = |suffix: &[u8]| {
+            let frame = [&[4, 0], &[1; 32][..], &[0; 6], suffix].concat();
+            ReceivedHello::decode_frame(&frame, FORMAT_VERSIONS, &[1; 32])
+                .map(|received| received.encode_acceptance())
+        };
+        assert_eq!(compute_answer(&[]), Ok(vec![1]));
+        assert_eq!(compute_answer(&[5, 0]), Ok(vec![1, 4, 0]));
+        for suffix in [&[3, 0][..], &[4, 0], &[5], &[5, 0, 0]] {
+            assert_eq!(compute_answer(suffix), Err(Refusal::MalformedHello));
+        }
+    }
+
+    #[test]
+    fn reject_an_answer_without_an_offered_version() {
+        for answer in [&[1][..], &[1, 3, 0], &[1, 6, 0]] {
+            let result = VersionRange { min: 4, max: 5 }.decode_answer(answer);
+            assert!(result.is_err(), "answer={answer:?}, result={result:?}");
+        }
+    }
+
     #[test]
     fn refuse_other_version_before_reading_the_rest() {
         let expected = Refusal::UnsupportedVersion {
             offered: 9,
-            supported: FORMAT_VERSION,
+            supported: 4,
         };
-        assert_eq!(Hello::decode_frame(&[9, 0, 0xff], &[1; 32]), Err(expected));
+        assert_eq!(decode_hello(&[9, 0, 0xff]), Err(expected));
     }
 
     #[test]
@@ -165,9 +304,9 @@ mod tests {
             let frame = borsh::to_vec(&(3_u16, Hello::new([1; 32], kind))).unwrap();
             let expected = Refusal::UnsupportedVersion {
                 offered: 3,
-                supported: FORMAT_VERSION,
+                supported: 4,
             };
-            assert_eq!(Hello::decode_frame(&frame, &[1; 32]), Err(expected));
+            assert_eq!(decode_hello(&frame), Err(expected));
         }
     }
 
@@ -184,20 +323,14 @@ mod tests {
     #[test]
     fn refuse_truncated_hello_and_excessive_delay() {
         let hello = Hello::new([1; 32], ConnectionKind::Status);
-        let frame = hello.encode_frame();
-        assert_eq!(Hello::decode_frame(&frame, &[1; 32]), Ok(hello));
+        let frame = hello.encode_frame(FORMAT_VERSIONS);
+        assert_eq!(decode_hello(&frame), Ok(hello));
         for size in 0..frame.len() {
-            assert_eq!(
-                Hello::decode_frame(&frame[..size], &[1; 32]),
-                Err(Refusal::MalformedHello)
-            );
+            assert_eq!(decode_hello(&frame[..size]), Err(Refusal::MalformedHello));
         }
         let frame = hello
             .with_injected_delay(2 * MAX_INJECTED_DELAY)
-            .encode_frame();
-        assert_eq!(
-            Hello::decode_frame(&frame, &[1; 32]),
-            Err(Refusal::MalformedHello)
-        );
+            .encode_frame(FORMAT_VERSIONS);
+        assert_eq!(decode_hello(&frame), Err(Refusal::MalformedHello));
     }
 }

@@ -31,7 +31,7 @@ pub use event_loop::{
 };
 pub use file_limit::raise_file_limit;
 pub use handshake::{Admission, Authorizer, DialOptions, Dialer, Listener, ListenerOptions};
-pub use hello::{ConnectionKind, FORMAT_VERSION, Hello, MAX_INJECTED_DELAY, Refusal, Secret};
+pub use hello::{ConnectionKind, Hello, MAX_INJECTED_DELAY, Refusal, Secret};
 pub use link::{ConnectionLimits, LinkGate, Peer};
 pub use mailbox::ThreadGuard;
 pub use query::{QueryConnection, QueryError, query_each};

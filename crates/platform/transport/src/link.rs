@@ -9,6 +9,8 @@ pub struct Peer {
     pub public_key: RawPublicKey,
     /// The hello that the dialer sent.
     pub hello: Hello,
+    /// The wire version of this connection: the highest that both ends speak.
+    pub format_version: u16,
 }
 
 /// Memory limits of one connection.

@@ -10,10 +10,11 @@ use mio::{Interest, Registry, Token};
 use socket2::{Domain, Socket, Type};
 
 use super::DialOptions;
+use crate::CloseReason;
 use crate::handshake::exchange::Exchange;
 use crate::handshake::{CLIENT_SERVER_NAME, HANDSHAKE_TIMEOUT, REPLICA_SERVER_NAME};
+use crate::hello::FORMAT_VERSIONS;
 use crate::timeouts::DIAL_STEP_TIMEOUT;
-use crate::{CloseReason, Refusal};
 
 pub(super) struct Attempt {
     pub(super) socket_address: SocketAddr,
@@ -23,6 +24,8 @@ pub(super) struct Attempt {
     pub(super) started_at: Instant,
     /// When the attempt started, TCP connected or bytes last arrived.
     progress_at: Instant,
+    /// The lowest version that is offered, until the listener has selected one.
+    pub(super) format_version: u16,
 }
 
 impl Attempt {
@@ -40,6 +43,7 @@ impl Attempt {
             exchange: None,
             started_at,
             progress_at: started_at,
+            format_version: FORMAT_VERSIONS.min,
         })
     }
 
@@ -49,7 +53,7 @@ impl Attempt {
 
     /// Returns whether the listener has accepted the hello.
     pub(super) fn advance_handshake(&mut self, options: &DialOptions) -> Result<bool, CloseReason> {
-        if !options.build_link().is_open() {
+        if !options.build_link(self.format_version).is_open() {
             return Ok(false);
         }
         let exchange = match &mut self.exchange {
@@ -67,7 +71,7 @@ impl Attempt {
         }
         match result {
             Ok(Some(answer)) => {
-                borsh::from_slice::<Result<(), Refusal>>(&answer)??;
+                self.format_version = FORMAT_VERSIONS.decode_answer(&answer)?;
                 Ok(true)
             }
             Ok(None) => Ok(false),
@@ -112,7 +116,7 @@ fn start_exchange(options: &DialOptions) -> Result<Exchange, CloseReason> {
         Arc::new(config),
         server_name,
     )?);
-    exchange.queue_frame(&options.hello.encode_frame())?;
+    exchange.queue_frame(&options.hello.encode_frame(FORMAT_VERSIONS))?;
     Ok(exchange)
 }
 

@@ -44,10 +44,11 @@ pub struct DialOptions {
 }
 
 impl DialOptions {
-    fn build_link(&self) -> Link {
+    fn build_link(&self, format_version: u16) -> Link {
         let peer = Peer {
             public_key: self.remote_key,
             hello: self.hello,
+            format_version,
         };
         Link {
             peer,
@@ -240,7 +241,7 @@ impl DialWorker {
             Ok(Box::new(Established {
                 stream: attempt.stream,
                 session: exchange.session,
-                link: request.options.build_link(),
+                link: request.options.build_link(attempt.format_version),
             }))
         });
         request.event_loop.send_dial_result(request.id, result);

@@ -10,8 +10,9 @@ use rustls::server::{Accepted, Acceptor};
 use super::{Admission, Authorizer};
 use crate::handshake::REPLICA_SERVER_NAME;
 use crate::handshake::exchange::{Exchange, read_handshake_bytes};
+use crate::hello::{FORMAT_VERSIONS, ReceivedHello};
 use crate::link::Link;
-use crate::{CloseReason, Hello, LinkGate, Peer, tls};
+use crate::{CloseReason, LinkGate, Peer, tls};
 
 pub(super) struct Policy {
     pub(super) tls_config: Arc<ServerConfig>,
@@ -102,11 +103,17 @@ impl Handshake {
             exchange.flush_records(&mut self.stream)?;
             return Err(CloseReason::UnknownRemoteKey(public_key));
         }
-        let verdict = Hello::decode_frame(&frame, &policy.cluster_id).and_then(|mut hello| {
+        let received = ReceivedHello::decode_frame(&frame, FORMAT_VERSIONS, &policy.cluster_id);
+        let verdict = received.and_then(|received| {
+            let mut hello = received.hello;
             if !policy.is_injected_delay_allowed {
                 hello.injected_delay_us = 0;
             }
-            let peer = Peer { public_key, hello };
+            let peer = Peer {
+                public_key,
+                hello,
+                format_version: received.format_version,
+            };
             let admission = policy.authorizer.admit_peer(&peer)?;
             Ok((
                 Link {
@@ -115,17 +122,21 @@ impl Handshake {
                     gate: policy.gate.clone(),
                 },
                 admission,
+                received.encode_acceptance(),
             ))
         });
-        if verdict.as_ref().is_ok_and(|(link, _)| !link.is_open()) {
+        if verdict.as_ref().is_ok_and(|(link, ..)| !link.is_open()) {
             return Ok(None);
         }
-        exchange.queue_frame(&borsh::to_vec(&verdict.as_ref().map(drop))?)?;
+        match &verdict {
+            Ok((.., acceptance)) => exchange.queue_frame(acceptance)?,
+            Err(refusal) => exchange.queue_frame(&borsh::to_vec(&Err::<(), _>(refusal))?)?,
+        }
         if verdict.is_err() {
             // An acceptance is written by the event loop, after its handler knows the connection.
             exchange.flush_records(&mut self.stream)?;
         }
-        let (link, admission) = verdict?;
+        let (link, admission, _) = verdict?;
         Ok(Some((exchange.session, link, admission)))
     }
 }

@@ -44,7 +44,7 @@ impl RunningClock {
     }
 }
 
-/// See the module documentation.
+/// This replica's clocks, and the last that each peer has reported.
 #[derive(Debug)]
 pub(crate) struct BlockClock {
     own_index: ReplicaIndex,

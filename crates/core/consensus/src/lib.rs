@@ -19,6 +19,7 @@ mod agreement;
 mod block_clock;
 mod block_store;
 mod block_sync;
+mod compat;
 mod config;
 mod dissemination;
 mod engine;

@@ -1,6 +1,5 @@
 //! What ordering stores in the WAL beside the voting record.
 
-use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -53,26 +52,6 @@ pub struct LogEntry {
 }
 
 impl LogEntry {
-    /// Decodes an entry of format version 1, which has no fast votes.
-    pub fn decode_version_1(bytes: &[u8]) -> io::Result<Self> {
-        let (blocks, commit, stable, witnessed): (_, _, _, Vec<_>) = borsh::from_slice(bytes)?;
-        let convert_votes = |(prepare, commit, timeout)| WitnessedVotes {
-            prepare,
-            commit,
-            fast_vote: None,
-            timeout,
-        };
-        Ok(Self {
-            blocks,
-            certificates: LatestCertificates {
-                commit,
-                fast: None,
-                stable,
-            },
-            witnessed: witnessed.into_iter().map(convert_votes).collect(),
-        })
-    }
-
     /// Absorbs a later entry.
     pub fn merge_entry(&mut self, mut later: Self) {
         self.blocks.append(&mut later.blocks);

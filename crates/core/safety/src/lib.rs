@@ -11,6 +11,7 @@
 //! While the replica is stopped, [`ResetSigner`] takes its place for a view reset, under the same
 //! rule: it signs only after the sync.
 
+mod compat;
 mod pending_record;
 mod record;
 mod signer;

@@ -15,7 +15,7 @@ use crate::peers::Peers;
 /// The blocks that keep reports from counting, each with a replica that has reported it.
 pub(crate) type MissingBlocks = Vec<(ReplicaIndex, Digest)>;
 
-/// See the module documentation.
+/// The fetched blocks with their suppliers, and the requests in flight.
 #[derive(Debug, Default)]
 pub(crate) struct ReportedBlocks {
     /// Each block, and the replica that has supplied it.

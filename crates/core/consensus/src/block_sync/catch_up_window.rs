@@ -15,7 +15,7 @@ const QUEUEING_MARGIN: Duration = Duration::from_millis(100);
 /// What a block takes of the window at least, which bounds the effect of a wrong estimate.
 const MIN_BLOCK_WEIGHT: usize = 2 << 10;
 
-/// See the module documentation.
+/// The recent deliveries and request sizes from which the window is computed.
 #[derive(Debug, Default)]
 pub(crate) struct CatchUpWindow {
     deliveries: DeliveryWindow,

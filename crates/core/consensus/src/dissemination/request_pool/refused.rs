@@ -7,7 +7,7 @@ use std::time::Duration;
 use hashbrown::HashMap;
 use heronfield_protocol::{Digest, Request, VerifiedRequest};
 
-/// See the module documentation.
+/// The refused requests by digest, within a limit on their memory.
 #[derive(Debug, Default)]
 pub(crate) struct RefusedRequests {
     requests: HashMap<Digest, Request>,

@@ -36,6 +36,42 @@ pub struct ConsensusConfig {
     pub in_flight_bytes: usize,
 }
 
+/// A setting of [`ConsensusConfig`] that is out of range.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("consensus.{name} is {value}, but must be from {min} to {max}")]
+pub struct InvalidSetting {
+    name: &'static str,
+    value: u64,
+    min: u64,
+    max: u64,
+}
+
+impl ConsensusConfig {
+    /// Rejects the settings with which no request could execute, or a component's limits would overflow.
+    pub fn validate_settings(&self) -> Result<(), InvalidSetting> {
+        const MAX_BYTES: u64 = 1 << 48;
+        let settings = [
+            ("window_block_count", self.window_block_count, 1, 1 << 20),
+            ("run_ahead_bytes", self.run_ahead_bytes as u64, 0, MAX_BYTES),
+            ("tail_bytes", self.tail_bytes as u64, 0, MAX_BYTES),
+            ("catch_up_bytes", self.catch_up_bytes as u64, 0, MAX_BYTES),
+            ("pool_bytes", self.pool_bytes as u64, 0, MAX_BYTES),
+            ("in_flight_bytes", self.in_flight_bytes as u64, 1, MAX_BYTES),
+        ];
+        for (name, value, min, max) in settings {
+            if !(min..=max).contains(&value) {
+                return Err(InvalidSetting {
+                    name,
+                    value,
+                    min,
+                    max,
+                });
+            }
+        }
+        Ok(())
+    }
+}
+
 impl Default for ConsensusConfig {
     fn default() -> Self {
         Self {
@@ -47,5 +83,28 @@ impl Default for ConsensusConfig {
             pool_bytes: 48 << 20,
             in_flight_bytes: 32 << 20,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn name_the_setting_that_is_out_of_range() {
+        let mut config = ConsensusConfig::default();
+        assert_eq!(config.validate_settings(), Ok(()));
+        config.in_flight_bytes = 0;
+        assert_eq!(
+            config.validate_settings().unwrap_err().name,
+            "in_flight_bytes"
+        );
+        config.tail_bytes = usize::MAX;
+        assert_eq!(config.validate_settings().unwrap_err().name, "tail_bytes");
+        config.window_block_count = 0;
+        assert_eq!(
+            config.validate_settings().unwrap_err().to_string(),
+            "consensus.window_block_count is 0, but must be from 1 to 1048576"
+        );
     }
 }

@@ -34,7 +34,7 @@ mod view_change_budget;
 mod wal_queue;
 
 pub use block_clock::MAX_CLOCK_SKEW;
-pub use config::ConsensusConfig;
+pub use config::{ConsensusConfig, InvalidSetting};
 pub use engine::{Consensus, ConsensusSetup, HandshakeEvent};
 pub use log_entry::{FullBlock, LogEntry};
 pub use outbox::Outbox;

@@ -11,7 +11,7 @@ mod ordering_stage;
 mod wal_stage;
 
 pub use heronfield_consensus::{
-    ConsensusConfig, ConsensusSetup, VerificationJob, VerificationResult,
+    ConsensusConfig, ConsensusSetup, InvalidSetting, VerificationJob, VerificationResult,
 };
 pub use ordering_interface::{OrderingAction, OrderingInput};
 pub use ordering_stage::OrderingStage;

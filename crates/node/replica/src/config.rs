@@ -6,7 +6,7 @@ use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use heronfield_consensus_stage::ConsensusConfig;
+use heronfield_consensus_stage::{ConsensusConfig, InvalidSetting};
 use heronfield_files::{Access, replace_file};
 use heronfield_protocol::{Genesis, ReplicaIndex, SigningKey};
 use heronfield_transport::MAX_INJECTED_DELAY;
@@ -116,6 +116,8 @@ pub enum ConfigError {
     },
     #[error("blocked_peers has index={0}, which is not that of another replica")]
     BlockedPeer(ReplicaIndex),
+    #[error(transparent)]
+    Consensus(#[from] InvalidSetting),
     #[error("blocked_peers has {peer_count} indexes, but a quorum allows at most {fault_limit}")]
     BlockedPeerCount {
         peer_count: usize,
@@ -234,6 +236,7 @@ impl ReplicaConfig {
     pub fn load_keys(&self, genesis: &Genesis) -> Result<ReplicaKeys, ConfigError> {
         let (index, replica_count) = (self.index, genesis.replicas.len());
         self.check_peers(replica_count)?;
+        self.consensus.validate_settings()?;
         let public_keys = genesis
             .replicas
             .get(usize::from(index))

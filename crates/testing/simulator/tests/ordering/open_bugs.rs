@@ -6,7 +6,9 @@ use heronfield_byzantine::ByzantineBehavior;
 use heronfield_simulator::{Crash, Hardware, Settings};
 
 use crate::SECOND;
-use crate::byzantine_monitoring::{build_load_settings, measure_behavior, start_load};
+use crate::leader_monitor::byzantine_monitoring::{
+    build_load_settings, measure_behavior, start_load,
+};
 
 /// No peer can disprove the claim, and a replica that has lost its record votes only in a later view.
 #[test]

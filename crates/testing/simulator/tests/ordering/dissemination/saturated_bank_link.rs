@@ -1,7 +1,7 @@
 //! A bank whose own link suddenly carries far less than it submits.
 
 use crate::SECOND;
-use crate::byzantine_monitoring::{build_load_settings, start_load};
+use crate::leader_monitor::byzantine_monitoring::{build_load_settings, start_load};
 
 /// The link of the largest bank falls to 2 Mbit/s while its window is wide open.
 #[test]

@@ -5,8 +5,8 @@ use std::time::Duration;
 use heronfield_protocol::{PeerMessage, Suspect, View};
 use heronfield_simulator::{Hardware, Settings};
 
+use crate::agreement::false_ancestors::deliver_message;
 use crate::cluster::{Cluster, build_settings};
-use crate::false_ancestors::deliver_message;
 use crate::{ALL, SECOND, assert_max_latency, get_follower, list_all_except};
 
 const STEP: Duration = Duration::from_millis(10);

@@ -8,8 +8,8 @@ use heronfield_protocol::authenticator::{SessionCredential, SessionKey};
 use heronfield_protocol::{BankId, PublicKey, SessionId};
 use heronfield_simulator::{MONTH_END_EXPONENT, Settings, Simulation};
 
-use crate::byzantine_monitoring::build_load_settings;
 use crate::cluster::Cluster;
+use crate::leader_monitor::byzantine_monitoring::build_load_settings;
 use crate::{ALL, SECOND, list_all_except};
 
 fn cut_banks(simulation: &mut Simulation, machine: usize) {

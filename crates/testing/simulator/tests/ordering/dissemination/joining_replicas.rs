@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use heronfield_protocol::PeerMessage;
 
+use crate::agreement::false_ancestors::deliver_message;
 use crate::cluster::Cluster;
-use crate::false_ancestors::deliver_message;
 use crate::{ALL, SECOND, assert_max_latency, get_follower};
 
 /// 1,800 banks broadcast 20 MB/s. Two copies of that are over three times what the leader's uplink carries.

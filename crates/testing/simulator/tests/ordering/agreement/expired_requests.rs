@@ -5,9 +5,11 @@ use std::time::Duration;
 use heronfield_consensus::FullBlock;
 use heronfield_protocol::*;
 
+use crate::agreement::false_ancestors::{
+    build_child_header, build_proposal, deliver_message, wait_for_block,
+};
+use crate::agreement::view_reset::complete_reset;
 use crate::cluster::Cluster;
-use crate::false_ancestors::{build_child_header, build_proposal, deliver_message, wait_for_block};
-use crate::view_reset::complete_reset;
 use crate::{ALL, SECOND, assert_max_latency, get_follower, list_all_except};
 
 /// Returns a request that no replica receives, `age` after its expiry.

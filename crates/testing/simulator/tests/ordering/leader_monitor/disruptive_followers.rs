@@ -6,7 +6,7 @@ use heronfield_byzantine::ByzantineBehavior;
 use heronfield_simulator::{LinkConditions, LoadReport, Settings, Simulation};
 
 use crate::SECOND;
-use crate::byzantine_monitoring::{
+use crate::leader_monitor::byzantine_monitoring::{
     build_load_settings, build_ring_settings, measure_behavior, start_load,
 };
 

@@ -10,9 +10,11 @@ use heronfield_protocol::*;
 use heronfield_simulator::Settings;
 
 use crate::SECOND;
+use crate::agreement::false_ancestors::{
+    build_child_header, build_proposal, deliver_message, wait_for_block,
+};
+use crate::agreement::false_reports::forge_report;
 use crate::cluster::{Cluster, build_settings};
-use crate::false_ancestors::{build_child_header, build_proposal, deliver_message, wait_for_block};
-use crate::false_reports::forge_report;
 
 /// Replicas are named by their distance from the faulty leader.
 #[derive(Clone, Copy, Debug)]

@@ -6,7 +6,9 @@ use heronfield_byzantine::ByzantineBehavior;
 use heronfield_simulator::{LinkConditions, LoadReport, Settings};
 
 use crate::SECOND;
-use crate::byzantine_monitoring::{build_load_settings, measure_behavior, start_load};
+use crate::leader_monitor::byzantine_monitoring::{
+    build_load_settings, measure_behavior, start_load,
+};
 
 /// A faulty leader may lower a bank's rate for this long.
 const ALLOWED_DURATION: Duration = Duration::from_secs(2);

@@ -8,8 +8,8 @@ use heronfield_byzantine::ByzantineBehavior;
 use heronfield_protocol::view_start::{ChainReport, MAX_FAST_CHAIN_LENGTH, ViewStart};
 use heronfield_protocol::{Committee, PeerMessage, Suspect};
 
+use crate::agreement::false_ancestors::deliver_message;
 use crate::cluster::Cluster;
-use crate::false_ancestors::deliver_message;
 use crate::{ALL, SECOND, assert_max_latency, get_follower};
 
 /// Hands over 14 times under load. Returns the valid reports and all view starts that were sent.

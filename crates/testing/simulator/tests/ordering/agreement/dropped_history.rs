@@ -9,8 +9,8 @@ use heronfield_consensus_stage::OrderingInput;
 use heronfield_protocol::peer_message::{Heartbeat, LatestCertificates};
 use heronfield_protocol::{PeerMessage, ReplicaIndex};
 
+use crate::agreement::view_reset::{approve_plan, complete_reset, lose_disks};
 use crate::cluster::Cluster;
-use crate::view_reset::{approve_plan, complete_reset, lose_disks};
 use crate::{ALL, SECOND, assert_max_latency};
 
 /// The replica whose state is older than the dropped blocks.

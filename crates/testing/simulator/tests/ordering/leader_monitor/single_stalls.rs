@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::SECOND;
-use crate::byzantine_monitoring::{build_load_settings, start_load};
+use crate::leader_monitor::byzantine_monitoring::{build_load_settings, start_load};
 
 /// Returns the number of view changes until 2 s after no bank has reached the leader for `duration_ms`.
 fn count_view_changes(replica_count: usize, duration_ms: u64) -> u64 {

@@ -8,8 +8,8 @@ use heronfield_protocol::peer_message::Proposal;
 use heronfield_protocol::view_start::*;
 use heronfield_protocol::*;
 
+use crate::agreement::false_ancestors::{build_child_header, deliver_message, wait_for_block};
 use crate::cluster::Cluster;
-use crate::false_ancestors::{build_child_header, deliver_message, wait_for_block};
 use crate::{ALL, SECOND, assert_max_latency, get_follower};
 
 /// Two honest reports arrive this late, so the first five include both faulty ones.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use heronfield_protocol::{PeerMessage, Route};
 
 use crate::cluster::{Cluster, REPLICA_COUNT};
-use crate::long_delays::{measure_commit_gap, start_cluster};
+use crate::leader_monitor::long_delays::{measure_commit_gap, start_cluster};
 use crate::{ALL, SECOND, assert_max_latency, get_follower};
 
 /// Makes the leader and the replica at `byzantine_replica_distance` from it faulty. Returns two honest replicas that

@@ -9,10 +9,12 @@ use heronfield_protocol::peer_message::Proposal;
 use heronfield_protocol::view_start::StartBlocks;
 use heronfield_protocol::*;
 
+use crate::agreement::false_ancestors::{
+    build_child_header, build_proposal, deliver_message, wait_for_block,
+};
+use crate::agreement::false_reports::forge_report;
+use crate::agreement::view_reset::complete_reset;
 use crate::cluster::Cluster;
-use crate::false_ancestors::{build_child_header, build_proposal, deliver_message, wait_for_block};
-use crate::false_reports::forge_report;
-use crate::view_reset::complete_reset;
 use crate::{ALL, SECOND, assert_max_latency, get_follower};
 
 const OLD_LEADER: usize = 0;

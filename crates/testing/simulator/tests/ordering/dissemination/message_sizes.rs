@@ -10,8 +10,10 @@ use heronfield_protocol::peer_message::MAX_PEER_MESSAGE_BYTES;
 use heronfield_protocol::*;
 use heronfield_simulator::Settings;
 
+use crate::agreement::false_ancestors::{
+    build_child_header, build_proposal, deliver_message, wait_for_block,
+};
 use crate::cluster::{Cluster, REPLICA_COUNT, build_settings};
-use crate::false_ancestors::{build_child_header, build_proposal, deliver_message, wait_for_block};
 use crate::{ALL, SECOND, assert_max_latency, get_follower};
 
 #[test]

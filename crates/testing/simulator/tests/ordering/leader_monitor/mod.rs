@@ -1,0 +1,66 @@
+//! Which leaders are replaced, and how soon.
+
+pub mod byzantine_monitoring;
+mod censorship;
+mod disruptive_followers;
+pub mod long_delays;
+mod single_stalls;
+mod throttling_leaders;
+mod timer_exemptions;
+mod unreachable_leaders;
+
+use std::time::Duration;
+
+use heronfield_protocol::PeerMessage;
+
+use crate::cluster::Cluster;
+use crate::{ALL, SECOND, assert_max_latency, get_follower, list_all_except};
+
+#[test]
+fn skip_two_crashed_leaders_without_timeout() {
+    let mut cluster = Cluster::start_replicas();
+    let next_leader = get_follower(&cluster, 1);
+    cluster.cut_power(cluster.get_leader());
+    cluster.cut_power(next_leader);
+    assert_max_latency(&cluster.run_load(SECOND, &ALL), 100);
+}
+
+#[test]
+fn replace_two_leaders_that_withhold_proposals() {
+    let mut cluster = Cluster::start_replicas();
+    let faulty = [cluster.get_leader(), get_follower(&cluster, 1)];
+    cluster.set_link_filter(move |sender, _, message| {
+        (!faulty.contains(&sender) || !matches!(message, PeerMessage::Proposal(_)))
+            .then_some(Duration::ZERO)
+    });
+    assert_max_latency(&cluster.run_load(2 * SECOND, &ALL), 1300);
+}
+
+#[test]
+fn replace_censoring_leader() {
+    let mut cluster = Cluster::start_replicas();
+    let leader = cluster.get_leader();
+    cluster.set_link_filter(move |_, receiver, message| {
+        (receiver != leader || !matches!(message, PeerMessage::Requests(_)))
+            .then_some(Duration::ZERO)
+    });
+    assert_max_latency(
+        &cluster.run_load(2 * SECOND, &list_all_except(leader)),
+        1500,
+    );
+}
+
+#[test]
+fn replace_slow_leader() {
+    let mut cluster = Cluster::start_replicas();
+    let leader = cluster.get_leader();
+    cluster.set_link_filter(move |sender, _, _| {
+        Some(Duration::from_millis(if sender == leader {
+            300
+        } else {
+            0
+        }))
+    });
+    let latencies = cluster.run_load(3 * SECOND, &ALL);
+    assert_max_latency(&latencies[100..], 42);
+}

@@ -3,9 +3,9 @@
 //! *Calendar time* follows the wall clocks and decides only which requests are valid. It decreases only
 //! after a long backward step of a quorum's clocks, so that an expiry is final.
 //!
-//! *Block time* never decreases and expires holds, keys and ids, so it follows the *settled
+//! *Block time* never decreases and expires holds, keys and ids, so it follows the *filtered
 //! clock*: the wall clock without any step that is not yet confirmed. While block time is ahead of the
-//! settled clock, it runs at half speed.
+//! filtered clock, it runs at half speed.
 
 #[cfg(test)]
 mod tests;
@@ -49,18 +49,18 @@ impl RunningClock {
 pub(crate) struct BlockClock {
     own_index: ReplicaIndex,
     fault_limit: usize,
-    settled: RunningClock,
-    /// Since when the wall clock has been more than [`MAX_CLOCK_SKEW`] from `settled`, and the part of
+    filtered: RunningClock,
+    /// Since when the wall clock has been more than [`MAX_CLOCK_SKEW`] from `filtered`, and the part of
     /// that step which has lasted throughout.
     step: Option<(Duration, RunningClock)>,
-    /// The last wall and settled clock of each replica, including this one.
+    /// The last wall and filtered clock of each replica, including this one.
     reports: BTreeMap<ReplicaIndex, [RunningClock; 2]>,
     /// The longest time for which each peer's last report may have been in transit.
     max_report_delays: BTreeMap<ReplicaIndex, Duration>,
     median_wall: RunningClock,
-    /// The highest settled clock that a quorum has reached. It includes f+1 honest replicas, so every
+    /// The highest filtered clock that a quorum has reached. It includes f+1 honest replicas, so every
     /// honest leader confirms the same step.
-    quorum_settled: RunningClock,
+    quorum_filtered: RunningClock,
     /// Committed block time, continued at three quarters of the monotonic rate. It bounds block time
     /// that is ahead of the clocks, which therefore catch up under a faulty leader too. It stays within
     /// [`MAX_CLOCK_SKEW`] of the committed time, so that no single block can expire holds early.
@@ -74,28 +74,28 @@ impl BlockClock {
         Self {
             own_index,
             fault_limit,
-            settled: wall,
+            filtered: wall,
             step: None,
             reports: BTreeMap::new(),
             max_report_delays: BTreeMap::new(),
             median_wall: wall,
-            quorum_settled: wall,
+            quorum_filtered: wall,
             slew_limit: RunningClock(i128::MIN),
         }
     }
 
-    /// Makes the settled clock follow the wall clock, except across an unconfirmed step.
+    /// Makes the filtered clock follow the wall clock, except across an unconfirmed step.
     pub(crate) fn observe_clocks(&mut self, committed_timestamp: Timestamp, now: Now) {
         let wall = RunningClock::new(now.wall, now.monotonic);
         let (stepped_at, stepped) = self.step.unwrap_or((now.monotonic, wall));
-        let stepped = wall.clamp(stepped.min(self.settled), stepped.max(self.settled));
-        (self.settled, self.step) =
-            if is_within_skew(now.wall, self.settled.read_time(now.monotonic)) {
+        let stepped = wall.clamp(stepped.min(self.filtered), stepped.max(self.filtered));
+        (self.filtered, self.step) =
+            if is_within_skew(now.wall, self.filtered.read_time(now.monotonic)) {
                 (wall, None)
             } else if now.monotonic >= stepped_at + STEP_CONFIRMATION_DELAY {
                 (stepped, None)
             } else {
-                (self.settled, Some((stepped_at, stepped)))
+                (self.filtered, Some((stepped_at, stepped)))
             };
         let [min_limit, max_limit] = [Duration::ZERO, MAX_CLOCK_SKEW].map(|margin| {
             RunningClock::new(
@@ -109,27 +109,27 @@ impl BlockClock {
     pub(crate) fn build_report(&self, now: Now) -> ClockReport {
         ClockReport {
             wall: now.wall,
-            settled: now.wall.min(self.settled.read_time(now.monotonic)),
+            filtered: now.wall.min(self.filtered.read_time(now.monotonic)),
         }
     }
 
-    /// Records a peer's clocks. A forward step is confirmed once f+1 replicas have settled on it.
+    /// Records a peer's clocks. A forward step is confirmed once f+1 replicas have adopted it.
     pub(crate) fn record_report(&mut self, sender: ReplicaIndex, report: ClockReport, now: Now) {
         for (index, report) in [(sender, report), (self.own_index, self.build_report(now))] {
-            let clocks = [report.wall, report.settled];
+            let clocks = [report.wall, report.filtered];
             let clocks = clocks.map(|time| RunningClock::new(time, now.monotonic));
             self.reports.insert(index, clocks);
         }
-        let [walls, settled] = [0, 1].map(|kind| {
+        let [walls, filtered] = [0, 1].map(|kind| {
             let mut clocks = Vec::from_iter(self.reports.values().map(|clocks| clocks[kind]));
             clocks.sort_unstable_by(|first, second| second.cmp(first));
             clocks
         });
         self.median_wall = walls[walls.len() / 2];
-        self.quorum_settled = settled[(2 * self.fault_limit).min(settled.len() - 1)];
-        if let Some(&confirmed) = settled.get(self.fault_limit) {
+        self.quorum_filtered = filtered[(2 * self.fault_limit).min(filtered.len() - 1)];
+        if let Some(&confirmed) = filtered.get(self.fault_limit) {
             let wall = RunningClock::new(now.wall, now.monotonic);
-            self.settled = self.settled.max(confirmed.min(wall));
+            self.filtered = self.filtered.max(confirmed.min(wall));
         }
     }
 
@@ -171,8 +171,8 @@ impl BlockClock {
         elapsed: Duration,
         now: Now,
     ) -> Timestamp {
-        let quorum_time = self.quorum_settled.read_time(now.monotonic);
-        self.settled
+        let quorum_time = self.quorum_filtered.read_time(now.monotonic);
+        self.filtered
             .read_time(now.monotonic)
             .max(quorum_time)
             .min(self.get_calendar_time(now))
@@ -199,7 +199,7 @@ impl BlockClock {
         }
         let max_timestamp = self
             .build_report(now)
-            .settled
+            .filtered
             .saturating_add(MAX_CLOCK_SKEW)
             .max(self.slew_limit.read_time(get_slewed_monotonic(now)))
             .max(get_min_timestamp(parent.timestamp));
@@ -208,7 +208,7 @@ impl BlockClock {
 
     /// Checks that the block of a vote holds neither time far behind.
     pub(crate) fn check_fresh(&self, block: &Block, now: Now) -> Result<(), InvalidBlock> {
-        let quorum_time = self.quorum_settled.read_time(now.monotonic).min(now.wall);
+        let quorum_time = self.quorum_filtered.read_time(now.monotonic).min(now.wall);
         let pairs = [
             (block.calendar_time, now.wall),
             (block.timestamp, quorum_time),
@@ -270,7 +270,7 @@ impl BlockClock {
         );
         check_offset(
             "clock_step",
-            subtract_times(now.wall, self.build_report(now).settled),
+            subtract_times(now.wall, self.build_report(now).filtered),
             MAX_CLOCK_SKEW,
             "block time ignores for 15 minutes that the wall clock has stepped",
         );

@@ -170,7 +170,7 @@ pub struct ClockReport {
     /// The wall clock.
     pub wall: Timestamp,
     /// The wall clock without a forward step that is not yet confirmed.
-    pub settled: Timestamp,
+    pub filtered: Timestamp,
 }
 
 /// The newest certificates that a replica holds.

@@ -53,16 +53,16 @@ impl TestReplica {
         for &sender in senders {
             let report = ClockReport {
                 wall: time,
-                settled: time,
+                filtered: time,
             };
             let now = self.read_clocks();
             self.clock.record_report(ReplicaIndex(sender), report, now);
         }
     }
 
-    fn get_settled_offset(&self) -> i64 {
-        let settled = self.clock.build_report(self.read_clocks()).settled;
-        subtract_times(settled, build_time(self.true_time)) / 1_000_000
+    fn get_filtered_offset(&self) -> i64 {
+        let filtered = self.clock.build_report(self.read_clocks()).filtered;
+        subtract_times(filtered, build_time(self.true_time)) / 1_000_000
     }
 
     /// Returns whether a child of the committed block with `timestamp` gets a vote.
@@ -102,10 +102,10 @@ impl TestReplica {
 fn confirm_step_after_delay() {
     let mut replica = TestReplica::new(0);
     replica.advance_time(DELAY_SECONDS, DAY_SECONDS);
-    assert_eq!(replica.get_settled_offset(), 0);
+    assert_eq!(replica.get_filtered_offset(), 0);
     assert!(!replica.accepts_timestamp(replica.read_clocks().wall));
     replica.advance_time(1, DAY_SECONDS);
-    assert_eq!(replica.get_settled_offset(), DAY_SECONDS);
+    assert_eq!(replica.get_filtered_offset(), DAY_SECONDS);
     assert!(replica.accepts_timestamp(replica.read_clocks().wall));
 }
 
@@ -114,7 +114,7 @@ fn restart_delay_after_each_correction() {
     let mut replica = TestReplica::new(0);
     for _ in 0..3 {
         replica.advance_time(DELAY_SECONDS - 1, DAY_SECONDS);
-        assert_eq!(replica.get_settled_offset(), 0);
+        assert_eq!(replica.get_filtered_offset(), 0);
         replica.advance_time(1, 0);
     }
 }
@@ -125,9 +125,9 @@ fn ignore_short_step_at_end_of_delay_of_another_step() {
         let mut replica = TestReplica::new(0);
         replica.advance_time(DELAY_SECONDS - 1, first_offset);
         replica.advance_time(3, DAY_SECONDS);
-        assert_eq!(replica.get_settled_offset(), expected_offset);
+        assert_eq!(replica.get_filtered_offset(), expected_offset);
         replica.advance_time(DELAY_SECONDS, DAY_SECONDS);
-        assert_eq!(replica.get_settled_offset(), DAY_SECONDS);
+        assert_eq!(replica.get_filtered_offset(), DAY_SECONDS);
     }
 }
 
@@ -137,9 +137,9 @@ fn confirm_step_by_more_peers_than_fault_limit_up_to_own_wall_clock() {
     replica.receive_reports(&[1, 2, 3, 4, 5, 6], 0);
     replica.advance_time(1, DAY_SECONDS);
     replica.receive_reports(&[1, 2, 1, 2], 2 * DAY_SECONDS);
-    assert_eq!(replica.get_settled_offset(), 0);
+    assert_eq!(replica.get_filtered_offset(), 0);
     replica.receive_reports(&[3], 2 * DAY_SECONDS);
-    assert_eq!(replica.get_settled_offset(), DAY_SECONDS);
+    assert_eq!(replica.get_filtered_offset(), DAY_SECONDS);
 }
 
 #[test]

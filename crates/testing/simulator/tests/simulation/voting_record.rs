@@ -9,7 +9,7 @@ use heronfield_simulator::{Crash, Damage, DiskArea, NodeId, Simulation};
 use crate::scenario::{SECOND, Scenario, start_cluster};
 
 #[test]
-fn sign_no_rival_proposal_after_power_loss_just_after_a_vote() {
+fn sign_no_conflicting_proposal_after_power_loss_just_after_a_vote() {
     for vote_count in 1..=12 {
         let mut cluster = start_cluster(vote_count);
         let leader = cluster.get_leader();

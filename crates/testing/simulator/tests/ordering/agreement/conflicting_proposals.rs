@@ -16,7 +16,7 @@ const REQUEST_BYTES: usize = 100 << 10;
 /// Sends a follower one proposal per element of `chain_lengths`, each the top of a separate chain from
 /// the view's start, and returns how many blocks it logs. Each block is valid, but gets no vote because
 /// its timestamp is over 10 s old.
-fn count_logged_rivals(chain_lengths: impl IntoIterator<Item = u64>) -> u64 {
+fn count_logged_conflicts(chain_lengths: impl IntoIterator<Item = u64>) -> u64 {
     let mut cluster = Cluster::start_replicas();
     ALL.into_iter().for_each(|index| cluster.cut_power(index));
     cluster.run_for(15 * SECOND);
@@ -47,13 +47,13 @@ fn count_logged_rivals(chain_lengths: impl IntoIterator<Item = u64>) -> u64 {
     cluster.run_for(Duration::from_millis(30));
     let genesis_time = cluster.simulation.get_genesis().timestamp;
     let wal_bytes = cluster.get_wal_bytes(follower);
-    for (rival_index, chain_length) in (0..).zip(chain_lengths) {
+    for (branch_index, chain_length) in (0..).zip(chain_lengths) {
         let mut chain: Vec<Block> = Vec::new();
         for offset in 0..chain_length {
             let header = BlockHeader {
                 height: Height(block.height.0 + offset),
                 parent_digest: chain.first().map_or(block.parent_digest, Block::get_digest),
-                timestamp: Timestamp(genesis_time.0 + 2_000_000 + rival_index + offset),
+                timestamp: Timestamp(genesis_time.0 + 2_000_000 + branch_index + offset),
                 request_digests: vec![digest],
                 ..(*block).clone()
             };
@@ -88,10 +88,10 @@ fn count_logged_rivals(chain_lengths: impl IntoIterator<Item = u64>) -> u64 {
 
 #[test]
 fn log_one_proposal_per_slot() {
-    assert_eq!(count_logged_rivals([1; 20]), 1);
+    assert_eq!(count_logged_conflicts([1; 20]), 1);
 }
 
 #[test]
-fn log_no_uncertified_rival_as_an_ancestor() {
-    assert_eq!(count_logged_rivals(1..=8), 1);
+fn log_no_uncertified_conflicting_block_as_an_ancestor() {
+    assert_eq!(count_logged_conflicts(1..=8), 1);
 }

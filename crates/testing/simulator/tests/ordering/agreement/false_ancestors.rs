@@ -118,7 +118,7 @@ fn propose_request_that_an_ancestor_from_a_future_view_names() {
 }
 
 #[test]
-fn keep_one_fetched_rival_per_height() {
+fn keep_one_fetched_conflicting_block_per_height() {
     let mut cluster = Cluster::start_replicas();
     let (leader, tip) = (cluster.get_leader(), wait_for_block(&mut cluster));
     let follower = get_follower(&cluster, 1);

@@ -137,7 +137,7 @@ impl FastCommit {
     }
 
     /// Makes the old leader sign a longer branch, for which [`NON_VOTER`] casts fast votes.
-    fn propose_rival_chain(&mut self) -> [Block; 2] {
+    fn propose_conflicting_chain(&mut self) -> [Block; 2] {
         let first = Block::new(build_child_header(&self.parent));
         let chain = [first.clone(), Block::new(build_child_header(&first))];
         let (leader, receiver) = (self.replicas[OLD_LEADER], self.replicas[NON_VOTER]);
@@ -265,11 +265,11 @@ fn keep_fast_commit_when_the_old_leader_starts_the_next_view() {
 #[test]
 fn keep_fast_commit_after_an_equivocation() {
     let mut scenario = FastCommit::commit_at_witness(0);
-    let rival_chain = scenario.propose_rival_chain();
+    let conflicting_chain = scenario.propose_conflicting_chain();
     scenario.understate_reports(&[OLD_LEADER]);
     let (accomplice, new_leader) = (scenario.replicas[2], scenario.replicas[NON_VOTER]);
     let cluster = &mut scenario.cluster;
-    let report = forge_report(cluster, accomplice, &scenario.parent, &rival_chain);
+    let report = forge_report(cluster, accomplice, &scenario.parent, &conflicting_chain);
     deliver_message(
         cluster,
         accomplice,
@@ -301,7 +301,7 @@ fn keep_fast_commit_in_every_lossless_view_reset() {
     for intact_mask in (0..1 << 7).filter(is_tested) {
         let is_intact = |distance: &usize| intact_mask >> distance & 1 == 1;
         let mut scenario = FastCommit::commit_at_witness(0);
-        scenario.propose_rival_chain();
+        scenario.propose_conflicting_chain();
         let cluster = &mut scenario.cluster;
         for (distance, index) in scenario.replicas.into_iter().enumerate() {
             cluster.cut_power(index);

@@ -14,7 +14,7 @@ use crate::{ALL, SECOND, assert_max_latency, get_follower};
 const INVALID_SIGNATURE: Signature = Signature([1; 64]);
 
 #[test]
-fn mute_peer_that_shows_invalid_signature_as_forgotten_vote() {
+fn ban_peer_that_shows_invalid_signature_as_forgotten_vote() {
     let mut cluster = Cluster::start_replicas();
     let [receiver, sender] = [1, 2].map(|distance| get_follower(&cluster, distance));
     let vote = Signed {

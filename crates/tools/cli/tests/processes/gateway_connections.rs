@@ -233,21 +233,53 @@ fn serve_a_caller_while_connections_without_a_token_fill_the_limit() {
     expect_account(&stream);
 }
 
+/// Returns 3,999 requests of `GET`, `http` and `/`, without a token.
+fn encode_anonymous_requests() -> Vec<u8> {
+    Vec::from_iter(
+        (1..4000).flat_map(|index| encode_frame(HEADERS, 5, 2 * index + 1, &[0x82, 0x86, 0x84])),
+    )
+}
+
+/// The `h2` crate opens every stream that has arrived before any handler checks a token.
+#[test]
+#[should_panic(expected = "peak_mib=")]
+fn bound_the_memory_of_simultaneous_http2_requests_without_a_token() {
+    let cluster = TestCluster::init_cluster("");
+    let gateway = RawGateway::start_gateway(&cluster);
+    let requests = encode_anonymous_requests();
+    let mut streams = Vec::from_iter((0..150).map(|_| open_stalled_stream(&gateway, "wrong")));
+    gateway.command.send_signal(Signal::STOP);
+    streams
+        .iter_mut()
+        .for_each(|stream| stream.write_all(&requests).unwrap());
+    gateway.command.send_signal(Signal::CONT);
+    wait_for_excess_connections_to_close(streams);
+    let status =
+        std::fs::read_to_string(format!("/proc/{}/status", gateway.command.get_process_id()))
+            .unwrap();
+    let mut words = status
+        .split_whitespace()
+        .skip_while(|&word| word != "VmHWM:");
+    let peak_mib = words.nth(1).unwrap().parse::<u64>().unwrap() >> 10;
+    assert!(peak_mib < 256, "peak_mib={peak_mib}");
+}
+
 #[test]
 fn close_connections_that_leave_too_many_refusals_unread() {
     let cluster = TestCluster::init_cluster("");
     let gateway = RawGateway::start_gateway(&cluster);
-    // `GET`, `http` and `/`, without a token.
-    let requests = Vec::from_iter(
-        (1..4000).flat_map(|index| encode_frame(HEADERS, 5, 2 * index + 1, &[0x82, 0x86, 0x84])),
-    );
-    let mut streams = Vec::from_iter((0..8).filter_map(|_| {
+    let requests = encode_anonymous_requests();
+    let streams = Vec::from_iter((0..8).filter_map(|_| {
         let mut stream = open_stalled_stream(&gateway, "wrong");
         stream.write_all(&requests).ok().map(|()| stream)
     }));
+    wait_for_excess_connections_to_close(streams);
+    open_stalled_stream(&gateway, &gateway.token);
+}
+
+fn wait_for_excess_connections_to_close(mut streams: Vec<TcpStream>) {
     wait_until("the open connections have at most 16,384 refusals", || {
         streams.retain_mut(|stream| stream.write_all(&encode_frame(PING, 0, 0, &[0; 8])).is_ok());
         streams.len() <= 4
     });
-    open_stalled_stream(&gateway, &gateway.token);
 }

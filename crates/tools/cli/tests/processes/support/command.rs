@@ -85,6 +85,10 @@ impl BackgroundCommand {
         }
     }
 
+    pub fn get_process_id(&self) -> u32 {
+        self.child.id()
+    }
+
     pub fn send_signal(&self, signal: Signal) {
         kill_process(Pid::from_child(&self.child), signal).unwrap();
     }

@@ -8,6 +8,7 @@ use heronfield_protocol::{
 use serde::Serialize;
 use utoipa::ToSchema;
 
+use super::feed_subject::FeedSubject;
 use super::holds::Hold;
 use super::values::{AccountNumber, CurrencyCode, Decimal, Id, Time};
 
@@ -43,10 +44,24 @@ pub struct FeedEvent {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     account_id: Option<AccountNumber>,
+    /// What a write did or, for `write_rejected`, asked for. Set for every write except an applied plain transfer.
+    ///
+    /// A bank's actions are `transfer`, `transfer_group`, `create_hold`, `post_hold`, `void_hold`, `open_account`,
+    /// `set_account_blocks`, `close_account`, `add_key`, `retire_key`, `cancel_id`, `marker` and `tombstone`.
+    /// The operators' are `admit_bank`, `suspend_bank`, `reinstate_bank`, `set_quotas`, `revoke_key`, `replace_keys`,
+    /// `add_currency`, `set_credit_limit`, `fund`, `defund` and `set_directory_entry`. Later versions may add more.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    action: Option<&'static str>,
+    /// Set with `action`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    subject: Option<FeedSubject>,
 }
 
 /// Money moves only in `transfer` events, one of which follows each `hold_posted`.
-/// `account_changed` covers blocks and credit limits; `bank_changed` keys, quotas and suspension.
+/// `account_changed` covers blocks and credit limits; `bank_changed` admission, keys, quotas, suspension, the
+/// directory and currencies. `action` and `subject` say which.
 /// `write_applied` precedes the effects of the bank's own group, or posting or voiding of a hold.
 /// `write_rejected` occurs in receipts but never in the feed.
 #[derive(Clone, Copy, Serialize, ToSchema)]
@@ -82,7 +97,7 @@ struct FeedTransfer {
 }
 
 /// What distinguishes one event from another, apart from its position.
-enum Subject {
+enum Content {
     Transfer(FeedTransfer),
     Hold(Hold),
     Account(AccountId),
@@ -94,7 +109,17 @@ impl FeedEvent {
     /// Describes a record of the feed or of a receipt. Returns `None` for the ledger's own
     /// bookkeeping, which no bank sees.
     pub fn from_record(record_index: u64, record: &Record<'_>) -> Option<Self> {
-        let (event_type, id, subject) = describe_record(record)?;
+        let (event_type, id, content) = describe_record(record)?;
+        let (action, subject) = match &record.event {
+            Event::Write(WriteEvent {
+                command: Command::Transfer(_),
+                result: ResultCode::Ok,
+                ..
+            }) => None,
+            Event::Write(write) => Some(FeedSubject::describe_write(write, record.timestamp)),
+            _ => None,
+        }
+        .unzip();
         let mut event = Self {
             event_type,
             record_index,
@@ -113,69 +138,71 @@ impl FeedEvent {
                 _ => None,
             },
             account_id: None,
+            action,
+            subject,
         };
-        match subject {
-            Subject::Transfer(transfer) => event.transfer = Some(transfer),
-            Subject::Hold(hold) => event.hold = Some(hold),
-            Subject::Account(account_id) => event.account_id = Some(AccountNumber(account_id)),
-            Subject::Rejection(result) => event.result = Some(result.as_str()),
-            Subject::None => {}
+        match content {
+            Content::Transfer(transfer) => event.transfer = Some(transfer),
+            Content::Hold(hold) => event.hold = Some(hold),
+            Content::Account(account_id) => event.account_id = Some(AccountNumber(account_id)),
+            Content::Rejection(result) => event.result = Some(result.as_str()),
+            Content::None => {}
         }
         Some(event)
     }
 }
 
-fn describe_record(record: &Record) -> Option<(FeedEventType, OperationId, Subject)> {
+fn describe_record(record: &Record) -> Option<(FeedEventType, OperationId, Content)> {
     if let Some(movement) = record.get_movement() {
         return Some((
             FeedEventType::Transfer,
             movement.id,
-            Subject::Transfer(movement.into()),
+            Content::Transfer(movement.into()),
         ));
     }
     match &record.event {
         Event::Write(write) => describe_write(write, record.timestamp)
-            .map(|(event_type, subject)| (event_type, write.id, subject)),
+            .map(|(event_type, content)| (event_type, write.id, content)),
         Event::HoldReleased { hold, reason } => {
             let event_type = match reason {
                 ReleaseReason::Posted => FeedEventType::HoldPosted,
                 ReleaseReason::Voided => FeedEventType::HoldVoided,
                 ReleaseReason::Expired => FeedEventType::HoldExpired,
             };
-            Some((event_type, hold.hold_id, Subject::Hold(Hold::from(&**hold))))
+            Some((event_type, hold.hold_id, Content::Hold(Hold::from(&**hold))))
         }
         _ => None,
     }
 }
 
-fn describe_write(write: &WriteEvent, timestamp: Timestamp) -> Option<(FeedEventType, Subject)> {
+fn describe_write(write: &WriteEvent, timestamp: Timestamp) -> Option<(FeedEventType, Content)> {
     Some(match &write.command {
         _ if write.result != ResultCode::Ok => (
             FeedEventType::WriteRejected,
-            Subject::Rejection(write.result),
+            Content::Rejection(write.result),
         ),
         Command::CreateHold(hold) => (
             FeedEventType::HoldCreated,
-            Subject::Hold(Hold::from_command(write.id, hold, timestamp)?),
+            Content::Hold(Hold::from_command(write.id, hold, timestamp)?),
         ),
         &Command::OpenAccount { account_id, .. } => {
-            (FeedEventType::AccountOpened, Subject::Account(account_id))
+            (FeedEventType::AccountOpened, Content::Account(account_id))
         }
         &Command::SetAccountBlocks { account_id, .. } => {
-            (FeedEventType::AccountChanged, Subject::Account(account_id))
+            (FeedEventType::AccountChanged, Content::Account(account_id))
         }
         &Command::CloseAccount(account_id) => {
-            (FeedEventType::AccountClosed, Subject::Account(account_id))
+            (FeedEventType::AccountClosed, Content::Account(account_id))
         }
         Command::Govern(governance) => match governance.action {
             GovernanceAction::SetCreditLimit(limit) => (
                 FeedEventType::AccountChanged,
-                Subject::Account(limit.account_id),
+                Content::Account(limit.account_id),
             ),
-            _ => (FeedEventType::BankChanged, Subject::None),
+            _ => (FeedEventType::BankChanged, Content::None),
         },
         Command::AddKey(_) | Command::RetireKey { .. } => {
-            (FeedEventType::BankChanged, Subject::None)
+            (FeedEventType::BankChanged, Content::None)
         }
         Command::Transfer(_)
         | Command::TransferGroup(_)
@@ -184,7 +211,7 @@ fn describe_write(write: &WriteEvent, timestamp: Timestamp) -> Option<(FeedEvent
         | Command::Marker
         | Command::CancelId
         | Command::Tombstone
-        | Command::VoidHold(_) => (FeedEventType::WriteApplied, Subject::None),
+        | Command::VoidHold(_) => (FeedEventType::WriteApplied, Content::None),
     })
 }
 

@@ -9,6 +9,7 @@ mod body;
 mod connection_limit;
 mod feed;
 mod feed_event;
+mod feed_subject;
 mod governance;
 mod groups;
 mod holds;

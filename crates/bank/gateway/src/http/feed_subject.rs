@@ -1,0 +1,158 @@
+//! The action of a write, and what it acts on, for feed events and receipts.
+
+use heronfield_protocol::{AccountAmount, Command, GovernanceAction, Timestamp, WriteEvent};
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use super::values::{AccountNumber, CurrencyCode, Decimal, Id, Time};
+
+macro_rules! define_subject {
+    ($($(#[$documentation:meta])* $field:ident: $value:ident,)*) => {
+        /// What an action concerns, and the values that it sets. Fields that do not apply are absent.
+        #[derive(Default, Serialize, ToSchema)]
+        pub(super) struct FeedSubject {$(
+            $(#[$documentation])*
+            #[serde(skip_serializing_if = "Option::is_none")]
+            #[schema(nullable = false)]
+            $field: Option<$value>,
+        )*}
+    };
+}
+
+define_subject! {
+    /// The bank that the operators acted on, or that sent any other write.
+    bank_id: u32,
+    /// For `set_directory_entry`, the settlement account.
+    account_id: AccountNumber,
+    hold_id: Id,
+    /// The key that is added or ended, in hexadecimal; for `replace_keys`, the new one.
+    public_key: String,
+    /// The latest time at which a retired key ends.
+    valid_until: Time,
+    /// The credit limit, or the money that `fund` or `defund` moves.
+    amount: Decimal,
+    currency: CurrencyCode,
+    bic: String,
+    account_quota: u32,
+    hold_quota: u32,
+    is_debit_blocked: bool,
+    is_credit_blocked: bool,
+}
+
+impl FeedSubject {
+    /// Returns the name of the action of `write`, which was executed at `timestamp`, and its subject.
+    pub(super) fn describe_write(write: &WriteEvent, timestamp: Timestamp) -> (&'static str, Self) {
+        let mut subject = Self {
+            bank_id: Some(write.bank_id.0),
+            hold_id: write.command.get_hold_id().map(Id),
+            ..Self::default()
+        };
+        let mut action = write.command.get_kind().as_str();
+        match write.command {
+            Command::Govern(ref governance) => {
+                subject.bank_id = write.counterparty_id.map(|bank_id| bank_id.0);
+                action = subject.describe_governance(governance.action);
+            }
+            Command::OpenAccount {
+                account_id,
+                currency,
+            } => {
+                subject.account_id = Some(AccountNumber(account_id));
+                subject.currency = Some(CurrencyCode(currency));
+            }
+            Command::SetAccountBlocks {
+                account_id,
+                is_debit_blocked,
+                is_credit_blocked,
+            } => {
+                subject.account_id = Some(AccountNumber(account_id));
+                subject.is_debit_blocked = Some(is_debit_blocked);
+                subject.is_credit_blocked = Some(is_credit_blocked);
+            }
+            Command::CloseAccount(account_id) => {
+                subject.account_id = Some(AccountNumber(account_id))
+            }
+            Command::AddKey(ref key) => subject.public_key = Some(key.public_key.to_string()),
+            Command::RetireKey {
+                public_key,
+                overlap_us,
+            } => {
+                subject.public_key = Some(public_key.to_string());
+                subject.valid_until = Some(Time(Timestamp(timestamp.0.saturating_add(overlap_us))));
+            }
+            Command::CreateHold(_) => subject.hold_id = Some(Id(write.id)),
+            Command::Transfer(_)
+            | Command::TransferGroup(_)
+            | Command::PostHold { .. }
+            | Command::PostHoldInCurrency(_)
+            | Command::VoidHold(_)
+            | Command::Marker
+            | Command::CancelId
+            | Command::Tombstone => {}
+        }
+        (action, subject)
+    }
+
+    /// Sets the fields of `action` and returns its name.
+    fn describe_governance(&mut self, action: GovernanceAction) -> &'static str {
+        let (name, bank_id) = match action {
+            GovernanceAction::AdmitBank {
+                bank_id,
+                public_key,
+            } => {
+                self.public_key = Some(public_key.to_string());
+                ("admit_bank", bank_id)
+            }
+            GovernanceAction::SetSuspended {
+                bank_id,
+                is_suspended,
+            } => match is_suspended {
+                true => ("suspend_bank", bank_id),
+                false => ("reinstate_bank", bank_id),
+            },
+            GovernanceAction::SetQuotas {
+                bank_id,
+                account_quota,
+                hold_quota,
+            } => {
+                (self.account_quota, self.hold_quota) = (Some(account_quota), Some(hold_quota));
+                ("set_quotas", bank_id)
+            }
+            GovernanceAction::ReplaceKeys {
+                bank_id,
+                public_key,
+            } => {
+                self.public_key = Some(public_key.to_string());
+                ("replace_keys", bank_id)
+            }
+            GovernanceAction::SetDirectoryEntry(entry) => {
+                self.bic = entry.bic.map(String::from);
+                self.account_id = entry.settlement_account.map(AccountNumber);
+                ("set_directory_entry", entry.bank_id)
+            }
+            GovernanceAction::RevokeKey(public_key) => {
+                self.public_key = Some(public_key.to_string());
+                return "revoke_key";
+            }
+            GovernanceAction::AddCurrency(currency) => {
+                self.currency = Some(CurrencyCode(currency));
+                return "add_currency";
+            }
+            GovernanceAction::SetCreditLimit(terms) => {
+                return self.describe_amount("set_credit_limit", terms);
+            }
+            GovernanceAction::Fund(terms) => return self.describe_amount("fund", terms),
+            GovernanceAction::Defund(terms) => return self.describe_amount("defund", terms),
+        };
+        self.bank_id = Some(bank_id.0);
+        name
+    }
+
+    /// Sets the fields of `terms` and returns `name`.
+    fn describe_amount(&mut self, name: &'static str, terms: AccountAmount) -> &'static str {
+        self.account_id = Some(AccountNumber(terms.account_id));
+        self.amount = Some(Decimal::from_amount(terms.amount, terms.currency));
+        self.currency = Some(CurrencyCode(terms.currency));
+        name
+    }
+}

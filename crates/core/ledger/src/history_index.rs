@@ -7,11 +7,15 @@
 //!
 //! A repeat supersedes the earlier records of its id and takes over their entry, so no number of
 //! repeats lengthens a probe. Loading may leave a superseded entry, so the newest candidate counts.
+//!
+//! An [end record](RecordHeader::ended_write) has an entry of its own, under a second hash of the id.
 
 mod charged_requests;
 mod loading;
 mod segments;
 
+use std::cmp::Reverse;
+use std::convert::Infallible;
 use std::ops::Range;
 
 use heronfield_protocol::record::RecordHeader;
@@ -78,6 +82,11 @@ impl HistoryIndex {
         self.hasher.hash_id(bank_id, id)
     }
 
+    /// Returns the key of the end records of a write. The complement separates it from the write's key.
+    pub(crate) fn hash_end(&self, bank_id: BankId, id: OperationId) -> KeyHash {
+        self.hasher.hash_id(BankId(!bank_id.0), id)
+    }
+
     #[inline]
     fn build_live_filter(&self) -> impl Fn(u32) -> bool + Copy + use<> {
         let first_value = self.first_retained_index as u32;
@@ -118,6 +127,22 @@ impl HistoryIndex {
             let record_index = start + u64::from(value.wrapping_sub(start as u32));
             (record_index < end).then(|| confirm(record_index))?
         })
+    }
+
+    /// Returns the candidates in `record_indexes` for the end records of a write, newest first.
+    pub(crate) fn list_end_candidates(
+        &self,
+        bank_id: BankId,
+        id: OperationId,
+        record_indexes: Range<u64>,
+    ) -> Vec<u64> {
+        let mut candidates = Vec::new();
+        let Err(_) = self.find_candidate(self.hash_end(bank_id, id), record_indexes, |index| {
+            candidates.push(index);
+            None::<Infallible>
+        });
+        candidates.sort_unstable_by_key(|&index| Reverse(index));
+        candidates
     }
 
     /// Returns a slot for `hash` only if no id with that hash was inserted since the probe to `end`.

@@ -101,7 +101,7 @@ pub enum BankName {
     Id(BankId),
     /// By its BIC. A branch that is not listed resolves to its institution.
     Bic(Bic),
-    /// As the owner of an account.
+    /// As the owner of an account. Only an account of the reading bank resolves.
     Account(AccountId),
 }
 

@@ -22,7 +22,7 @@ pub use operation::{
     Write, WriteKind,
 };
 pub use outcome::{
-    AccountState, Detail, EncodedReceipt, HoldState, Outcome, ResultCode, StoredWrite,
+    AccountState, Detail, EncodedReceipt, EndedHold, HoldState, Outcome, ResultCode, StoredWrite,
 };
 pub use record::{
     Event, Movement, Posting, Record, RecordedWrite, ReleaseReason, RepeatEvent, WriteEvent,

@@ -48,7 +48,8 @@ pub enum Operation<'a> {
         /// Its `created_at`, which tells `not_found` from `too_old`.
         created_at: Timestamp,
     },
-    /// Reads the bank's open hold with this id.
+    /// Reads the bank's hold with this id. The result is `ok` while it is open, and then says how it
+    /// ended. It is `too_old` if the end may have left the retained history.
     GetHold(OperationId),
     /// Reads the sum of the bank's balances in one currency; for the operators, the balance of the
     /// issuance account.
@@ -84,6 +85,15 @@ pub enum Operation<'a> {
     /// Answers `ok` if the block's calendar time has reached this time, and `throttled` before. After
     /// an `ok`, no request that expires earlier can execute.
     CheckTime(Timestamp),
+    /// Confirms the stated owner of any account: `ok`, `unknown_account`, or `unknown_bank` if another
+    /// bank owns it. A wrong owner costs one query of the read budget.
+    CheckOwner {
+        /// The account.
+        account_id: AccountId,
+        /// With `None`, any owner is confirmed. A BIC that resolves to no member is confirmed for an
+        /// owner that lists no BIC, or one of the same institution.
+        owner: Option<BankName>,
+    },
 }
 
 implement_compact_enum!(<'a> Operation<'a> {
@@ -97,6 +107,7 @@ implement_compact_enum!(<'a> Operation<'a> {
     7 => RequireWrite { id, dependent_count },
     8 => RequireIndex { end_index, dependent_count },
     9 => CheckTime(time),
+    10 => CheckOwner { account_id, owner },
 });
 
 impl<'a> Operation<'a> {
@@ -152,7 +163,7 @@ impl<'a> Operation<'a> {
                 name: BankName::Account(_),
                 ..
             } => RulesVersion::V3,
-            Self::Query(ActivityQuery::ListResets) => RulesVersion::V4,
+            Self::Query(ActivityQuery::ListResets) | Self::CheckOwner { .. } => RulesVersion::V4,
             _ => RulesVersion::V1,
         }
     }

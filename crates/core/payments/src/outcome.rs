@@ -16,8 +16,8 @@ use heronfield_primitives::{BankId, Digest, Timestamp};
 
 use crate::activity::StatementStart;
 use crate::{
-    AccountId, Amount, Currency, DirectoryEntry, HistoryRange, OperationId, Page, ResetList,
-    TermsDigest, Transfer, WriteKind,
+    AccountId, Amount, Currency, DirectoryEntry, HistoryRange, OperationId, Page, ReleaseReason,
+    ResetList, TermsDigest, Transfer, WriteKind,
 };
 
 /// An upper bound on the encoded size of one outcome, other than that of a query.
@@ -82,6 +82,8 @@ pub enum Detail {
         /// The `created_at` of the earlier write.
         first_created_at: Timestamp,
     },
+    /// The answer to [`Operation::GetHold`](crate::Operation::GetHold) if the hold has ended.
+    EndedHold(Box<EndedHold>),
 }
 
 /// The tag of [`Detail::Page`].
@@ -99,6 +101,7 @@ implement_compact_enum!(<'a> Detail {
     8 => Statement(start),
     9 => Bank(entry),
     10 => Repeat { first_created_at },
+    11 => EndedHold(end),
     20 => Resets(list),
 });
 
@@ -173,6 +176,22 @@ implement_compact_struct!(<'a> HoldState {
     bank_id, hold_id, debit_account, credit_account, credit_bank_id, amount, currency, expires_at,
     group_digest,
 });
+
+/// A hold that is no longer open.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct EndedHold {
+    /// The hold as it was while it was open.
+    pub hold: HoldState,
+    /// How it ended.
+    pub reason: ReleaseReason,
+    /// The block time of its posting or voiding, or its `expires_at`.
+    pub ended_at: Timestamp,
+    /// The index of its release in the history; the movement of a posting is the next record. It is
+    /// `None` while the release of an expired hold waits for a later block.
+    pub record_index: Option<u64>,
+}
+
+implement_compact_struct!(<'a> EndedHold { hold, reason, ended_at, record_index });
 
 /// The record of an earlier write, in short.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -128,6 +128,17 @@ pub enum ReleaseReason {
 
 implement_compact_enum!(<'a> ReleaseReason { 0 => Posted, 1 => Voided, 2 => Expired });
 
+impl ReleaseReason {
+    /// Returns the result of reading, posting or voiding a hold that ended for this reason.
+    pub fn to_result(self) -> ResultCode {
+        match self {
+            Self::Posted => ResultCode::HoldPosted,
+            Self::Voided => ResultCode::HoldVoided,
+            Self::Expired => ResultCode::HoldExpired,
+        }
+    }
+}
+
 /// A transfer that is an effect of a write. It says nothing about the write's other effects.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Posting<'a> {
@@ -246,6 +257,9 @@ pub struct RecordHeader {
     pub write: Option<(BankId, OperationId, Timestamp)>,
     /// Whether the record is an [`Event::Repeat`].
     pub is_repeat: bool,
+    /// For an *end record*, the bank and the id of the write whose pending state it ends. The history
+    /// index finds it by those. An [`Event::HoldReleased`] is one.
+    pub ended_write: Option<(BankId, OperationId)>,
     /// The content of an [`Event::RequestCharged`].
     pub charged_request: Option<DigestPrefix>,
 }
@@ -255,6 +269,7 @@ impl RecordHeader {
     #[inline]
     pub fn decode_prefix(mut encoded: &[u8]) -> Result<Self, FormatError> {
         const WRITE_TAG: u8 = 0;
+        const HOLD_RELEASED_TAG: u8 = 5;
         const REPEAT_TAG: u8 = 7;
         const REQUEST_CHARGED_TAG: u8 = 10;
         let input = &mut encoded;
@@ -278,6 +293,12 @@ impl RecordHeader {
             timestamp,
             write,
             is_repeat: tag == REPEAT_TAG,
+            ended_write: match tag {
+                HOLD_RELEASED_TAG => {
+                    Some((Compact::decode_from(input)?, Compact::decode_from(input)?))
+                }
+                _ => None,
+            },
             charged_request: (tag == REQUEST_CHARGED_TAG)
                 .then(|| Compact::decode_from(input))
                 .transpose()?,
@@ -325,6 +346,10 @@ impl Record<'_> {
             timestamp: self.timestamp,
             write,
             is_repeat: matches!(self.event, Event::Repeat(_)),
+            ended_write: match &self.event {
+                Event::HoldReleased { hold, .. } => Some((hold.bank_id, hold.hold_id)),
+                _ => None,
+            },
             charged_request: match self.event {
                 Event::RequestCharged(digest_prefix) => Some(digest_prefix),
                 _ => None,

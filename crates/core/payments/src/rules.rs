@@ -48,6 +48,10 @@ pub struct RuleSwitches {
     pub charges_old_pages_by_size: bool,
     /// The block of a view reset records the reset, and imposes the restrictions that it carries.
     pub records_resets: bool,
+    /// An operation on a hold that has ended says how it ended, instead of `unknown_hold`.
+    pub reports_hold_ends: bool,
+    /// `FindBank` does not resolve another bank's account.
+    pub hides_account_owners: bool,
 }
 
 impl RulesVersion {
@@ -72,6 +76,8 @@ impl RulesVersion {
             limits_request_copies: self >= Self::V3,
             charges_old_pages_by_size: self >= Self::V3,
             records_resets: self >= Self::V4,
+            reports_hold_ends: self >= Self::V4,
+            hides_account_owners: self >= Self::V4,
         }
     }
 }

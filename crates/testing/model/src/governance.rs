@@ -8,7 +8,7 @@ use heronfield_protocol::ResultCode::{
 };
 use heronfield_protocol::operation::Governance;
 use heronfield_protocol::{
-    AccountAmount, AccountState, Approval, BankId, BankName, Bic, ClusterId, Currency,
+    AccountAmount, AccountId, AccountState, Approval, BankId, BankName, Bic, ClusterId, Currency,
     DirectoryEntry, GovernanceAction, Proposal, Write,
 };
 
@@ -151,6 +151,20 @@ impl LedgerState {
                 .insert(account.currency, account_id);
         }
         Ok(())
+    }
+
+    pub fn check_stated_owner(&self, account_id: AccountId, stated: Option<BankName>) -> Verdict {
+        let (owner_id, account) = self.get_account(account_id)?;
+        let member = stated.and_then(|name| self.find_bank(name, account.currency).ok());
+        let is_confirmed = match (stated, member, self.banks[&owner_id].bic) {
+            (None, ..) | (Some(BankName::Bic(_)), None, None) => true,
+            (Some(BankName::Account(other_id)), ..) => other_id == account_id,
+            (Some(BankName::Bic(bic)), None, Some(listed)) => {
+                bic.to_institution() == listed.to_institution()
+            }
+            _ => member.is_some_and(|entry| entry.bank_id == owner_id),
+        };
+        require_condition(is_confirmed, UnknownBank)
     }
 
     pub fn find_bank(&self, name: BankName, currency: Currency) -> Verdict<DirectoryEntry> {

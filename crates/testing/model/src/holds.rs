@@ -2,23 +2,30 @@
 
 use std::collections::BTreeSet;
 
+use heronfield_protocol::ReleaseReason::{Expired, Posted, Voided};
 use heronfield_protocol::ResultCode::{
-    BalanceOverflow, ConsentMissing, HoldExists, InvalidAmount, InvalidTimeout, QuotaExceeded,
-    UnknownHold,
+    BalanceOverflow, ConsentMissing, HoldExists, HoldExpired, HoldPosted, HoldVoided,
+    InvalidAmount, InvalidTimeout, QuotaExceeded, UnknownHold,
 };
 use heronfield_protocol::operation::MAX_HOLD_TIMEOUT_US;
 use heronfield_protocol::{
-    Amount, BankId, Group, Hold, HoldState, OperationId, Reference, Timestamp, Transfer,
+    Amount, BankId, EndedHold, Group, Hold, HoldState, OperationId, Reference, ReleaseReason,
+    RulesVersion, Timestamp, Transfer,
 };
 
 use crate::ledger_state::{LedgerState, Verdict, require_condition};
 
 impl LedgerState {
     pub fn get_hold(&self, bank_id: BankId, hold_id: OperationId) -> Verdict<HoldState> {
-        self.holds
-            .get(&(bank_id, hold_id))
-            .copied()
-            .ok_or(UnknownHold)
+        let key = (bank_id, hold_id);
+        let rejection = match self.ended_holds.get(&key).map(|end| end.reason) {
+            _ if self.rules < RulesVersion::V4 => UnknownHold,
+            Some(Posted) => HoldPosted,
+            Some(Voided) => HoldVoided,
+            Some(Expired) => HoldExpired,
+            None => UnknownHold,
+        };
+        self.holds.get(&key).copied().ok_or(rejection)
     }
 
     pub fn create_hold(
@@ -66,7 +73,7 @@ impl LedgerState {
         hold_id: OperationId,
         amount: Option<Amount>,
     ) -> Verdict {
-        let hold = self.release_hold(bank_id, hold_id)?;
+        let hold = self.release_hold(bank_id, hold_id, Posted)?;
         let transfer = Transfer {
             debit_account: hold.debit_account,
             credit_account: hold.credit_account,
@@ -79,8 +86,25 @@ impl LedgerState {
         self.move_money(&transfer)
     }
 
-    pub fn release_hold(&mut self, bank_id: BankId, hold_id: OperationId) -> Verdict<HoldState> {
-        let hold = self.holds.remove(&(bank_id, hold_id)).ok_or(UnknownHold)?;
+    pub fn release_hold(
+        &mut self,
+        bank_id: BankId,
+        hold_id: OperationId,
+        reason: ReleaseReason,
+    ) -> Verdict<HoldState> {
+        let hold = self.get_hold(bank_id, hold_id)?;
+        let end = EndedHold {
+            hold,
+            reason,
+            ended_at: if reason == Expired {
+                hold.expires_at
+            } else {
+                self.now
+            },
+            record_index: None,
+        };
+        self.holds.remove(&(bank_id, hold_id));
+        self.ended_holds.insert((bank_id, hold_id), end);
         self.get_account_mut(hold.debit_account).held.0 -= hold.amount.0;
         Ok(hold)
     }
@@ -91,7 +115,7 @@ impl LedgerState {
             .values()
             .filter(|hold| hold.expires_at <= self.now);
         for hold in Vec::from_iter(expired.copied()) {
-            self.release_hold(hold.bank_id, hold.hold_id)
+            self.release_hold(hold.bank_id, hold.hold_id, Expired)
                 .expect("the hold is open");
         }
     }
@@ -113,7 +137,7 @@ impl LedgerState {
         }
         group.legs.iter().try_for_each(|leg| {
             if let Some(hold_id) = leg.hold_id {
-                self.release_hold(self.get_account(leg.debit_account)?.0, hold_id)?;
+                self.release_hold(self.get_account(leg.debit_account)?.0, hold_id, Posted)?;
             }
             let transfer = leg.build_transfer(Reference::default());
             self.check_transfer(&transfer, leg.hold_id.is_some())?;

@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use heronfield_protocol::{
-    AccountId, AccountState, BankId, Bic, ClusterId, Command, Currency, GenesisBank, HoldState,
-    OperationId, Parameters, PublicKey, ResultCode, RulesVersion, Timestamp, Write,
+    AccountId, AccountState, BankId, Bic, ClusterId, Command, Currency, EndedHold, GenesisBank,
+    HoldState, OperationId, Parameters, PublicKey, ReleaseReason, ResultCode, RulesVersion,
+    Timestamp, Write,
 };
 
 use crate::keys::Key;
@@ -36,6 +37,8 @@ pub struct LedgerState {
     pub accounts: BTreeMap<AccountId, (BankId, AccountState)>,
     pub banks: BTreeMap<BankId, Bank>,
     pub holds: BTreeMap<(BankId, OperationId), HoldState>,
+    /// The holds whose release is in the retained history. Record indexes are not modelled.
+    pub ended_holds: BTreeMap<(BankId, OperationId), EndedHold>,
     /// From rules version 3, these leave their banks' lists.
     pub revoked_keys: BTreeSet<PublicKey>,
     pub currencies: BTreeSet<Currency>,
@@ -131,7 +134,9 @@ impl LedgerState {
                 )?;
                 self.post_hold(bank_id, posting.hold_id, posting.amount)
             }
-            Command::VoidHold(hold_id) => self.release_hold(bank_id, hold_id).map(drop),
+            Command::VoidHold(hold_id) => self
+                .release_hold(bank_id, hold_id, ReleaseReason::Voided)
+                .map(drop),
             Command::TransferGroup(ref group) => self.execute_group(bank_id, group),
             Command::Marker | Command::Tombstone => Ok(()),
             Command::CancelId => Err(ResultCode::Cancelled),

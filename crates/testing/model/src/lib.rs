@@ -19,8 +19,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use heronfield_protocol::operation::decode_versioned_operations;
 use heronfield_protocol::{
-    AccountState, BankId, BlockContext, ClusterId, Detail, GenesisBank, Operation, OperationId,
-    Outcome, Parameters, PublicKey, RequestHeader, ResultCode, RulesVersion, Timestamp,
+    AccountState, BankId, BankName, BlockContext, ClusterId, Detail, GenesisBank, Operation,
+    OperationId, Outcome, Parameters, PublicKey, RequestHeader, ResultCode, RulesVersion,
+    Timestamp,
 };
 
 use self::ledger_state::{LedgerState, Verdict, require_condition};
@@ -181,7 +182,10 @@ impl Model {
         }
         let has_budget = matches!(
             operation,
-            Operation::Write(_) | Operation::GetTransfer { .. } | Operation::Query(_)
+            Operation::Write(_)
+                | Operation::GetTransfer { .. }
+                | Operation::Query(_)
+                | Operation::CheckOwner { .. }
         );
         if has_budget && *actual == throttled {
             return Ok(());
@@ -224,11 +228,19 @@ impl Model {
             Operation::GetAccount(id) => {
                 self.state.get_own_account(bank_id, id).map(Detail::Account)
             }
-            Operation::GetHold(id) => self
+            Operation::GetHold(id) => return self.check_hold_lookup(bank_id, id, actual),
+            Operation::CheckOwner { account_id, owner } => self
                 .state
-                .get_hold(bank_id, id)
-                .map(Box::new)
-                .map(Detail::Hold),
+                .check_stated_owner(account_id, owner)
+                .map(|()| Detail::None),
+            Operation::FindBank {
+                name: BankName::Account(id),
+                ..
+            } if self.state.rules >= RulesVersion::V4
+                && self.state.get_own_account(bank_id, id).is_err() =>
+            {
+                Err(ResultCode::UnknownBank)
+            }
             Operation::GetPosition(currency) => self
                 .state
                 .sum_position(bank_id, currency)

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use heronfield_protocol::activity::StatementStart;
 use heronfield_protocol::{
     AccountId, AccountState, ActivityQuery, BankId, Detail, OperationId, Outcome, ResultCode,
-    StoredWrite, Timestamp,
+    RulesVersion, StoredWrite, Timestamp,
 };
 
 use crate::{Model, require_equal};
@@ -100,6 +100,39 @@ impl Model {
         require_equal(
             &(actual.result, actual.sequence, &**stored),
             &(write.result, self.sequence, &expected),
+        )
+    }
+
+    pub(crate) fn check_hold_lookup(
+        &self,
+        bank_id: BankId,
+        hold_id: OperationId,
+        actual: &Outcome,
+    ) -> Result<(), String> {
+        let (result, detail) = match self.state.get_hold(bank_id, hold_id) {
+            Ok(hold) => (ResultCode::Ok, Detail::Hold(Box::new(hold))),
+            Err(result) if self.state.rules < RulesVersion::V4 => (result, Detail::None),
+            Err(_) if actual.result == ResultCode::Throttled => (actual.result, Detail::None),
+            Err(ResultCode::UnknownHold) => match self.horizons.get(&bank_id) {
+                Some(&horizon) if hold_id.get_created_at() <= Some(horizon) => {
+                    (ResultCode::TooOld, Detail::None)
+                }
+                _ => (ResultCode::UnknownHold, Detail::None),
+            },
+            Err(result) => {
+                let mut end = self.state.ended_holds[&(bank_id, hold_id)];
+                if let Detail::EndedHold(actual_end) = &actual.detail {
+                    end.record_index = actual_end.record_index;
+                }
+                (result, Detail::EndedHold(Box::new(end)))
+            }
+        };
+        require_equal(
+            actual,
+            &Outcome {
+                detail,
+                ..Outcome::new(result, self.sequence)
+            },
         )
     }
 

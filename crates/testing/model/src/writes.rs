@@ -2,8 +2,8 @@
 
 use heronfield_protocol::record::RecordHeader;
 use heronfield_protocol::{
-    BankId, Command, Detail, OperationId, Outcome, RequestHeader, ResultCode, RulesVersion,
-    Timestamp, Write, WriteKind,
+    BankId, Command, Compact, Detail, Event, OperationId, Outcome, Record, RequestHeader,
+    ResultCode, RulesVersion, Timestamp, Write, WriteKind,
 };
 
 use crate::Model;
@@ -31,6 +31,10 @@ impl Model {
             let header = RecordHeader::decode_prefix(record).expect("the record is valid");
             if let Some((bank_id, id, created_at)) = header.write {
                 self.expire_id(bank_id, id, created_at);
+            } else if let Ok(Event::HoldReleased { hold, .. }) =
+                Record::decode_exact(record).map(|record| record.event)
+            {
+                self.state.ended_holds.retain(|_, end| end.hold != *hold);
             }
         }
         self.first_retained_index = records.len() as u64;

@@ -216,13 +216,13 @@ fn refuse_wrong_outcomes_of_holds() {
     scenario.check_write(1, build_posting(hold_id, 71), InvalidAmount);
     scenario.check_balance(1, 100, 70);
     scenario.check_write(1, build_posting(hold_id, 50), Ok);
-    scenario.check_write(1, build_posting(hold_id, 20), UnknownHold);
+    scenario.check_write(1, build_posting(hold_id, 20), HoldPosted);
     let hold_id = scenario.check_write(1, build_hold(build_leg(1, 2, 5), None), Ok);
     scenario.advance_time(9);
     scenario.check_balance(1, 50, 5);
     scenario.advance_time(1);
     scenario.check_balance(1, 50, 0);
-    scenario.check_write(1, build_posting(hold_id, 5), UnknownHold);
+    scenario.check_write(1, build_posting(hold_id, 5), HoldExpired);
 }
 
 #[test]

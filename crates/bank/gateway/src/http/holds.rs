@@ -2,10 +2,11 @@
 
 use axum::Json;
 use axum::extract::{Path, State};
+use heronfield_interchange::time::format_time;
 use heronfield_protocol::operation::MAX_HOLD_TIMEOUT_US;
 use heronfield_protocol::{
-    Command, Detail, Digest, HoldPosting, HoldState, Operation, OperationId, TermsDigest,
-    Timestamp, Transfer,
+    Command, Detail, Digest, HoldPosting, HoldState, Operation, OperationId, ResultCode,
+    TermsDigest, Timestamp, Transfer,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -138,7 +139,10 @@ impl From<&HoldState> for Hold {
     }
 }
 
-/// Read an open hold.
+/// Read a hold.
+///
+/// A hold that has ended is a 404 whose `code` says how: `hold_posted`, `hold_voided` or `hold_expired`.
+/// Posting or voiding it has the same result. Once its end may have left the state, the read is `too_old`.
 #[utoipa::path(get, path = "/v1/holds/{hold_id}", tag = "holds", params(("hold_id" = Id, Path)),
     responses((status = OK, description = "The hold is open.", body = Hold)))]
 pub(super) async fn get_hold(
@@ -151,6 +155,10 @@ pub(super) async fn get_hold(
         .await?;
     match outcome.detail {
         Detail::Hold(hold) => Ok(Json(Hold::from(&*hold))),
+        Detail::EndedHold(end) => Err(Problem::from_failed_read(
+            outcome.result,
+            format_args!("hold {hold_id} ended at {}", format_time(end.ended_at)),
+        )),
         _ => Err(Problem::from_failed_read(
             outcome.result,
             format_args!("hold {hold_id}"),
@@ -219,6 +227,12 @@ pub(super) async fn post_hold(
             ));
         }
         Ok(_) => {}
+        // These results show that the hold is not open.
+        Err(error)
+            if matches!(
+                error.get_result_code(),
+                Some(ResultCode::TooOld | ResultCode::Throttled)
+            ) => {}
         Err(error) => return build_response(write_id, Err(error)),
     }
     // The record has no currency, so the digest makes it a term.

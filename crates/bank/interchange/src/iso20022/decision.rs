@@ -142,18 +142,15 @@ impl<'a> Resolver<'a, '_> {
         }
     }
 
-    fn find_owner(&self, account_id: AccountId) -> Option<&DirectoryEntry> {
-        self.directory
-            .find_entry(BankName::Account(account_id), self.payment.currency)
-    }
-
-    /// Returns whether `agent` may be the member `owner`. An unlisted BIC may belong to a member that
+    /// Returns whether `agent` may be the owner of `account_id`. An unlisted BIC may belong to a member that
     /// lists none.
-    fn may_be_member(&self, agent: &Agent, owner: &DirectoryEntry) -> bool {
-        match self.find_member(agent) {
-            Some(entry) => entry.bank_id == owner.bank_id && !self.has_contradiction(agent),
-            None => agent.member_id.is_none() && !has_other_bic(agent, owner),
-        }
+    fn may_own_account(&self, agent: &Agent, account_id: AccountId) -> bool {
+        let owner = match self.find_members(agent) {
+            [None, Some(entry)] => Some(BankName::Id(entry.bank_id)),
+            [None, None] if agent.member_id.is_some() => return false,
+            _ => agent.bic.map(BankName::Bic),
+        };
+        self.directory.is_confirmed((account_id, owner)) && !self.has_contradiction(agent)
     }
 
     /// An unknown routing number does not prove that its bank is no member.
@@ -185,9 +182,10 @@ impl<'a> Resolver<'a, '_> {
         // The ledger checks the owner of a debited ledger account.
         let is_own_bank = match (self.find_member(agent), ledger_account) {
             (Some(entry), _) => entry.bank_id == own_bank_id,
-            (None, Some(account_id)) => self
-                .find_owner(*account_id)
-                .is_none_or(|owner| self.may_be_member(agent, owner)),
+            (None, &Some(account_id)) => {
+                !self.directory.is_confirmed((account_id, None))
+                    || self.may_own_account(agent, account_id)
+            }
             (None, None) => false,
         };
         if is_own_bank && !self.has_contradiction(agent) {
@@ -205,16 +203,17 @@ impl<'a> Resolver<'a, '_> {
             servicing_agent,
             ..
         } = &self.payment.payee;
-        let owner = self.find_owner(account_id).ok_or_else(|| {
-            TransactionStatus::reject_payment("AC01", ResultCode::UnknownAccount.as_str().into())
-        })?;
+        if !self.directory.is_confirmed((account_id, None)) {
+            let description = ResultCode::UnknownAccount.as_str().into();
+            return Err(TransactionStatus::reject_payment("AC01", description));
+        }
         let is_other_agent = |other: &Agent| {
-            !self.may_be_member(other, owner)
+            !self.may_own_account(other, account_id)
                 || agent.bic.zip(other.bic).is_some_and(|(first, second)| {
                     first.to_institution() != second.to_institution()
                 })
         };
-        let name = if !self.may_be_member(agent, owner) {
+        let name = if !self.may_own_account(agent, account_id) {
             "the credited agent"
         } else if servicing_agent.as_deref().is_some_and(is_other_agent) {
             "both InstdAgt and CdtrAgt"

@@ -5,7 +5,9 @@ use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use heronfield_client::{Client, ClientError};
-use heronfield_protocol::{BankId, BankName, Currency, Detail, DirectoryEntry, Operation};
+use heronfield_protocol::{
+    AccountId, BankId, BankName, Currency, Detail, DirectoryEntry, Operation, ResultCode,
+};
 
 use super::document::{Document, Instruction};
 use super::incoming::LOOKUP_CURRENCY;
@@ -14,9 +16,16 @@ use crate::execution::execute_in_order;
 /// How long an entry is used without reading it again, which saves a payment one commit latency.
 const CACHE_LIFETIME: Duration = Duration::from_secs(10);
 
-pub(super) type Entries = HashMap<(BankName, Currency), DirectoryEntry>;
+/// An account with its stated owner, as in [`Operation::CheckOwner`].
+pub(super) type OwnerClaim = (AccountId, Option<BankName>);
 
-/// The directory entries with a settlement account that were read recently.
+#[derive(Debug, Default)]
+pub(super) struct Entries {
+    pub(super) banks: HashMap<(BankName, Currency), DirectoryEntry>,
+    pub(super) confirmed_claims: BTreeSet<OwnerClaim>,
+}
+
+/// The directory entries with a settlement account, and the confirmed owners, that were read recently.
 #[derive(Debug, Default)]
 pub(super) struct DirectoryCache(Mutex<Option<(Instant, Entries)>>);
 
@@ -27,22 +36,39 @@ impl DirectoryCache {
         client: &Client,
         document: &Document,
     ) -> Result<BankDirectory, ClientError> {
-        let keys = list_keys(document);
-        let mut entries = Entries::new();
+        let (mut keys, mut claims) = (list_keys(document), list_owner_claims(document));
+        let mut entries = Entries::default();
         let read_at = self.access_entries(|cached| {
-            entries.extend(
+            entries.banks.extend(
                 keys.iter()
-                    .filter_map(|key| Some((*key, *cached.get(key)?))),
+                    .filter_map(|key| Some((*key, *cached.banks.get(key)?))),
             );
+            entries
+                .confirmed_claims
+                .extend(claims.intersection(&cached.confirmed_claims));
         });
-        let missing_keys =
-            Vec::from_iter(keys.into_iter().filter(|key| !entries.contains_key(key)));
-        let build_read = |&(name, currency): &_| Operation::FindBank { name, currency };
-        let reads = Vec::from_iter(missing_keys.iter().map(build_read));
+        keys.retain(|key| !entries.banks.contains_key(key));
+        claims.retain(|claim| !entries.confirmed_claims.contains(claim));
+        let bank_reads = keys
+            .into_iter()
+            .map(|(name, currency)| Operation::FindBank { name, currency });
+        let owner_reads = claims
+            .into_iter()
+            .map(|(account_id, owner)| Operation::CheckOwner { account_id, owner });
+        let reads = Vec::from_iter(bank_reads.chain(owner_reads));
         let answers = execute_in_order(client, &reads, |_| {}).await;
-        for (key, answer) in missing_keys.into_iter().zip(answers) {
-            if let Detail::Bank(entry) = answer?.detail {
-                entries.insert(key, *entry);
+        for (read, answer) in reads.into_iter().zip(answers) {
+            let outcome = answer?;
+            match (read, outcome.detail) {
+                (Operation::FindBank { name, currency }, Detail::Bank(entry)) => {
+                    entries.banks.insert((name, currency), *entry);
+                }
+                (Operation::CheckOwner { account_id, owner }, _)
+                    if outcome.result == ResultCode::Ok =>
+                {
+                    entries.confirmed_claims.insert((account_id, owner));
+                }
+                _ => {}
             }
         }
         if let Some((_, cached)) = self
@@ -50,11 +76,11 @@ impl DirectoryCache {
             .as_mut()
             .filter(|cache| cache.0 == read_at)
         {
-            cached.extend(
-                entries
-                    .iter()
-                    .filter(|(_, entry)| entry.settlement_account.is_some()),
-            );
+            let banks = entries.banks.iter();
+            cached
+                .banks
+                .extend(banks.filter(|(_, entry)| entry.settlement_account.is_some()));
+            cached.confirmed_claims.extend(&entries.confirmed_claims);
         }
         Ok(BankDirectory::new(entries, client.get_bank_id()))
     }
@@ -63,7 +89,8 @@ impl DirectoryCache {
     fn access_entries(&self, read: impl FnOnce(&Entries)) -> Instant {
         let mut cache = self.lock_cache();
         cache.take_if(|(created_at, _)| created_at.elapsed() >= CACHE_LIFETIME);
-        let (created_at, entries) = cache.get_or_insert_with(|| (Instant::now(), Entries::new()));
+        let (created_at, entries) =
+            cache.get_or_insert_with(|| (Instant::now(), Entries::default()));
         read(entries);
         *created_at
     }
@@ -100,6 +127,17 @@ pub(super) fn list_keys(document: &Document) -> BTreeSet<(BankName, Currency)> {
     keys
 }
 
+pub(super) fn list_owner_claims(document: &Document) -> BTreeSet<OwnerClaim> {
+    let payments = document
+        .transactions
+        .iter()
+        .filter_map(|item| item.get_payment());
+    payments
+        .flat_map(|payment| [&payment.payer, &payment.payee])
+        .flat_map(|party| party.list_owner_claims())
+        .collect()
+}
+
 /// The members that one document names, as its sender sees them.
 #[derive(Debug)]
 pub(super) struct BankDirectory {
@@ -116,6 +154,10 @@ impl BankDirectory {
     }
 
     pub(super) fn find_entry(&self, name: BankName, currency: Currency) -> Option<&DirectoryEntry> {
-        self.entries.get(&(name, currency))
+        self.entries.banks.get(&(name, currency))
+    }
+
+    pub(super) fn is_confirmed(&self, claim: OwnerClaim) -> bool {
+        self.entries.confirmed_claims.contains(&claim)
     }
 }

@@ -3,6 +3,7 @@
 use heronfield_protocol::{AccountId, BankId, BankName, Bic, Currency};
 
 use super::conditions::Condition;
+use super::directory::OwnerClaim;
 use super::fields::Fields;
 use super::origin::AgentKey;
 use super::{IsoError, SCHEME_NAME, is_not_provided};
@@ -53,14 +54,19 @@ pub struct Party {
 impl Party {
     /// Returns the directory keys that are needed to resolve and check this side.
     pub(super) fn list_names(&self) -> impl Iterator<Item = BankName> {
-        self.agent
-            .list_names()
-            .chain(
-                self.servicing_agent
-                    .iter()
-                    .flat_map(|agent| agent.list_names()),
-            )
-            .chain(self.ledger_account.map(BankName::Account))
+        self.agent.list_names().chain(
+            self.servicing_agent
+                .iter()
+                .flat_map(|agent| agent.list_names()),
+        )
+    }
+
+    /// Returns `ledger_account` without an owner, and with each owner that this side states.
+    pub(super) fn list_owner_claims(&self) -> impl Iterator<Item = OwnerClaim> {
+        self.ledger_account.into_iter().flat_map(|account_id| {
+            let owners = self.list_names().map(Some).chain([None]);
+            owners.map(move |owner| (account_id, owner))
+        })
     }
 }
 

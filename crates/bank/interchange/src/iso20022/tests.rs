@@ -33,17 +33,22 @@ fn resolve_payments(text: &str) -> Vec<Result<(u64, u64), &'static str>> {
         let mut entry = *banks.iter().find(|bank| match name {
             BankName::Id(bank_id) => bank.bank_id == bank_id,
             BankName::Bic(bic) => bank.bic == Some(bic.to_institution()),
-            BankName::Account(_) => bank.bank_id == BankId(2),
+            BankName::Account(_) => false,
         })?;
         entry
             .settlement_account
             .take_if(|_| currency != Currency::EUR);
         Some((key, entry))
     };
-    let entries = directory::list_keys(&read_text(text))
-        .into_iter()
-        .filter_map(find_entry);
-    let directory = directory::BankDirectory::new(entries.collect(), BankId(1));
+    let document = read_text(text);
+    let entries = directory::Entries {
+        banks: directory::list_keys(&document)
+            .into_iter()
+            .filter_map(find_entry)
+            .collect(),
+        confirmed_claims: directory::list_owner_claims(&document),
+    };
+    let directory = directory::BankDirectory::new(entries, BankId(1));
     let now = parse_time("2026-12-01T12:00:00Z", None).unwrap();
     let resolve = |transaction| match Attempt::new(transaction).build_operation(&directory, now) {
         Ok(Operation::Write(heronfield_protocol::Write {

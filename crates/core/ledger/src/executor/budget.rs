@@ -32,8 +32,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use heronfield_protocol::record::DigestPrefix;
 use heronfield_protocol::{
-    ActivityQuery, BankId, BlockContext, Event, Operation, Parameters, PublicKey, RequestHeader,
-    RuleSwitches, Timestamp,
+    ActivityQuery, BankId, BlockContext, Command, Event, Operation, Parameters, PublicKey,
+    RequestHeader, RuleSwitches, Timestamp,
 };
 
 use super::RequestContent;
@@ -53,7 +53,7 @@ const PRICE_DOUBLING_COUNT: u64 = 8;
 /// Bounds the history reads and signature checks that one operator causes in a block.
 const MAX_OPERATOR_OPERATIONS: usize = 4;
 
-/// The cost of a query or of the proof of a new key, in old reads.
+/// The cost of a query, of the proof of a new key or of a wrongly stated owner, in old reads.
 const QUERY_READ_COUNT: u64 = 25;
 
 /// A later record in the page of the bank's previous hit costs this fraction of a recent read.
@@ -151,11 +151,21 @@ impl ReadBudgets {
     /// Returns the bucket that `operation` is charged to.
     #[inline]
     pub fn select_bucket(&self, operation: &Operation<'_>) -> Bucket {
+        match self.rules.has_lookup_bucket && self.is_lookup(operation) {
+            true => Bucket::Lookups,
+            false => Bucket::Main,
+        }
+    }
+
+    /// Returns whether `operation` is a read that stops at half of the budget.
+    #[inline]
+    fn is_lookup(&self, operation: &Operation<'_>) -> bool {
         match operation {
-            Operation::GetTransfer { .. } | Operation::Query(_) if self.rules.has_lookup_bucket => {
-                Bucket::Lookups
+            Operation::GetTransfer { .. } | Operation::Query(_) | Operation::CheckOwner { .. } => {
+                true
             }
-            _ => Bucket::Main,
+            Operation::GetHold(_) => self.rules.reports_hold_ends,
+            _ => false,
         }
     }
 
@@ -227,25 +237,16 @@ impl ReadBudgets {
         debt: Debt,
         operation: &Operation<'_>,
     ) -> bool {
-        let max_debt_us = match operation {
-            Operation::Query(query) if !self.is_charged(query) => u64::MAX,
-            Operation::Write(_)
-            | Operation::RequireWrite { .. }
-            | Operation::GetTransfer { .. }
-            | Operation::Query(_)
-                if requester.is_copy =>
-            {
-                self.get_max_copy_debt()
-            }
-            Operation::Write(_) | Operation::RequireWrite { .. } => self.parameters.read_budget_us,
-            Operation::GetTransfer { .. } | Operation::Query(_) => {
-                self.parameters.read_budget_us.div_ceil(2)
-            }
+        let budget_us = self.parameters.read_budget_us;
+        let (debt_us, max_debt_us) = match operation {
+            Operation::Write(_) | Operation::RequireWrite { .. } => (debt.total_us, budget_us),
+            _ if self.is_lookup(operation) => (debt.lookup_us, budget_us.div_ceil(2)),
             _ => return true,
         };
-        let debt_us = match operation {
-            Operation::GetTransfer { .. } | Operation::Query(_) => debt.lookup_us,
-            _ => debt.total_us,
+        let max_debt_us = match operation {
+            Operation::Query(query) if !self.is_charged(query) => u64::MAX,
+            _ if requester.is_copy => self.get_max_copy_debt(),
+            _ => max_debt_us,
         };
         match requester.header.bank_id {
             BankId::OPERATORS => self.admit_operator_operation(requester),
@@ -265,8 +266,19 @@ impl ReadBudgets {
         is_admitted
     }
 
+    /// Returns whether `operation` is charged by [`Self::charge_query`].
+    #[inline]
+    pub fn costs_query(&self, tables: &Tables, operation: &Operation<'_>) -> bool {
+        match *operation {
+            Operation::Write(ref write) => matches!(write.command, Command::AddKey(_)),
+            Operation::Query(ref query) => self.is_charged(query),
+            Operation::CheckOwner { account_id, owner } => tables.is_wrong_owner(account_id, owner),
+            _ => false,
+        }
+    }
+
     /// A subscription reads no history, and a live feed ends unless it is renewed.
-    pub fn is_charged(&self, query: &ActivityQuery) -> bool {
+    fn is_charged(&self, query: &ActivityQuery) -> bool {
         !self.rules.has_free_subscriptions || !matches!(query, ActivityQuery::Subscribe { .. })
     }
 

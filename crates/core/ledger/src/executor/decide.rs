@@ -11,8 +11,8 @@ mod keys;
 mod transfers;
 
 use heronfield_protocol::{
-    AccountId, BankId, ClusterId, Command, Detail, Event, Operation, PublicKey, RequestHeader,
-    ResultCode, RuleSwitches, Timestamp, Write,
+    AccountId, BankId, BankName, ClusterId, Command, Detail, Event, Operation, PublicKey,
+    RequestHeader, ResultCode, RuleSwitches, Timestamp, Write,
 };
 
 use crate::Tables;
@@ -165,16 +165,23 @@ impl<'a> Decider<'a> {
             Operation::GetAccount(account_id) => {
                 Detail::Account(self.find_own_account(account_id)?.build_state())
             }
-            Operation::GetHold(hold_id) => {
-                Detail::Hold(Box::new(self.find_open_hold(bank_id, hold_id)?))
-            }
             Operation::GetPosition(currency) => {
                 self.tables
                     .find_issuance(currency)
                     .ok_or(ResultCode::UnknownCurrency)?;
                 Detail::Position(self.tables.get_position(bank_id, currency))
             }
+            Operation::CheckOwner { account_id, owner } => {
+                self.tables.check_stated_owner(account_id, owner)?;
+                Detail::None
+            }
             Operation::FindBank { name, currency } => {
+                if let BankName::Account(account_id) = name
+                    && self.rules.hides_account_owners
+                {
+                    self.find_own_account(account_id)
+                        .or(Err(ResultCode::UnknownBank))?;
+                }
                 let entry = self.tables.find_directory_entry(name, currency);
                 Detail::Bank(Box::new(entry.ok_or(ResultCode::UnknownBank)?))
             }
@@ -182,6 +189,7 @@ impl<'a> Decider<'a> {
                 .then_some(Detail::None)
                 .ok_or(ResultCode::Throttled)?,
             Operation::Write(_)
+            | Operation::GetHold(_)
             | Operation::GetTransfer { .. }
             | Operation::RequireWrite { .. }
             | Operation::RequireIndex { .. }

@@ -6,7 +6,9 @@ use std::ops::Range;
 
 use heronfield_prefetch::PREFETCH_BURST_SIZE;
 use heronfield_protocol::operation::decode_versioned_operations;
-use heronfield_protocol::{AccountId, BlockContext, Command, Operation, OperationId, ResultCode};
+use heronfield_protocol::{
+    AccountId, BankId, BlockContext, Command, Operation, OperationId, ResultCode,
+};
 
 use super::RequestContent;
 use crate::tables::{RowHints, get_transfer_accounts};
@@ -21,7 +23,7 @@ pub(super) struct DecodedBlock<'a> {
     pub steps: Vec<Step>,
     /// One per operation.
     pub hints: Vec<RowHints>,
-    /// By ascending operation index, and then newest first.
+    /// By ascending operation index, then end records last, and then newest first.
     pub candidates: Vec<Candidate>,
 }
 
@@ -31,8 +33,8 @@ pub(super) struct RequestPlan<'a> {
     pub admission: Result<u32, ResultCode>,
     /// The request's part of [`DecodedBlock::operations`]; empty if it is refused.
     pub operation_indexes: Range<usize>,
-    /// Whether one of them satisfies [`is_key_addition`].
-    pub has_key_addition: bool,
+    /// Whether one of them satisfies [`may_cost_query`].
+    pub may_cost_queries: bool,
 }
 
 /// What the history before the block says about the id of one operation.
@@ -48,9 +50,10 @@ pub(super) enum Step {
     Throttled,
 }
 
-/// A record that may have the id of an operation.
+/// A record that may have the id of an operation, or may end the hold that it names.
 pub(super) struct Candidate {
     pub operation_index: usize,
+    pub is_end: bool,
     pub record_index: u64,
 }
 
@@ -88,7 +91,11 @@ impl<'a> DecodedBlock<'a> {
             block.probe_index(index, burst, &retained_indexes);
         }
         block.candidates.sort_unstable_by_key(|candidate| {
-            (candidate.operation_index, Reverse(candidate.record_index))
+            (
+                candidate.operation_index,
+                candidate.is_end,
+                Reverse(candidate.record_index),
+            )
         });
         block
     }
@@ -113,20 +120,42 @@ impl<'a> DecodedBlock<'a> {
                 )
                 .map_or(Err(ResultCode::Malformed), |()| Ok(bank_index))
             });
-        let mut has_key_addition = false;
+        let (mut may_cost_queries, mut has_hold_id) = (false, false);
         self.steps
             .extend(self.operations[start..].iter().map(|operation| {
-                has_key_addition |= is_key_addition(operation);
+                may_cost_queries |= may_cost_query(operation);
+                has_hold_id |= get_hold_id(operation).is_some();
                 get_id(operation).map_or(Step::NoId, |id| {
                     Step::Absent(index.hash_id(header.bank_id, id), ProbeEnd::default())
                 })
             }));
+        if has_hold_id && context.rules.get_switches().reports_hold_ends {
+            self.probe_ends(tables, index, header.bank_id, start);
+        }
         self.requests.push(RequestPlan {
             content: *request,
             admission,
             operation_indexes: start..self.operations.len(),
-            has_key_addition,
+            may_cost_queries,
         });
+    }
+
+    /// Collects the end candidates of the holds that the operations from `start` name, unless they are open.
+    fn probe_ends(&mut self, tables: &Tables, index: &HistoryIndex, bank_id: BankId, start: usize) {
+        for (operation_index, operation) in self.operations.iter().enumerate().skip(start) {
+            if let Some(hold_id) = get_hold_id(operation)
+                && tables.find_hold(bank_id, hold_id).is_none()
+            {
+                let retained_indexes = tables.get_first_retained_index()..tables.get_record_count();
+                let record_indexes = index.list_end_candidates(bank_id, hold_id, retained_indexes);
+                self.candidates
+                    .extend(record_indexes.into_iter().map(|record_index| Candidate {
+                        operation_index,
+                        is_end: true,
+                        record_index,
+                    }));
+            }
+        }
     }
 
     /// Collects the candidates of the operations at `operation_indexes`, and notes where each probe ends.
@@ -141,6 +170,7 @@ impl<'a> DecodedBlock<'a> {
                 let add_candidate = |record_index| {
                     self.candidates.push(Candidate {
                         operation_index,
+                        is_end: false,
                         record_index,
                     });
                     None::<Infallible>
@@ -164,10 +194,23 @@ fn get_accounts(operation: &Operation<'_>) -> Option<[AccountId; 2]> {
     }
 }
 
-/// Returns whether `operation` makes execution verify a bank's signature.
+/// Returns whether `operation`, which is no query, can be charged to the read budget like one.
 #[inline]
-pub(super) fn is_key_addition(operation: &Operation<'_>) -> bool {
-    matches!(operation, Operation::Write(write) if matches!(write.command, Command::AddKey(_)))
+fn may_cost_query(operation: &Operation<'_>) -> bool {
+    match operation {
+        Operation::Write(write) => matches!(write.command, Command::AddKey(_)),
+        _ => matches!(operation, Operation::CheckOwner { .. }),
+    }
+}
+
+/// Returns the sender's hold that `operation` reads, posts or voids.
+#[inline]
+pub(super) fn get_hold_id(operation: &Operation<'_>) -> Option<OperationId> {
+    match operation {
+        Operation::Write(write) => write.command.get_hold_id(),
+        Operation::GetHold(hold_id) => Some(*hold_id),
+        _ => None,
+    }
 }
 
 #[inline]

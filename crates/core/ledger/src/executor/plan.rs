@@ -1,12 +1,13 @@
 //! The first phase of a block: decode its requests and find the earlier records of their ids.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use heronfield_protocol::record::RecordHeader;
 use heronfield_protocol::{BankId, BlockContext, Operation};
 
 use super::budget::ReadBudgets;
-use super::decoded_block::{Candidate, DecodedBlock, Step, get_id, is_key_addition};
+use super::decoded_block::{Candidate, DecodedBlock, Step, get_hold_id, get_id};
 use super::repeats::needs_record;
 use super::{ExecutionError, Executor, HistoryReader, RequestContent};
 use crate::Tables;
@@ -17,6 +18,8 @@ pub(super) struct BlockPlan<'a> {
     pub block: DecodedBlock<'a>,
     /// The records that the steps refer to.
     pub found_records: Vec<u8>,
+    /// By operation index: the index and the offset in `found_records` of the end record of its hold.
+    pub found_ends: BTreeMap<usize, (u64, usize)>,
     pub budgets: ReadBudgets,
 }
 
@@ -32,6 +35,7 @@ impl<'a> BlockPlan<'a> {
             context,
             block: DecodedBlock::decode_requests(tables, &executor.index, context, requests),
             found_records: Vec::new(),
+            found_ends: BTreeMap::new(),
             budgets: ReadBudgets::new(executor.parameters, tables, context),
         };
         let summaries = executor.index.get_finished_summaries();
@@ -51,6 +55,7 @@ impl<'a> BlockPlan<'a> {
         for &Candidate {
             operation_index,
             record_index,
+            ..
         } in &self.block.candidates
         {
             let request_index = self
@@ -90,9 +95,9 @@ impl<'a> BlockPlan<'a> {
             let mut debt = self.budgets.get_debt(tables, bank_index);
             let initial_debt_us = debt.total_us;
             let Range { start, end } = request.operation_indexes;
-            // Nothing is charged without a candidate, a new key or a query, which is alone in its request.
+            // Nothing is charged without a candidate, `may_cost_queries` or a query, which is alone in its request.
             if end - start > 1
-                && !request.has_key_addition
+                && !request.may_cost_queries
                 && candidates
                     .peek()
                     .is_none_or(|next| next.operation_index >= end)
@@ -106,16 +111,33 @@ impl<'a> BlockPlan<'a> {
                 let bucket = self.budgets.select_bucket(operation);
                 if !self.budgets.admit_operation(requester, debt, operation) {
                     *step = Step::Throttled;
-                } else if matches!(operation, Operation::Query(query) if self.budgets.is_charged(query))
-                    || is_key_addition(operation)
-                {
+                } else if self.budgets.costs_query(tables, operation) {
                     self.budgets.charge_query(bank_index, bucket);
                     debt = self.budgets.get_debt(tables, bank_index);
                 }
                 while let Some(candidate) = candidates.next_if(|next| next.operation_index == index)
                 {
                     let (record_index, offset) = (candidate.record_index, self.found_records.len());
-                    if matches!(step, Step::Absent(..))
+                    if candidate.is_end {
+                        let bank_id = request.content.header.bank_id;
+                        // A repeated write is answered from its own record.
+                        if matches!(step, Step::Absent(..) | Step::NoId)
+                            && !self.found_ends.contains_key(&index)
+                            && read_header(
+                                summaries,
+                                reader,
+                                record_index,
+                                &mut self.found_records,
+                            )?
+                            .ended_write
+                                == get_hold_id(operation).map(|hold_id| (bank_id, hold_id))
+                        {
+                            self.found_ends.insert(index, (record_index, offset));
+                            self.budgets
+                                .charge_read(summaries, bank_index, bucket, record_index);
+                            debt = self.budgets.get_debt(tables, bank_index);
+                        }
+                    } else if matches!(step, Step::Absent(..))
                         && let Some((bank_id, id, created_at)) =
                             read_header(summaries, reader, record_index, &mut self.found_records)?
                                 .write

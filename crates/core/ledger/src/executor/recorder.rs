@@ -99,7 +99,12 @@ impl<'a> Recorder<'a> {
     pub fn record_event(&mut self, event: Event<'_>) -> Result<u64, ApplyError> {
         let record = self.build_record(event);
         self.tables.apply_record(&record)?;
-        Ok(self.append_record(&record))
+        let record_index = self.append_record(&record);
+        if let Some((bank_id, id)) = record.get_header().ended_write {
+            let hash = self.index.hash_end(bank_id, id);
+            self.index.insert_id(hash, record_index);
+        }
+        Ok(record_index)
     }
 
     /// Like [`Self::record_event`] for an accepted transfer that borrows its text, with confirmed `hints`.

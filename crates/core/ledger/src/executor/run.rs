@@ -1,7 +1,9 @@
 //! The second phase of a block: answer the operations in order, recording each new write.
 
+mod hold_ends;
 mod ids;
 
+use std::collections::BTreeMap;
 use std::mem::ManuallyDrop;
 
 use bytes::Bytes;
@@ -38,6 +40,7 @@ pub(super) fn run_requests(
         hints: &plan.block.hints,
         prefetched_count: 0,
         found_records: &plan.found_records,
+        found_ends: &plan.found_ends,
         repeats: PendingRepeats::default(),
         unindexed_end: 0,
     };
@@ -66,6 +69,7 @@ struct Runner<'a, 'state> {
     /// The index of the first operation that has not been prefetched.
     prefetched_count: usize,
     found_records: &'a [u8],
+    found_ends: &'a BTreeMap<usize, (u64, usize)>,
     repeats: PendingRepeats,
     /// The index after the last operation that depends on a failed [`Operation::RequireIndex`].
     unindexed_end: usize,
@@ -289,6 +293,12 @@ impl Runner<'_, '_> {
             Operation::Write(write) => return self.run_write(sender, write, operation_index),
             Operation::GetTransfer { id, created_at } => {
                 return Ok(self.look_up_write(sender, id, created_at, operation_index));
+            }
+            Operation::GetHold(hold_id) => {
+                return Ok(self.look_up_hold(sender, hold_id, operation_index));
+            }
+            _ if matches!(self.steps[operation_index], Step::Throttled) => {
+                Err(ResultCode::Throttled)
             }
             read => self.build_decider(sender).answer_read(&read),
         };

@@ -112,16 +112,17 @@ impl HistoryIndex {
             let encoded = take_record(&mut bytes)?;
             let header = RecordHeader::decode_prefix(encoded)?;
             summaries.add_record(record_index, header, encoded);
-            match header.write {
-                Some((bank_id, id, _)) if header.is_repeat => {
-                    repeats.push((bank_id, id, record_index))
+            let hash = match (header.write, header.ended_write) {
+                (Some((bank_id, id, _)), _) if header.is_repeat => {
+                    repeats.push((bank_id, id, record_index));
+                    None
                 }
-                Some((bank_id, id, _)) => {
-                    let hash = self.hash_id(bank_id, id);
-                    let partition_index = hash.get_shard_index(shard_count) >> partition_bits;
-                    entries[partition_index].push((hash, record_index as u32));
-                }
-                None => {}
+                (Some((bank_id, id, _)), _) => Some(self.hash_id(bank_id, id)),
+                (None, ended_write) => ended_write.map(|(bank_id, id)| self.hash_end(bank_id, id)),
+            };
+            if let Some(hash) = hash {
+                let partition_index = hash.get_shard_index(shard_count) >> partition_bits;
+                entries[partition_index].push((hash, record_index as u32));
             }
             record_index += 1;
         }

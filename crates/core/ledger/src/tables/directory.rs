@@ -1,6 +1,6 @@
 //! The directory of members: a BIC in a bank's row, and a flag in each settlement account's.
 
-use heronfield_protocol::{AccountId, BankId, BankName, Bic, Currency, DirectoryEntry};
+use heronfield_protocol::{AccountId, BankId, BankName, Bic, Currency, DirectoryEntry, ResultCode};
 
 use super::{ApplyError, Tables};
 
@@ -14,9 +14,7 @@ impl Tables {
         let bank_id = match name {
             BankName::Id(bank_id) => bank_id,
             BankName::Account(account_id) => BankId(self.find_account(account_id)?.1.bank_id),
-            BankName::Bic(bic) => self
-                .find_bic_owner(bic)
-                .or_else(|| self.find_bic_owner(bic.to_institution()))?,
+            BankName::Bic(bic) => self.resolve_bic(bic)?,
         };
         let (_, bank) = self
             .find_bank(bank_id)
@@ -30,6 +28,38 @@ impl Tables {
                 .get(&(bank_id, currency))
                 .copied(),
         })
+    }
+
+    /// Answers [`Operation::CheckOwner`](heronfield_protocol::Operation::CheckOwner).
+    pub(crate) fn check_stated_owner(
+        &self,
+        account_id: AccountId,
+        owner: Option<BankName>,
+    ) -> Result<(), ResultCode> {
+        let (_, account) = self
+            .find_account(account_id)
+            .ok_or(ResultCode::UnknownAccount)?;
+        let is_confirmed = owner.is_none_or(|name| match name {
+            BankName::Id(bank_id) => bank_id.0 == account.bank_id,
+            BankName::Bic(bic) => match self.resolve_bic(bic) {
+                Some(bank_id) => bank_id.0 == account.bank_id,
+                None => Bic::from_bytes(self.get_bank(account.bank_index).bic)
+                    .is_none_or(|listed| listed.to_institution() == bic.to_institution()),
+            },
+            BankName::Account(other_id) => other_id == account_id,
+        });
+        is_confirmed.then_some(()).ok_or(ResultCode::UnknownBank)
+    }
+
+    /// Returns whether the answer of [`Self::check_stated_owner`] excludes a member as the owner.
+    pub(crate) fn is_wrong_owner(&self, account_id: AccountId, owner: Option<BankName>) -> bool {
+        !matches!(owner, Some(BankName::Id(bank_id)) if self.find_bank(bank_id).is_none())
+            && self.check_stated_owner(account_id, owner) == Err(ResultCode::UnknownBank)
+    }
+
+    fn resolve_bic(&self, bic: Bic) -> Option<BankId> {
+        self.find_bic_owner(bic)
+            .or_else(|| self.find_bic_owner(bic.to_institution()))
     }
 
     pub(crate) fn find_bic_owner(&self, bic: Bic) -> Option<BankId> {

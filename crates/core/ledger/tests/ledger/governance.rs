@@ -341,11 +341,7 @@ fn find_banks_by_their_current_directory_entries_after_a_restart() {
                 Currency::EUR,
                 Some((2, "AAAADEFF002", None)),
             ),
-            (
-                BankName::Account(AccountId(1)),
-                Currency::USD,
-                Some((1, "AAAADEFF", Some(10))),
-            ),
+            (BankName::Account(AccountId(1)), Currency::USD, None),
             (BankName::Account(AccountId(u64::MAX)), Currency::EUR, None),
             (parse_name("OLDDDEFF"), Currency::EUR, None),
             (BankName::Id(BankId::OPERATORS), Currency::EUR, None),

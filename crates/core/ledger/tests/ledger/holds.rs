@@ -107,7 +107,7 @@ fn reserve_funds_until_a_partial_posting() {
         (1, build_post(hold_id, Some(1001)), InvalidAmount),
         (1, build_post(hold_id, Some(0)), InvalidAmount),
         (1, build_post(hold_id, Some(400)), Ok),
-        (1, build_post(hold_id, Some(400)), UnknownHold),
+        (1, build_post(hold_id, Some(400)), HoldPosted),
     ]);
     assert_eq!(
         [
@@ -133,7 +133,7 @@ fn release_holds_by_voiding_and_by_block_time() {
             QuotaExceeded,
         ),
         (1, Command::VoidHold(voided_id), Ok),
-        (1, Command::VoidHold(voided_id), UnknownHold),
+        (1, Command::VoidHold(voided_id), HoldVoided),
     ]);
     for (elapsed_us, expected_held) in [(TIMEOUT_US - 1, 300), (TIMEOUT_US, 0)] {
         ledger.now.0 = START_TIME.0 + elapsed_us;
@@ -142,7 +142,7 @@ fn release_holds_by_voiding_and_by_block_time() {
     }
     assert_eq!(
         ledger.submit_command(1, build_post(expiring_id, None)),
-        UnknownHold
+        HoldExpired
     );
     assert_eq!(ledger.get_balance(1), OPENING_BALANCE);
 }
@@ -164,10 +164,101 @@ fn release_many_holds_over_several_blocks_without_posting_an_expired_one() {
         1,
         &writes.into_iter().map(Operation::Write).collect::<Vec<_>>(),
     );
-    assert_eq!(ledger.submit_command(1, post), UnknownHold);
+    assert_eq!(ledger.submit_command(1, post), HoldExpired);
     assert_eq!(ledger.get_account(1).held.0, 5000 - 4096);
     ledger.execute_block(&[]);
     assert_eq!(ledger.get_account(1).held.0, 0);
+}
+
+/// Returns a read, a posting and a voiding of `hold_id`.
+fn build_hold_operations(ledger: &mut TestLedger, hold_id: OperationId) -> Vec<Operation<'static>> {
+    let writes = [build_post(hold_id, None), Command::VoidHold(hold_id)]
+        .map(|command| Operation::Write(ledger.build_write(command)));
+    [&[Operation::GetHold(hold_id)][..], &writes].concat()
+}
+
+#[test]
+fn report_how_each_hold_ended_even_if_it_ended_under_earlier_rules() {
+    let mut ledger = TestLedger::default();
+    ledger.rules = RulesVersion::V3;
+    let hold_ids = [1, 2, 3].map(|amount| create_hold(&mut ledger, amount));
+    ledger.expect_results([
+        (1, build_post(hold_ids[0], None), Ok),
+        (1, Command::VoidHold(hold_ids[1]), Ok),
+    ]);
+    ledger.now.0 += TIMEOUT_US;
+    for (rules, bank_id, expected_results) in [
+        (RulesVersion::V3, 1, [UnknownHold; 3]),
+        (RulesVersion::V4, 1, [HoldPosted, HoldVoided, HoldExpired]),
+        (RulesVersion::V4, 2, [UnknownHold; 3]),
+    ] {
+        ledger.rules = rules;
+        for (hold_id, expected) in hold_ids.into_iter().zip(expected_results) {
+            let operations = build_hold_operations(&mut ledger, hold_id);
+            let outcomes = ledger.submit_operations(bank_id, &operations);
+            assert_eq!(list_results(&outcomes), [expected; 3], "rules={rules:?}");
+        }
+    }
+}
+
+#[test]
+fn report_the_end_record_of_a_hold_within_its_block_and_after_a_restart() {
+    let mut ledger = TestLedger::default();
+    let hold_id = create_hold(&mut ledger, 5);
+    let mut operations = build_hold_operations(&mut ledger, hold_id);
+    operations.push(Operation::GetHold(hold_id));
+    let posted_at = ledger.now;
+    let outcomes = ledger.submit_operations(1, &operations);
+    assert_eq!(list_results(&outcomes), [Ok, Ok, HoldPosted, HoldPosted]);
+    let Detail::EndedHold(end) = &outcomes[3].detail else {
+        panic!("expected an ended hold, got {:?}", outcomes[3]);
+    };
+    assert_eq!(end.ended_at, posted_at);
+    let next_record = &ledger.history.records[end.record_index.unwrap() as usize + 1];
+    let next_record = Record::decode_exact(next_record).unwrap();
+    assert_eq!(next_record.get_movement().unwrap().amount, Amount(5));
+    ledger.restart_executor(3);
+    assert_eq!(ledger.submit_operations(1, &operations[3..]), outcomes[3..]);
+}
+
+#[test]
+fn answer_too_old_once_the_end_of_a_hold_has_left_the_state() {
+    let mut ledger = TestLedger::new(Parameters {
+        retention_bytes: 500,
+        min_retention_us: 0,
+        segment_record_count: 4,
+        ..Parameters::default()
+    });
+    let hold_id = create_hold(&mut ledger, 5);
+    assert_eq!(ledger.submit_command(1, build_post(hold_id, None)), Ok);
+    while ledger.follower.get_first_retained_index() < 4 {
+        assert_eq!(
+            ledger.submit_operations(1, &[Operation::GetHold(hold_id)])[0].result,
+            HoldPosted
+        );
+        ledger.submit_command(1, Command::Marker);
+    }
+    assert_eq!(
+        ledger.submit_operations(1, &[Operation::GetHold(hold_id)])[0].result,
+        TooOld
+    );
+}
+
+#[test]
+fn throttle_reads_of_ended_holds_but_not_of_open_ones() {
+    let mut ledger = TestLedger::new(Parameters {
+        read_budget_us: 200,
+        recent_read_cost_us: 50,
+        ..Parameters::default()
+    });
+    let [open_id, voided_id] = [1, 2].map(|amount| create_hold(&mut ledger, amount));
+    assert_eq!(ledger.submit_command(1, Command::VoidHold(voided_id)), Ok);
+    let reads = [voided_id, voided_id, voided_id, open_id].map(Operation::GetHold);
+    let outcomes = ledger.submit_operations(1, &reads);
+    assert_eq!(
+        list_results(&outcomes),
+        [HoldVoided, HoldVoided, Throttled, Ok]
+    );
 }
 
 #[test]

@@ -9,6 +9,7 @@ mod harness;
 mod holds;
 mod images;
 mod live_feeds;
+mod owners;
 mod properties;
 mod proposals;
 mod read_costs;

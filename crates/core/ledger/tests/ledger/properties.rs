@@ -35,6 +35,31 @@ fn agree_with_the_model_under_rules_version_3() {
     compare_with_model(RulesVersion::V3);
 }
 
+/// Returns a request that reads the newest holds of one bank and checks the owner of one account.
+fn build_hold_and_owner_reads(ledger: &TestLedger, block_index: u32) -> TestRequest {
+    let bank_id = block_index % BANK_COUNT + 1;
+    let records = ledger.history.records.iter().rev();
+    let hold_reads = records.filter_map(|bytes| match Record::decode_exact(bytes).unwrap().event {
+        Event::Write(write)
+            if write.bank_id.0 == bank_id && write.command.get_kind() == WriteKind::CreateHold =>
+        {
+            Some(Operation::GetHold(write.id))
+        }
+        _ => None,
+    });
+    let owner_check = block_index
+        .is_multiple_of(2)
+        .then_some(Operation::CheckOwner {
+            account_id: AccountId(u64::from(block_index) % (ACCOUNT_COUNT + 1)),
+            owner: Some(BankName::Id(BankId(block_index % 5))),
+        });
+    let reads = hold_reads
+        .take(8)
+        .chain(owner_check)
+        .chain([Operation::GetHold(OperationId([0; 16]))]);
+    ledger.build_request(bank_id, &Vec::from_iter(reads))
+}
+
 fn compare_with_model(final_rules: RulesVersion) {
     let mut results = BTreeSet::new();
     let mut consented_group_count = 0;
@@ -50,7 +75,8 @@ fn compare_with_model(final_rules: RulesVersion) {
             ledger.follower.iterate_accounts(),
         );
         for block_index in 0..150 {
-            let requests = workload.generate_block(&ledger);
+            let mut requests = workload.generate_block(&ledger);
+            requests.push(build_hold_and_owner_reads(&ledger, block_index));
             // A quarter of the ledgers are upgraded every 30 blocks.
             ledger.rules = match (seed % 4, block_index) {
                 (1, ..30) => RulesVersion::V1,

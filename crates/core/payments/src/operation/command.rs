@@ -97,6 +97,18 @@ implement_compact_enum!(<'a> Command<'a> {
     14 => PostHoldInCurrency(posting),
 });
 
+impl Command<'_> {
+    /// Returns the hold that this command posts or voids. The holds of a group do not count.
+    #[inline]
+    pub fn get_hold_id(&self) -> Option<OperationId> {
+        match self {
+            Self::PostHold { hold_id, .. } | Self::VoidHold(hold_id) => Some(*hold_id),
+            Self::PostHoldInCurrency(posting) => Some(posting.hold_id),
+            _ => None,
+        }
+    }
+}
+
 /// The fields of a [`Command::PostHold`], with the currency that its sender expects.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct HoldPosting<'a> {

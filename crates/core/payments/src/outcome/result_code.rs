@@ -59,7 +59,7 @@ define_result_codes! {
     UnknownCurrency = 12 "unknown_currency",
     /// The bank has as many accounts, open holds or keys as it may.
     QuotaExceeded = 13 "quota_exceeded",
-    /// The bank has no open hold with this id: there was none, or it is posted, voided or expired.
+    /// The bank has no open hold with this id, and none ended within the retained history.
     UnknownHold = 14 "unknown_hold",
     /// A hold with this id is still open, although its record has left the state.
     HoldExists = 15 "hold_exists",
@@ -73,7 +73,7 @@ define_result_codes! {
     KeyInUse = 19 "key_in_use",
     /// Retiring the key would leave the bank without one.
     LastKey = 20 "last_key",
-    /// No member bank has this id.
+    /// No member bank has this name, or the named one does not own the account.
     UnknownBank = 21 "unknown_bank",
     /// A bank with this id exists.
     BankExists = 22 "bank_exists",
@@ -87,6 +87,12 @@ define_result_codes! {
     InvalidProof = 26 "invalid_proof",
     /// The bank cancelled the id before any other write had it.
     Cancelled = 27 "cancelled",
+    /// The hold was posted earlier, in full or in part, so money has moved.
+    HoldPosted = 28 "hold_posted",
+    /// The hold was voided earlier, and moved no money.
+    HoldVoided = 29 "hold_voided",
+    /// The timeout of the hold has passed, and it moved no money.
+    HoldExpired = 30 "hold_expired",
 
     /// The id belongs to an earlier write with other terms. That write stands; this one is ignored.
     IdConflict = 64 "id_conflict",

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Subcommand;
 use heronfield_console::parsers::parse_seconds;
 use heronfield_console::{Output, TextFormat};
@@ -40,7 +40,7 @@ pub enum HoldCommand {
         #[command(flatten)]
         format: TextFormat,
     },
-    /// Show an open hold
+    /// Show a hold; fails with hold_posted, hold_voided or hold_expired once it has ended
     #[command(
         after_help = "Example:\n  heronfield hold get 01a2b3c4-d5e6-7f80-9a1b-2c3d4e5f6071 --config bank.toml"
     )]
@@ -147,10 +147,12 @@ impl HoldCommand {
 
 fn print_hold(connection: &BankConnection, hold_id: OperationId, output: &Output) -> Result<()> {
     let outcome = connection.execute_read(Operation::GetHold(hold_id))?;
-    let Detail::Hold(hold) = outcome.detail else {
-        bail!("hold {hold_id}: {}", outcome.result)
+    let (hold, end) = match outcome.detail {
+        Detail::Hold(hold) => (*hold, None),
+        Detail::EndedHold(end) => (end.hold, Some(*end)),
+        _ => bail!("hold {hold_id}: {}", outcome.result),
     };
-    output.print_fields(&json!({
+    let mut fields = json!({
         "hold_id": hold_id,
         "debit_account": hold.debit_account,
         "credit_account": hold.credit_account,
@@ -158,18 +160,28 @@ fn print_hold(connection: &BankConnection, hold_id: OperationId, output: &Output
         "currency": hold.currency,
         "expires_at": format_time(hold.expires_at).to_string(),
         "group_digest": hold.group_digest,
-    }))
+    });
+    if let Some(end) = end {
+        fields["result"] = json!(outcome.result);
+        fields["ended_at"] = format_time(end.ended_at).to_string().into();
+        fields["record_index"] = end.record_index.into();
+    }
+    output.print_fields(&fields)?;
+    ensure!(end.is_none(), "hold {hold_id}: {}", outcome.result);
+    Ok(())
 }
 
-/// Reads the hold or, since a retried posting finds it closed, the write that created it or the
+/// Reads the hold or, if its end has left the state, the write that created it or the
 /// movement of the posting `posting_id`.
 fn read_hold_currency(
     connection: &BankConnection,
     hold_id: OperationId,
     posting_id: Option<OperationId>,
 ) -> Result<Currency> {
-    if let Detail::Hold(hold) = connection.execute_read(Operation::GetHold(hold_id))?.detail {
-        return Ok(hold.currency);
+    match connection.execute_read(Operation::GetHold(hold_id))?.detail {
+        Detail::Hold(hold) => return Ok(hold.currency),
+        Detail::EndedHold(end) => return Ok(end.hold.currency),
+        _ => {}
     }
     let find_write = |id| {
         let created_at = Timestamp(u64::MAX);

@@ -102,7 +102,7 @@ fn post_part_of_hold_once_and_void_another() {
         run_as_bank(&cluster, 1, &post).expect_success()
     );
     run_as_bank(&cluster, 1, &format!("hold void {voided_id}")).expect_success();
-    run_as_bank(&cluster, 1, &format!("hold post {voided_id}")).expect_failure("unknown_hold");
+    run_as_bank(&cluster, 1, &format!("hold post {voided_id}")).expect_failure("hold_voided");
     let account = run_as_bank(&cluster, 1, "account get 1").expect_success();
     assert_eq!(
         json!([&account["balance"], &account["held"]]),
@@ -223,4 +223,43 @@ fn admit_bank_that_then_rotates_its_key() {
     cluster
         .run_command(transfer)
         .expect_failure("bank_suspended");
+}
+
+#[test]
+fn name_the_action_and_subject_of_each_change_in_the_feed() {
+    let cluster = TestCluster::start_cluster("");
+    let cases = [
+        (
+            "set-suspended --bank-id 1 --suspended true",
+            "suspend_bank",
+            json!({ "bank_id": 1 }),
+        ),
+        (
+            "set-suspended --bank-id 1 --suspended false",
+            "reinstate_bank",
+            json!({ "bank_id": 1 }),
+        ),
+        (
+            "set-quotas --bank-id 1 --account-quota 7 --hold-quota 8",
+            "set_quotas",
+            json!({ "bank_id": 1, "account_quota": 7, "hold_quota": 8 }),
+        ),
+        (
+            "set-credit-limit --account 1 --amount 20 --currency EUR",
+            "set_credit_limit",
+            json!({ "bank_id": 1, "account_id": "1", "amount": "20.00", "currency": "EUR" }),
+        ),
+    ];
+    for (arguments, action, _) in &cases {
+        enact_action(&cluster, action, arguments);
+    }
+    let feed = run_as_bank(&cluster, 1, "feed").stdout;
+    let events = feed
+        .lines()
+        .map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap());
+    let changes = events.filter_map(|event| Some(json!([event.get("action")?, event["subject"]])));
+    assert_eq!(
+        Vec::from_iter(changes),
+        cases.map(|(_, action, subject)| json!([action, subject]))
+    );
 }

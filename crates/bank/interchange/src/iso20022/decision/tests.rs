@@ -3,7 +3,7 @@
 mod agents_and_ids;
 
 use super::*;
-use crate::iso20022::directory::list_keys;
+use crate::iso20022::directory::{Entries, list_keys, list_owner_claims};
 use crate::iso20022::{BusinessTimeZone, read_document};
 use crate::time::parse_time;
 
@@ -32,18 +32,34 @@ fn describe_decisions(text: &str, bank_id: u32, time_zone: &BusinessTimeZone) ->
         bic: bic.parse().ok(),
         settlement_account: Some(AccountId(100 * u64::from(number))),
     });
-    let entries = list_keys(&document).into_iter().filter_map(|key| {
-        let entry = members.iter().find(|entry| match key.0 {
+    let find_member = |name| {
+        members.into_iter().find(|entry| match name {
             BankName::Id(bank_id) => entry.bank_id == bank_id,
             BankName::Bic(bic) => entry.bic == Some(bic.to_institution()),
-            // Members 1 to 3 own the accounts below 100 in rotation.
-            BankName::Account(AccountId(number)) => {
-                number < 100 && u64::from(entry.bank_id.0) == (number - 1) % 3 + 1
-            }
-        });
-        Some((key, *entry?))
+            BankName::Account(_) => false,
+        })
+    };
+    let mut confirmed_claims = list_owner_claims(&document);
+    // Members 1 to 3 own the accounts below 100 in rotation.
+    confirmed_claims.retain(|&(AccountId(number), stated)| {
+        let owner = find_member(BankName::Id(BankId(((number - 1) % 3 + 1) as u32))).unwrap();
+        number < 100
+            && stated.is_none_or(|name| match find_member(name) {
+                Some(entry) => entry == owner,
+                None => matches!(name, BankName::Bic(_)) && owner.bic.is_none(),
+            })
     });
-    let directory = BankDirectory::new(entries.collect(), BankId(bank_id));
+    let keys = list_keys(&document).into_iter();
+    let banks = keys
+        .filter_map(|key| Some((key, find_member(key.0)?)))
+        .collect();
+    let directory = BankDirectory::new(
+        Entries {
+            banks,
+            confirmed_claims,
+        },
+        BankId(bank_id),
+    );
     let decisions = document.transactions.iter().map(|transaction| {
         let payment = transaction.get_payment().unwrap();
         match decide_payment(payment, &directory, parse_time(NOW, None).unwrap()) {

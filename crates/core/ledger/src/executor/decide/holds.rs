@@ -76,11 +76,7 @@ impl Decider<'_> {
     }
 
     /// Returns a hold, unless it has expired, even if its release is still to be recorded.
-    pub(super) fn find_open_hold(
-        &self,
-        bank_id: BankId,
-        hold_id: OperationId,
-    ) -> Verdict<HoldState> {
+    pub fn find_open_hold(&self, bank_id: BankId, hold_id: OperationId) -> Verdict<HoldState> {
         self.tables
             .find_hold(bank_id, hold_id)
             .filter(|hold| self.timestamp < hold.expires_at)

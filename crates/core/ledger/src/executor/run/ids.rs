@@ -37,7 +37,7 @@ impl Runner<'_, '_> {
             Ok(None) => {
                 let created_at = Some(get_earliest_date(rules, self.genesis_time, &write));
                 match self.check_unused(sender, created_at, operation_index) {
-                    Ok(()) => return self.run_new_write(sender, write),
+                    Ok(()) => return self.run_new_write(sender, write, operation_index),
                     Err(result) => Err(result),
                 }
             }
@@ -50,10 +50,20 @@ impl Runner<'_, '_> {
         &mut self,
         sender: Sender<'_>,
         mut write: Write<'_>,
+        operation_index: usize,
     ) -> Result<Outcome, ApplyError> {
         let (bank_id, id) = (sender.header.bank_id, write.id);
-        let (result, acceptance) = match self.build_decider(sender).decide_write(&mut write) {
+        let decider = self.build_decider(sender);
+        let (result, acceptance) = match decider.decide_write(&mut write) {
             Ok(acceptance) => (ResultCode::Ok, acceptance),
+            Err(result @ ResultCode::UnknownHold) if decider.rules.reports_hold_ends => {
+                let hold_id = write.command.get_hold_id();
+                let end = hold_id.and_then(|id| self.find_hold_end(sender, id, operation_index));
+                (
+                    end.map_or(result, |end| end.reason.to_result()),
+                    Default::default(),
+                )
+            }
             Err(result) => (result, Default::default()),
         };
         if result.is_recorded() {

@@ -159,7 +159,7 @@ fn expire_hold_and_key_from_blocks_beyond_stored_checkpoint(fixture_name: &str) 
     let hold_id = expected["open_hold_id"].as_str().unwrap();
     wait_until("the hold is released", || {
         let hold = cluster.run_command(&format!("hold get {hold_id} --config bank-1/bank.toml"));
-        hold.stderr.contains("unknown_hold")
+        hold.stderr.contains("hold_expired")
     });
     wait_until("the key with the short overlap is refused", || {
         let read = "account get 2 --timeout 2 --config short-overlap/bank.toml";

@@ -3,7 +3,7 @@
 use serde_json::json;
 
 use super::{Gateway, generate_id};
-use crate::support::TestCluster;
+use crate::support::{TestCluster, wait_until};
 
 #[test]
 fn refuse_a_posting_in_another_currency_than_the_hold() {
@@ -73,4 +73,41 @@ fn show_the_reference_of_a_hold_to_its_receiver() {
     let gateway = Gateway::start_gateway(&cluster, 2, "");
     let (_, event) = gateway.follow_feed("?cursor=0").next().unwrap();
     assert_eq!(event["reference"], "invoice-2291", "{event}");
+}
+
+#[test]
+fn report_how_a_hold_ended_through_the_gateway_and_the_commands() {
+    let cluster = TestCluster::start_cluster("");
+    let gateway = Gateway::start_gateway(&cluster, 1, "");
+    let run_hold = |arguments: String| {
+        cluster.run_command(&format!("hold {arguments} --config bank-1/bank.toml"))
+    };
+    for (timeout, ending, expected) in [
+        ("600", Some("post"), "hold_posted"),
+        ("600", Some("void"), "hold_voided"),
+        ("0.001", None, "hold_expired"),
+    ] {
+        let hold_id = heronfield_client::WriteId::generate_unique().id;
+        run_hold(format!(
+            "create --from 1 --to 2 --amount 4 --expires-in {timeout} --id {hold_id}"
+        ))
+        .expect_success();
+        if let Some(ending) = ending {
+            run_hold(format!("{ending} {hold_id}")).expect_success();
+        }
+        wait_until("the hold has ended", || {
+            run_hold(format!("get {hold_id}")).exit_code == Some(1)
+        });
+        for subcommand in ["get", "post", "void"] {
+            run_hold(format!("{subcommand} {hold_id}")).expect_failure(expected);
+        }
+        let (status, problem) = gateway.get_json(&format!("/v1/holds/{hold_id}"));
+        assert_eq!((status, problem["code"].as_str()), (404, Some(expected)));
+        for action in ["post", "void"] {
+            assert_eq!(
+                gateway.post_write(&format!("/v1/holds/{hold_id}/{action}"), json!({})),
+                expected
+            );
+        }
+    }
 }

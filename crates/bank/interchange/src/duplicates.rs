@@ -24,6 +24,7 @@ const MAX_EXACT_DIGIT_COUNT: usize = 15;
 /// How often the history is read if its oldest records expire during the read.
 const MAX_READ_COUNT: usize = 3;
 const TOO_OLD: QueryError = QueryError::Refused(ResultCode::TooOld);
+const HISTORY_UNAVAILABLE: QueryError = QueryError::Refused(ResultCode::HistoryUnavailable);
 
 /// The digest of every CSV row with a text id. It is part of the format, and states no term.
 static ROW_DIGEST: LazyLock<TermsDigest> = LazyLock::new(|| TermsDigest::hash_fields(&["csv"]));
@@ -231,12 +232,14 @@ async fn find_record_indexes(
         Err(error) if error.is_history_lacking() && is_retained && to.is_none() => {
             Ok(retained.start_index..retained.end_index)
         }
-        Err(TOO_OLD) if is_retained => match client.find_range(None, None, to).await {
-            Ok(range) => Ok(retained.start_index..range.end_index),
-            // `to` precedes the retained records.
-            Err(TOO_OLD) => Ok(0..0),
-            Err(error) => Err(error),
-        },
+        Err(TOO_OLD | HISTORY_UNAVAILABLE) if is_retained => {
+            match client.find_range(None, None, to).await {
+                Ok(range) => Ok(retained.start_index..range.end_index),
+                // `to` precedes the retained records.
+                Err(TOO_OLD | HISTORY_UNAVAILABLE) => Ok(0..0),
+                Err(error) => Err(error),
+            }
+        }
         Err(error) => Err(error),
     }
 }

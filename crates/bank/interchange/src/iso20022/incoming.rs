@@ -195,7 +195,7 @@ async fn search_feed(
     let max_lead = client.get_genesis().parameters.get_max_request_lifetime();
     let from = (min_date.0 > 0).then(|| min_date.saturating_sub(max_lead));
     let (range, result) = match client.find_range(None, from, None).await {
-        Err(error @ QueryError::Refused(ResultCode::TooOld)) => {
+        Err(error @ QueryError::Refused(ResultCode::TooOld | ResultCode::HistoryUnavailable)) => {
             (client.find_range(None, None, None).await?, Err(error))
         }
         range => (range?, Ok(())),

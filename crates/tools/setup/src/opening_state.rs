@@ -1,5 +1,6 @@
 //! The state that the genesis file commits to.
 
+use std::fs::{self, File};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,7 +17,7 @@ use tempfile::TempDir;
 
 use crate::accounts_file::OpeningAccount;
 
-pub(crate) const TEMPORARY_PREFIX: &str = "opening-state-";
+const TEMPORARY_PREFIX: &str = ".tmp-opening-state-";
 /// Prefilled history ends this long before the genesis block.
 const HISTORY_AGE: Duration = Duration::from_secs(86_400);
 
@@ -27,6 +28,8 @@ pub struct OpeningState {
     /// The accounts in their original order, with the balances after any prefill.
     pub accounts: Vec<OpeningAccount>,
     directory: TempDir,
+    /// Keeps [`remove_abandoned_states`] of another process from removing `directory`.
+    _lock: Option<File>,
 }
 
 impl OpeningState {
@@ -49,8 +52,10 @@ pub fn write_opening_state(
     mut accounts: Vec<OpeningAccount>,
     history_bytes: u64,
 ) -> Result<OpeningState> {
+    remove_abandoned_states(parent);
     let directory = create_temporary_directory(parent, TEMPORARY_PREFIX)
         .with_context(|| format!("cannot create a directory in {}", parent.display()))?;
+    let lock = lock_directory(directory.path());
     let tables = build_opening_tables(genesis, &accounts)?;
     let mut writer = OpeningWriter::new(
         Arc::new(OsFileSystem),
@@ -78,7 +83,26 @@ pub fn write_opening_state(
         root: state.state_root,
         accounts,
         directory,
+        _lock: lock,
     })
+}
+
+fn lock_directory(path: &Path) -> Option<File> {
+    File::open(path).ok().filter(|file| file.try_lock().is_ok())
+}
+
+/// Frees the space of the opening states that killed processes have left in `parent`.
+fn remove_abandoned_states(parent: &Path) {
+    for entry in fs::read_dir(parent).into_iter().flatten().flatten() {
+        if entry
+            .file_name()
+            .to_string_lossy()
+            .starts_with(TEMPORARY_PREFIX)
+            && let Some(_lock) = lock_directory(&entry.path())
+        {
+            _ = fs::remove_dir_all(entry.path());
+        }
+    }
 }
 
 /// Returns the root that [`write_opening_state`] gives without history.

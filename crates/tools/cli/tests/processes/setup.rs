@@ -143,6 +143,9 @@ fn repeat_each_setup_command_after_a_kill() {
         run_command(root, command).expect_success();
         run_command(root, command).expect_failure(refusal);
     }
+    let mut subdirectories = list_entries(&root.join("replica-0"));
+    subdirectories.retain(|path| path.is_dir());
+    assert_eq!(subdirectories, [root.join("replica-0/data")]);
 }
 
 #[test]

@@ -18,7 +18,6 @@ use rayon::prelude::*;
 use super::ClusterDirectory;
 use super::topology::{Topology, TopologyOptions};
 use crate::accounts_file::{OpeningAccount, generate_accounts, read_accounts, write_accounts};
-use crate::opening_state::TEMPORARY_PREFIX;
 use crate::unfinished_run::UnfinishedRun;
 use crate::{
     ParameterOptions, apply_overrides, assemble_genesis, generate_bank_keys, generate_replica_keys,
@@ -136,13 +135,7 @@ impl InitOptions {
 }
 
 /// What a killed run may have left. The genesis file is not among these, because it completes the network.
-const PARTIAL_ENTRY_PREFIXES: [&str; 5] = [
-    "replica-",
-    "bank-",
-    "accounts.csv",
-    TEMPORARY_PREFIX,
-    ".tmp",
-];
+const PARTIAL_ENTRY_PREFIXES: [&str; 4] = ["replica-", "bank-", "accounts.csv", ".tmp"];
 
 /// Writes a test network into `root`, which must be missing, empty or that of a killed run, and is empty after an error.
 pub fn init_cluster(root: &Path, options: &InitOptions) -> Result<ClusterDirectory> {

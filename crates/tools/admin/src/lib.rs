@@ -1,9 +1,12 @@
-//! What operators do to a replica's files from outside its process: backup, restore, audit and view reset.
+//! What operators do to a replica's files from outside its process: backup, restore, archive export, audit and view reset.
 
+pub mod archive;
 mod offline;
+mod replica_files;
 pub mod view_reset;
 
 pub use offline::{
     AuditReport, MissingFiles, OfflineError, SplitState, StateInventory, StoredState,
     format_index_name, format_segment_name, parse_segment_name, withdraw_checkpoint,
 };
+pub use replica_files::ReplicaFiles;

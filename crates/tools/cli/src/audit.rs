@@ -6,7 +6,8 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use heronfield_admin::{OfflineError, StoredState};
+use heronfield_admin::archive::restrict_store;
+use heronfield_admin::{OfflineError, ReplicaFiles, StoredState};
 use heronfield_console::parsers::parse_id;
 use heronfield_console::progress::start_item_progress;
 use heronfield_console::{Output, TextFormat, format_table};
@@ -20,10 +21,9 @@ use heronfield_setup::build_opening_tables;
 use serde::Serialize;
 use serde_json::Value;
 
-use crate::archive::restrict_store;
 use crate::backup::restrict_backup;
 use crate::record_fields::describe_record;
-use crate::replica_files::ReplicaFiles;
+use crate::replica::locate_replica_files;
 
 /// The arguments of `audit`.
 #[derive(Debug, Args)]
@@ -79,7 +79,7 @@ struct CurrencyReport {
 /// Verifies every stored record against the certificate, replays them and sums each currency.
 pub fn run_audit(arguments: &AuditArguments, output: &Output) -> Result<()> {
     let files = match (&arguments.config, &arguments.directory, &arguments.genesis) {
-        (Some(path), ..) => ReplicaFiles::read_config(path)?,
+        (Some(path), ..) => locate_replica_files(path)?,
         (None, Some(directory), Some(path)) => {
             ReplicaFiles::new(Genesis::read_file(path)?, directory.clone())
         }

@@ -7,7 +7,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
-use heronfield_admin::{OfflineError, StoredState};
+use heronfield_admin::archive::ensure_outside;
+use heronfield_admin::{OfflineError, ReplicaFiles, StoredState};
 use heronfield_console::Output;
 use heronfield_console::progress::start_item_progress;
 use heronfield_files::restrict_directory;
@@ -17,8 +18,7 @@ use heronfield_replica::{ArchivePolicy, ReplicaConfig, open_data_directory};
 use heronfield_storage::{FileSystem, OsFileSystem, create_directory_durably};
 use serde_json::json;
 
-use crate::archive::ensure_outside;
-use crate::replica_files::ReplicaFiles;
+use crate::replica::locate_replica_files;
 
 const LOCK_NAME: &str = "backup.lock";
 
@@ -52,7 +52,7 @@ impl BackupCommand {
     /// Runs the subcommand and prints its result to `output`.
     pub fn run_command(self, output: &Output) -> Result<()> {
         let (Self::Create(arguments) | Self::Restore(arguments)) = &self;
-        let replica = ReplicaFiles::read_config(&arguments.config)?;
+        let replica = locate_replica_files(&arguments.config)?;
         let backup = ReplicaFiles {
             directory: arguments.directory.clone(),
             ..replica.clone()

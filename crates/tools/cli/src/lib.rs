@@ -15,7 +15,6 @@ mod gateway;
 mod governance;
 mod record_fields;
 mod replica;
-mod replica_files;
 pub mod status;
 mod submit;
 mod view_reset;

@@ -1,11 +1,13 @@
 //! `replica`: an operator's commands for one replica.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use clap::Subcommand;
+use heronfield_admin::ReplicaFiles;
 use heronfield_console::Output;
 use heronfield_console::system::ignore_reload_signals;
+use heronfield_protocol::Genesis;
 use heronfield_replica::{Environment, ReplicaConfig, run_replica};
 use serde_json::json;
 
@@ -54,4 +56,11 @@ impl ReplicaCommand {
             Self::CanStop(arguments) => status::run_can_stop(&arguments, output),
         }
     }
+}
+
+/// Locates the data directory of the `replica.toml` at `config_path`.
+pub(crate) fn locate_replica_files(config_path: &Path) -> Result<ReplicaFiles> {
+    let config = ReplicaConfig::read_file(config_path)?;
+    let genesis = Genesis::read_file(&config.genesis_file)?;
+    Ok(ReplicaFiles::new(genesis, config.data_directory))
 }

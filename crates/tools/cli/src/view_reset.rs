@@ -11,7 +11,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use heronfield_admin::view_reset::{Plan, Report, ResetApproval, RestrictingWrite, StoppedReplica};
-use heronfield_admin::{StateInventory, withdraw_checkpoint};
+use heronfield_admin::{ReplicaFiles, StateInventory, withdraw_checkpoint};
 use heronfield_consensus_stage::WalStage;
 use heronfield_console::Output;
 use heronfield_console::json_file::{create_json_file, read_json_file};
@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 use self::split_state::{StatePart, find_complete_state};
-use crate::replica_files::ReplicaFiles;
+use crate::replica::locate_replica_files;
 
 /// The most stored records with a restriction that a report includes.
 const MAX_REPORTED_WRITE_COUNT: usize = 100_000;
@@ -179,7 +179,7 @@ fn write_report(
 ) -> Result<Value> {
     // Checked first, because a new report makes the earlier one unusable.
     ensure!(!report_path.exists(), "{} exists", report_path.display());
-    let files = ReplicaFiles::read_config(config_path)?;
+    let files = locate_replica_files(config_path)?;
     let approvals = saved_approvals::read_approvals(restriction_directory, config_path)?;
     let locked = LockedReplica::open_replica(config_path)?;
     let (inventory, loadable) = read_inventory(&files)?;
@@ -241,7 +241,7 @@ impl PlanArguments {
     fn derive_plan(&self) -> Result<(Plan, Vec<Report>)> {
         let ReplicaFiles {
             genesis, committee, ..
-        } = ReplicaFiles::read_config(&self.config)?;
+        } = locate_replica_files(&self.config)?;
         let read_report = |path| {
             anyhow::Ok(Report::verify_report(
                 &fs::read(path)?,
@@ -276,7 +276,7 @@ fn approve_plan(arguments: &PlanArguments, accepts_loss: bool, path: &Path) -> R
         plan.intact_record_count
     );
     let locked = LockedReplica::open_replica(&arguments.config)?;
-    let files = ReplicaFiles::read_config(&arguments.config)?;
+    let files = locate_replica_files(&arguments.config)?;
     let complete_count = reports
         .iter()
         .filter(|report| report.has_saved_approvals)
@@ -328,7 +328,7 @@ fn apply_approvals(paths: &[PathBuf], accepts_loss: bool, config_path: &Path) ->
     let locked = LockedReplica::open_replica(config_path)?;
     // Too few approvals have an error of their own.
     let signers: BTreeSet<_> = files.iter().map(|file| file.approval.signer).collect();
-    let replica_files = ReplicaFiles::read_config(config_path)?;
+    let replica_files = locate_replica_files(config_path)?;
     let quorum_size = replica_files.committee.get_quorum_size();
     let parts = Vec::from_iter(files.iter().filter_map(|file| file.state_part.as_ref()));
     let has_holder = files.iter().any(|file| !file.lacks_checkpoint);

@@ -4,12 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use heronfield_admin::{SplitState, StoredState};
+use heronfield_admin::{ReplicaFiles, SplitState, StoredState};
 use heronfield_protocol::{decode_value, encode_value};
 use heronfield_storage::{FileSystem, OsFileSystem};
 use serde::{Deserialize, Serialize};
-
-use crate::replica_files::ReplicaFiles;
 
 /// A [`SplitState`], and the files of it that one approver lacks.
 #[derive(Serialize, Deserialize)]

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use heronfield_admin::{OfflineError, StoredState};
 use heronfield_protocol::{Committee, Digest, Genesis};
-use heronfield_replica::ReplicaConfig;
 use heronfield_storage::{
     DataDirectory, FileSystem, OsFileSystem, TimeoutFileSystem, VolumeMarker,
 };
+
+use crate::{OfflineError, StoredState};
 
 /// How often a read is attempted while a running replica replaces the files.
 const ATTEMPT_COUNT: usize = 3;
@@ -19,12 +19,16 @@ const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A data directory or a backup, with the genesis file that authenticates it.
 #[derive(Clone)]
 pub struct ReplicaFiles {
+    /// The genesis file of the network.
     pub genesis: Genesis,
+    /// Its replicas.
     pub committee: Committee,
+    /// The data directory or the backup.
     pub directory: PathBuf,
 }
 
 impl ReplicaFiles {
+    /// Performs no I/O.
     pub fn new(genesis: Genesis, directory: PathBuf) -> Self {
         Self {
             committee: genesis.build_committee(),
@@ -33,17 +37,12 @@ impl ReplicaFiles {
         }
     }
 
-    /// Locates the data directory of the `replica.toml` at `path`.
-    pub fn read_config(path: &Path) -> Result<Self> {
-        let config = ReplicaConfig::read_file(path)?;
-        let genesis = Genesis::read_file(&config.genesis_file)?;
-        Ok(Self::new(genesis, config.data_directory))
-    }
-
+    /// Returns the state directory.
     pub fn get_state_path(&self) -> PathBuf {
         self.directory.join("state")
     }
 
+    /// Returns the directory of the archive.
     pub fn get_archive_path(&self) -> PathBuf {
         self.directory.join("archive")
     }

@@ -8,67 +8,59 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use bytesize::ByteSize;
-use heronfield_admin::{StoredState, format_index_name, format_segment_name};
 use heronfield_archive::ArchiveInventory;
-use heronfield_console::Output;
-use heronfield_console::progress::start_item_progress;
-use heronfield_replica::{ArchivePolicy, ReplicaConfig};
+use heronfield_protocol::ReplicaIndex;
 use heronfield_storage::{FileSystem, OsFileSystem};
 
 use super::overlap::ensure_separate_storage;
-use super::store::{DirectoryStore, Store, compute_version};
+use super::store::{DirectoryStore, Store, StoreLocation, compute_version};
 use super::store_identity::StoreIdentity;
 use super::verified_objects::VerifiedObjects;
 use super::{
-    CLUSTER_ID_NAME, ExportArguments, Summary, lock_archive, read_intact_segment, write_segment,
+    CLUSTER_ID_NAME, StartProgress, Summary, lock_archive, read_intact_segment, write_segment,
 };
 use crate::replica_files::ReplicaFiles;
+use crate::{StoredState, format_index_name, format_segment_name};
 
-/// After this much reading of listed objects an export records its progress. With `--follow` it also
+/// After this much reading of listed objects an export records its progress. With `is_repeated` it also
 /// leaves the rest to the next pass, so that a large store delays no upload and no pruning.
 const MAX_VERIFICATION_TIME: Duration = Duration::from_secs(60);
 
-pub fn run_export(arguments: &ExportArguments, output: &Output) -> Result<()> {
-    if arguments.follow.is_some() {
-        heronfield_console::system::ignore_reload_signals()?;
-    }
-    let files = ReplicaFiles::read_config(&arguments.config)?;
-    let config = ReplicaConfig::read_file(&arguments.config)?;
-    arguments.store.verify_mount(&files)?;
-    let store = arguments.store.open_for_export(&files.directory)?;
-    let source = format!("{} and in the store", files.get_archive_path().display());
-    loop {
-        let result = export_segments(&files, &config, &*store, arguments)
-            .and_then(|summary| summary.print_summary(&source, output));
-        let Some(interval) = arguments.follow else {
-            return result;
-        };
-        if let Err(error) = result {
-            tracing::error!("{error:#}");
-        }
-        std::thread::sleep(interval);
-    }
+/// The settings of [`export_segments`].
+#[derive(Debug)]
+pub struct ExportOptions {
+    /// The destination.
+    pub store: StoreLocation,
+    /// The replica that exports.
+    pub replica_index: ReplicaIndex,
+    /// Whether it keeps expired segments, and so refills its gaps.
+    pub has_archive: bool,
+    /// The size in bytes beyond which the oldest local segments are pruned.
+    pub prune_above: Option<u64>,
+    /// Whether another pass follows, to which verification may be left.
+    pub is_repeated: bool,
 }
 
-fn export_segments(
+/// Makes one pass over the archive of `files` and `store`, which is the opened `options.store`.
+pub fn export_segments(
     files: &ReplicaFiles,
-    config: &ReplicaConfig,
     store: &dyn Store,
-    arguments: &ExportArguments,
+    options: &ExportOptions,
+    start_progress: StartProgress,
 ) -> Result<Summary> {
     let _lock = lock_archive(files)?;
-    arguments.store.verify_mount(files)?;
-    let (archive, policy) = (DirectoryStore(files.get_archive_path()), config.archive);
-    let location = arguments.store.normalize_location()?;
-    let mut identity = StoreIdentity::read_ids(&files.get_state_path(), config.index, location)?;
-    if arguments.prune_above.is_some() {
+    options.store.verify_mount(files)?;
+    let archive = DirectoryStore(files.get_archive_path());
+    let location = options.store.normalize_location()?;
+    let mut identity =
+        StoreIdentity::read_ids(&files.get_state_path(), options.replica_index, location)?;
+    if options.prune_above.is_some() {
         ensure_separate_storage(store, &archive)?;
     }
     let state = files.read_archive_state()?;
     let expired_count = state.count_expired_segments();
     let inventory = update_inventory(files, expired_count)?;
-    let store_error = arguments
+    let store_error = options
         .prune_above
         .and_then(|_| identity.verify_store(store).err());
     if store_error.is_none() {
@@ -93,7 +85,7 @@ fn export_segments(
         return Ok(initial_summary);
     }
     let mut numbers = BTreeSet::from_iter(inventory.list_archived_segments());
-    if policy == ArchivePolicy::Keep {
+    if options.has_archive {
         numbers.extend(gaps.iter().cloned().flatten());
     }
     let summary = state.get_summary();
@@ -107,15 +99,14 @@ fn export_segments(
         identity.record_store(store)?;
     }
     let is_known_store = identity.is_recorded();
-    let first_kept_number = match arguments.prune_above.filter(|_| is_known_store) {
+    let first_kept_number = match options.prune_above.filter(|_| is_known_store) {
         Some(limit) => find_first_kept_segment(&archive.0, &numbers, mean_segment_bytes, limit)?,
         None => 0,
     };
     let verified = VerifiedObjects::read_list(&files.get_state_path(), &versions);
     // The replica would fetch such a gap only for the next export to prune it.
-    let is_exported_gap = |number: &u64| {
-        policy == ArchivePolicy::Keep && gaps.contains(number) && *number < first_kept_number
-    };
+    let is_exported_gap =
+        |number: &u64| options.has_archive && gaps.contains(number) && *number < first_kept_number;
     let is_new_or_due = |number: &u64| {
         !versions.contains_key(number) || (*number < first_kept_number && !gaps.contains(number))
     };
@@ -128,7 +119,7 @@ fn export_segments(
         !numbers.contains(number) && (is_exported_gap(number) || !verified.has_segment(*number))
     }));
 
-    let progress = start_item_progress(
+    let progress = start_progress(
         "Exporting segments",
         (numbers.len() + unverified_numbers.len()) as u64,
     );
@@ -156,7 +147,7 @@ fn export_segments(
             read_time += started_at.elapsed();
         }
         if read_time >= MAX_VERIFICATION_TIME {
-            if arguments.follow.is_some() {
+            if options.is_repeated {
                 break;
             }
             export.record_progress(&std::mem::take(&mut exported_gaps))?;
@@ -304,7 +295,7 @@ fn find_first_kept_segment(
     archive: &Path,
     numbers: &BTreeSet<u64>,
     mean_segment_bytes: u64,
-    size_limit: ByteSize,
+    size_limit: u64,
 ) -> Result<u64> {
     let mut kept_bytes = 0;
     for &number in numbers.iter().rev() {
@@ -315,7 +306,7 @@ fn find_first_kept_segment(
                 .with_context(|| format!("cannot read {}", path.display()))?
                 .len(),
         };
-        if kept_bytes > size_limit.as_u64() {
+        if kept_bytes > size_limit {
             return Ok(number + 1);
         }
     }

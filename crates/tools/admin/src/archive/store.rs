@@ -8,8 +8,6 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use clap::Args;
-use heronfield_admin::{format_segment_name, parse_segment_name};
 use heronfield_files::{restrict_directory, restrict_files};
 use heronfield_protocol::Digest;
 use heronfield_storage::{FileSystem, OpenMode, OsFileSystem, create_directory_durably};
@@ -18,6 +16,7 @@ use super::overlap::{ensure_outside, get_file_id};
 use super::s3::S3Store;
 use super::store_identity::STORE_ID_PREFIX;
 use crate::replica_files::ReplicaFiles;
+use crate::{format_segment_name, parse_segment_name};
 
 /// A flat collection of named objects.
 pub trait Store {
@@ -83,18 +82,17 @@ pub fn read_prefix(reader: &mut dyn Read, name: &str, max_bytes: usize) -> Resul
     Ok(bytes)
 }
 
-/// The options that name a store.
-#[derive(Debug, Args)]
-pub struct StoreOptions {
-    /// A directory, or https://ENDPOINT/BUCKET/PREFIX with AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY set
-    #[arg(value_name = "STORE")]
+/// Where a store is.
+#[derive(Debug)]
+pub struct StoreLocation {
+    /// A directory, or the URL of an S3 prefix.
     pub location: String,
-    /// The region of an S3 store
-    #[arg(long, default_value = "us-east-1")]
-    region: String,
+    /// The region of an S3 store.
+    pub region: String,
 }
 
-impl StoreOptions {
+impl StoreLocation {
+    /// Opens the store, and makes an existing directory private.
     pub fn open_store(&self) -> Result<Box<dyn Store>> {
         Ok(match self.get_directory() {
             Some(directory) => {
@@ -137,7 +135,7 @@ impl StoreOptions {
 
 /// Makes an existing store private. If `directory` also holds something else, only its segments
 /// become private.
-pub(crate) fn restrict_store(directory: &Path) {
+pub fn restrict_store(directory: &Path) {
     let is_segment = |name: &str| parse_segment_name(name.trim_end_matches(".tmp")).is_some();
     let restrict_entries = || {
         let is_dedicated = OsFileSystem.list_directory(directory)?.iter().all(|name| {

@@ -7,7 +7,6 @@ use std::io::Read;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use heronfield_admin::parse_segment_name;
 use rusty_s3::actions::ListObjectsV2;
 use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle};
 use ureq::http::{Response, StatusCode};
@@ -16,6 +15,7 @@ use ureq::{Agent, Body};
 use url::Url;
 
 use super::store::{Store, compute_version};
+use crate::parse_segment_name;
 
 /// The limit on a response that is not an object. A listing has up to 1,000 keys of up to 1 kB.
 const MAX_RESPONSE_BYTES: u64 = 8 << 20;

@@ -1,0 +1,222 @@
+//! Copies expired history segments to a store, and back from a store or the peers.
+//!
+//! A store is a directory or an S3 prefix with one object per segment, a `cluster-id` object and
+//! a `store-id-N` object per replica that exports to it.
+//! No source is trusted: every segment that is read is verified against the replica's certified state.
+
+mod export;
+mod overlap;
+mod s3;
+mod store;
+mod store_identity;
+mod verified_objects;
+
+use std::collections::BTreeSet;
+use std::fs::{File, TryLockError};
+use std::ops::Range;
+
+use anyhow::{Context, Result, ensure};
+use heronfield_storage::{FileSystem, OsFileSystem, is_media_error};
+use serde::Serialize;
+
+use self::export::update_inventory;
+pub use self::export::{ExportOptions, export_segments};
+pub use self::overlap::ensure_outside;
+use self::store::{DirectoryStore, read_prefix};
+pub use self::store::{Store, StoreLocation, restrict_store};
+use crate::{ReplicaFiles, StoredState, format_segment_name};
+
+const CLUSTER_ID_NAME: &str = "cluster-id";
+/// About three typical segments. A larger one is read twice.
+const MAX_UNVERIFIED_BYTES: usize = 64 << 20;
+const CHUNK_BYTES: usize = 1 << 20;
+
+/// Starts a progress bar with a message and a number of items.
+pub type StartProgress = fn(&'static str, u64) -> indicatif::ProgressBar;
+
+/// The result of an export or a fetch.
+#[derive(Default, Serialize)]
+pub struct Summary {
+    copied_count: u64,
+    pruned_count: u64,
+    /// The segments that have no intact source or whose copy has failed. They do not stop the others.
+    failed_segments: Vec<u64>,
+    /// The error of the first failed copy.
+    #[serde(skip)]
+    first_error: Option<anyhow::Error>,
+    /// Why an export has not used the store at all, or a fetch has stopped early.
+    #[serde(skip)]
+    store_error: Option<anyhow::Error>,
+}
+
+impl Summary {
+    /// Describes what was copied and pruned.
+    pub fn format_counts(&self) -> String {
+        let copied = format!("Copied {} segments", self.copied_count);
+        match self.pruned_count {
+            0 => format!("{copied}."),
+            pruned_count => format!("{copied} and pruned {pruned_count}."),
+        }
+    }
+
+    /// Records that the copy of segment `number` has failed with `error`. Fails instead if `store`
+    /// does not respond at all, because each further segment would then cost a timeout.
+    fn record_error(&mut self, number: u64, error: anyhow::Error, store: &dyn Store) -> Result<()> {
+        if store.open_object(CLUSTER_ID_NAME).is_err() {
+            return Err(error);
+        }
+        self.failed_segments.push(number);
+        self.first_error.get_or_insert(error);
+        Ok(())
+    }
+
+    /// Fails unless every segment was copied from `source`.
+    pub fn check_success(&self, source: &str) -> Result<()> {
+        if let Some(error) = &self.store_error {
+            anyhow::bail!("{error:#}");
+        }
+        if let [first_number, ..] = self.failed_segments[..] {
+            let (failed_count, name) = (
+                self.failed_segments.len(),
+                format_segment_name(first_number),
+            );
+            if let Some(error) = &self.first_error {
+                anyhow::bail!(
+                    "{failed_count} segments were not copied, of which the first is {name}: {error:#}"
+                );
+            }
+            anyhow::bail!(
+                "{failed_count} segments are missing or damaged in {source}, of which the first is {name}"
+            );
+        }
+        Ok(())
+    }
+}
+
+/// Waits until no other export or fetch works on the replica of `files`, and holds that lock until
+/// the result is dropped. The directory itself is locked, because a full disk must not prevent pruning.
+pub fn lock_archive(files: &ReplicaFiles) -> Result<File> {
+    files.verify_archive_mount()?;
+    let path = files.get_state_path();
+    let lock_directory = || {
+        let directory = File::open(&path)?;
+        match directory.try_lock() {
+            Err(TryLockError::WouldBlock) => {
+                tracing::warn!("waiting for another export or fetch of this replica");
+                directory.lock()?;
+            }
+            // A file system without locks on directories must not prevent every export.
+            Err(error) => tracing::warn!(%error, "cannot exclude other exports of this replica"),
+            Ok(()) => {}
+        }
+        std::io::Result::Ok(directory)
+    };
+    lock_directory().with_context(|| format!("cannot lock {}", path.display()))
+}
+
+/// Fills the gaps in the archive among `numbers`. `read_source` returns verified segments, from
+/// `store` if there is one. Leaves `low_disk_bytes` free, because a full volume stops the replica.
+pub fn fetch_segments(
+    files: &ReplicaFiles,
+    numbers: Range<u64>,
+    low_disk_bytes: u64,
+    start_progress: StartProgress,
+    store: Option<&dyn Store>,
+    mut read_source: impl FnMut(u64) -> Result<Option<Vec<u8>>>,
+) -> Result<Summary> {
+    let archive = DirectoryStore(files.get_archive_path());
+    // An expired segment stays in the state directory for a moment, and then moves to the archive.
+    // One that was open before a restore or a state transfer is incomplete.
+    let (state, expiring) = (
+        files.read_archive_state()?,
+        DirectoryStore(files.get_state_path()),
+    );
+    let mut local_numbers = BTreeSet::new();
+    for number in expiring.list_segments()? {
+        if numbers.contains(&number) && read_intact_segment(&state, &expiring, number)?.is_some() {
+            local_numbers.insert(number);
+        }
+    }
+    local_numbers.extend(archive.list_segments()?);
+    let numbers = numbers.filter(|number| !local_numbers.contains(number));
+    let progress = start_progress("Fetching segments", numbers.clone().count() as u64);
+    let mut summary = Summary::default();
+    for number in progress.wrap_iter(numbers) {
+        match (read_source(number), store) {
+            (Err(error), Some(store)) => summary.record_error(number, error, store)?,
+            (Err(error), None) => return Err(error),
+            (Ok(Some(contents)), _) => {
+                let free_bytes = OsFileSystem.get_free_space(&archive.0)?;
+                if free_bytes < low_disk_bytes.saturating_add(contents.len() as u64) {
+                    summary.store_error = Some(anyhow::anyhow!(
+                        "stopped before segment {number}: {} has {free_bytes} bytes free, and the replica \
+                         needs state.low_disk_bytes={low_disk_bytes}; add space or raise --from-segment",
+                        archive.0.display()
+                    ));
+                    break;
+                }
+                // The next fetch would skip a file that has failed its read-back.
+                write_segment(&archive, number, &contents).inspect_err(|_| {
+                    _ = archive.remove_object(&format_segment_name(number));
+                })?;
+                summary.copied_count += 1;
+            }
+            (Ok(None), _) => summary.failed_segments.push(number),
+        }
+    }
+    // A running replica may have expired more segments, and an export may have pruned them.
+    update_inventory(files, files.read_archive_state()?.count_expired_segments())?;
+    Ok(summary)
+}
+
+/// Writes segment `number` and reads the copy back.
+fn write_segment(destination: &dyn Store, number: u64, contents: &[u8]) -> Result<()> {
+    let name = format_segment_name(number);
+    destination.write_object(&name, contents)?;
+    ensure!(
+        destination.compare_object(&name, contents)? == Some(true),
+        "the copy of {name} differs when it is read back"
+    );
+    Ok(())
+}
+
+/// Returns `None` if the object is absent, unreadable or not the certified segment.
+pub fn read_intact_segment(
+    state: &StoredState,
+    store: &dyn Store,
+    number: u64,
+) -> Result<Option<Vec<u8>>> {
+    let name = &format_segment_name(number);
+    let result: Result<_> = state.hash_and_collect_segment(number, MAX_UNVERIFIED_BYTES, || {
+        let mut reader = store.open_object(name)?;
+        Ok(std::iter::from_fn(move || {
+            let chunk = read_prefix(reader.as_mut()?, name, CHUNK_BYTES);
+            (!chunk.as_ref().is_ok_and(Vec::is_empty)).then_some(chunk)
+        }))
+    });
+    match result {
+        Err(error) if error.downcast_ref().is_some_and(is_media_error) => Ok(None),
+        result => result,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn mention_pruning_only_if_a_segment_was_pruned() {
+        let texts = [0, 2].map(|pruned_count| {
+            let summary = Summary {
+                copied_count: 3,
+                pruned_count,
+                ..Summary::default()
+            };
+            summary.format_counts()
+        });
+        assert_eq!(
+            texts,
+            ["Copied 3 segments.", "Copied 3 segments and pruned 2."]
+        );
+    }
+}

@@ -53,7 +53,7 @@ view of the checkpoint's block.
 - *Certificates of dropped blocks.* They stay valid and are higher than the new chain, so one heartbeat from a faulty
   replica would have sent everyone to fetch a state that nobody has. Certificates from before the current reset are ignored.
 - *A report from an earlier incident* claims an intact record without the recent votes. A report older than the
-  newest certified block is refused. That was not enough: see the [second review](protocol-review.md#second-review). Applying
+  newest certified block was refused, until [votes replaced that time](reset-restrictions.md#outdated-reports). That was not enough: see the [second review](protocol-review.md#second-review). Applying
   a reset as lossless now takes the approvals of f+1 replicas with an intact record.
 
 Left as a limit at first, and [narrowed later](../bugs/lossy-reset-recertifies-dropped-checkpoint.md): the state transfer of a starting replica accepts the dropped

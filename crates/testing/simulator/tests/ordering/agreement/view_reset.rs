@@ -390,3 +390,18 @@ fn refuse_lossless_reset_from_replayed_reports() {
             .contains("1 of the approvals")
     );
 }
+
+/// Calendar time is then ahead of the clocks by which the reports are made.
+#[test]
+fn accept_reports_that_follow_a_corrected_clock_step() {
+    let mut cluster = Cluster::start_replicas();
+    for (offset_us, duration) in [(18_000_000, 3 * SECOND), (0, SECOND)] {
+        for index in ALL {
+            cluster.simulation.set_clock_offset(index, offset_us);
+        }
+        cluster.run_for(duration);
+    }
+    let reports = lose_disks(&mut cluster, 3);
+    cluster.run_for(10 * SECOND);
+    assert!(cluster.derive_plan(&reports, None).unwrap().is_lossless);
+}

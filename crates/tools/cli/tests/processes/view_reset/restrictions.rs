@@ -99,6 +99,22 @@ fn keep_retired_keys_and_blocked_accounts_of_a_damaged_state() {
     assert_transfer_fails(&cluster, 4, "key");
 }
 
+/// The truncated WAL of replica 0 has the request, but does not reach back to the backup.
+#[test]
+fn keep_a_blocked_account_of_a_dropped_block() {
+    let mut cluster = TestCluster::start_cluster("");
+    create_backup(&mut cluster);
+    send_transfers(&cluster.connect_bank(1), 2, 20_000);
+    wait_until_stored(&mut cluster);
+    cluster
+        .run_command("account block 3 --config bank-3/bank.toml")
+        .expect_success();
+    restore_backup(&mut cluster, true);
+    reset_stopped_cluster(&mut cluster);
+    assert_eq!(cluster.read_balance(2), "1000000000.00");
+    assert_transfer_fails(&cluster, 3, "account_blocked");
+}
+
 #[test]
 fn refuse_a_lossy_plan_without_the_saved_approvals_of_a_quorum() {
     let mut cluster = TestCluster::start_cluster("");

@@ -13,6 +13,6 @@ that had expired by the bank's clock has then expired in the ledger, whatever an
 
 **Cost.** `not_found` takes three requests instead of one, plus the time by which the bank's clock is ahead of the ledger. If that exceeds the timeout, the look-up is `throttled`.
 
-**Left.** If q clocks step back by over 20 s, calendar time must follow, because the requests of that period cannot be told from new ones.
+**Left.** If q clocks step back by over 20 s, calendar time must follow, because the requests of that period cannot be told from new ones. Rules version 4 tells them apart; see `decisions/confirmed-time.md`.
 
 **Tests.** `execute_no_expired_request_after_a_lookup_has_answered_not_found`, `keep_calendar_time_when_the_next_leader_has_a_slow_clock` and `check_time_against_the_calendar_time_and_only_under_the_current_rules`.

@@ -1,5 +1,5 @@
-//! The mutable part of the state: accounts, banks, keys, issuance accounts, holds, view resets and
-//! a few counters.
+//! The mutable part of the state: accounts, banks, keys, issuance accounts, holds, view resets, the
+//! confirmed time and a few counters.
 //!
 //! Invariants:
 //! - After the opening, only applying a record changes a row, so equal histories give equal
@@ -9,6 +9,7 @@
 
 mod apply;
 mod change_log;
+mod confirmed_time;
 mod directory;
 mod holds;
 mod image;
@@ -35,12 +36,12 @@ pub use image::{ImageError, ImageImporter, ImageManifest, MAX_CHUNK_HEIGHT, Snap
 use lookups::Lookups;
 pub use mirror::{Mirror, RowChanges};
 pub use opening::{OpeningAccount, OpeningError};
-use rows::{AccountRow, BankRow, HoldRow, IssuanceRow, KeyRow, ResetRow};
+use rows::{AccountRow, BankRow, ConfirmedTimeRow, HoldRow, IssuanceRow, KeyRow, ResetRow};
 use table::{RawTable, Table};
 
 use crate::tag_table::{KeyHash, SparseTable};
 
-const TABLE_COUNT: usize = 6;
+const TABLE_COUNT: usize = 7;
 /// The tables of rules before version 4.
 const BASE_TABLE_COUNT: usize = 5;
 
@@ -75,6 +76,7 @@ pub struct Tables {
     issuance: Table<IssuanceRow>,
     holds: Table<HoldRow>,
     resets: Table<ResetRow>,
+    confirmed_time: Table<ConfirmedTimeRow>,
     lookups: Lookups,
 }
 
@@ -84,7 +86,15 @@ impl Tables {
         raw_tables: [RawTable; TABLE_COUNT],
         lookups: Lookups,
     ) -> Self {
-        let [accounts, banks, keys, issuance, holds, resets] = raw_tables;
+        let [
+            accounts,
+            banks,
+            keys,
+            issuance,
+            holds,
+            resets,
+            confirmed_time,
+        ] = raw_tables;
         Self {
             counters,
             accounts: accounts.into(),
@@ -93,6 +103,7 @@ impl Tables {
             issuance: issuance.into(),
             holds: holds.into(),
             resets: resets.into(),
+            confirmed_time: confirmed_time.into(),
             lookups,
         }
     }
@@ -106,6 +117,7 @@ impl Tables {
             &mut self.issuance.raw,
             &mut self.holds.raw,
             &mut self.resets.raw,
+            &mut self.confirmed_time.raw,
         ]
     }
 

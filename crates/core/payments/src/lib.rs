@@ -25,7 +25,8 @@ pub use outcome::{
     AccountState, Detail, EncodedReceipt, EndedHold, HoldState, Outcome, ResultCode, StoredWrite,
 };
 pub use record::{
-    Event, Movement, Posting, Record, RecordedWrite, ReleaseReason, RepeatEvent, WriteEvent,
+    ConfirmedTime, Event, Movement, Posting, Record, RecordedWrite, ReleaseReason, RepeatEvent,
+    WriteEvent,
 };
 pub use reset::{CarriedRestriction, RecordedReset, ResetList, ResetPayload, Restriction};
 pub use rules::{RuleSwitches, RulesVersion};

@@ -83,7 +83,7 @@ pub enum Operation<'a> {
         dependent_count: u32,
     },
     /// Answers `ok` if the block's calendar time has reached this time, and `throttled` before. After
-    /// an `ok`, no request that expires earlier can execute.
+    /// an `ok`, no request that was signed before it and expires earlier can write.
     CheckTime(Timestamp),
     /// Confirms the stated owner of any account: `ok`, `unknown_account`, or `unknown_bank` if another
     /// bank owns it. A wrong owner costs one query of the read budget.

@@ -84,6 +84,8 @@ pub enum Detail {
     },
     /// The answer to [`Operation::GetHold`](crate::Operation::GetHold) if the hold has ended.
     EndedHold(Box<EndedHold>),
+    /// With `clock_stepped`: the [step count](crate::ConfirmedTime::step_count) that a new request must state.
+    StepCount(u32),
 }
 
 /// The tag of [`Detail::Page`].
@@ -102,6 +104,7 @@ implement_compact_enum!(<'a> Detail {
     9 => Bank(entry),
     10 => Repeat { first_created_at },
     11 => EndedHold(end),
+    12 => StepCount(step_count),
     20 => Resets(list),
 });
 
@@ -310,4 +313,17 @@ pub fn peek_page_bounds(mut payload: &[u8]) -> Option<(u64, u64)> {
     u64::decode_from(input)
         .ok()
         .zip(u64::decode_from(input).ok())
+}
+
+/// Returns the [`Detail::StepCount`] of `payload`, if its first outcome is `clock_stepped`.
+pub fn peek_step_count(mut payload: &[u8]) -> Option<u32> {
+    let input = &mut payload;
+    ResultCode::decode_from(input)
+        .ok()
+        .filter(|&result| result == ResultCode::ClockStepped)?;
+    i64::decode_from(input).ok()?;
+    match Detail::decode_from(input) {
+        Ok(Detail::StepCount(step_count)) => Some(step_count),
+        _ => None,
+    }
 }

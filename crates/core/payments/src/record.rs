@@ -85,6 +85,8 @@ pub enum Event<'a> {
     /// This key can never be added again. The next write revokes it, or it may have been revoked under
     /// earlier rules.
     KeyRevoked(PublicKey),
+    /// A `CheckTime` has confirmed a later time, or calendar time has stepped back before a confirmed one.
+    ConfirmedTimeChanged(ConfirmedTime),
     /// Like [`Self::ReadsCharged`], for the bank's look-ups and queries. Earlier rules include them in that.
     LookupsCharged {
         /// The bank.
@@ -111,9 +113,24 @@ implement_compact_enum!(<'a> Event<'a> {
     10 => RequestCharged(digest_prefix),
     11 => KeyRevoked(public_key),
     12 => LookupsCharged { bank_id, refilled_at },
+    13 => ConfirmedTimeChanged(confirmed),
     20 => ViewReset(reset_number),
     21 => Restricted(restriction),
 });
+
+/// The calendar times on which banks rely, because `CheckTime` has answered `ok`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ConfirmedTime {
+    /// How often calendar time has stepped back before `last_time`.
+    pub step_count: u32,
+    /// The latest such time since the last step, or 0.
+    pub last_time: Timestamp,
+    /// The latest such time ever. A request that expires earlier writes only if it states `step_count`,
+    /// which shows that it was signed after the last step.
+    pub max_time: Timestamp,
+}
+
+implement_compact_struct!(<'a> ConfirmedTime { step_count, last_time, max_time });
 
 /// Why a hold ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -52,6 +52,8 @@ pub struct RuleSwitches {
     pub reports_hold_ends: bool,
     /// `FindBank` does not resolve another bank's account.
     pub hides_account_owners: bool,
+    /// An `ok` to `CheckTime` is recorded, and still holds after calendar time has stepped back.
+    pub records_confirmed_time: bool,
 }
 
 impl RulesVersion {
@@ -78,6 +80,7 @@ impl RulesVersion {
             records_resets: self >= Self::V4,
             reports_hold_ends: self >= Self::V4,
             hides_account_owners: self >= Self::V4,
+            records_confirmed_time: self >= Self::V4,
         }
     }
 }

@@ -48,7 +48,8 @@ pub struct RequestHeader {
     pub session_id: SessionId,
     /// Which replicas receive the request from the bank, and which reply.
     pub route: Route,
-    /// Distinguishes requests of one session that have equal payloads.
+    /// Distinguishes requests of one session that have equal payloads. Its high 32 bits are
+    /// [`Self::get_step_count`].
     pub nonce: u64,
     /// No block with a later calendar time may contain the request, nor may any of its descendants.
     pub expires_at: Timestamp,
@@ -57,6 +58,17 @@ pub struct RequestHeader {
 }
 
 impl RequestHeader {
+    /// Returns the [step count](crate::ConfirmedTime::step_count) that the sender knew when it signed.
+    pub fn get_step_count(&self) -> u32 {
+        (self.nonce >> u32::BITS) as u32
+    }
+
+    /// Returns the nonce that states `step_count`. It repeats after 2^32 values of `request_count`, when
+    /// the earlier request has long expired.
+    pub fn build_nonce(step_count: u32, request_count: u64) -> u64 {
+        u64::from(step_count) << u32::BITS | u64::from(request_count as u32)
+    }
+
     /// Returns the size of the signature and the MACs.
     fn get_trailer_bytes(&self) -> usize {
         SIGNATURE_BYTES + self.route.get_authenticator_count() * AUTHENTICATOR_BYTES

@@ -57,6 +57,8 @@ pub struct Model {
     first_retained_index: u64,
     horizons: BTreeMap<BankId, Timestamp>,
     genesis_time: Timestamp,
+    /// Before the first backward step of calendar time and after each: the latest confirmed time.
+    confirmed_times: Vec<Timestamp>,
     reset_numbers: Vec<u32>,
 }
 
@@ -82,6 +84,7 @@ impl Model {
             first_retained_index: 0,
             horizons: BTreeMap::new(),
             genesis_time: Timestamp(0),
+            confirmed_times: vec![Timestamp(0)],
             reset_numbers: Vec::new(),
         }
     }
@@ -104,6 +107,9 @@ impl Model {
         let context = context.into();
         (self.state.rules, self.state.now) = (context.rules, context.timestamp);
         self.state.calendar_time = context.calendar_time;
+        if Some(&context.calendar_time) < self.confirmed_times.last() {
+            self.confirmed_times.push(Timestamp(0));
+        }
         self.state.expire_holds();
         self.state.expire_keys();
         self.block_keys = self.state.list_usable_keys().collect();
@@ -126,11 +132,26 @@ impl Model {
             self.genesis_time = self.get_min_created_at();
         }
         (self.skipped_count, self.unindexed_count) = (0, 0);
+        let step_count = self.confirmed_times.len() as u32 - 1;
+        let may_have_expired = header.get_step_count() != step_count
+            && self
+                .confirmed_times
+                .iter()
+                .any(|&time| header.expires_at < time)
+            && operations
+                .iter()
+                .flatten()
+                .any(|operation| matches!(operation, Operation::Write(_)));
+        let step_refusal = Outcome {
+            detail: Detail::StepCount(step_count),
+            ..Outcome::new(ResultCode::ClockStepped, 0)
+        };
         for index in 0..usize::from(header.operation_count) {
             let operation = operations.as_ref().map(|operations| &operations[index]);
             let actual = outcomes.get(index);
             let verdict = match (operation, actual) {
                 (_, None) => Err("an outcome".to_owned()),
+                (Ok(_), Some(actual)) if may_have_expired => require_equal(actual, &step_refusal),
                 (Ok(operation), Some(actual)) => self.check_operation(header, operation, actual),
                 (Err(&result), Some(actual)) => require_equal(actual, &Outcome::new(result, 0)),
             };
@@ -246,6 +267,13 @@ impl Model {
                 .sum_position(bank_id, currency)
                 .map(Detail::Position),
             Operation::CheckTime(time) => {
+                if let Some(last_time) = self.confirmed_times.last_mut()
+                    && self.state.rules >= RulesVersion::V4
+                    && *last_time < time
+                    && time <= self.state.calendar_time
+                {
+                    *last_time = self.state.calendar_time;
+                }
                 require_condition(time <= self.state.calendar_time, ResultCode::Throttled)
                     .map(|()| Detail::None)
             }

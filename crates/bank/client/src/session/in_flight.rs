@@ -20,6 +20,8 @@ pub(super) const PROBE_DELAY: Duration = Duration::from_secs(3);
 
 /// The newest request of a batch.
 pub(super) struct Attempt {
+    /// Whether the ledger has answered `clock_stepped`.
+    precedes_clock_step: bool,
     pub request: Request,
     /// Whether the request is direct and was never overdue, so that followers need no copy.
     pub is_for_leader: bool,
@@ -50,6 +52,7 @@ impl Attempt {
             queued_at: now,
             finished_replicas: ReplicaMask::default(),
             may_lack_replies: false,
+            precedes_clock_step: false,
             refusals: Vec::new(),
         }
     }
@@ -116,7 +119,8 @@ impl Attempt {
 
     /// Returns whether the bank's clock or an honest replica finds the request's `expires_at` invalid.
     fn is_expired(&self, weak_quorum_size: usize, now: Now) -> bool {
-        self.request.get_header().expires_at <= now.wall
+        self.precedes_clock_step
+            || self.request.get_header().expires_at <= now.wall
             || self.count_refusals(RefusalReason::InvalidExpiry) >= weak_quorum_size
     }
 }
@@ -187,6 +191,13 @@ impl<Token> InFlightBatch<Token> {
                 self.retry_at = now + attempt.get_first_interval() / 2;
             }
         }
+    }
+
+    /// Makes the newest request, which was answered `clock_stepped`, due to be signed again.
+    pub(super) fn record_clock_step(&mut self, now: Duration) {
+        self.attempt.precedes_clock_step = true;
+        self.quorum = ReplyQuorum::default();
+        self.retry_at = now;
     }
 
     /// Makes a direct request overdue if at most f of its repliers remain connected.

@@ -29,6 +29,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use heronfield_protocol::authenticator::{SessionCredential, SessionKey};
+use heronfield_protocol::outcome::peek_step_count;
 use heronfield_protocol::{
     BankId, BankMessage, Digest, Now, PublicKey, RefusalReason, ReplicaIndex, ReplicaMask, Reply,
     Request, RequestHeader, Route, SessionId, SigningKey, Timestamp, View,
@@ -63,7 +64,9 @@ pub struct Session<Token> {
     /// By replica index.
     session_keys: Vec<SessionKey>,
     timeout: Duration,
-    /// The nonce of the next request.
+    /// The backward steps of calendar time that the ledger last reported. Each nonce states it.
+    step_count: u32,
+    /// The number of signed requests, which makes each nonce new.
     request_count: u64,
     leaders: LeaderTracker,
     router: Router,
@@ -104,6 +107,7 @@ impl<Token> Session<Token> {
             public_key: key.get_public_key(),
             key,
             timeout: limits.timeout,
+            step_count: 0,
             request_count: 0,
             router: Router::new(session_id.0),
             queue: Arc::new(Mutex::new(BatchQueue::new(limits))),
@@ -374,6 +378,13 @@ impl<Token> Session<Token> {
         if batch.quorum.add_reply(replica, &answer) < weak_quorum_size {
             return;
         }
+        if let Some(step_count) = peek_step_count(&answer.1) {
+            if is_newest_attempt {
+                self.step_count = step_count;
+                batch.record_clock_step(now);
+            }
+            return;
+        }
         let is_quorum_expected =
             |witnesses: &Witnesses| witnesses.is_quorum_expected(&self.cluster.committee);
         if witness_count < weak_quorum_size
@@ -594,7 +605,7 @@ impl<Token> Session<Token> {
             public_key: self.public_key,
             session_id: self.session_id,
             route,
-            nonce: self.request_count,
+            nonce: RequestHeader::build_nonce(self.step_count, self.request_count),
             expires_at: max_expires_at.map_or(expires_at, |time| time.min(expires_at)),
             operation_count: operation_count as u16,
         };

@@ -568,3 +568,25 @@ fn sign_each_call_once_after_learning_a_latency_above_the_probe_delay() {
     }
     assert_eq!(harness.session.get_request_count(), 10 + 1);
 }
+
+#[test]
+fn sign_again_with_the_step_count_after_clock_stepped() {
+    let (mut harness, request) = start_one_request();
+    let refusal = heronfield_protocol::outcome::encode_outcomes(&[Outcome {
+        detail: heronfield_protocol::Detail::StepCount(2),
+        ..Outcome::new(ResultCode::ClockStepped, 0)
+    }]);
+    let refusal = &*refusal.leak();
+    harness.send_replies(&[0, 1, 2], &request, refusal);
+    harness.advance_time(Duration::ZERO);
+    harness.send_replies(&[3, 4, 5, 6], &request, refusal);
+    harness.advance_time(Duration::ZERO);
+    let [new_request] = &harness.take_requests()[..] else {
+        panic!("expected one new request");
+    };
+    assert_eq!(new_request.get_header().get_step_count(), 2);
+    assert_eq!(new_request.get_payload(), request.get_payload());
+    assert!(harness.completions.is_empty());
+    harness.send_replies(&[0, 1, 2], new_request, b"ok");
+    assert_eq!(harness.completions[0].result, Ok(Bytes::from_static(b"ok")));
+}

@@ -1,5 +1,6 @@
 //! The second phase of a block: answer the operations in order, recording each new write.
 
+mod confirmed_time;
 mod hold_ends;
 mod ids;
 
@@ -44,6 +45,7 @@ pub(super) fn run_requests(
         repeats: PendingRepeats::default(),
         unindexed_end: 0,
     };
+    runner.record_backward_step()?;
     let mut payload = Vec::new();
     for request in &plan.block.requests {
         payload.clear();
@@ -89,11 +91,13 @@ impl Runner<'_, '_> {
                 .authorize_key(header.bank_id, header.public_key, self.recorder.timestamp)
                 .ok_or(ResultCode::Unauthorized)
         });
+        let admission = admission
+            .map_err(|result| Outcome::new(result, 0))
+            .and_then(|bank_index| self.check_step_count(request).map(|()| bank_index));
         let sender = match admission {
             Ok(bank_index) => Sender { header, bank_index },
-            Err(result) => {
-                (0..header.operation_count)
-                    .for_each(|_| encoder.push_outcome(&Outcome::new(result, 0)));
+            Err(refusal) => {
+                (0..header.operation_count).for_each(|_| encoder.push_outcome(&refusal));
                 return Ok(());
             }
         };
@@ -289,6 +293,9 @@ impl Runner<'_, '_> {
         operation_index: usize,
     ) -> Result<Outcome, ApplyError> {
         let sequence = self.recorder.get_tables().get_sequence();
+        if let Operation::CheckTime(time) = operation {
+            self.record_confirmation(time)?;
+        }
         let answer = match operation {
             Operation::Write(write) => return self.run_write(sender, write, operation_index),
             Operation::GetTransfer { id, created_at } => {

@@ -164,6 +164,10 @@ impl Tables {
                 bank.min_created_at = bank.min_created_at.max(horizon.0.saturating_add(1));
                 Ok(())
             }
+            Event::ConfirmedTimeChanged(confirmed) => {
+                self.set_confirmed_time(confirmed);
+                Ok(())
+            }
             Event::GenesisTimeCorrected(time) => {
                 self.get_bank_mut(BankId::OPERATORS)?.corrected_genesis_time = time.0;
                 Ok(())

@@ -60,6 +60,7 @@ impl Tables {
             &self.issuance.raw,
             &self.holds.raw,
             &self.resets.raw,
+            &self.confirmed_time.raw,
         ];
         fold_samples(tables, sample_number)
     }

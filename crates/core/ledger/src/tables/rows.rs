@@ -157,3 +157,13 @@ pub(crate) struct ResetRow {
     pub reset_number: u32,
     pub reserved: [u8; 20],
 }
+
+/// The fields of [`ConfirmedTime`](heronfield_protocol::ConfirmedTime).
+#[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+pub(crate) struct ConfirmedTimeRow {
+    pub last_time: u64,
+    pub max_time: u64,
+    pub step_count: u32,
+    pub reserved: [u8; 12],
+}

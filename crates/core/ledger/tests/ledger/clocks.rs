@@ -122,3 +122,93 @@ fn check_time_against_the_calendar_time_and_only_under_the_current_rules() {
     let actual = list_results(&ledger.submit_operations(1, &checks));
     assert_eq!(actual, [ResultCode::Malformed; 2]);
 }
+
+#[test]
+fn execute_an_expired_write_after_a_backward_step_only_under_rules_version_3() {
+    for (rules, expected) in [
+        (RulesVersion::V3, Ok),
+        (RulesVersion::V4, ResultCode::ClockStepped),
+    ] {
+        let mut ledger = start_ledger(Timestamp(0));
+        ledger.rules = rules;
+        let write = ledger.build_write(build_transfer_command(1, 2, 1));
+        let delayed = ledger.build_request(1, &[Operation::Write(write.clone())]);
+        ledger.now.0 += DAY_US;
+        let reads = [Operation::CheckTime(ledger.now), build_lookup(&write)];
+        assert_eq!(
+            list_results(&ledger.submit_operations(1, &reads)),
+            [Ok, ResultCode::NotFound]
+        );
+        ledger.restart_executor(1);
+        ledger.calendar_lag_us = DAY_US;
+        assert_eq!(ledger.execute_block(&[delayed])[0][0].result, expected);
+    }
+}
+
+/// Calendar time moves at random. Each write is signed with the last reported step count, and delayed.
+#[test]
+fn keep_every_confirmed_expiry_and_serve_new_requests_through_random_steps() {
+    use rand::{RngExt as _, SeedableRng as _};
+    let mut random = rand::rngs::StdRng::seed_from_u64(1);
+    let mut ledger = start_ledger(Timestamp(0));
+    let (operator_keys, banks) = list_genesis_members();
+    let accounts = ledger.follower.iterate_accounts();
+    let mut model = heronfield_model::Model::new(
+        CLUSTER_ID,
+        ledger.parameters,
+        &operator_keys,
+        &banks,
+        accounts,
+    );
+    let mut execute_request = |ledger: &mut TestLedger, request: &TestRequest| {
+        let calendar_time = request.header.expires_at;
+        ledger.calendar_lag_us = ledger.now.0 - calendar_time.0;
+        model.start_block(BlockContext {
+            calendar_time,
+            ..ledger.now.into()
+        });
+        let mut outcomes = ledger
+            .execute_block(std::slice::from_ref(request))
+            .remove(0);
+        model
+            .check_request(&request.header, &request.payload, &outcomes)
+            .unwrap();
+        outcomes.remove(0)
+    };
+    let (mut step_count, mut delayed_requests) = (0, Vec::<(TestRequest, bool)>::new());
+    for _ in 0..2000 {
+        let time = Timestamp(random.random_range(1..START_TIME.0));
+        match random.random_range(0..3) {
+            0 => {
+                let mut check = ledger.build_request(2, &[Operation::CheckTime(time)]);
+                check.header.expires_at = time;
+                assert_eq!(execute_request(&mut ledger, &check).result, Ok);
+                for (request, has_expired) in &mut delayed_requests {
+                    *has_expired |= request.header.expires_at < time;
+                }
+            }
+            1 if !delayed_requests.is_empty() => {
+                let (mut request, has_expired) = delayed_requests.pop().unwrap();
+                let outcome = execute_request(&mut ledger, &request);
+                if let Detail::StepCount(count) = outcome.detail {
+                    step_count = count;
+                    request.header.nonce = RequestHeader::build_nonce(step_count, 1);
+                    assert_eq!(execute_request(&mut ledger, &request).result, Ok);
+                } else {
+                    assert_eq!((outcome.result, has_expired), (Ok, false));
+                }
+            }
+            _ => {
+                let write = Write {
+                    created_at: time,
+                    ..ledger.build_write(Command::Marker)
+                };
+                let mut request = ledger.build_request(1, &[Operation::Write(write)]);
+                request.header.expires_at = time;
+                request.header.nonce = RequestHeader::build_nonce(step_count, 0);
+                delayed_requests.push((request, false));
+            }
+        }
+    }
+    assert!(step_count > 100, "step_count={step_count}");
+}

@@ -113,6 +113,9 @@ define_result_codes! {
     NotApproved = 71 "not_approved",
     /// The id is not in the retained history, and the bank's own id index ends before that begins.
     IndexBehind = 72 "index_behind",
+    /// Calendar time has stepped back, and the request may have expired before that. None of its
+    /// operations was executed. The SDK signs it again, with the step count in the outcome's detail.
+    ClockStepped = 73 "clock_stepped",
     /// A query needs expired records that the replica cannot read now. It may succeed later.
     HistoryUnavailable = 80 "history_unavailable",
 }
@@ -132,6 +135,7 @@ impl ResultCode {
                 | Self::Malformed
                 | Self::NotApproved
                 | Self::IndexBehind
+                | Self::ClockStepped
                 | Self::HistoryUnavailable
         )
     }

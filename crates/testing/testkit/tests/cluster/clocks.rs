@@ -128,6 +128,39 @@ fn execute_no_expired_request_after_a_lookup_has_answered_not_found() {
 }
 
 #[test]
+fn keep_not_found_final_after_all_clocks_step_back() {
+    check_scenario("", |cluster, load| {
+        // The check of P5 needs more than 5 s without a fault.
+        cluster.wait_until(Duration::from_secs(6), |_| false)?;
+        load.stop_load();
+        cluster.wait_for_condition("the end of the load", |_| load.is_finished())?;
+        let config = BankConfig::load_file(cluster.get_directory().get_bank_config_path(8))?;
+        let client = Client::connect_bank(&config)?;
+        let (write_id, expires_at) = (WriteId::generate_unique(), Timestamp::read_clock());
+        assert_eq!(
+            execute_operation(&client, write_id.build_lookup())?,
+            ResultCode::NotFound
+        );
+
+        cluster.inject_steps(&["set_clock -100"], &[0, 1, 2, 3, 4, 5, 6])?;
+        let check = [Operation::CheckTime(expires_at)];
+        cluster.wait_for_condition("the step of calendar time", |_| {
+            let answer = pollster::block_on(client.execute_submission(&check, None)).remove(0);
+            answer.is_err_and(|error| error.get_result_code() == Some(ResultCode::Throttled))
+        })?;
+        let write = [write_id.build_write(Command::Marker)];
+        let answers = pollster::block_on(client.execute_submission(&write, Some(expires_at)));
+        assert!(answers[0].is_err(), "answers={answers:?}");
+        let cancellation = write_id.build_write(Command::CancelId);
+        assert_eq!(
+            execute_operation(&client, cancellation)?,
+            ResultCode::Cancelled
+        );
+        cluster.restore_replicas()
+    });
+}
+
+#[test]
 fn execute_no_request_for_a_payment_after_it_is_refused_as_late() {
     check_with_slow_ledger(|indexed_client| {
         let deadline = Timestamp::read_clock();

@@ -575,7 +575,8 @@ fn replace_archived_segments_that_a_view_reset_has_dropped() {
         for (path, bytes) in &dropped_segments {
             heronfield_storage::replace_file(&*file_system, path, bytes).unwrap();
         }
-        (cluster.chain.view, cluster.chain.operations_per_block) = (View::for_reset(1), 8);
+        (cluster.chain.view, cluster.chain.operations_per_block) =
+            (View::for_reset(1).get_next(), 8);
         cluster.run_blocks(missed_block_count);
         cluster.start_replica(1);
         cluster.run_blocks(400 - missed_block_count);

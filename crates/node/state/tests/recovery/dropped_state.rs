@@ -25,7 +25,7 @@ fn build_reset_cluster(
         .disk
         .restore_snapshot(&dropped_cluster.replicas[1].disk.take_snapshot());
     cluster.run_blocks(KEPT_BLOCK_COUNT);
-    cluster.chain.view = View::for_reset(1);
+    cluster.chain.view = View::for_reset(1).get_next();
     cluster.chain.operations_per_block = operations_per_block;
     cluster.run_blocks(100);
     cluster.has_load = false;

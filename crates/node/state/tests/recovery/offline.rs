@@ -306,7 +306,7 @@ fn replace_backup_after_reset(block_count: u64, archives: &[&Path]) -> Result<()
 
     let mut cluster = Cluster::start_with(4, parameters, 0);
     cluster.run_blocks(10);
-    (cluster.chain.view, cluster.chain.operations_per_block) = (View::for_reset(1), 20);
+    (cluster.chain.view, cluster.chain.operations_per_block) = (View::for_reset(1).get_next(), 20);
     cluster.run_blocks(200);
     let (source, file_system) = (
         &earlier_cluster.replicas[1],

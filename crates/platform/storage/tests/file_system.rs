@@ -127,6 +127,7 @@ fn refuse_locked_foreign_or_initialized_data_directory() {
             open_directory(IDENTITY),
             Err(DataDirectoryError::Locked { .. })
         ));
+        directory.finish_creation(&*file_system).unwrap();
         drop(directory);
         for (cluster_id, replica_index) in [([7; 32], 4), ([8; 32], 3)] {
             let result = open_directory(Identity {

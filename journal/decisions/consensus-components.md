@@ -36,5 +36,7 @@ The trace hash covers every packet and its time. Each was equal before and after
 | `--count 100 --profile view-reset` | `36971530e2a47777` |
 | `--count 60 --profile default-limits`; two seeds fail in both | `72925b9fc550afea` |
 
+Eight load cases with a slow, censoring or silent leader or noisy hosts and links, at 10,000 transfers a second, printed identical reports.
+
 One difference is intended, and shows in none of these. Late announcements have two limits, which are now two kinds of complaint. A change from one to the other
 sends a heartbeat at once, as any change of the complaint does.

@@ -66,7 +66,7 @@ impl Agreement {
             evidence.and_then(|evidence| Verified::new(evidence, &self.epoch.committee).ok());
     }
 
-    /// See [`Signer::complete_handshake`].
+    /// Lets the signer sign again: above `fence` if the voting record was lost.
     pub(crate) fn complete_handshake(&mut self, fence: View) {
         self.signer.complete_handshake(fence);
     }
@@ -87,7 +87,8 @@ impl Agreement {
         }
     }
 
-    /// Applies [`Signer::detect_loss`] to `message`, and reports `sender` if it shows a forgery.
+    /// Returns whether `message` holds a signature of this replica that the voting record lacks.
+    /// Reports `sender` if that signature is forged.
     pub(crate) fn detect_loss(&mut self, sender: ReplicaIndex, message: &PeerMessage) -> bool {
         if !matches!(
             message,

@@ -2,9 +2,9 @@
 
 #![no_main]
 
-use heronfield_interchange::iso20022::{BusinessTimeZone, read_document};
-use heronfield_interchange::table::TableOptions;
-use heronfield_interchange::transfer_file::TransferFile;
+use heronfield_csv::TransferFile;
+use heronfield_formats::table::TableOptions;
+use heronfield_iso20022::{BusinessTimeZone, read_document};
 
 const HEADER: &[u8] = b"id,created_at,debit_account,credit_account,amount,currency,reference\n";
 

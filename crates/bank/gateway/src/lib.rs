@@ -1,3 +1,3 @@
-//! The HTTP API in front of the SDK. [`heronfield_interchange`] reads and executes its documents.
+//! The HTTP API in front of the SDK. [`heronfield_iso20022`] reads and executes its documents.
 
 pub mod http;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use heronfield_byzantine::ByzantineBehavior;
-use heronfield_interchange::table::{Cell, Column, TableError, TableReader};
+use heronfield_formats::table::{Cell, Column, TableError, TableReader};
 
 use super::damage::Damage;
 use crate::faulty_replica::DiskFault;

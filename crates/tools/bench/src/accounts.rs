@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use heronfield_interchange::table::TableOptions;
+use heronfield_formats::table::TableOptions;
 use heronfield_protocol::Currency;
 use heronfield_setup::accounts_file::read_accounts;
 use rand::SeedableRng;

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use hashbrown::{HashMap, HashSet};
-use heronfield_interchange::table::{Cell, Column, TableError, TableReader};
+use heronfield_formats::table::{Cell, Column, TableError, TableReader};
 use smallvec::smallvec;
 use uuid::Uuid;
 

@@ -11,7 +11,7 @@ use heronfield_admin::{OfflineError, ReplicaFiles, StoredState};
 use heronfield_console::parsers::parse_id;
 use heronfield_console::progress::start_item_progress;
 use heronfield_console::{Output, TextFormat, format_table};
-use heronfield_interchange::time::format_time;
+use heronfield_formats::time::format_time;
 use heronfield_ledger::{HashSeed, Tables};
 use heronfield_protocol::money::format_minor_units;
 use heronfield_protocol::record::decode_records;

@@ -12,7 +12,7 @@ use heronfield_admin::{OfflineError, ReplicaFiles, StoredState};
 use heronfield_console::Output;
 use heronfield_console::progress::start_item_progress;
 use heronfield_files::restrict_directory;
-use heronfield_interchange::time::format_time;
+use heronfield_formats::time::format_time;
 use heronfield_protocol::Checkpoint;
 use heronfield_replica::{ArchivePolicy, ReplicaConfig, open_data_directory};
 use heronfield_storage::{FileSystem, OsFileSystem, create_directory_durably};

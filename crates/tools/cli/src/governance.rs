@@ -10,8 +10,8 @@ use heronfield_console::Output;
 use heronfield_console::json_file::{create_json_file, read_json_file};
 use heronfield_console::parsers::parse_seconds;
 use heronfield_files::Access;
-use heronfield_interchange::governance::{Action, ProposalFile, build_approved_write, is_operator};
-use heronfield_interchange::time::format_time;
+use heronfield_formats::governance::{Action, ProposalFile, build_approved_write, is_operator};
+use heronfield_formats::time::format_time;
 use heronfield_protocol::{Approval, BankId, Genesis, Proposal, SigningKey};
 use serde_json::json;
 

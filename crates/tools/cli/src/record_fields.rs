@@ -1,7 +1,7 @@
 //! A history record as JSON, for receipts and audits.
 
+use heronfield_formats::time::format_time;
 use heronfield_gateway::http::FeedEvent;
-use heronfield_interchange::time::format_time;
 use heronfield_protocol::{Event, Record};
 use serde_json::{Value, json};
 

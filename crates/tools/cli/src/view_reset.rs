@@ -17,7 +17,7 @@ use heronfield_console::Output;
 use heronfield_console::json_file::{create_json_file, read_json_file};
 use heronfield_console::progress::start_spinner;
 use heronfield_files::{Access, create_file};
-use heronfield_interchange::time::format_time;
+use heronfield_formats::time::format_time;
 use heronfield_protocol::{Checkpoint, Genesis, ReplicaIndex, SigningKey, Timestamp};
 use heronfield_replica::{ReplicaConfig, open_data_directory};
 use heronfield_storage::{DataDirectory, FileSystem, OsFileSystem};

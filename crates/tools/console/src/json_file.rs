@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use heronfield_files::{Access, create_file};
-use heronfield_interchange::versioned_file::VersionedFile;
+use heronfield_formats::versioned_file::VersionedFile;
 use heronfield_protocol::SupportedVersion;
 use serde::Serialize;
 use serde::de::{DeserializeOwned, IgnoredAny};

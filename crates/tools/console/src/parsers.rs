@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-pub use heronfield_interchange::identity::{parse_bank_id, parse_public_key};
+pub use heronfield_formats::identity::{parse_bank_id, parse_public_key};
 use heronfield_protocol::{OperationId, Timestamp};
 
 /// Parses a non-negative decimal number of seconds.
@@ -22,13 +22,13 @@ pub fn parse_seconds(text: &str) -> Result<Duration> {
 
 /// Parses a date and time, such as `2027-01-31T16:00:00Z`.
 pub fn parse_timestamp(text: &str) -> Result<Timestamp> {
-    Ok(heronfield_interchange::time::parse_time(text, None)?)
+    Ok(heronfield_formats::time::parse_time(text, None)?)
 }
 
 /// Parses a UUID, or hashes any other text as `submit` does.
 pub fn parse_id(text: &str) -> Result<OperationId> {
     ensure!(!text.trim().is_empty(), "expected a UUID or other text");
-    Ok(heronfield_interchange::identity::derive_id(text.trim()))
+    Ok(heronfield_formats::identity::derive_id(text.trim()))
 }
 
 /// Builds an options struct from command-line `arguments`, with the same defaults and checks.

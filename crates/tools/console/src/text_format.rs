@@ -2,8 +2,8 @@
 
 use clap::Args;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use heronfield_interchange::table::{DecimalSeparator, IgnoredText, TableOptions};
-use heronfield_interchange::text::Encoding;
+use heronfield_formats::table::{DecimalSeparator, IgnoredText, TableOptions};
+use heronfield_formats::text::Encoding;
 
 /// How the text and the amounts of a file are written.
 #[derive(Clone, Debug, Default, Args)]

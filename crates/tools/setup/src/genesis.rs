@@ -8,8 +8,8 @@ use clap::{Args, Subcommand};
 use heronfield_console::Output;
 use heronfield_console::TextFormat;
 use heronfield_console::json_file::read_json_file;
-use heronfield_interchange::iso20022::BusinessTimeZone;
-use heronfield_interchange::time::format_time;
+use heronfield_formats::time::format_time;
+use heronfield_formats::time_zone::BusinessTimeZone;
 use heronfield_protocol::{Genesis, GenesisBank, GenesisReplica, Parameters, Timestamp};
 use serde_json::json;
 

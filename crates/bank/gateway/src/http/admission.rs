@@ -14,7 +14,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use axum::{BoxError, Router};
 use futures_util::future::BoxFuture;
-use heronfield_interchange::text::Quoted;
+use heronfield_formats::text::Quoted;
 use heronfield_protocol::Digest;
 use tokio::sync::Semaphore;
 use tower::Service;

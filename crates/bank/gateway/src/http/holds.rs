@@ -2,7 +2,7 @@
 
 use axum::Json;
 use axum::extract::{Path, State};
-use heronfield_interchange::time::format_time;
+use heronfield_formats::time::format_time;
 use heronfield_protocol::operation::MAX_HOLD_TIMEOUT_US;
 use heronfield_protocol::{
     Command, Detail, Digest, HoldPosting, HoldState, Operation, OperationId, ResultCode,

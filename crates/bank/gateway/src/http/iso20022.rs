@@ -6,11 +6,9 @@ use axum::body::Bytes;
 use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use heronfield_interchange::execution::run_blocking;
-use heronfield_interchange::iso20022::{
-    BusinessTimeZone, IsoError, process_document, read_document, write_status_report,
-};
-use heronfield_interchange::text::decode_text;
+use heronfield_formats::text::decode_text;
+use heronfield_iso20022::{IsoError, process_document, read_document, write_status_report};
+use heronfield_submission::execution::run_blocking;
 
 use super::SharedGateway;
 use super::problem::Problem;
@@ -54,8 +52,8 @@ pub(super) async fn submit_iso20022(
     State(gateway): SharedGateway,
     body: Bytes,
 ) -> Result<Response, Problem> {
-    let time_zone =
-        BusinessTimeZone::from_client(&gateway.client).expect("serve_api checked the time zone");
+    let time_zone = heronfield_iso20022::get_time_zone(&gateway.client)
+        .expect("serve_api checked the time zone");
     let document = run_blocking(move || {
         read_document(BufReader::new(decode_text(&body[..], None)), &time_zone)
     })

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use axum_server::Handle;
 use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
-use heronfield_interchange::id_index::IndexedClient;
+use heronfield_submission::id_index::IndexedClient;
 use tokio::net::TcpSocket;
 use tokio::sync::watch;
 
@@ -116,8 +116,7 @@ impl Server {
         file_limit: u64,
         shutdown: impl Future<Output = ()> + Send + 'static,
     ) -> io::Result<()> {
-        heronfield_interchange::iso20022::BusinessTimeZone::from_client(client.get_client())
-            .map_err(io::Error::other)?;
+        heronfield_iso20022::get_time_zone(client.get_client()).map_err(io::Error::other)?;
         // An export writes nothing while it waits for the ledger.
         let call_timeout = client.get_client().get_limits().timeout;
         let min_idle_timeout = call_timeout.saturating_add(call_timeout / 2);

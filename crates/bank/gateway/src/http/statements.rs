@@ -8,10 +8,10 @@ use axum::extract::{Path, Query, State};
 use axum::http::{StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
 use heronfield_client::{Client, QueryError, get_record_index};
-use heronfield_interchange::statement_export::{
+use heronfield_protocol::{AccountId, Amount, Currency, Receipt, Timestamp};
+use heronfield_statement_export::{
     StatementError, StatementExport, StatementFormat, open_statement,
 };
-use heronfield_protocol::{AccountId, Amount, Currency, Receipt, Timestamp};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 

@@ -3,8 +3,8 @@
 use std::borrow::Cow;
 use std::fmt;
 
-use heronfield_interchange::text::Quoted;
-use heronfield_interchange::time::format_time;
+use heronfield_formats::text::Quoted;
+use heronfield_formats::time::format_time;
 use heronfield_protocol::{Amount, Reference, Timestamp};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use utoipa::openapi::RefOr;
@@ -137,7 +137,7 @@ define_string_value!(
         let magnitude = text.strip_prefix('-').unwrap_or(text);
         let is_decimal = magnitude
             .splitn(2, '.')
-            .all(heronfield_interchange::table::is_digits);
+            .all(heronfield_formats::table::is_digits);
         is_decimal.then(|| text.to_owned())
     },
     std::convert::identity,

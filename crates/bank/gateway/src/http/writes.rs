@@ -3,12 +3,12 @@
 use axum::Json;
 use axum::http::StatusCode;
 use heronfield_client::{CallResult, WriteId};
-use heronfield_interchange::execution::{
+use heronfield_formats::time::check_not_in_future;
+use heronfield_protocol::{Command, OperationId, Timestamp};
+use heronfield_submission::execution::{
     WriteStatus, get_first_created_at, get_result_name, get_sequence,
 };
-use heronfield_interchange::id_index::IndexedClient;
-use heronfield_interchange::time::check_not_in_future;
-use heronfield_protocol::{Command, OperationId, Timestamp};
+use heronfield_submission::id_index::IndexedClient;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 

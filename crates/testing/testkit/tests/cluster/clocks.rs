@@ -6,15 +6,13 @@ use anyhow::Result;
 use heronfield_chaos::ChaosCluster;
 use heronfield_client::{BankConfig, Client, Limits, WriteId};
 use heronfield_console::system::run_async;
-use heronfield_interchange::id_index::IndexedClient;
-use heronfield_interchange::iso20022::{
-    BusinessTimeZone, LedgerCache, process_document, read_document,
-};
-use heronfield_interchange::time::format_time;
+use heronfield_formats::time::format_time;
+use heronfield_iso20022::{BusinessTimeZone, LedgerCache, process_document, read_document};
 use heronfield_protocol::status::Phase;
 use heronfield_protocol::{
     AccountId, Amount, Command, Hold, Operation, ResultCode, Timestamp, Transfer,
 };
+use heronfield_submission::id_index::IndexedClient;
 
 use crate::harness::{FOLLOWERS, ScenarioSteps, check_scenario};
 
@@ -169,7 +167,7 @@ fn execute_no_request_for_a_payment_after_it_is_refused_as_late() {
         let request = format!(
             "<IntrBkSttlmDt>{date}</IntrBkSttlmDt><SttlmTmReq><TillTm>{time}</TillTm></SttlmTmReq><ChrgBr>"
         );
-        let text = include_str!("../../../../bank/interchange/tests/fixtures/pacs.008.single.xml")
+        let text = include_str!("../../../../bank/iso20022/tests/fixtures/pacs.008.single.xml")
             .replace("2026-12-01T09:30:00Z", &deadline_text)
             .replace(
                 "<TxId>T-1</TxId>",
@@ -203,7 +201,7 @@ fn settle_the_other_payments_if_only_the_ledger_has_passed_a_deadline() {
         let now = Timestamp::read_clock();
         let deadline = format_time(now.saturating_add(Duration::from_secs(4)));
         let [first, second, third] = ["T-1", "T-2", "T-3"].map(|id| {
-            include_str!("../../../../bank/interchange/tests/fixtures/pacs.008.single.xml")
+            include_str!("../../../../bank/iso20022/tests/fixtures/pacs.008.single.xml")
                 .replace("2026-12-01T09:30:00Z", &format_time(now).to_string())
                 .replace("T-1", id)
                 .replace("<MmbId>1", "<MmbId>8")
@@ -244,7 +242,7 @@ fn settle_later_parts_of_a_document_before_a_postponed_payment() {
                 LAST_INDEX => format_expiry(37),
                 _ => String::new(),
             };
-            include_str!("../../../../bank/interchange/tests/fixtures/pacs.008.single.xml")
+            include_str!("../../../../bank/iso20022/tests/fixtures/pacs.008.single.xml")
                 .replace("2026-12-01T09:30:00Z", &format_time(now).to_string())
                 .replace("T-1", &format!("T-{index}"))
                 .replace("<MmbId>1", "<MmbId>8")

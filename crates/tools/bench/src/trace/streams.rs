@@ -5,7 +5,7 @@ use std::thread::{self, JoinHandle};
 
 use crossbeam_channel::{Receiver, Sender};
 use hashbrown::HashSet;
-use heronfield_interchange::table::TableError;
+use heronfield_formats::table::TableError;
 
 use super::TraceReader;
 use crate::call::Arrival;

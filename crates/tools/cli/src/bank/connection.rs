@@ -10,8 +10,8 @@ use heronfield_client::{BankConfig, Client, ClientError, Limits};
 use heronfield_console::parsers::parse_seconds;
 use heronfield_console::progress::start_spinner;
 use heronfield_console::system::run_async;
-use heronfield_interchange::id_index::IndexedClient;
 use heronfield_protocol::{AccountId, AccountState, Detail, Operation, Outcome, ResultCode};
+use heronfield_submission::id_index::IndexedClient;
 
 /// How a command reaches the ledger.
 #[derive(Debug, Args)]

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use clap::Args;
 use heronfield_console::{Output, TextFormat};
-use heronfield_interchange::table::{Cell, Column, TableReader};
+use heronfield_formats::table::{Cell, Column, TableReader};
 use heronfield_protocol::operation::MAX_GROUP_LEGS;
 use heronfield_protocol::{AccountId, Command, Group, GroupLeg, Reference};
 

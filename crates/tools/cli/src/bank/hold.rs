@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Subcommand;
 use heronfield_console::parsers::parse_seconds;
 use heronfield_console::{Output, TextFormat};
-use heronfield_interchange::time::format_time;
+use heronfield_formats::time::format_time;
 use heronfield_protocol::time::convert_to_microseconds;
 use heronfield_protocol::{
     Amount, Command, Currency, Detail, Hold, HoldPosting, Operation, OperationId, Reference,

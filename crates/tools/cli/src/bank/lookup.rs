@@ -6,7 +6,7 @@ use heronfield_client::WriteId;
 use heronfield_console::Output;
 use heronfield_console::UnknownOutcome;
 use heronfield_console::parsers::{parse_id, parse_timestamp};
-use heronfield_interchange::time::format_time;
+use heronfield_formats::time::format_time;
 use heronfield_protocol::{Detail, OperationId, ResultCode, StoredWrite, Timestamp};
 use serde_json::{Value, json};
 

@@ -11,8 +11,8 @@ use heronfield_console::parsers::parse_timestamp;
 use heronfield_console::progress::start_spinner;
 use heronfield_files::{Access, OutputFile};
 use heronfield_gateway::http::StatementEntry;
-use heronfield_interchange::statement_export::{StatementExport, StatementFormat, open_statement};
 use heronfield_protocol::{AccountId, Timestamp};
+use heronfield_statement_export::{StatementExport, StatementFormat, open_statement};
 use serde_json::{Value, json};
 
 use super::ConnectionOptions;

@@ -9,7 +9,7 @@ use heronfield_console::Output;
 use heronfield_console::UnknownOutcome;
 use heronfield_console::parsers::parse_timestamp;
 use heronfield_console::system::run_async;
-use heronfield_interchange::time::format_time;
+use heronfield_formats::time::format_time;
 use heronfield_protocol::{
     Command, Detail, Operation, OperationId, Outcome, Reference, ResultCode, Timestamp,
 };

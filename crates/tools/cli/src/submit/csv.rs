@@ -5,11 +5,11 @@ use std::io::{self, IsTerminal, Write};
 use anyhow::{Context, Result, bail};
 use heronfield_console::progress::start_item_progress;
 use heronfield_console::{Output, UnknownOutcome};
-use heronfield_interchange::execution::run_blocking;
-use heronfield_interchange::id_index::IndexedClient;
-use heronfield_interchange::table::MAX_SHOWN_VALUE_COUNT;
-use heronfield_interchange::transfer_file::{self, EarlierOutcomes, RowResult, TransferFile};
+use heronfield_csv::{EarlierOutcomes, RowResult, TransferFile};
+use heronfield_formats::table::MAX_SHOWN_VALUE_COUNT;
 use heronfield_protocol::Timestamp;
+use heronfield_submission::execution::run_blocking;
+use heronfield_submission::id_index::IndexedClient;
 
 use super::listing::format_row_totals;
 use super::{ResultFile, SubmitArguments, Summary, describe_refusal};
@@ -42,8 +42,8 @@ pub(super) async fn submit_csv(
         None => find_earlier_results(client, &file, arguments, output).await?,
     };
     let path = result_file.write_content(
-        |output| transfer_file::write_results(output, file.get_rows(), &results),
-        transfer_file::read_results,
+        |output| heronfield_csv::write_results(output, file.get_rows(), &results),
+        heronfield_csv::read_results,
     )?;
     let results = results.iter().map(|result| {
         (

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use heronfield_console::{Output, format_table};
-use heronfield_interchange::iso20022::Transaction;
-use heronfield_interchange::table::OtherText;
-use heronfield_interchange::text::Escaped;
-use heronfield_interchange::time::format_time;
-use heronfield_interchange::transfer_file::{RowAmount, TransferRow};
+use heronfield_csv::{RowAmount, TransferRow};
+use heronfield_formats::table::OtherText;
+use heronfield_formats::text::Escaped;
+use heronfield_formats::time::format_time;
+use heronfield_iso20022::Transaction;
 use heronfield_protocol::money::format_minor_units;
 use heronfield_protocol::{AccountId, Amount, Currency, OperationId};
 use serde::Serialize;

@@ -16,11 +16,11 @@ use heronfield_console::UnknownOutcome;
 use heronfield_console::progress::{start_byte_progress, start_item_progress};
 use heronfield_console::system::run_async;
 use heronfield_console::{Output, TextFormat};
-use heronfield_interchange::id_index::IndexedClient;
-use heronfield_interchange::iso20022::{self, BusinessTimeZone, Document, LedgerCache};
-use heronfield_interchange::text::decode_text;
-use heronfield_interchange::time::DateOrder;
-use heronfield_interchange::transfer_file::{ControlTotals, TransferFile};
+use heronfield_csv::{ControlTotals, TransferFile};
+use heronfield_formats::text::decode_text;
+use heronfield_formats::time::DateOrder;
+use heronfield_iso20022::{BusinessTimeZone, Document, LedgerCache};
+use heronfield_submission::id_index::IndexedClient;
 use result_file::ResultFile;
 use summary::Summary;
 
@@ -70,7 +70,7 @@ pub fn run_submit(arguments: SubmitArguments, output: &Output) -> Result<()> {
         .map(ConnectionOptions::open_connection)
         .transpose()?;
     let time_zone = match &connection {
-        Some(connection) => BusinessTimeZone::from_client(&connection.client)?,
+        Some(connection) => heronfield_iso20022::get_time_zone(&connection.client)?,
         None => BusinessTimeZone::UTC,
     };
     let mut content = read_content(&arguments, &time_zone)
@@ -135,7 +135,7 @@ fn read_content(arguments: &SubmitArguments, time_zone: &BusinessTimeZone) -> Re
         .map_or(prefix.len() == READ_BUFFER_BYTES, |&byte| byte == b'<');
     let text = BufReader::with_capacity(READ_BUFFER_BYTES, prefix.as_slice().chain(decoder));
     if is_xml {
-        let document = iso20022::read_document(text, time_zone)?;
+        let document = heronfield_iso20022::read_document(text, time_zone)?;
         let payments = document
             .transactions
             .iter()
@@ -168,7 +168,7 @@ async fn submit_document(
 ) -> Result<Summary> {
     let cache = LedgerCache::default();
     let progress = start_item_progress("Submitting", document.transactions.len() as u64);
-    let statuses = iso20022::process_document(client, &cache, document, |count| {
+    let statuses = heronfield_iso20022::process_document(client, &cache, document, |count| {
         progress.set_position(count as u64)
     })
     .await
@@ -176,8 +176,8 @@ async fn submit_document(
         format!("the document was refused and nothing was sent ({UNREAD_FILE_NOTE})")
     })?;
     let path = result_file.write_content(
-        |output| iso20022::write_status_report(output, document, &statuses),
-        iso20022::read_status_report,
+        |output| heronfield_iso20022::write_status_report(output, document, &statuses),
+        heronfield_iso20022::read_status_report,
     )?;
     let results = statuses.iter().map(|status| {
         (

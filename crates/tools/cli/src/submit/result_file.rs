@@ -8,8 +8,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use heronfield_console::UnknownOutcome;
 use heronfield_files::{Access, OutputFile};
-use heronfield_interchange::execution::WriteStatus;
 use heronfield_protocol::OperationId;
+use heronfield_submission::execution::WriteStatus;
 
 /// Passes each id in a result file to a visitor, with its status.
 type ResultReader =
@@ -119,7 +119,7 @@ fn choose_path(
 
 #[cfg(test)]
 mod tests {
-    use heronfield_interchange::transfer_file::read_results;
+    use heronfield_csv::read_results;
 
     use super::*;
 

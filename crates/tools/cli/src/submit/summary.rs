@@ -6,8 +6,8 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use heronfield_console::UnknownOutcome;
-use heronfield_interchange::execution::WriteStatus;
-use heronfield_interchange::iso20022::TransactionStatus;
+use heronfield_iso20022::TransactionStatus;
+use heronfield_submission::execution::WriteStatus;
 use serde::Serialize;
 
 #[derive(Default, Serialize)]

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use heronfield_admin::view_reset::RestrictingWrite;
 use heronfield_console::json_file::{create_json_file, read_json_file};
 use heronfield_files::{Access, create_private_directories};
-use heronfield_interchange::governance::ProposalFile;
+use heronfield_formats::governance::ProposalFile;
 use heronfield_protocol::{Approval, BankId, Restriction};
 
 const DIRECTORY_NAME: &str = "restrictions";

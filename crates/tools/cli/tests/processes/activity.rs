@@ -6,13 +6,13 @@ use std::time::{Duration, Instant};
 
 use futures_util::future::{Either, join_all, select};
 use heronfield_client::{BankConfig, Client, Limits, WriteId};
-use heronfield_interchange::execution::{execute_in_order, get_result_code};
-use heronfield_interchange::id_index::IndexedClient;
-use heronfield_interchange::identity::derive_id;
+use heronfield_formats::identity::derive_id;
 use heronfield_protocol::{
     AccountId, Amount, Command, Operation, Reference, ResultCode, Timestamp, Transfer,
 };
 use heronfield_setup::cluster::Signal;
+use heronfield_submission::execution::{execute_in_order, get_result_code};
+use heronfield_submission::id_index::IndexedClient;
 use serde_json::{Value, json};
 
 use crate::exactly_once::expired_ids::expire_records;

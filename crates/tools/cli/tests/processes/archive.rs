@@ -12,7 +12,7 @@ mod volumes;
 use std::fs;
 
 use heronfield_admin::parse_segment_name;
-use heronfield_interchange::time::parse_time;
+use heronfield_formats::time::parse_time;
 use heronfield_protocol::{Command, Operation};
 use heronfield_replica::ReplicaConfig;
 use serde_json::json;

@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, TcpStream};
 use std::time::{Duration, Instant};
 
 use heronfield_client::WriteId;
-use heronfield_interchange::time::format_time;
+use heronfield_formats::time::format_time;
 use heronfield_protocol::Timestamp;
 use heronfield_setup::cluster::Signal;
 use serde_json::json;

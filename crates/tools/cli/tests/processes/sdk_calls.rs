@@ -9,11 +9,11 @@ use heronfield_client::{
     BankConfig, CallResult, Client, ClientError, Limits, NotSent, OutcomeUnknown, WriteId,
 };
 use heronfield_console::system::run_async;
-use heronfield_interchange::execution::execute_in_order;
-use heronfield_interchange::id_index::IndexedClient;
 use heronfield_protocol::{
     AccountId, ActivityQuery, Operation, OperationId, ResultCode, Timestamp,
 };
+use heronfield_submission::execution::execute_in_order;
+use heronfield_submission::id_index::IndexedClient;
 use pollster::block_on;
 
 use crate::exactly_once::expired_ids::{expire_records, start_cluster};

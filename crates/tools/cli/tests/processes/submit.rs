@@ -20,9 +20,9 @@ use serde_json::json;
 use crate::membership::enact_action;
 use crate::support::{BackgroundCommand, OPENING_BALANCE, TestCluster, run_command, wait_until};
 
-const TRANSFERS: &str = include_str!("../../../../bank/interchange/tests/fixtures/transfers.csv");
-const PACS_008: &str = include_str!("../../../../bank/interchange/tests/fixtures/pacs.008.xml");
-const PACS_028: &str = include_str!("../../../../bank/interchange/tests/fixtures/pacs.028.xml");
+const TRANSFERS: &str = include_str!("../../../../bank/csv/tests/fixtures/transfers.csv");
+const PACS_008: &str = include_str!("../../../../bank/iso20022/tests/fixtures/pacs.008.xml");
+const PACS_028: &str = include_str!("../../../../bank/iso20022/tests/fixtures/pacs.028.xml");
 
 fn write_file(cluster: &TestCluster, name: &str, content: &str) {
     fs::write(cluster.directory.get_root().join(name), content).unwrap();

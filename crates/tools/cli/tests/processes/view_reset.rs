@@ -7,7 +7,7 @@ use std::fs;
 use std::sync::Arc;
 
 use heronfield_consensus_stage::WalStage;
-use heronfield_interchange::time::parse_time;
+use heronfield_formats::time::parse_time;
 use heronfield_protocol::status::Phase;
 use heronfield_protocol::{Genesis, Timestamp};
 use heronfield_storage::{FileSystem, OsFileSystem, WalConfig};

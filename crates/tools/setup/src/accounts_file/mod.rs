@@ -14,7 +14,7 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use heronfield_console::progress::start_byte_progress;
 use heronfield_files::{Access, OutputFile};
-use heronfield_interchange::table::{Cell, Column, TableError, TableOptions, TableReader};
+use heronfield_formats::table::{Cell, Column, TableError, TableOptions, TableReader};
 pub use heronfield_ledger::OpeningAccount;
 use heronfield_protocol::{AccountId, Amount, BankId, Currency};
 use rayon::prelude::*;

@@ -8,7 +8,7 @@ use std::io;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use heronfield_interchange::text::decode_text;
+use heronfield_formats::text::decode_text;
 use heronfield_transport::MAX_INJECTED_DELAY;
 
 /// The first of these that divides a line is its separator. The comma may be a decimal comma.

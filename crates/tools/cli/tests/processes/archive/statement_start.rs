@@ -4,8 +4,8 @@ use std::fs;
 use std::time::{Duration, Instant};
 
 use heronfield_client::{BankConfig, Client, Limits};
-use heronfield_interchange::statement_export::{StatementError, open_statement};
 use heronfield_protocol::{AccountId, Timestamp};
+use heronfield_statement_export::{StatementError, open_statement};
 use pollster::block_on;
 
 use super::{FIRST_SEGMENT_NAME, start_expiring_cluster};

@@ -4,11 +4,11 @@ use std::fmt::Write;
 use std::fs;
 
 use heronfield_client::WriteId;
-use heronfield_interchange::execution::execute_in_order;
-use heronfield_interchange::id_index::IndexedClient;
-use heronfield_interchange::time::format_time;
-use heronfield_interchange::transfer_file::TransferFile;
+use heronfield_csv::TransferFile;
+use heronfield_formats::time::format_time;
 use heronfield_protocol::{AccountId, Command, Operation, Timestamp};
+use heronfield_submission::execution::execute_in_order;
+use heronfield_submission::id_index::IndexedClient;
 use pollster::block_on;
 use serde_json::json;
 

@@ -5,9 +5,9 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use heronfield_client::{Feed, QueryError, WriteId};
-use heronfield_interchange::id_index::IndexedClient;
-use heronfield_interchange::time::format_time;
+use heronfield_formats::time::format_time;
 use heronfield_protocol::{Command, Operation, OperationId, ResultCode, Timestamp};
+use heronfield_submission::id_index::IndexedClient;
 use pollster::block_on;
 
 use super::expired_ids::{

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use heronfield_client::{CallResult, Client, WriteId};
 use heronfield_console::system::run_async;
-use heronfield_interchange::execution::{get_first_created_at, get_result_code};
-use heronfield_interchange::id_index::IndexedClient;
 use heronfield_protocol::request::MAX_REQUEST_OPERATIONS;
 use heronfield_protocol::{
     AccountId, Amount, Command, Operation, OperationId, Reference, ResultCode, Timestamp, Transfer,
 };
+use heronfield_submission::execution::{get_first_created_at, get_result_code};
+use heronfield_submission::id_index::IndexedClient;
 use pollster::block_on;
 
 use super::expired_ids::{expire_records, start_cluster};

@@ -5,7 +5,7 @@ use std::net::TcpStream;
 use std::process::{Command, Stdio};
 
 use heronfield_client::{QueryError, WriteId};
-use heronfield_interchange::time::format_time;
+use heronfield_formats::time::format_time;
 use heronfield_protocol::{AccountId, Amount, Operation, Reference, Timestamp, Transfer};
 use pollster::block_on;
 use serde_json::Value;

@@ -1,6 +1,6 @@
 //! CSV files that would pay other than they say.
 
-use heronfield_interchange::identity::derive_id;
+use heronfield_formats::identity::derive_id;
 
 use super::{format_balance, write_file};
 use crate::support::TestCluster;

@@ -1,6 +1,6 @@
 //! CSV files whose ids or references another program has rewritten.
 
-use heronfield_interchange::identity::derive_id;
+use heronfield_formats::identity::derive_id;
 
 use super::csv::{HEADER, TERMS};
 use super::{format_balance, write_file};

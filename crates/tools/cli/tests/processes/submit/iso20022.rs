@@ -3,13 +3,11 @@
 use std::time::Duration;
 use std::{fs, thread};
 
-use heronfield_interchange::execution::WriteStatus;
-use heronfield_interchange::id_index::IndexedClient;
-use heronfield_interchange::iso20022::{
-    BusinessTimeZone, LedgerCache, process_document, read_document,
-};
-use heronfield_interchange::time::format_time;
+use heronfield_formats::time::format_time;
+use heronfield_iso20022::{BusinessTimeZone, LedgerCache, process_document, read_document};
 use heronfield_protocol::{Amount, Currency, Timestamp};
+use heronfield_submission::execution::WriteStatus;
+use heronfield_submission::id_index::IndexedClient;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, waitid};
 use tokio::runtime::Runtime;
 
@@ -18,7 +16,7 @@ use crate::support::{OPENING_BALANCE, TestCluster, wait_until};
 
 /// Pays 100.00 EUR from bank 1 to bank 2.
 const MESSAGE: &str =
-    include_str!("../../../../../bank/interchange/tests/fixtures/pacs.008.single.xml");
+    include_str!("../../../../../bank/iso20022/tests/fixtures/pacs.008.single.xml");
 const CREATION_TIME: &str = "2026-12-01T09:30:00Z";
 const HOUR: Duration = Duration::from_secs(3600);
 

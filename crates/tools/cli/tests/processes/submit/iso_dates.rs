@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use heronfield_interchange::time::format_time;
+use heronfield_formats::time::format_time;
 use heronfield_protocol::Timestamp;
 
 use super::format_balance;

@@ -1,9 +1,7 @@
 //! Text ids of ISO 20022 payments: their characters, their reuse, and those that earlier releases have settled.
 
-use heronfield_interchange::id_index::IndexedClient;
-use heronfield_interchange::iso20022::{
-    BusinessTimeZone, LedgerCache, process_document, read_document,
-};
+use heronfield_iso20022::{BusinessTimeZone, LedgerCache, process_document, read_document};
+use heronfield_submission::id_index::IndexedClient;
 
 use super::{format_balance, list_values};
 use crate::support::{IsoPayment, TestCluster};

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use heronfield_interchange::iso20022::{BusinessTimeZone, read_document};
+use heronfield_iso20022::{BusinessTimeZone, read_document};
 use heronfield_protocol::{AccountId, Command, Operation, Reference, ResultCode, Transfer};
 use pollster::block_on;
 

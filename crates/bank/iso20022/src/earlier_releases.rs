@@ -1,0 +1,149 @@
+//! Withholds a new payment that a release before 0.4 may have settled under another text id.
+//!
+//! Those releases accepted ids in any script, and a program may have converted such an id to ASCII since. So new
+//! payments are [compared by content](heronfield_submission::duplicates) with the transfers that have no [origin](super::origin).
+
+use std::collections::{BTreeMap, HashSet};
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use heronfield_client::{Client, ClientError, QueryError};
+use heronfield_protocol::record::RecordedWrite;
+use heronfield_protocol::{OperationId, ResultCode, Timestamp};
+use heronfield_submission::duplicates::{
+    MINUTE_US, NewPayment, find_duplicates, is_row_digest, truncate_time,
+};
+use heronfield_submission::execution::get_result_code;
+use heronfield_submission::id_index::IndexedClient;
+
+use super::TransactionStatus;
+use super::decision::{refuse_payment, resolve_transfer};
+use super::directory::BankDirectory;
+use super::origin::Origin;
+use super::passes::Attempt;
+
+/// What earlier comparisons have shown, so that a gateway reads the history once and not for every document.
+#[derive(Debug)]
+pub(super) struct EarlierTransfers {
+    /// Every transfer of an earlier release is dated before this time, in microseconds.
+    date_limit_us: AtomicU64,
+    /// Held during the first read of the history, whose result may save the waiting documents theirs.
+    read_lock: tokio::sync::Mutex<()>,
+}
+
+impl Default for EarlierTransfers {
+    fn default() -> Self {
+        Self {
+            date_limit_us: AtomicU64::new(u64::MAX),
+            read_lock: Default::default(),
+        }
+    }
+}
+
+impl EarlierTransfers {
+    fn may_have_date(&self, created_at: Timestamp) -> bool {
+        truncate_time(created_at, MINUTE_US).0 < self.date_limit_us.load(Ordering::Relaxed)
+    }
+
+    /// Sets [`Attempt::withheld_status`] of each new payment that equals an earlier transfer, or cannot be compared.
+    pub(super) async fn withhold_duplicates(
+        &self,
+        client: &IndexedClient,
+        directory: &BankDirectory,
+        attempts: &mut [Attempt<'_>],
+    ) -> Result<(), ClientError> {
+        let build_candidate = |(index, attempt): (usize, &Attempt)| {
+            let transaction = attempt.transaction;
+            let payment = transaction.get_payment().filter(|_| {
+                transaction.has_hashed_id() && self.may_have_date(transaction.created_at)
+            })?;
+            let transfer = resolve_transfer(payment, directory)?;
+            let payment = NewPayment {
+                created_at: transaction.created_at,
+                debit_account: transfer.debit_account,
+                credit_account: transfer.credit_account,
+                amount: transfer.amount,
+                id_pattern: None,
+            };
+            Some(((index, payment), attempt.build_lookup()))
+        };
+        let (candidates, lookups): (Vec<_>, Vec<_>) = attempts
+            .iter()
+            .enumerate()
+            .filter_map(build_candidate)
+            .unzip();
+        let answers = client.execute_in_order(&lookups, |_| {}).await;
+        let (mut indexes, mut payments) = (Vec::new(), Vec::new());
+        for ((index, payment), answer) in candidates.into_iter().zip(answers) {
+            match (get_result_code(&answer), answer) {
+                (Some(ResultCode::NotFound), _) => {
+                    indexes.push(index);
+                    payments.push(payment);
+                }
+                // The index may catch up before the payment is sent.
+                (Some(ResultCode::IndexBehind), answer) => {
+                    attempts[index].withhold_payment(TransactionStatus::from_answer(&answer));
+                }
+                (Some(ResultCode::TooOld), _) | (_, Ok(_)) => {}
+                (_, Err(error)) => return Err(error),
+            }
+        }
+        if payments.is_empty() {
+            return Ok(());
+        }
+        let document_ids = HashSet::from_iter(attempts.iter().map(|attempt| attempt.id));
+        match self
+            .compare_payments(client.get_client(), &payments, &document_ids)
+            .await
+        {
+            Ok(duplicates) => {
+                for (payment_index, sequence) in duplicates {
+                    let reason = format!(
+                        "may repeat the transfer at sequence {sequence} under another id; a new payment needs a UETR"
+                    );
+                    attempts[indexes[payment_index]]
+                        .withhold_payment(refuse_payment("AM05", &reason));
+                }
+            }
+            Err(error) => {
+                let reason = format!("earlier transfers were not compared: {error}");
+                for index in indexes {
+                    attempts[index].withhold_payment(refuse_payment("NARR", &reason));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Maps the index of each of `payments` that equals an earlier transfer to the sequence number of that transfer.
+    async fn compare_payments(
+        &self,
+        client: &Client,
+        payments: &[NewPayment],
+        document_ids: &HashSet<OperationId>,
+    ) -> Result<BTreeMap<usize, u64>, QueryError> {
+        let timeout = client.get_limits().timeout;
+        let guard = tokio::time::timeout(timeout, self.read_lock.lock())
+            .await
+            .or(Err(QueryError::Timeout(timeout)))?;
+        let is_first_read = self.date_limit_us.load(Ordering::Relaxed) == u64::MAX;
+        let _guard = is_first_read.then_some(guard);
+        let min_date = payments.iter().map(|payment| payment.created_at).min();
+        let Some(min_date) = min_date.filter(|&date| self.may_have_date(date)) else {
+            return Ok(BTreeMap::new());
+        };
+        let date_limit_us = AtomicU64::new(truncate_time(min_date, MINUTE_US).0);
+        let is_compared = |recorded: &RecordedWrite<'_>| {
+            let digest = recorded.write.terms_digest.as_ref();
+            if digest.is_some_and(is_row_digest) || Origin::from_digest(digest).is_some() {
+                return false;
+            }
+            let next_date_us = recorded.get_created_at().0.saturating_add(1);
+            date_limit_us.fetch_max(next_date_us, Ordering::Relaxed);
+            !document_ids.contains(&recorded.write.id)
+        };
+        let duplicates = find_duplicates(client, payments, None, is_compared).await?;
+        self.date_limit_us
+            .fetch_min(date_limit_us.into_inner(), Ordering::Relaxed);
+        Ok(duplicates)
+    }
+}

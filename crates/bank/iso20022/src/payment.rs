@@ -1,0 +1,220 @@
+//! Reads the transactions of pacs.008 and pacs.009.
+
+use std::io::BufRead;
+use std::sync::Arc;
+
+use heronfield_formats::table::remove_trailing_zeros;
+use heronfield_protocol::operation::MAX_REFERENCE_BYTES;
+use heronfield_protocol::{Amount, Currency, Reference, TermsDigest, Timestamp};
+
+use super::block::Block;
+use super::conditions::{Condition, read_message_conditions, read_payment_conditions};
+use super::document::{MessageIdentity, References};
+use super::envelope::MessageReader;
+use super::fields::Fields;
+use super::fingerprints::hash_payment;
+use super::origin::Origin;
+use super::party::{PAYEE_ELEMENTS, PAYER_ELEMENTS, find_foreign_member_id};
+use super::schema::PAYMENT_MESSAGE;
+use super::terms::{join_reference, list_digest_fields, truncate_reference};
+use super::{BusinessTimeZone, Document, Instruction, IsoError, Party, Transaction};
+
+/// Each transaction searches `GrpHdr`, so an unbounded one would make reading quadratic.
+const MAX_HEADER_VALUE_COUNT: usize = 500;
+/// The most decimal places of an ISO 20022 amount.
+const TOTAL_DECIMAL_PLACES: usize = 5;
+
+/// The settlement terms of a credit transfer.
+#[derive(Debug)]
+pub struct Payment {
+    /// `IntrBkSttlmAmt`.
+    pub amount: Amount,
+    /// Its `Ccy`.
+    pub currency: Currency,
+    /// `EndToEndId` and the unstructured remittance information. If they do not fit, the payment is refused.
+    pub reference: Reference<'static>,
+    /// The digest of the end-to-end id, the parties, their accounts and the remittance information,
+    /// with the fingerprint of each element that a pacs.028 can state.
+    pub terms_digest: TermsDigest,
+    pub(super) origin: Origin,
+    pub(super) conditions: Box<[Condition]>,
+    /// The debited side.
+    pub payer: Party,
+    /// The credited side.
+    pub payee: Party,
+}
+
+impl Payment {
+    /// Returns the time after which the payment must not settle.
+    pub(super) fn get_deadline(&self) -> Option<Timestamp> {
+        let deadlines = self
+            .conditions
+            .iter()
+            .filter_map(|condition| match *condition {
+                Condition::RejectAfter(_, time) | Condition::NotAfter(_, time) => Some(time),
+                _ => None,
+            });
+        deadlines.min()
+    }
+
+    /// Returns why this message never settles, whatever the time and the directory are.
+    pub fn get_refusal(&self) -> Option<&str> {
+        self.conditions
+            .iter()
+            .find_map(|condition| match condition {
+                Condition::Unsupported(reason) => Some(&**reason),
+                _ => None,
+            })
+    }
+}
+
+/// Appends the transactions of the current message to `document`.
+pub(super) fn read_payments(
+    reader: &mut MessageReader<impl BufRead>,
+    message_name: &str,
+    time_zone: &BusinessTimeZone,
+    document: &mut Document,
+) -> Result<(), IsoError> {
+    let mut header_block = Block::default();
+    if !reader.read_block(PAYMENT_MESSAGE, &mut header_block)? || header_block.name != "GrpHdr" {
+        return Err(IsoError::Inconsistent(format!(
+            "{message_name} does not start with GrpHdr"
+        )));
+    }
+    check_header_size(&header_block)?;
+    let header = Fields::new(&header_block, time_zone);
+    let message = Arc::new(MessageIdentity {
+        id: header.require_element("MsgId", header.find_owned_text("MsgId")?)?,
+        name: message_name.into(),
+        created_at: Some(header.require_element("CreDtTm", header.find_creation_time("CreDtTm")?)?),
+    });
+    let conditions = read_message_conditions(&reader.list_headers(), header, message_name)?;
+    let first_index = document.transactions.len();
+    let mut block = Block::default();
+    while reader.read_block(PAYMENT_MESSAGE, &mut block)? {
+        if block.name == "CdtTrfTxInf" {
+            let fields = document.start_transaction(Fields::new(&block, time_zone), 0)?;
+            let transaction = parse_payment(fields, header, &message, conditions.clone())?;
+            document.transactions.push(transaction);
+        } else if let Some(violation) = block.violation {
+            return Err(IsoError::Inconsistent(violation));
+        }
+    }
+    let inconsistency = find_inconsistency(header, &document.transactions[first_index..])?;
+    document.inconsistencies.extend(inconsistency);
+    Ok(())
+}
+
+pub(super) fn check_header_size(header_block: &Block) -> Result<(), IsoError> {
+    if header_block.list_leaves().count() > MAX_HEADER_VALUE_COUNT {
+        return Err(IsoError::Inconsistent(format!(
+            "GrpHdr has more than {MAX_HEADER_VALUE_COUNT} values"
+        )));
+    }
+    Ok(())
+}
+
+fn parse_payment(
+    fields: Fields,
+    header: Fields,
+    message: &Arc<MessageIdentity>,
+    mut conditions: Vec<Condition>,
+) -> Result<Transaction, IsoError> {
+    let references = References {
+        message: Some(message.clone()),
+        instruction_id: fields.find_owned_text("PmtId/InstrId")?,
+        end_to_end_id: fields.find_owned_text("PmtId/EndToEndId")?,
+        transaction_id: fields.find_owned_text("PmtId/TxId")?,
+        uetr: fields.find_uetr("PmtId/UETR")?,
+    };
+    let (amount, currency) =
+        fields.require_element("IntrBkSttlmAmt", fields.find_amount("IntrBkSttlmAmt")?)?;
+    let id = fields.require_element("PmtId/EndToEndId", references.derive_id())?;
+    read_payment_conditions(fields, header, &mut conditions)?;
+    let payer = PAYER_ELEMENTS.read_party(fields, header, currency, &mut conditions)?;
+    let payee = PAYEE_ELEMENTS.read_party(fields, header, currency, &mut conditions)?;
+    conditions.extend(find_foreign_member_id(header, &payer, &payee)?.map(Condition::from));
+    conditions.extend(references.find_ambiguous_id().map(Condition::from));
+    let end_to_end_id = references.end_to_end_id.as_deref();
+    let reference = join_reference(fields.block, end_to_end_id, "RmtInf");
+    if reference.len() > MAX_REFERENCE_BYTES {
+        let byte_count = reference.len();
+        conditions.push(
+            format!("EndToEndId and RmtInf/Ustrd have {byte_count} bytes, the maximum is {MAX_REFERENCE_BYTES}").into(),
+        );
+    }
+    let origin = Origin::read_fields(fields, header, &message.name)?;
+    let digest_fields = list_digest_fields(fields.block, end_to_end_id);
+    let payment = Payment {
+        amount,
+        currency,
+        reference: truncate_reference(reference),
+        terms_digest: TermsDigest::hash_fields(&digest_fields).with_fingerprints(hash_payment(
+            fields.block,
+            header.block,
+            &references,
+            origin,
+        )),
+        origin,
+        payer,
+        payee,
+        conditions: conditions.as_slice().into(),
+    };
+    Ok(references.into_transaction(id, Instruction::Payment(payment)))
+}
+
+/// Compares `NbOfTxs`, `TtlIntrBkSttlmAmt` and `CtrlSum` with the transactions.
+fn find_inconsistency(
+    header: Fields,
+    transactions: &[Transaction],
+) -> Result<Option<String>, IsoError> {
+    if transactions.is_empty() {
+        return Err(header.create_error("NbOfTxs", "the message has no CdtTrfTxInf"));
+    }
+    let describe = |path, declared, actual| {
+        Ok(Some(format!(
+            "GrpHdr, element {path}: the value is {declared}, but the transactions give {actual}"
+        )))
+    };
+    if let Some(declared) = header.find_text("NbOfTxs")?
+        && declared.parse() != Ok(transactions.len())
+    {
+        return describe("NbOfTxs", declared, transactions.len().to_string());
+    }
+    let payments = || transactions.iter().filter_map(Transaction::get_payment);
+    if let Some(declared) = header.find_text("TtlIntrBkSttlmAmt/@Ccy")?
+        && let Some(payment) =
+            payments().find(|payment| declared.parse().ok() != Some(payment.currency))
+    {
+        return describe(
+            "TtlIntrBkSttlmAmt/@Ccy",
+            declared,
+            payment.currency.to_string(),
+        );
+    }
+    let total = format_total(payments());
+    for path in ["TtlIntrBkSttlmAmt", "CtrlSum"] {
+        if let Some(declared) = header.find_text(path)?
+            && normalize_total(declared) != normalize_total(&total)
+        {
+            return describe(path, declared, total);
+        }
+    }
+    Ok(None)
+}
+
+/// Adds the amounts in major units irrespective of their currencies, as `CtrlSum` does.
+fn format_total<'a>(payments: impl Iterator<Item = &'a Payment>) -> String {
+    let scale = 10_i128.pow(TOTAL_DECIMAL_PLACES as u32);
+    let scale_amount = |payment: &Payment| {
+        i128::from(payment.amount.0) * scale
+            / 10_i128.pow(payment.currency.get_decimal_places() as u32)
+    };
+    let total: i128 = payments.map(scale_amount).sum();
+    let decimal = format!("{}.{:0TOTAL_DECIMAL_PLACES$}", total / scale, total % scale);
+    remove_trailing_zeros(&decimal).to_owned()
+}
+
+fn normalize_total(decimal: &str) -> &str {
+    remove_trailing_zeros(decimal).trim_start_matches(['+', '0'])
+}

@@ -1,0 +1,112 @@
+//! Executes the transactions of a document and gives each its status.
+
+use heronfield_formats::time::check_not_in_future;
+use heronfield_protocol::Timestamp;
+use heronfield_submission::id_index::IndexedClient;
+
+use super::directory::DirectoryCache;
+use super::earlier_releases::EarlierTransfers;
+use super::incoming::answer_incoming_requests;
+use super::passes::{Attempt, execute_attempts};
+use super::refused_ids::record_refusals;
+use super::reused_ids::{record_reused_ids, verify_status_requests};
+use super::shared_ids::{prepare_agent_attempts, verify_debtor_agents};
+use super::status::{build_payment_status, build_status};
+use super::{Document, IsoError, TransactionStatus};
+
+/// What [`process_document`] keeps between the documents of one bank, to save round trips.
+#[derive(Debug, Default)]
+pub struct LedgerCache {
+    directory: DirectoryCache,
+    earlier_transfers: EarlierTransfers,
+}
+
+/// Executes the transactions of `document` in order and returns one status each.
+/// `report_progress` receives the number of transactions that the ledger has answered.
+pub async fn process_document(
+    client: &IndexedClient,
+    cache: &LedgerCache,
+    document: &Document,
+    report_progress: impl Fn(usize),
+) -> Result<Vec<TransactionStatus>, IsoError> {
+    check_document(document, Timestamp::read_clock())?;
+    let (transactions, plain_client) = (&document.transactions, client.get_client());
+    let mut attempts = Vec::from_iter(transactions.iter().map(Attempt::new));
+    let prepare_attempts = async {
+        let directory = cache
+            .directory
+            .read_directory(plain_client, document)
+            .await?;
+        cache
+            .earlier_transfers
+            .withhold_duplicates(client, &directory, &mut attempts)
+            .await
+            .map(|()| directory)
+    };
+    let directory = match prepare_attempts.await {
+        Ok(directory) => directory,
+        Err(error) => {
+            return Ok(vec![
+                TransactionStatus::from_answer(&Err(error));
+                transactions.len()
+            ]);
+        }
+    };
+    let (mut answers, mut denials) =
+        execute_attempts(client, &directory, &attempts, report_progress).await;
+    let (indexes, mut agent_attempts) =
+        prepare_agent_attempts(client, transactions, &mut answers).await;
+    let check =
+        cache
+            .earlier_transfers
+            .withhold_duplicates(client, &directory, &mut agent_attempts);
+    if let Err(error) = check.await {
+        let status = TransactionStatus::from_answer(&Err(error));
+        agent_attempts
+            .iter_mut()
+            .for_each(|attempt| attempt.withhold_payment(status.clone()));
+    }
+    let (agent_answers, agent_denials) =
+        execute_attempts(client, &directory, &agent_attempts, |_| {}).await;
+    let agent_results = agent_attempts
+        .into_iter()
+        .zip(agent_answers)
+        .zip(agent_denials);
+    for (index, result) in indexes.into_iter().zip(agent_results) {
+        ((attempts[index], answers[index]), denials[index]) = result;
+    }
+    let mut statuses = Vec::from_iter(transactions.iter().zip(&answers).zip(denials).map(
+        |((transaction, answer), denial)| match transaction.get_payment() {
+            Some(payment) => build_payment_status(transaction, payment, answer, denial, &directory),
+            None => build_status(answer, None),
+        },
+    ));
+    let unrecorded = record_refusals(client, transactions, &answers, &mut statuses).await;
+    record_reused_ids(client, transactions, &answers, &unrecorded, &mut statuses).await;
+    for (attempt, status) in attempts.iter().zip(&mut statuses) {
+        // A withheld payment may be settled, although not under this id.
+        status.is_refused &= attempt.withheld_status.is_none();
+    }
+    answer_incoming_requests(
+        plain_client,
+        &directory,
+        transactions,
+        &mut answers,
+        &mut statuses,
+    )
+    .await;
+    verify_status_requests(client, transactions, &answers, &mut statuses).await;
+    verify_debtor_agents(client, transactions, &answers, &mut statuses).await;
+    Ok(statuses)
+}
+
+fn check_document(document: &Document, now: Timestamp) -> Result<(), IsoError> {
+    if !document.inconsistencies.is_empty() {
+        return Err(IsoError::Inconsistent(document.inconsistencies.join("; ")));
+    }
+    document
+        .transactions
+        .iter()
+        .try_for_each(|transaction| check_not_in_future(transaction.created_at, now))
+        .map_err(|error| IsoError::Inconsistent(format!("GrpHdr, element CreDtTm: {error}")))
+}

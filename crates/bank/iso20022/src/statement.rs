@@ -1,0 +1,184 @@
+//! Writes camt.053.001.08, the account statement.
+
+use std::io;
+
+use heronfield_client::{Statement, StatementEntry};
+use heronfield_formats::table::remove_trailing_zeros;
+use heronfield_formats::time::format_time;
+use heronfield_protocol::money::format_minor_units;
+use heronfield_protocol::{AccountId, Amount, Currency, Digest, Timestamp};
+use uuid::Uuid;
+
+use super::SCHEME_NAME;
+use super::origin::Origin;
+use super::xml_writer::XmlWriter;
+
+/// The length of one `Ustrd`. A longer reference continues in a second one.
+const MAX_REMITTANCE_LENGTH: usize = 140;
+/// The schema's `totalDigits`, which does not count trailing zeros of the fraction.
+const MAX_AMOUNT_DIGIT_COUNT: usize = 18;
+
+/// Writes one statement into a buffer that the caller drains.
+pub struct StatementWriter {
+    writer: XmlWriter<Vec<u8>>,
+    currency: Currency,
+}
+
+impl StatementWriter {
+    /// Writes everything before the first entry, at which a period without `from` starts.
+    pub fn start_statement(
+        statement: &Statement,
+        [from, to]: [Option<Timestamp>; 2],
+        first_entry: Option<&StatementEntry>,
+    ) -> io::Result<Self> {
+        let writer = XmlWriter::start_document(Vec::new(), "camt.053.001.08")?;
+        let mut this = Self {
+            writer,
+            currency: statement.currency,
+        };
+        let range = statement.range;
+        let to = to.map_or(range.timestamp, |to| to.min(range.timestamp));
+        let from = from
+            .or(first_entry.map(|entry| entry.timestamp))
+            .map_or(to, |from| from.min(to));
+        // Two statements of the same period have the same id, unless a view reset has replaced its records.
+        let digest = Digest::compute_encoded(
+            "heronfield/statement-id",
+            &(
+                statement.account_id,
+                [from.0, to.0],
+                [range.start_index, range.end_index],
+                [statement.opening_balance.0, statement.closing_balance.0],
+            ),
+        );
+        let id = Uuid::from_bytes(*digest.0.first_chunk().expect("a digest has 32 bytes"));
+
+        this.writer.open_path("BkToCstmrStmt")?;
+        this.writer.write_group_header()?;
+        this.writer.open_path("Stmt")?;
+        this.writer.write_value("Id", id.simple())?;
+        this.writer.open_path("FrToDt")?;
+        this.writer.write_value("FrDtTm", format_time(from))?;
+        this.writer.write_value("ToDtTm", format_time(to))?;
+        this.writer.close_path("FrToDt")?;
+        this.write_account("Acct", statement.account_id)?;
+        this.write_balance("OPBD", statement.opening_balance, from)?;
+        this.write_balance("CLBD", statement.closing_balance, to)?;
+        Ok(this)
+    }
+
+    /// Appends `entry` to the output.
+    pub fn write_entry(&mut self, entry: &StatementEntry) -> io::Result<()> {
+        let is_debit = entry.amount.0 < 0;
+        self.writer.open_path("Ntry")?;
+        self.writer.write_value("NtryRef", entry.record_index)?;
+        self.write_signed_amount(entry.amount)?;
+        self.writer.write_value("Sts/Cd", "BOOK")?;
+        self.writer
+            .write_value("BookgDt/DtTm", format_time(entry.timestamp))?;
+        let [domain, family, subfamily] = get_transaction_code(entry);
+        self.writer.open_path("BkTxCd/Domn")?;
+        self.writer.write_value("Cd", domain)?;
+        self.writer.open_path("Fmly")?;
+        self.writer.write_value("Cd", family)?;
+        self.writer.write_value("SubFmlyCd", subfamily)?;
+        self.writer.close_path("BkTxCd/Domn/Fmly")?;
+        self.write_details(entry, if is_debit { "Cdtr" } else { "Dbtr" })?;
+        self.writer.close_path("Ntry")
+    }
+
+    fn write_details(&mut self, entry: &StatementEntry, counterparty_role: &str) -> io::Result<()> {
+        self.writer.open_path("NtryDtls/TxDtls/Refs")?;
+        self.writer.write_value("AcctSvcrRef", entry.record_index)?;
+        self.writer.write_uetr("UETR", entry.id)?;
+        self.writer
+            .write_value("TxId", Uuid::from(entry.id).simple())?;
+        self.writer.write_value("ClrSysRef", entry.sequence)?;
+        self.writer.close_path("Refs")?;
+        if let Some(account_id) = entry.counterparty_account {
+            self.write_account(&format!("RltdPties/{counterparty_role}Acct"), account_id)?;
+        }
+        let agent_path = format!("RltdAgts/{counterparty_role}Agt/FinInstnId/ClrSysMmbId/MmbId");
+        self.writer
+            .write_value(&agent_path, entry.counterparty_bank_id)?;
+        if !entry.reference.is_empty() {
+            let remainder: String = entry
+                .reference
+                .chars()
+                .skip(MAX_REMITTANCE_LENGTH)
+                .collect();
+            self.writer.open_path("RmtInf")?;
+            self.writer
+                .write_text("Ustrd", &entry.reference, MAX_REMITTANCE_LENGTH)?;
+            self.writer
+                .write_text("Ustrd", &remainder, MAX_REMITTANCE_LENGTH)?;
+            self.writer.close_path("RmtInf")?;
+        }
+        self.writer.close_path("NtryDtls/TxDtls")
+    }
+
+    fn write_account(&mut self, path: &str, account_id: AccountId) -> io::Result<()> {
+        self.writer.open_path(path)?;
+        self.writer.open_path("Id/Othr")?;
+        self.writer.write_value("Id", account_id)?;
+        self.writer.write_value("SchmeNm/Prtry", SCHEME_NAME)?;
+        self.writer.close_path("Id/Othr")?;
+        self.writer.write_value("Ccy", self.currency)?;
+        self.writer.close_path(path)
+    }
+
+    fn write_balance(
+        &mut self,
+        type_code: &str,
+        balance: Amount,
+        timestamp: Timestamp,
+    ) -> io::Result<()> {
+        self.writer.open_path("Bal")?;
+        self.writer.write_value("Tp/CdOrPrtry/Cd", type_code)?;
+        self.write_signed_amount(balance)?;
+        self.writer.write_value("Dt/DtTm", format_time(timestamp))?;
+        self.writer.close_path("Bal")
+    }
+
+    fn write_signed_amount(&mut self, amount: Amount) -> io::Result<()> {
+        let magnitude = format_minor_units(amount.0.unsigned_abs().into(), self.currency);
+        let digits = remove_trailing_zeros(&magnitude)
+            .bytes()
+            .filter(u8::is_ascii_digit);
+        if digits.count() > MAX_AMOUNT_DIGIT_COUNT {
+            return Err(io::Error::other(format!(
+                "the amount {magnitude} {} has more than the {MAX_AMOUNT_DIGIT_COUNT} digits that camt.053 allows",
+                self.currency
+            )));
+        }
+        self.writer.write_amount("Amt", self.currency, &magnitude)?;
+        self.writer
+            .write_value("CdtDbtInd", if amount.0 < 0 { "DBIT" } else { "CRDT" })
+    }
+
+    /// Returns what was written since the last call.
+    pub fn take_output(&mut self) -> Vec<u8> {
+        std::mem::take(self.writer.get_output())
+    }
+
+    /// Closes the document and returns the remaining output.
+    pub fn finish_statement(mut self) -> io::Result<Vec<u8>> {
+        self.writer.close_path("BkToCstmrStmt/Stmt")?;
+        self.writer.finish_document()?;
+        Ok(self.take_output())
+    }
+}
+
+/// Returns the domain, family and subfamily of `entry` in ISO 20022's list of bank transaction codes.
+fn get_transaction_code(entry: &StatementEntry) -> [&'static str; 3] {
+    let is_debit = entry.amount.0 < 0;
+    if entry.counterparty_account.is_none() {
+        return ["CAMT", "ACCB", if is_debit { "SWEP" } else { "TOPG" }];
+    }
+    let subfamily = match Origin::from_digest(entry.terms_digest.as_ref()) {
+        Some(origin) if origin.is_customer_payment => "DMCT",
+        Some(_) => "FICT",
+        None => "OTHR",
+    };
+    ["PMNT", if is_debit { "ICDT" } else { "RCDT" }, subfamily]
+}

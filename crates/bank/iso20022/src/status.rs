@@ -1,0 +1,248 @@
+//! Maps the ledger's answers to ISO 20022 statuses.
+
+use std::borrow::Cow;
+
+use heronfield_client::CallResult;
+use heronfield_protocol::{Outcome, ResultCode, StoredWrite, Timestamp, Transfer, WriteKind};
+use heronfield_submission::duplicates::is_same_time;
+use heronfield_submission::execution::{
+    WriteStatus, get_first_created_at, get_result_code, get_sequence, get_stored_write,
+};
+
+use super::decision::{Denial, resolve_transfer};
+use super::directory::BankDirectory;
+use super::fingerprints::get_message_digest;
+use super::origin::Origin;
+use super::terms::is_same_reference;
+use super::{Payment, Transaction};
+
+/// The content of one `TxInfAndSts`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TransactionStatus {
+    /// `ACSC`, `RJCT` or `PDNG`.
+    pub status: WriteStatus,
+    /// A code from the external status reason list, unless the payment is settled.
+    pub reason_code: Option<&'static str>,
+    /// The ledger's result, or a description of why there is none.
+    pub description: Cow<'static, str>,
+    /// The position of the write in the ledger's order, if it has one.
+    pub sequence: Option<u64>,
+    /// Whether the payment is known not to be settled, and was refused without using its id.
+    pub is_refused: bool,
+    /// The `CreDtTm` of the first message with this payment, if that is another message.
+    pub repeat_of: Option<Timestamp>,
+    /// Whether the write with the id of this payment is, or may be, another payment.
+    pub(super) is_conflict: bool,
+}
+
+impl TransactionStatus {
+    /// Builds the status of a payment that the gateway rejects.
+    pub(super) fn reject_payment(reason_code: &'static str, description: String) -> Self {
+        Self {
+            status: WriteStatus::Rejected,
+            reason_code: Some(reason_code),
+            description: description.into(),
+            sequence: None,
+            repeat_of: None,
+            is_refused: false,
+            is_conflict: false,
+        }
+    }
+
+    /// Builds the status of a payment whose id belongs to the other write at `sequence`.
+    pub(super) fn from_conflict(sequence: u64) -> Self {
+        Self::from_answer(&Ok(Outcome::new(ResultCode::IdConflict, sequence)))
+    }
+
+    /// Builds the status of a payment that may or may not be the write at `sequence`.
+    pub(super) fn from_ambiguity(
+        sequence: Option<u64>,
+        description: impl Into<Cow<'static, str>>,
+    ) -> Self {
+        Self {
+            status: WriteStatus::Unknown,
+            description: description.into(),
+            sequence,
+            ..Self::from_conflict(0)
+        }
+    }
+
+    pub(super) fn from_answer(answer: &CallResult) -> Self {
+        let description = match answer {
+            Ok(outcome) => outcome.result.as_str().into(),
+            Err(error) => error.to_string().into(),
+        };
+        Self {
+            status: WriteStatus::from_answer(answer),
+            reason_code: get_result_code(answer).map_or(Some("NARR"), get_reason_code),
+            description,
+            sequence: get_sequence(answer),
+            repeat_of: get_first_created_at(answer),
+            is_conflict: get_result_code(answer) == Some(ResultCode::IdConflict),
+            is_refused: false,
+        }
+    }
+}
+
+fn get_reason_code(result: ResultCode) -> Option<&'static str> {
+    Some(match result {
+        ResultCode::Ok => return None,
+        ResultCode::InsufficientFunds => "AM04",
+        ResultCode::UnknownAccount => "AC01",
+        ResultCode::CurrencyMismatch => "AM03",
+        ResultCode::SameAccount => "AG01",
+        ResultCode::InvalidAmount => "AM12",
+        ResultCode::BalanceOverflow => "AM13",
+        ResultCode::AccountBlocked => "AC06",
+        ResultCode::AccountClosed => "AC04",
+        ResultCode::BankSuspended => "AG10",
+        ResultCode::IdConflict => "AM05",
+        ResultCode::NotFound => "AG09",
+        _ => "NARR",
+    })
+}
+
+/// `answer` is the outcome of the transfer or of the cancellation of its id, or a look-up of that id. The outcome of
+/// an earlier submission of `payment` takes precedence over `denial`.
+pub(super) fn build_payment_status(
+    transaction: &Transaction,
+    payment: &Payment,
+    answer: &CallResult,
+    denial: Option<Box<Denial>>,
+    directory: &BankDirectory,
+) -> TransactionStatus {
+    let status = match (
+        build_repeat_status(transaction, payment, answer, directory),
+        denial,
+    ) {
+        (Some(status), _) => status,
+        (None, Some(denial)) => build_denied_status(*denial, answer, payment),
+        (None, None) => build_status(answer, Some(payment)),
+    };
+    let is_settled_repeat = status.status == WriteStatus::Applied && status.repeat_of.is_some();
+    if is_settled_repeat && transaction.references.may_be_placeholder() {
+        return TransactionStatus::from_ambiguity(
+            status.sequence,
+            "another message settled this id, which may be a placeholder; another payment needs its own",
+        );
+    }
+    status
+}
+
+/// Returns the status of `payment` if the look-up `answer` has found a transfer that is, or may be, that payment.
+fn build_repeat_status(
+    transaction: &Transaction,
+    payment: &Payment,
+    answer: &CallResult,
+    directory: &BankDirectory,
+) -> Option<TransactionStatus> {
+    let write = get_stored_write(answer)?;
+    let get_movement = |transfer: &Transfer| {
+        let currency = transfer.currency.unwrap_or(payment.currency);
+        (
+            transfer.debit_account,
+            transfer.credit_account,
+            transfer.amount,
+            currency,
+        )
+    };
+    if get_movement(write.transfer.as_ref()?)
+        != get_movement(&resolve_transfer(payment, directory)?)
+    {
+        return None;
+    }
+    let has_same_text = get_candidate_transfer(write, payment)
+        .is_some_and(|stored| is_same_reference(&payment.reference, &stored.reference));
+    if !has_same_text {
+        // A program may have converted the text. A rejection would tell the bank to pay again under a new id.
+        return is_same_time(write.created_at, transaction.created_at).then(|| {
+            TransactionStatus::from_ambiguity(
+                Some(write.sequence),
+                "a transfer with this id differs only in its text; send the original again for its outcome",
+            )
+        });
+    }
+    let get_elements = |digest| Origin::split_fingerprints(digest).1;
+    let is_other_message = write.created_at != transaction.created_at
+        || get_message_digest(write)
+            .is_some_and(|digest| get_elements(digest) != get_elements(&payment.terms_digest));
+    Some(TransactionStatus {
+        repeat_of: is_other_message.then_some(write.created_at),
+        ..TransactionStatus::from_answer(answer)
+    })
+}
+
+/// Returns the transfer of `write`, unless its digest shows that it is not for `payment`.
+fn get_candidate_transfer<'a>(
+    write: &'a StoredWrite,
+    payment: &Payment,
+) -> Option<&'a Transfer<'a>> {
+    let has_same_digest =
+        get_message_digest(write).is_none_or(|digest| digest.has_same_terms(&payment.terms_digest));
+    write.transfer.as_ref().filter(|_| has_same_digest)
+}
+
+fn build_denied_status(
+    denial: Denial,
+    answer: &CallResult,
+    payment: &Payment,
+) -> TransactionStatus {
+    let may_be_settled = answer.is_err()
+        || get_stored_write(answer)
+            .and_then(|write| get_candidate_transfer(write, payment))
+            .is_some_and(|transfer| can_resolve_to(payment, transfer));
+    let is_cancelled = get_result_code(answer) == Some(ResultCode::Cancelled);
+    match (denial.is_final(), is_cancelled) {
+        (true, true) => TransactionStatus {
+            sequence: get_sequence(answer),
+            ..denial.status
+        },
+        (false, false) if may_be_settled => TransactionStatus {
+            description: format!("possibly settled before; {}", denial.status.description).into(),
+            is_refused: false,
+            ..denial.status
+        },
+        (false, false) => denial.status,
+        _ => build_status(answer, Some(payment)),
+    }
+}
+
+/// `payment` is `None` for a status request. Otherwise a stored write in `answer` conflicts with it.
+pub(super) fn build_status(answer: &CallResult, payment: Option<&Payment>) -> TransactionStatus {
+    let status = TransactionStatus::from_answer(answer);
+    let Some(write) = get_stored_write(answer) else {
+        return status;
+    };
+    let conflict = TransactionStatus::from_conflict(write.sequence);
+    let may_be_settled = |payment| {
+        status.status == WriteStatus::Applied
+            && get_candidate_transfer(write, payment)
+                .is_some_and(|transfer| can_resolve_to(payment, transfer))
+    };
+    match (payment, write.kind) {
+        (Some(payment), _) if may_be_settled(payment) => TransactionStatus {
+            status: WriteStatus::Unknown,
+            description:
+                "this id is settled between other accounts; the directory may have changed since"
+                    .into(),
+            is_conflict: false,
+            ..conflict
+        },
+        (None, WriteKind::Transfer) | (_, WriteKind::CancelId) => status,
+        _ => conflict,
+    }
+}
+
+/// Returns whether some state of the directory resolves `payment` to `transfer`.
+fn can_resolve_to(payment: &Payment, transfer: &Transfer<'_>) -> bool {
+    payment
+        .payer
+        .ledger_account
+        .is_none_or(|id| id == transfer.debit_account)
+        && payment
+            .payee
+            .ledger_account
+            .is_none_or(|id| id == transfer.credit_account)
+        && (payment.amount, Some(payment.currency)) == (transfer.amount, transfer.currency)
+        && is_same_reference(&payment.reference, &transfer.reference)
+}

@@ -1,0 +1,320 @@
+//! What distinguishes two payments with one id.
+//!
+//! The ledger stores the reference and the digest, so both are part of the format: after a change
+//! to either, a resent payment would conflict with itself.
+
+use std::sync::Arc;
+
+use heronfield_protocol::operation::{Fingerprint, MAX_REFERENCE_BYTES, MAX_V3_REFERENCE_BYTES};
+use heronfield_protocol::{Amount, Currency, Reference, StoredWrite, Timestamp, Transfer};
+
+use super::IsoError;
+use super::block::Block;
+use super::document::References;
+use super::fields::Fields;
+use super::fingerprints::{
+    get_element_fingerprints, hash_references, hash_settlement, hash_status_request,
+};
+use super::incoming::RequestAgents;
+
+pub(super) const MICROSECONDS_PER_SECOND: u64 = 1_000_000;
+
+/// The children of `CdtTrfTxInf` that the digest covers, besides `EndToEndId`.
+const DIGEST_ELEMENTS: [&str; 14] = [
+    "UltmtDbtr",
+    "Dbtr",
+    "DbtrAcct",
+    "DbtrAgt",
+    "DbtrAgtAcct",
+    "CdtrAgt",
+    "CdtrAgtAcct",
+    "Cdtr",
+    "CdtrAcct",
+    "UltmtCdtr",
+    "RltdRmtInf",
+    "RmtInf",
+    "UndrlygCstmrCdtTrf",
+    "UndrlygFICdtTrf",
+];
+
+/// A sender's master data can change between two renderings of one payment.
+pub(super) fn is_master_data(path: &str) -> bool {
+    path.split('/')
+        .any(|name| matches!(name, "PstlAdr" | "CtctDtls" | "CtryOfRes"))
+}
+
+fn list_digest_leaves(block: &Block) -> impl Iterator<Item = (&str, &str)> {
+    block
+        .list_leaves()
+        .filter(|(path, _)| {
+            path.split('/')
+                .next()
+                .is_some_and(|name| DIGEST_ELEMENTS.contains(&name))
+                && !is_master_data(path)
+        })
+        .map(normalize_leaf)
+}
+
+/// Lists the inputs of the terms digest: the end-to-end id, the parties, their accounts and the remittance information.
+pub(super) fn list_digest_fields<'a>(
+    block: &'a Block,
+    end_to_end_id: Option<&'a str>,
+) -> Vec<&'a str> {
+    let mut leaves = Vec::from_iter(list_digest_leaves(block));
+    // The sort is stable, so repeated elements keep their order.
+    leaves.sort_by_key(|&(path, _)| path);
+    let mut fields = vec![end_to_end_id.unwrap_or_default()];
+    fields.extend(leaves.into_iter().flat_map(<[_; 2]>::from));
+    fields
+}
+
+/// Maps the spellings of one BIC or member id to one leaf.
+pub(super) fn normalize_leaf<'a>((path, value): (&'a str, &'a str)) -> (&'a str, &'a str) {
+    if path.ends_with("/BICFI") || path.ends_with("/BIC") {
+        let institution = value.strip_suffix("XXX").filter(|code| code.len() == 8);
+        (path.trim_end_matches("FI"), institution.unwrap_or(value))
+    } else if path.ends_with("/MmbId") {
+        (path, value.trim_start_matches('0'))
+    } else {
+        (path, value)
+    }
+}
+
+/// Joins `end_to_end_id` and each `Ustrd` of the element `remittance_path`.
+pub(super) fn join_reference(
+    block: &Block,
+    end_to_end_id: Option<&str>,
+    remittance_path: &str,
+) -> String {
+    let parts: Vec<_> = end_to_end_id
+        .into_iter()
+        .chain(block.list_values(remittance_path, "Ustrd"))
+        .collect();
+    parts.join(" ")
+}
+
+/// Returns whether `stored` is `reference`, or what an earlier release has stored of it.
+pub(super) fn is_same_reference(reference: &Reference<'_>, stored: &Reference<'_>) -> bool {
+    let text = reference.as_str();
+    [
+        text,
+        &text[..text.floor_char_boundary(MAX_V3_REFERENCE_BYTES)],
+    ]
+    .contains(&stored.as_str())
+}
+
+/// A truncated reference is never sent. It is only compared with stored ones.
+pub(super) fn truncate_reference(mut text: String) -> Reference<'static> {
+    text.truncate(text.floor_char_boundary(MAX_REFERENCE_BYTES));
+    Reference::new(text).expect("the text was shortened to the limit")
+}
+
+pub(super) type ListedMessage = (Fingerprint, Option<Timestamp>);
+
+/// What a pacs.028 states about the payment.
+#[derive(Debug)]
+pub struct OriginalTerms {
+    pub(super) amount: Option<(Amount, Currency)>,
+    /// The start of the payment's reference. A request may omit the remittance information.
+    reference_prefix: Option<Reference<'static>>,
+    /// The name and fingerprint of each other element, except for the identifiers.
+    elements: Vec<(Box<str>, Fingerprint)>,
+    /// If the request lists several messages for all its transactions, the fingerprint and the
+    /// `OrgnlCreDtTm` of each. The payment must be of one of them.
+    pub(super) messages: Option<Arc<[ListedMessage]>>,
+    pub(super) agents: Box<RequestAgents>,
+}
+
+impl OriginalTerms {
+    pub(super) fn parse_fields(fields: Fields, header: Fields) -> Result<Self, IsoError> {
+        let build_prefix =
+            |id| truncate_reference(join_reference(fields.block, Some(id), "OrgnlTxRef/RmtInf"));
+        Ok(Self {
+            amount: fields.find_amount("OrgnlTxRef/IntrBkSttlmAmt")?,
+            reference_prefix: fields.find_text("OrgnlEndToEndId")?.map(build_prefix),
+            elements: hash_status_request(fields.block)
+                .map(|(name, fingerprint)| (name.into(), fingerprint))
+                .collect(),
+            messages: None,
+            agents: Box::new(RequestAgents::read_fields(fields, header)?),
+        })
+    }
+
+    /// Returns whether `write` has the first of the elements `names` that the request states.
+    pub(super) fn has_stored_agent(&self, names: [&str; 2], write: &StoredWrite) -> bool {
+        names
+            .into_iter()
+            .find_map(|name| self.elements.iter().find(|element| *element.0 == *name))
+            .is_some_and(|(_, fingerprint)| get_element_fingerprints(write).contains(fingerprint))
+    }
+
+    /// Returns whether the request, whose `OrgnlCreDtTm` is `created_at` or 0, states another date than `write` has.
+    pub(super) fn has_other_date(&self, created_at: Timestamp, write: &StoredWrite) -> bool {
+        // A request may drop the fraction of a second.
+        let truncated_time = write.created_at.0 - write.created_at.0 % MICROSECONDS_PER_SECOND;
+        let is_other_date =
+            |time: Timestamp| ![0, write.created_at.0, truncated_time].contains(&time.0);
+        let stored = get_element_fingerprints(write);
+        is_other_date(created_at)
+            || self.messages.as_ref().is_some_and(|messages| {
+                messages
+                    .iter()
+                    .filter(|(fingerprint, _)| stored.is_empty() || stored.contains(fingerprint))
+                    .all(|&(_, created_at)| created_at.is_some_and(is_other_date))
+            })
+    }
+
+    /// Returns whether `transfer` has the amount and the reference that the request states.
+    pub fn matches_transfer(&self, transfer: &Transfer<'_>) -> bool {
+        let has_amount = |(amount, currency)| {
+            amount == transfer.amount && transfer.currency.is_none_or(|other| other == currency)
+        };
+        let has_prefix = |prefix: &Reference| {
+            transfer
+                .reference
+                .as_str()
+                .strip_prefix(prefix.as_str())
+                .is_some_and(|suffix| suffix.starts_with(' '))
+                || is_same_reference(prefix, &transfer.reference)
+        };
+        self.amount.is_none_or(has_amount) && self.reference_prefix.as_ref().is_none_or(has_prefix)
+    }
+
+    /// Returns the name of a stated element that the settled `write` is not known to have.
+    /// `message_write` is `write`, or the marker of its repetition in the message that is named.
+    pub(super) fn find_unconfirmed_element(
+        &self,
+        references: &References,
+        write: &StoredWrite,
+        message_write: &StoredWrite,
+    ) -> Option<&str> {
+        let stored = get_element_fingerprints(message_write);
+        // Without fingerprints, as from release 0.1, an identifier that the ledger stores must do.
+        let is_identified = stored.is_empty()
+            && (references.uetr.is_some()
+                || references.end_to_end_id.is_some()
+                || references
+                    .message
+                    .as_ref()
+                    .is_none_or(|message| message.created_at.is_some()));
+        let known = Vec::from_iter(hash_settlement(write).chain(stored.iter().copied()));
+        let is_unknown = |fingerprint| !known.contains(&fingerprint);
+        let identifier =
+            hash_references(references).find(|element| !is_identified && is_unknown(element.1));
+        // Nothing else shows where the `EndToEndId` in such a reference ends, unless the id is its hash.
+        let has_hashed_id = references.uetr.is_none() && references.transaction_id.is_none();
+        let is_whole_reference = write
+            .transfer
+            .as_ref()
+            .zip(self.reference_prefix.as_ref())
+            .is_some_and(|(transfer, prefix)| is_same_reference(prefix, &transfer.reference));
+        if stored.is_empty()
+            && !(has_hashed_id || is_whole_reference)
+            && references
+                .end_to_end_id
+                .as_ref()
+                .is_some_and(|id| id.contains(' '))
+        {
+            return Some("OrgnlEndToEndId");
+        }
+        let is_message = |&(fingerprint, created_at): &ListedMessage| match stored {
+            [] => {
+                created_at.is_some()
+                    || references.uetr.is_some()
+                    || references.end_to_end_id.is_some()
+            }
+            _ => stored.contains(&fingerprint),
+        };
+        if self
+            .messages
+            .as_ref()
+            .is_some_and(|messages| !messages.iter().any(is_message))
+        {
+            return Some("OrgnlGrpInf");
+        }
+        let element = self.elements.iter().find(|element| is_unknown(element.1));
+        identifier
+            .map(|(name, _)| name)
+            .or(element.map(|(name, _)| &**name))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use heronfield_protocol::AccountId;
+
+    use super::*;
+    use crate::{BusinessTimeZone, Instruction, Transaction, read_document};
+
+    const MESSAGE: &str = include_str!("../tests/fixtures/pacs.008.xml");
+
+    fn read_transaction(text: &str) -> Transaction {
+        let document = read_document(text.as_bytes(), &BusinessTimeZone::UTC);
+        document.unwrap().transactions.remove(0)
+    }
+
+    #[test]
+    fn keep_the_digest_stable_for_one_payment_only() {
+        for (original, replacement, is_same_payment) in [
+            ("BATCH-1", "BATCH-2", true),
+            ("T10:30", "T11:45", true),
+            ("I-1", "I-2", true),
+            ("\n", "", true),
+            ("BICFI", "BIC", true),
+            ("DEFFXXX", "DEFF", true),
+            ("<MmbId>2", "<MmbId>002", true),
+            ("</Cdtr>", "<PstlAdr><Ctry>FR</Ctry></PstlAdr></Cdtr>", true),
+            ("E-1", "E-9", false),
+            ("Bleu", "Vert", false),
+            ("Müller", "Maier", false),
+            ("<Id>4", "<Id>04", false),
+            (
+                "</RmtInf>",
+                "<Strd><CdtrRefInf><Ref>RF1</Ref></CdtrRefInf></Strd></RmtInf>",
+                false,
+            ),
+        ] {
+            assert!(MESSAGE.contains(original), "{original}");
+            let transaction = read_transaction(&MESSAGE.replace(original, replacement));
+            let digest = transaction.get_payment().unwrap().terms_digest.to_string();
+            assert_eq!(
+                digest == "f4ee6b55302471f6",
+                is_same_payment,
+                "{replacement}: {digest}"
+            );
+        }
+    }
+
+    #[test]
+    fn compare_the_terms_that_a_status_request_states() {
+        let transfer = Transfer {
+            debit_account: AccountId(1),
+            credit_account: AccountId(2),
+            amount: Amount(850),
+            currency: Some(Currency::EUR),
+            reference: Reference::new("E-12 Rent").unwrap(),
+        };
+        for (end_to_end_id, details, expected) in [
+            ("", "", true),
+            (
+                "E-12",
+                "<IntrBkSttlmAmt Ccy='EUR'>8.5</IntrBkSttlmAmt>",
+                true,
+            ),
+            ("E-12", "<RmtInf><Ustrd>Rent</Ustrd></RmtInf>", true),
+            ("E-12", "<RmtInf><Ustrd>Tax</Ustrd></RmtInf>", false),
+            ("E-1", "", false),
+            ("", "<IntrBkSttlmAmt Ccy='EUR'>9</IntrBkSttlmAmt>", false),
+            ("", "<IntrBkSttlmAmt Ccy='USD'>8.5</IntrBkSttlmAmt>", false),
+        ] {
+            let text = format!(
+                "<FIToFIPmtStsReq><TxInf><OrgnlEndToEndId>{end_to_end_id}</OrgnlEndToEndId>\
+                 <OrgnlTxId>T</OrgnlTxId><OrgnlTxRef>{details}</OrgnlTxRef></TxInf></FIToFIPmtStsReq>"
+            );
+            let Instruction::StatusRequest(terms) = read_transaction(&text).instruction else {
+                panic!("expected a status request");
+            };
+            assert_eq!(terms.matches_transfer(&transfer), expected, "{text}");
+        }
+    }
+}

@@ -180,9 +180,7 @@ fn build_workload(
     }
     let population = Population::build_for_profile(options.profile, table);
     let rate = options.rate.get() as f64 * population.traffic_share;
-    let stream_count = (rate / options.profile.get_stream_capacity())
-        .ceil()
-        .clamp(1.0, 16.0) as u64;
+    let stream_count = options.profile.compute_stream_count(rate);
     // Processes that share a seed and a load must not share arrival times.
     let seed = options
         .seed

@@ -63,15 +63,17 @@ impl fmt::Display for Profile {
 }
 
 impl Profile {
-    /// Returns the rate in transfers per second that one generator thread is given at most.
+    /// Returns the number of generator threads for `rate` transfers per second.
     ///
-    /// A single submission often wakes an SDK thread, and then takes up to 17 µs. A thread without
-    /// slack for that falls behind its schedule (`journal/decisions/generator-lag.md`).
-    pub(super) fn get_stream_capacity(self) -> f64 {
-        match self {
-            Self::MonthEnd | Self::Uniform | Self::National => 25_000.0,
-            Self::Bulk => 1_000_000.0,
-        }
+    /// A single submission takes up to 17 µs if it wakes an SDK thread, and a generator without slack
+    /// for that falls behind its schedule. At high rates the SDK threads rarely sleep, and further
+    /// generator threads only take cores from them (`journal/decisions/generator-lag.md`).
+    pub(super) fn compute_stream_count(self, rate: f64) -> u64 {
+        let stream_count = match self {
+            Self::Bulk => rate / 1_000_000.0,
+            _ => (rate / 25_000.0).min(4.0).max(rate / 150_000.0),
+        };
+        stream_count.ceil().clamp(1.0, 16.0) as u64
     }
 
     /// Returns the relative traffic of the bank at `rank`, from 1, in order of bank id.

@@ -39,3 +39,15 @@ Ten alternating pairs on a 32-core AMD EPYC guest, `benchmarks/measure month-end
 | Cores of generator; replicas | 6.8; 17.9 | 8.1; 16.1 |
 
 So 14 threads at 350,000/s are worse than 3: each sleeps between arrivals, and they take 1.3 cores from a machine that is nearly full.
+The count is therefore capped at four, until 150,000 per thread need more. Four alternating pairs against 19bb28b, with the restructured code:
+
+| p99 in ms | 19bb28b | With the cap |
+|---|---|---|
+| 70,000/s | 59.9, 62.4, 60.7, 95.9 | 51.9, 52.6, 52.8, 53.4 |
+| 350,000/s | 136, 122, 127, 130 | 125, 126, 130, 139 |
+
+## Consequences
+
+- **This is no gain of the product.** A comparison with 19bb28b must give that commit the same generator threads, in `build_workload`, or report its `generator_lag_p99_ms`.
+- At 350,000/s the generator's lag is still 18 to 34 ms, and neither thread count removes it without a loss elsewhere.
+- The wake-up in the submitting thread is a real cost of the SDK, and a candidate for halving that cost.

@@ -109,7 +109,7 @@ a quorum, 3% packet loss, an empty and an old disk together, and a leader's cloc
 | Probes that a recovering replica answered | 0 of 35 | 0 of 54 |
 | Audits from genesis; needless view changes | Seven pass; none | Seven agree; none |
 
-The [faulty leaders](../../docs/performance.md#faulty-leaders) had six runs each, unless stated, with up to 22% steal. Every call was answered, without a violation.
+The [faulty leaders](measurements-of-formats-1-to-3.md#faulty-leaders) had six runs each, unless stated, with up to 22% steal. Every call was answered, without a violation.
 
 | Leader | 10f9c24 | 9faccce |
 |---|---|---|

@@ -49,7 +49,7 @@ broadcasts nearly tripled the p99. The third row showed that handover mistook lo
 
 ## On separate machines
 
-`docs/performance.md` has the alternating runs. The p99 of `uniform` first looked worse than that of 0.1. I suspected the SDK's broadcasts and tried two
+`measurements-of-formats-1-to-3.md` has the alternating runs. The p99 of `uniform` first looked worse than that of 0.1. I suspected the SDK's broadcasts and tried two
 changes, three runs each: a broadcast every 129th request gave 197 to 284 ms, and margins of 100 instead of 50 ms gave 187 to 267 ms. Unchanged it was
 213 to 277 ms, and 0.1 had 237 to 320 ms. So the p99 was noise, and neither was kept. Neither removed the 2 to 6 ms at the median.
 

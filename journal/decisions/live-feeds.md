@@ -74,4 +74,4 @@ The interval applies only to a thread with 32 or more banks. The niceness went t
 
 **The niceness was a wrong guess**, made from the median alone. Alternating it for the bank threads of one cluster, in runs of 5 s, left the p50 equal and raised the p99:
 90 to 107 against 78 to 100 ms for `uniform`, and 107 to 149 against 88 to 110 with feeds. "Run the bank, feed and index threads at normal priority again" removed it.
-Most figures in `docs/performance.md` were taken with it.
+Most figures in `measurements-of-formats-1-to-3.md` were taken with it.

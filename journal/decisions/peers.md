@@ -3,7 +3,7 @@
 ## Problem
 
 The goals were set against figures of Autobahn and BFT-SMaRt from another processor, without network delay.
-A ratio needs both sides on one machine. `docs/performance.md` has the results.
+A ratio needs both sides on one machine. `measurements-of-formats-1-to-3.md` has the results.
 
 ## Set-up
 
@@ -34,7 +34,7 @@ The delay came from a TCP proxy that holds every read for 10 ms, on all links be
 
 ## On a second machine
 
-`docs/performance.md` has the figures from a Zen 5 guest. There, Autobahn's first timeout is 2 s longer, BFT-SMaRt runs 10 s of
+`measurements-of-formats-1-to-3.md` has the figures from a Zen 5 guest. There, Autobahn's first timeout is 2 s longer, BFT-SMaRt runs 10 s of
 warm-up and 8 s on huge pages, and latency starts at the scheduled send time. The first ones, on the Xeon:
 
 | Case | Autobahn | BFT-SMaRt |

@@ -93,7 +93,7 @@ slowest call stands in for the time until it is replaced.
 
 ## After the id index moved to one mapping
 
-`docs/performance.md` has the current figures. Memory at 60 GB fell from 9.0 to 7.7 GB, because the allocator had rounded
+`measurements-of-formats-1-to-3.md` has the current figures. Memory at 60 GB fell from 9.0 to 7.7 GB, because the allocator had rounded
 each shard up by an eighth. A pipeline of reading, verifying and replaying, together with loading the index by partition, took the
 restart from 43 to 32 s.
 

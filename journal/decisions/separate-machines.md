@@ -87,7 +87,7 @@ every shard of the empty id index, in virtual machines whose memory is backed on
 
 ## Measured again at b0c5666
 
-[Performance](../../docs/performance.md#separate-machines) has the totals. The first load's longest commit gap was 160 ms, against 150 and
+[Performance](measurements-of-formats-1-to-3.md#separate-machines) has the totals. The first load's longest commit gap was 160 ms, against 150 and
 109 ms in the next two runs, but its p99 was still the highest at every site.
 
 | Site | 0 | 1 | 2 | 3 | 4 | 5 | 6 |

@@ -1,9 +1,9 @@
-# Performance
+# Measurements of format versions 1 to 3
 
 Seven replicas, 1,800 separately keyed and connected banks, 2 million accounts and default settings, with
 signatures, TLS, durable votes, execution and checkpoints. Replicas and load share one machine and one disk
 unless a row says otherwise. Latency runs from the scheduled send time to the third matching reply; see
-[`bench`](bench.md). **A row is a single run unless it gives a range**, so differences under a quarter mean
+`bench`. **A row is a single run unless it gives a range**, so differences under a quarter mean
 little.
 
 | Machine | Hardware |
@@ -58,7 +58,7 @@ The next runs shared one machine with a steal of 5 or more, which was highest in
 
 ## Failing and degraded replicas
 
-`month-end` at 70,000/s with 20 ms round trips. On one machine the command is [`benchmarks/degrade CASE`](chaos.md#cases-with-goals).
+`month-end` at 70,000/s with 20 ms round trips. On one machine the command is `benchmarks/degrade CASE`.
 On separate machines the hosts inject the faults of links, disks and power. Their clocks differ by up to 180 ms, so a commit gap is the longest
 that one machine of banks saw; other times there can be off by that much. Each value is one run, and bold ones miss the goal.
 
@@ -73,7 +73,7 @@ The p99 from 2 s after the fault, over that before it. For the site it is the p9
 | Syncs in 50 ms; in 200 ms; separate: in 90 ms | 0.94; 0.91 | 0.92†, 1.00, 1.15 | 0.8 to 0.9 s |
 | Pauses for 300 ms every second | 0.86 | 1.18, 1.04, 0.92 | 0.2 s |
 | Shares one core with three busy threads | **1.81** | 1.20, 0.89†, **3.38** | 0.3 to 0.8 s |
-| Is in the worst of [seven sites](../benchmarks/seven-sites.csv), by injected delays | Not run | 0.97 | 0.1 s, before the load began. A network's first leader **can stay** |
+| Is in the worst of [seven sites](../../benchmarks/seven-sites.csv), by injected delays | Not run | 0.97 | 0.1 s, before the load began. A network's first leader **can stay** |
 
 † The p99 before the fault was 1.4 to 2.2 times the usual one, so the ratio is too favourable.
 
@@ -150,7 +150,7 @@ replica was ready within 9.1 s. These runs are of release 0.1, and the plot is o
 ## Latency without faults
 
 `benchmarks/measure PROFILE:70000:SECONDS -- --rtt-ms MS`: on B for 8 to 10 s from an empty history, and on C for 20 s with `--history-size 3GB`. The runs on A are
-of much earlier commits. [The journal](../journal/decisions/latency.md#where-the-time-goes-without-network-delay) breaks the latency down by step.
+of much earlier commits. [The journal](latency.md#where-the-time-goes-without-network-delay) breaks the latency down by step.
 
 | Profile | Round trip | Machine | Runs | p50 ms | p99 ms | Goal |
 |---|---|---|---|---|---|---|
@@ -206,7 +206,7 @@ expired segments are overwritten. The disk and the execution thread both saturat
 
 ## Floods
 
-Three banks, two replicas or one unauthenticated host [flood](chaos.md#floods) the cluster while the other banks send
+Three banks, two replicas or one unauthenticated host flood the cluster while the other banks send
 `month-end` with 20 ms round trips. The latency is that of the other banks, and the memory is the peak of the
 largest replica. Every call was answered.
 
@@ -266,7 +266,7 @@ hosts are shared. Each machine of banks runs `bench --bank-range FIRST-LAST --st
 `cluster init --hosts A,B,... --retention 3GB`; quantiles are of the summed histograms.
 
 These runs had no fast commit. Five delays take 58 to 102 ms, depending on the bank's site. The farthest site sends a sixth of `month-end`, so the
-floor of the p99 is 102 ms. [The journal](../journal/decisions/separate-machines.md) has the topology and the figures by site.
+floor of the p99 is 102 ms. [The journal](separate-machines.md) has the topology and the figures by site.
 
 | Load | Runs | Saved/s | p50 ms | p99 ms | Goal |
 |---|---|---|---|---|---|
@@ -276,7 +276,7 @@ floor of the p99 is 102 ms. [The journal](../journal/decisions/separate-machines
 | The same with two thirds from one machine | One | 965,000 | | The other banks: 408 | |
 
 The worst replica's steal was 0.9 to 1.7 of its 8 cores. No run changed the view. In the last row, one machine of banks offers more than its uplink can
-broadcast, and its own banks [can stall for seconds](../journal/decisions/saturated-links.md).
+broadcast, and its own banks [can stall for seconds](saturated-links.md).
 
 ### Growth
 
@@ -298,7 +298,7 @@ reason. A replica needs one open file per bank.
 ## Other systems
 
 Seven replicas on machine C, otherwise idle, with 128-byte transactions; ranges of three runs of 6 to 10 s.
-[The journal](../journal/decisions/peers.md) has the commits and settings. Both do less than Heronfield:
+[The journal](peers.md) has the commits and settings. Both do less than Heronfield:
 
 | | Clients' signatures | TLS | Execution | Synced to disk | Replies | Certified checkpoints |
 |---|---|---|---|---|---|---|
@@ -321,7 +321,7 @@ leader's failure. It is not twice as fast as Autobahn in latency or in its highe
 
 `CLUSTER=DIR benchmarks/recover statements:7` on machine B with 60 GB of history, under `month-end` at 70,000/s, without
 delay, and with the page cache evicted before each statement. All seven replicas read from one disk. The goal is 100 ms. A page
-is one ordered query, so 20 ms round trips add about 52 ms. Segments that still [lack their index](state.md#activity-indexes) take longer.
+is one ordered query, so 20 ms round trips add about 52 ms. Segments that still lack their index take longer.
 
 | Page over HTTP, median and maximum of seven, in ms | Hot account | Cold account |
 |---|---|---|
@@ -331,7 +331,7 @@ is one ordered query, so 20 ms round trips add about 52 ms. Segments that still 
 | A second page | 19, 59 | 40, 66 |
 
 With `bench --feeds`, each of the 1,800 banks keeps a live feed open. The load is 70,000/s with 20 ms round trips, on C from an empty history.
-[The journal](../journal/decisions/live-feeds.md) has further runs. The goal is not met reliably.
+[The journal](live-feeds.md) has further runs. The goal is not met reliably.
 
 | With 1,800 feeds | p50 ms | p99 ms | p99.9 ms | Credit in the receiver's feed: p50, p99 ms |
 |---|---|---|---|---|
@@ -380,4 +380,4 @@ gets them as single requests from 200 Python threads. An empty cell is a case th
 | | A million | | 4.7 to 5.5 s | |
 | | A million duplicates | | 4.2 to 5.1 s | |
 
-The pacs.009 figures exclude the round trip that [checks](iso20022.md#ids) ids without a UETR.
+The pacs.009 figures exclude the round trip that checks ids without a UETR.

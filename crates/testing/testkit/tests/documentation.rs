@@ -15,13 +15,28 @@ fn list_files(directory: &str, extension: &str) -> Vec<PathBuf> {
         .collect()
 }
 
+fn read_test_map() -> String {
+    fs::read_to_string(Path::new(ROOT_PATH).join("crates/testing/README.md")).unwrap()
+}
+
+#[test]
+fn list_every_mutation_in_the_test_map() {
+    let page = read_test_map();
+    let patch_paths = list_files("mutations", "patch");
+    assert!(!patch_paths.is_empty());
+    for path in patch_paths {
+        let name = path.file_stem().unwrap().to_str().unwrap();
+        assert!(page.contains(&format!("`{name}`")), "{name} is not listed");
+    }
+}
+
 #[test]
 fn find_every_test_that_the_promises_name() {
     let sources: String = list_files("crates", "rs")
         .iter()
         .map(|path| fs::read_to_string(path).unwrap())
         .collect();
-    let page = fs::read_to_string(Path::new(ROOT_PATH).join("docs/promises.md")).unwrap();
+    let page = read_test_map();
     let is_test_name = |text: &&str| text.matches('_').count() >= 2 && !text.contains(' ');
     let names: Vec<_> = page.split('`').filter(is_test_name).collect();
     assert!(names.len() > 35, "names={names:?}");

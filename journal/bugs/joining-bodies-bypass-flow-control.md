@@ -1,6 +1,6 @@
 # A leader sent a joining replica more than its link carried
 
-**Found by** reading the [catch-up](../../docs/ordering.md#restart) code.
+**Found by** reading the [catch-up](../../docs/consensus.md#catching-up) code.
 
 **How it showed.** In the simulator, 1,800 banks broadcast 20 MB/s while two followers were joining. The leader queued 144 MB for them while its uplink of 100 Mbit/s could carry 45 MB. Other banks' latency did not suffer.
 

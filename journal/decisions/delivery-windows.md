@@ -17,7 +17,7 @@ the leader every 500 ms, of which limit was closed and where the bytes went, sho
 
 ## Design
 
-`docs/ordering.md` and `docs/protocol.md` have the rules. Followers report what they hold, and one `DeliveryWindow` bounds the leader's uplink,
+`docs/dissemination.md` and `docs/protocol.md` have the rules. Followers report what they hold, and one `DeliveryWindow` bounds the leader's uplink,
 its queue up to execution, and each session.
 
 A window of "a minimum plus what was recently acknowledged" had [failed before](saturated-links.md), because each block took the whole window.

@@ -12,7 +12,7 @@ Five message delays take 50 ms at 20 ms round trips, and a transfer's p50 was 56
 | Six prepares of a flagged block commit it | Not built. The flag changes `BlockRef`, which receipts and checkpoints store. The leader must sync before it proposes, so a block that falls back takes three syncs |
 | A separate fast vote (kept) | The slow path is unchanged and always runs. It costs a signature, a message and often a sync per block and replica |
 
-Reports are a statement of their own too, so stored timeouts and timeout certificates keep their meaning. `docs/ordering.md` has the rules.
+Reports are a statement of their own too, so stored timeouts and timeout certificates keep their meaning. `docs/consensus.md` has the rules.
 
 ## Gain
 

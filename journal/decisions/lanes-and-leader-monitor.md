@@ -9,7 +9,7 @@ when followers' disks were slow, while a leader with a slow link tripled the lat
 ## Two designs
 
 - **Lanes, with the direct route.** Small requests still go to the leader alone. A follower disseminates overdue ones itself and then
-  holds the leader to a bounded duty, so no load excuses a delay. `docs/ordering.md` has the rules.
+  holds the leader to a bounded duty, so no load excuses a delay. `docs/dissemination.md` has the rules.
 - **Broadcast only.** The same replicas, but every request goes to all of them. MACs, routes, relayed bodies and the SDK's fall-back could
   then be deleted. It was built only as far as the SDK's choice of route: see the commit "Broadcast every request" and its revert.
 

@@ -1,4 +1,4 @@
-//! `faults.csv`: `offset_ms,action,target,argument`. `docs/chaos.md` describes the actions.
+//! `faults.csv`: `offset_ms,action,target,argument`. `docs/testing.md` describes the actions.
 
 use std::path::Path;
 use std::str::FromStr;

@@ -12,6 +12,9 @@
 //! unclaimed positions, the balances of its two accounts are known only within bounds, and the
 //! checker accepts any answer within them. It never reports a correct history, and it is exact
 //! when [`HistoryReport::unresolved_transfer_count`] is 0.
+//!
+//! `unauthorized`, a later `too_old` and the other results that the ledger does not record may hide an
+//! execution, and count as no throughput.
 
 mod call;
 mod command;

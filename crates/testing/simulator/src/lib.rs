@@ -5,6 +5,19 @@
 //!
 //! [`Simulation`] is the cluster, with a method for each fault; scripted scenarios call those
 //! directly. [`run_seed`] draws the settings and a schedule of faults from a seed instead.
+//!
+//! # Limits
+//!
+//! Banks have unlimited processors, stages do not compete for the disk, and ordering reads all that has
+//! arrived, so a slow replica does not fill its peers' send queues. The SDK's retries of queries are
+//! not simulated.
+//!
+//! Random seeds have at most about 1,200 calls per second, and their view resets are lossless and
+//! truthful. Under a Byzantine leader a replica must execute but need not vote.
+//! `journal/decisions/simulator.md` lists the broken rules that only scenarios find.
+//!
+//! Cases have far more calls, but check outcomes only through the banks' history, check ordering's
+//! invariants at one step in 256, and retain 128 MiB of history.
 
 mod bank;
 mod bank_loop;

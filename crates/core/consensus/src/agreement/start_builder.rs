@@ -4,6 +4,10 @@
 //! its blocks, which an honest replica has logged and serves. The previous leader's report is the last
 //! choice. It may be the only honest witness of a block, so the requests of such a block must come from it
 //! with valid signatures, with which every follower can validate them.
+//!
+//! Only a faulty replica or format version 2 leaves a report with more uncommitted bytes than a replica
+//! casts fast votes for. Such reports count only if they and the replicas that are down exceed f, or
+//! once views are lengthened for fetches.
 
 use std::collections::BTreeMap;
 

@@ -4,6 +4,12 @@
 //! stays on one until it is complete, peers no longer have a piece of it, or a view reset may have
 //! dropped it. The first complete target ends the load: only
 //! ordering knows whether it holds the next block, and it starts another transfer if it does not.
+//!
+//! Let u be the growth of the history divided by the bandwidth that the banks' broadcasts leave. Each
+//! further transfer lasts u times as long as the one before, plus a fixed time c of a few round trips
+//! and syncs. So they converge if u < 1 and the blocks of c / (1 - u) fit in `catch_up_bytes`. Peers
+//! that discard their archive need u < 1 for the first transfer too, or they delete its segments faster
+//! than it fetches them. Segments so small that several are sealed per round trip need a faster link.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use heronfield_protocol::bank_message::RefusalReason;
@@ -37,6 +37,7 @@ pub(crate) type Callback = Box<dyn FnOnce(&[CallResult]) + Send>;
 pub(crate) struct SharedSession {
     pub queue: Arc<Mutex<BatchQueue<Callback>>>,
     pub request_count: AtomicU64,
+    pub link_bytes: AtomicUsize,
     /// The reset number in the replies to the batch whose callbacks are running.
     pub reset_number: AtomicU64,
     /// The highest reset number of any answer to a query that a caller has received.
@@ -135,6 +136,10 @@ impl NetworkThread {
             .shared
             .request_count
             .store(session.get_request_count(), Ordering::Relaxed);
+        client
+            .shared
+            .link_bytes
+            .store(session.get_link_bytes(), Ordering::Relaxed);
         if deadline != client.deadline {
             if let Some(previous) = std::mem::replace(&mut client.deadline, deadline) {
                 self.timers.remove(&(previous, client_index));

@@ -93,6 +93,7 @@ impl ClientPool {
         let shared = Arc::new(SharedSession {
             queue: session.share_queue(),
             request_count: 0.into(),
+            link_bytes: session.get_link_bytes().into(),
             reset_number: 0.into(),
             query_reset_number: 0.into(),
             connection_errors: Mutex::new(vec![

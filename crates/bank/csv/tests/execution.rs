@@ -93,7 +93,7 @@ async fn end_the_call_when_a_short_request_of_reads_times_out() {
 /// An abandoned request still occupies the link, so only one may precede each retry.
 #[tokio::test]
 async fn look_up_the_ids_of_a_file_in_one_request_window() {
-    let cluster = MockCluster::start_replicas([Behavior::AnswersUpTo(100); 7]);
+    let cluster = MockCluster::start_replicas([Behavior::AnswersUpTo(1); 7]);
     let limits = Limits {
         timeout: Duration::from_secs(3),
         ..Limits::default()

@@ -98,7 +98,7 @@ pub fn get_first_created_at(answer: &CallResult) -> Option<Timestamp> {
 /// received. So each request requires the marker that ends the one in flight before it, and is sent
 /// again if it overtook that. Nothing is executed after an operation that stays unanswered or throttled;
 /// the remaining operations share its error, unless the ledger has answered them. A request that times out
-/// behind another, or with over 256 operations, is first sent again in parts, so an outage can take three timeouts.
+/// behind another, or with 8 operations or more, is first sent again in parts, so an outage can take three timeouts.
 ///
 /// A request without a write has no marker, and is answered before the next one is sent.
 ///
@@ -198,7 +198,7 @@ pub(crate) async fn run_operations(
                 &client,
                 index,
                 unsent,
-                window.request_length,
+                window.request_bytes.min(client.get_link_bytes()),
                 required_id,
                 can_use_new_ids,
                 deadline,
@@ -210,6 +210,7 @@ pub(crate) async fn run_operations(
         let batch = in_flight.pop_front().expect("an operation is unanswered");
         let (end_index, length) = (batch.get_end_index(), batch.get_length());
         let (queued_at, is_pipelined) = (batch.queued_at, batch.has_required_write);
+        let byte_count = batch.byte_count;
         let (mut batch_answers, has_overtaken) = batch.receive_answers(&client).await;
         let is_interruption = |(offset, answer): (usize, &CallResult)| match get_result_code(answer)
         {
@@ -254,7 +255,7 @@ pub(crate) async fn run_operations(
             abandoned.fill_answers(operations, &mut answers, &Err(THROTTLED));
         } else if is_timeout(interruption)
             && deadline.is_none_or(|deadline| deadline > Timestamp::read_clock())
-            && window.record_timeout(length, is_pipelined)
+            && window.record_timeout(length, byte_count, is_pipelined)
         {
             progressed_at = Instant::now();
         } else if result.is_none() || is_time_over {

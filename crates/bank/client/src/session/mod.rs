@@ -261,6 +261,11 @@ impl<Token> Session<Token> {
         self.pacer.get_base_latency()
     }
 
+    /// See [`crate::Client::get_link_bytes`].
+    pub(crate) fn get_link_bytes(&self) -> usize {
+        self.window.get_link_bytes()
+    }
+
     /// Returns how many requests have been signed, including those signed again.
     pub fn get_request_count(&self) -> u64 {
         self.request_count
@@ -404,6 +409,8 @@ impl<Token> Session<Token> {
         // The wait for a new leader is no queue, and neither batches nor broadcasts would shorten it.
         let has_same_leader = !self.leaders.has_changed_since(signed_at);
         if is_broadcast {
+            self.window
+                .record_broadcast(batch.get_request_bytes(), latency);
             let repliers = batch.quorum.find_senders(&answer);
             self.router
                 .record_broadcast(repliers, latency, &self.leaders, now);
@@ -533,7 +540,7 @@ impl<Token> Session<Token> {
         let (index, _) = self
             .find_next_batch(&queue)
             .filter(|&(_, due_at)| due_at <= now)?;
-        queue.remove_batch(index)
+        queue.remove_batch(index, self.window.get_max_request_bytes())
     }
 
     fn send_batches(&mut self, now: Now, actions: &mut Vec<Action<Token>>) {

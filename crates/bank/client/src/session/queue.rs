@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use heronfield_protocol::Timestamp;
-use heronfield_protocol::operation::PayloadEncoder;
+use heronfield_protocol::operation::{PayloadEncoder, decode_operations};
 use heronfield_protocol::request::{
     MAX_REQUEST_BYTES, MAX_REQUEST_OPERATIONS, REQUEST_OVERHEAD_BYTES,
 };
@@ -33,6 +33,39 @@ pub(super) struct Batch<Token> {
 impl<Token> Batch<Token> {
     pub(super) fn get_request_bytes(&self) -> usize {
         REQUEST_OVERHEAD_BYTES + self.payload.as_bytes().len()
+    }
+
+    /// Keeps the first submissions that fit in a request of `max_bytes`, at least one, and returns the others.
+    fn split_off(&mut self, max_bytes: usize) -> Option<Self> {
+        if self.get_request_bytes() <= max_bytes || self.submissions.len() == 1 {
+            return None;
+        }
+        // Each `created_at` is encoded relative to the previous one, so the bytes cannot be cut.
+        let mut operations = Vec::with_capacity(self.operation_count);
+        decode_operations(
+            self.payload.as_bytes(),
+            self.operation_count,
+            &mut operations,
+        )
+        .ok()?;
+        let (mut payload, mut remaining_payload) = <(PayloadEncoder, PayloadEncoder)>::default();
+        let (mut operation_count, mut max_payload_bytes) = (0, usize::MAX);
+        let submission_count = self.submissions.iter().position(|&(_, count)| {
+            let has_room =
+                payload.try_append(&operations[operation_count..][..count], max_payload_bytes);
+            operation_count += if has_room { count } else { 0 };
+            max_payload_bytes = max_bytes.saturating_sub(REQUEST_OVERHEAD_BYTES);
+            !has_room
+        })?;
+        remaining_payload.try_append(&operations[operation_count..], usize::MAX);
+        let remainder = Self {
+            payload: remaining_payload,
+            operation_count: self.operation_count - operation_count,
+            submissions: self.submissions.split_off(submission_count),
+            ..*self
+        };
+        (self.payload, self.operation_count) = (payload, operation_count);
+        Some(remainder)
     }
 }
 
@@ -158,9 +191,14 @@ impl<Token> BatchQueue<Token> {
         index + 1 < self.batches.len()
     }
 
-    pub(super) fn remove_batch(&mut self, index: usize) -> Option<Batch<Token>> {
-        let batch = self.batches.remove(index)?;
+    /// Removes as much of the batch at `index` as fits in a request of `max_bytes`, at least one submission.
+    pub(super) fn remove_batch(&mut self, index: usize, max_bytes: usize) -> Option<Batch<Token>> {
+        let mut batch = self.batches.remove(index)?;
         self.queued_bytes -= batch.payload.as_bytes().len();
+        if let Some(remainder) = batch.split_off(max_bytes) {
+            self.queued_bytes += remainder.payload.as_bytes().len();
+            self.batches.insert(index, remainder);
+        }
         Some(batch)
     }
 
@@ -169,6 +207,6 @@ impl<Token> BatchQueue<Token> {
         predicate: impl FnOnce(&Batch<Token>) -> bool,
     ) -> Option<Batch<Token>> {
         self.get_oldest().filter(|batch| predicate(batch))?;
-        self.remove_batch(0)
+        self.remove_batch(0, usize::MAX)
     }
 }

@@ -1,6 +1,7 @@
 mod flow_control;
 mod repeated_reads;
 mod routing;
+mod slow_link;
 
 use bytes::Bytes;
 use heronfield_protocol::request::{MAX_REQUEST_BYTES, MAX_REQUEST_OPERATIONS};
@@ -76,6 +77,13 @@ impl Harness {
             self.apply_input(Input::Tick);
         }
         self.time = end;
+    }
+
+    /// Ends the slow start, as the answer to a full batch on a fast link does.
+    fn skip_slow_start(&mut self) {
+        self.session
+            .window
+            .record_broadcast(MAX_OPEN_BYTES, MILLISECOND);
     }
 
     fn submit_operation(&mut self, operation: u64) {
@@ -434,6 +442,7 @@ fn shrink_window_when_replicas_are_busy() {
         (RefusalReason::NotReady, 3, 2),
     ] {
         let mut harness = Harness::connect_session(Limits::default());
+        harness.skip_slow_start();
         for token in 0..20 {
             harness
                 .session

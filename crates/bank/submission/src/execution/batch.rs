@@ -7,9 +7,7 @@ use std::time::Instant;
 use heronfield_client::id_index::{IndexEntry, IndexSearch};
 use heronfield_client::{CallResult, Client, ClientError, WriteId};
 use heronfield_protocol::operation::PayloadEncoder;
-use heronfield_protocol::request::{
-    MAX_REQUEST_BYTES, MAX_REQUEST_OPERATIONS, REQUEST_OVERHEAD_BYTES,
-};
+use heronfield_protocol::request::{MAX_REQUEST_OPERATIONS, REQUEST_OVERHEAD_BYTES};
 use heronfield_protocol::{Command, Compact, Operation, OperationId, ResultCode, Timestamp};
 
 use super::get_result_code;
@@ -23,27 +21,28 @@ const ORDERING_OPERATION_COUNT: usize = 3;
 /// Above their encoded size.
 const ORDERING_BYTES: usize = 64 + INDEX_REQUIREMENT_BYTES;
 
-/// Returns the length of the longest prefix of `operations` that fits in one request, at least 1.
-/// `starts_run` tells whether a `RequireIndex` precedes the operation at an index.
-fn measure_prefix(operations: &[Operation<'_>], starts_run: impl Fn(usize) -> bool) -> usize {
-    if operations.len() == 1 {
-        return 1;
-    }
-    let (mut payload, mut run_count) = (PayloadEncoder::default(), 0);
-    let has_capacity = |&(index, operation): &(usize, &Operation)| {
+/// Returns the length of the longest prefix of `operations` that fits in a request of `max_bytes`, at least
+/// 1, and the size of that request. `starts_run` tells whether a `RequireIndex` precedes the operation at an index.
+fn measure_prefix(
+    operations: &[Operation<'_>],
+    max_bytes: usize,
+    starts_run: impl Fn(usize) -> bool,
+) -> (usize, usize) {
+    let (mut payload, mut run_count, mut prefix_bytes) = (PayloadEncoder::default(), 0, 0);
+    for (index, operation) in operations.iter().enumerate() {
         operation.encode_into(&mut payload);
         run_count += usize::from(starts_run(index));
         let overhead_bytes =
             REQUEST_OVERHEAD_BYTES + ORDERING_BYTES + run_count * INDEX_REQUIREMENT_BYTES;
-        index + run_count + ORDERING_OPERATION_COUNT < MAX_REQUEST_OPERATIONS
-            && overhead_bytes + payload.as_bytes().len() <= MAX_REQUEST_BYTES
-    };
-    operations
-        .iter()
-        .enumerate()
-        .take_while(has_capacity)
-        .count()
-        .max(1)
+        let byte_count = overhead_bytes + payload.as_bytes().len();
+        let has_capacity = index + run_count + ORDERING_OPERATION_COUNT < MAX_REQUEST_OPERATIONS
+            && byte_count <= max_bytes;
+        if index > 0 && !has_capacity {
+            return (index, prefix_bytes);
+        }
+        prefix_bytes = byte_count;
+    }
+    (operations.len(), prefix_bytes)
 }
 
 /// A run is consecutive operations whose ids are all in the index, or all absent from it.
@@ -60,13 +59,15 @@ pub(super) struct PendingBatch<'a> {
     is_reported: Vec<bool>,
     pub has_required_write: bool,
     pub queued_at: Instant,
+    /// About the size of the request.
+    pub byte_count: usize,
     /// A row cannot serve as the marker, because an earlier submission may have recorded it.
     pub marker_id: Option<OperationId>,
     answers: Pin<Box<dyn Future<Output = Vec<CallResult>> + Send>>,
 }
 
 impl<'a> PendingBatch<'a> {
-    /// Submits as many of `unsent` as fit, at most `max_length`, to be executed after the write `required_id`.
+    /// Submits as many of `unsent` as fit in a request of `max_bytes`, to be executed after the write `required_id`.
     ///
     /// A `RequireWrite` of the caller ends the request, and is sent without dependents: those are
     /// sent only after its answer.
@@ -74,13 +75,13 @@ impl<'a> PendingBatch<'a> {
         client: &Client,
         index: Option<&'a IndexedClient>,
         unsent: &'a [Operation<'a>],
-        max_length: usize,
+        max_bytes: usize,
         required_id: Option<OperationId>,
         can_use_new_ids: bool,
         deadline: Option<Timestamp>,
     ) -> Self {
-        let mut operations = &unsent[..max_length.min(unsent.len())];
-        operations = &operations[..measure_prefix(operations, |index| index == 0)];
+        let (length, byte_count) = measure_prefix(unsent, max_bytes, |index| index == 0);
+        let mut operations = &unsent[..length];
         if let Some(position) = operations.iter().position(is_write_requirement) {
             operations = &operations[..=position];
         }
@@ -91,9 +92,10 @@ impl<'a> PendingBatch<'a> {
                 .search_index(operations, client.get_remaining_time());
             let entries = &mut search.insert(result.await).entries;
             if entries.iter().any(Option::is_some) {
-                entries.truncate(measure_prefix(operations, |index| {
+                let (length, _) = measure_prefix(operations, max_bytes, |index| {
                     index == 0 || !is_same_run(&entries[index - 1], &entries[index])
-                }));
+                });
+                entries.truncate(length);
             }
             operations = &operations[..entries.len()];
         }
@@ -153,6 +155,7 @@ impl<'a> PendingBatch<'a> {
             is_reported,
             has_required_write: required_id.is_some(),
             queued_at: Instant::now(),
+            byte_count,
             marker_id: marker.map(|marker| marker.id),
             answers: Box::pin(client.execute_submission(&request, deadline)),
         }

@@ -9,7 +9,9 @@ use mio::net::TcpStream;
 
 use super::delayed_ack::DelayedAck;
 use super::liveness::Liveness;
-use super::socket::{SocketWriter, count_unacknowledged_bytes, read_with_arrival_time};
+use super::socket::{
+    SocketWriter, count_unacknowledged_bytes, measure_queueing_delay, read_with_arrival_time,
+};
 use crate::CloseReason;
 use crate::frame::{FrameDecoder, HEADER_SIZE, RETAINED_CAPACITY, encode_header};
 use crate::handshake::Established;
@@ -88,6 +90,10 @@ impl Connection {
 
     pub fn get_remote_address(&self) -> Option<std::net::SocketAddr> {
         self.stream.peer_addr().ok()
+    }
+
+    pub fn measure_queueing_delay(&self) -> Duration {
+        measure_queueing_delay(&self.stream)
     }
 
     /// Makes closing the socket discard its unsent bytes. If that fails, they are sent as usual.

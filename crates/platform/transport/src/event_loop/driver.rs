@@ -345,7 +345,9 @@ impl<H: Handler> Driver<H> {
                 // Input that the local end has not read yet is not silence.
                 connection.liveness.record_input(now);
             }
-            let verdict = connection.liveness.check_timeouts(now);
+            let verdict = connection
+                .liveness
+                .check_timeouts(now, || connection.measure_queueing_delay());
             if verdict != Verdict::Healthy || connection.link.gate.is_some() {
                 pending_verdicts.push((entry.id, verdict));
             }

@@ -4,6 +4,8 @@
 //! [`SILENCE_TIMEOUT`] without input. Client connections are many and mostly idle, so there the
 //! listener only acknowledges input that it has not otherwise answered, and the dialer expects
 //! input only after it has sent something. An idle client probes every [`IDLE_PROBE_INTERVAL`].
+//!
+//! A path with a long queue gets more time, because a new connection would wait in the same queue.
 
 use std::time::{Duration, Instant};
 
@@ -14,6 +16,9 @@ pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(150);
 const IDLE_PROBE_INTERVAL: Duration = Duration::from_secs(10);
 const IDLE_CLIENT_TIMEOUT: Duration = Duration::from_secs(45);
+/// One queueing delay for a lost packet, and one and two more for its retransmissions.
+const QUEUEING_DELAY_GAIN: u32 = 4;
+const MAX_CONGESTED_TIMEOUT: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Role {
@@ -72,7 +77,12 @@ impl Liveness {
         self.awaiting_since = None;
     }
 
-    pub fn check_timeouts(&self, now: Instant) -> Verdict {
+    /// `measure_queueing_delay` is called only after the silence timeout.
+    pub fn check_timeouts(
+        &self,
+        now: Instant,
+        measure_queueing_delay: impl FnOnce() -> Duration,
+    ) -> Verdict {
         let has_elapsed =
             |since: Option<Instant>, duration| since.is_some_and(|since| now >= since + duration);
         let (silent_since, is_heartbeat_due) = match self.role {
@@ -89,7 +99,11 @@ impl Liveness {
                 has_elapsed(self.unanswered_since, HEARTBEAT_INTERVAL),
             ),
         };
-        if has_elapsed(silent_since, self.silence_timeout) {
+        let get_congested_timeout =
+            || (measure_queueing_delay() * QUEUEING_DELAY_GAIN).min(MAX_CONGESTED_TIMEOUT);
+        if has_elapsed(silent_since, self.silence_timeout)
+            && has_elapsed(silent_since, get_congested_timeout())
+        {
             Verdict::Silent(self.silence_timeout)
         } else if is_heartbeat_due {
             Verdict::HeartbeatDue
@@ -111,20 +125,36 @@ mod tests {
         let mut heartbeat_count = 0;
         for check_index in 1..=650 {
             let now = start + check_index * CHECK_INTERVAL;
-            let mut check_sender =
-                |sender: &mut Liveness, receiver: &mut Liveness| match sender.check_timeouts(now) {
-                    Verdict::Healthy => {}
-                    Verdict::HeartbeatDue => {
-                        sender.record_send(now);
-                        receiver.record_input(now);
-                        heartbeat_count += 1;
-                    }
-                    Verdict::Silent(_) => panic!("false silence at check_index={check_index}"),
-                };
+            let mut check_sender = |sender: &mut Liveness, receiver: &mut Liveness| match sender
+                .check_timeouts(now, Duration::default)
+            {
+                Verdict::Healthy => {}
+                Verdict::HeartbeatDue => {
+                    sender.record_send(now);
+                    receiver.record_input(now);
+                    heartbeat_count += 1;
+                }
+                Verdict::Silent(_) => panic!("false silence at check_index={check_index}"),
+            };
             check_sender(&mut client, &mut server);
             check_sender(&mut server, &mut client);
         }
         assert_eq!(heartbeat_count, 12);
+    }
+
+    #[test]
+    fn keep_a_congested_connection_for_a_bounded_time() {
+        let start = Instant::now();
+        let liveness = Liveness::new(Role::Replica, Duration::ZERO, 0.0, start);
+        for (queueing_delay_ms, timeout_ms) in [(200, 900), (500, 2_000), (60_000, 4_000)] {
+            let is_silent = |elapsed_ms| {
+                let now = start + Duration::from_millis(elapsed_ms);
+                let verdict =
+                    liveness.check_timeouts(now, || Duration::from_millis(queueing_delay_ms));
+                matches!(verdict, Verdict::Silent(_))
+            };
+            assert_eq!([timeout_ms - 1, timeout_ms].map(is_silent), [false, true]);
+        }
     }
 
     #[test]
@@ -134,11 +164,11 @@ mod tests {
         client.record_send(start);
         client.record_send(start + SILENCE_TIMEOUT / 2);
         assert_eq!(
-            client.check_timeouts(start + SILENCE_TIMEOUT / 2),
+            client.check_timeouts(start + SILENCE_TIMEOUT / 2, Duration::default),
             Verdict::Healthy
         );
         assert_eq!(
-            client.check_timeouts(start + SILENCE_TIMEOUT),
+            client.check_timeouts(start + SILENCE_TIMEOUT, Duration::default),
             Verdict::Silent(SILENCE_TIMEOUT)
         );
     }

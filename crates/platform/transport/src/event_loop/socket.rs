@@ -68,6 +68,31 @@ pub(super) fn count_unacknowledged_bytes(stream: &TcpStream) -> usize {
     byte_count.try_into().unwrap_or(0)
 }
 
+/// Returns by how much a round trip may now exceed the lowest one, or zero if the kernel does not say.
+pub(super) fn measure_queueing_delay(stream: &TcpStream) -> Duration {
+    use nix::libc::{IPPROTO_TCP, TCP_INFO, getsockopt, socklen_t, tcp_info};
+    let mut size = size_of::<tcp_info>() as socklen_t;
+    // SAFETY: `tcp_info` has only integers, the descriptor is open, and the kernel writes at most `size` bytes.
+    let info = unsafe {
+        let mut info: tcp_info = std::mem::zeroed();
+        getsockopt(
+            stream.as_raw_fd(),
+            IPPROTO_TCP,
+            TCP_INFO,
+            (&raw mut info).cast(),
+            &raw mut size,
+        );
+        info
+    };
+    let [round_trip, deviation, min_round_trip] = [
+        info.tcpi_rtt,
+        info.tcpi_rttvar,
+        info.tcpi_min_rtt.min(info.tcpi_rtt),
+    ]
+    .map(|time_us| Duration::from_micros(time_us.into()));
+    round_trip + 4 * deviation - min_round_trip
+}
+
 /// Writes a single record with `send`, which skips the file layer that `writev` goes through.
 pub(super) struct SocketWriter<'a>(pub &'a TcpStream);
 

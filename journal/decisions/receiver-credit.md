@@ -1,0 +1,54 @@
+# Credit from the receiver: built, not shipped
+
+## Problem
+
+800 banks each submitted 1,000 transfers at once to replicas with links of 50 Mbit/s and 50 ms of queue. Hundreds of TCP flows starved the six consensus connections:
+no commit for 13 to 15 s, 12 to 15 view changes, and over 460,000 unanswered calls.
+
+## Design
+
+A session sends 2 KiB plus what was answered in the last 500 ms without asking. For more it sends a demand to all replicas, and waits for all but f grants. Its next demand ends the grant.
+A replica lets eight banks hold a grant, or one more than have finished within 1.5 round trips plus 20 ms. While eight banks wait, it reports congestion, and sessions must ask for every request.
+Demands carry the bank's time, so that all replicas serve them in one order.
+
+## Results
+
+Real processes in network namespaces, 20 ms round trips, debug builds on a busy machine, one run each. Each bank's burst is one submission.
+
+| Variant | Case | Commit gap | View changes in the burst | Unanswered |
+|---|---|---|---|---|
+| Slots: eight plus the recently finished | 50 Mbit/s, 800 banks | 95 ms | 0 | 0; drained in 4.3 s |
+| | The same with 10 ms of queue | 952 ms | 1 | 0 |
+| | 20 Mbit/s, 1,800 banks; two runs | 18 s | About 17 | Over 540,000 |
+| Fewer slots while answers lag | The same | 1.6 s | 9 | 0 |
+| Also the larger of the two terms instead of their sum | The same | 347 ms | 3 | 0 |
+
+At 20 Mbit/s the five fastest replicas set the rate. The leader fell behind, lost its view, and grants kept the links too full for any successor.
+
+In the simulator, with 300 banks at 20 Mbit/s, there was no view change and no gap over 300 ms: in a burst, in seven sites, at four times the capacity, and with two banks that ignore credit.
+Twenty hoarding banks cost a third of the rate, with a gap of 771 ms. Operations filled only 52 to 55% of the link, probably because each small request gets its own block and votes.
+Before each request in flight counted 512 bytes more against the allowance, three of those five cases had three view changes.
+
+## Why it is not shipped
+
+It can collapse without any full link. Release builds on loopback, alternating with 19bb28b, at a load average near 100 on 32 cores:
+
+| Load | 19bb28b: saved/s, p50, p99 | With credit |
+|---|---|---|
+| `month-end`, 70,000/s | 68,700, 72 ms, 119 ms; 68,500, 111 ms, 238 ms | 67,300, 77 ms, 341 ms; **18,100, 2,623 ms, 6,332 ms** |
+| `bulk`, 1,000,000/s, 20 banks | 972,000, 87 ms, 187 ms; 721,000, 938 ms, 2,374 ms | 941,000, 129 ms, 288 ms; 956,000, 153 ms, 339 ms |
+
+The likely cause, not confirmed: both signals are delays measured in the process, so waiting for a processor looks like a full link. Slots shrink, the replica reports congestion,
+and then every request needs a grant, which sustains the congestion. The next attempt needs evidence that the link is full, such as a receive rate near its recent
+maximum, and a small demand must not take a whole slot.
+
+Banks that ignore credit remain a limit in any variant: a replica that stops reading one still receives a socket buffer from it.
+
+## Rejected without building
+
+| Option | Why |
+|---|---|
+| Only the leader grants, or its grant is required | A faulty leader could throttle banks unseen |
+| A standing window per session | At 20 Mbit/s each of 1,800 banks gets 700 bytes, and all flows stay active |
+| Slots in bytes | One hoarded grant takes them all |
+| Demands in order of arrival | Replicas fill their slots with different sessions, each of which waits for the others |

@@ -20,7 +20,8 @@ use heronfield_primitives::compact::{
 };
 use heronfield_primitives::{BankId, PublicKey, Timestamp};
 
-use crate::{Command, HoldState, OperationId, Restriction, ResultCode, TermsDigest, Transfer};
+use crate::reset::ImposedRestriction;
+use crate::{Command, HoldState, OperationId, ResultCode, TermsDigest, Transfer};
 
 /// An upper bound on the size of one record, with its length prefix.
 pub const MAX_RECORD_BYTES: usize = 8 << 10;
@@ -97,7 +98,7 @@ pub enum Event<'a> {
     /// The view reset with this number has kept the records before this one.
     ViewReset(u32),
     /// That reset imposes a restriction of the history that it has dropped.
-    Restricted(Restriction),
+    Restricted(Box<ImposedRestriction>),
 }
 
 implement_compact_enum!(<'a> Event<'a> {

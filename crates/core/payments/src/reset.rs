@@ -6,7 +6,7 @@ use heronfield_primitives::compact::{
 };
 use heronfield_primitives::{BankId, PublicKey, Timestamp};
 
-use crate::{AccountId, Command, GovernanceAction, OperationId};
+use crate::{AccountId, Command, Currency, GovernanceAction, OperationId};
 
 /// The most restrictions of one reset. They fit in one request.
 pub const MAX_RESTRICTION_COUNT: usize = 8000;
@@ -186,6 +186,21 @@ pub struct CarriedRestriction {
 }
 
 implement_compact_struct!(<'a> CarriedRestriction { restriction, proposal_id });
+
+/// The record of a restriction that a reset has imposed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ImposedRestriction {
+    /// The restricted bank, whose feed has the record.
+    pub bank_id: BankId,
+    /// With the limits or blocks that apply from now on.
+    pub restriction: Restriction,
+    /// The proposal that it comes from.
+    pub proposal_id: Option<OperationId>,
+    /// The currency of a credit limit.
+    pub currency: Option<Currency>,
+}
+
+implement_compact_struct!(<'a> ImposedRestriction { bank_id, restriction, proposal_id, currency });
 
 /// The payload of the request in a reset's block. A reset without restrictions has no request.
 pub type ResetPayload = BoundedList<CarriedRestriction, MAX_RESTRICTION_COUNT>;

@@ -114,6 +114,7 @@ impl StoppedReplica {
             blocks,
             restricting_writes: Vec::new(),
             has_saved_approvals: false,
+            last_reset_number: 0,
         })
     }
 

@@ -98,10 +98,7 @@ impl GovernanceCommand {
                 let file: ProposalFile = read_json_file(&proposal_file)?;
                 let approval = sign_approval(&file.parse_proposal()?, &config)?;
                 create_json_file(&approval_file, Access::Private, &approval)?;
-                // A read-only directory must not delay a revocation.
-                if let Err(error) = save_approval(&config, &file, &approval) {
-                    tracing::warn!("the approval is not saved for a view reset: {error:#}");
-                }
+                save_approval(&config, &file, &approval);
                 output.print_fields(&json!(file))
             }
             Self::Submit {
@@ -109,15 +106,22 @@ impl GovernanceCommand {
                 approval_files,
                 connection,
             } => {
-                let proposal = read_json_file::<ProposalFile>(&proposal_file)?.parse_proposal()?;
+                let file: ProposalFile = read_json_file(&proposal_file)?;
+                let (proposal, config_path) = (file.parse_proposal()?, connection.config.clone());
                 let connection = connection.open_connection()?;
                 ensure!(
                     connection.client.get_bank_id() == BankId::OPERATORS,
                     "--config must be an operator.toml"
                 );
                 let approvals = read_approvals(&approval_files)?;
-                let write =
-                    build_approved_write(&proposal, approvals, connection.client.get_genesis())?;
+                let write = build_approved_write(
+                    &proposal,
+                    approvals.clone(),
+                    connection.client.get_genesis(),
+                )?;
+                for (_, approval) in &approvals {
+                    save_approval(&config_path, &file, approval);
+                }
                 execute_write(
                     &connection,
                     WriteId {

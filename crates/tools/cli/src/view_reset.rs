@@ -1,5 +1,6 @@
 //! `view-reset`: the three offline steps that resume commits after more than f lost voting records.
 
+mod last_reset;
 pub(crate) mod saved_approvals;
 mod split_state;
 
@@ -10,7 +11,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
-use heronfield_admin::view_reset::{Plan, Report, ResetApproval, RestrictingWrite, StoppedReplica};
+use heronfield_admin::view_reset::{
+    Plan, Report, ReportedRestrictions, ResetApproval, RestrictingWrite, StoppedReplica,
+};
 use heronfield_admin::{ReplicaFiles, StateInventory, withdraw_checkpoint};
 use heronfield_consensus_stage::WalStage;
 use heronfield_console::Output;
@@ -181,11 +184,13 @@ fn write_report(
     ensure!(!report_path.exists(), "{} exists", report_path.display());
     let files = locate_replica_files(config_path)?;
     let approvals = saved_approvals::read_approvals(restriction_directory, config_path)?;
+    let last_reset_number = last_reset::read_number(config_path, &files.committee)?;
     let locked = LockedReplica::open_replica(config_path)?;
     let (inventory, loadable) = read_inventory(&files)?;
     let stored = loadable.and(inventory.get_certificate().cloned());
     let mut report = locked.replica.create_report(stored, rand::random())?;
     report.restricting_writes = read_restricting_writes(&files, &inventory)?;
+    report.last_reset_number = last_reset_number;
     report.has_saved_approvals = approvals.is_some();
     report
         .restricting_writes
@@ -257,6 +262,12 @@ impl PlanArguments {
             Timestamp::read_clock(),
         );
         let plan = Plan::derive_plan(&genesis, &committee, &reports, self.reset_number, clock)?;
+        if !plan.omitted_restrictions.is_empty() {
+            tracing::warn!(
+                "the reset does not impose the {} omitted_restrictions; check that none is needed",
+                plan.omitted_restrictions.len()
+            );
+        }
         Ok((plan, reports))
     }
 }
@@ -344,6 +355,12 @@ fn apply_approvals(paths: &[PathBuf], accepts_loss: bool, config_path: &Path) ->
     );
     let approvals = files.into_iter().map(|file| file.approval).collect();
     let view = locked.replica.apply_approvals(approvals, accepts_loss)?;
+    // A read-only directory must not prevent the recovery.
+    if let Err(error) = last_reset::save_number(config_path, &replica_files.committee, view) {
+        tracing::warn!(
+            "reset_number is not saved, so a later reset may need --reset-number: {error:#}"
+        );
+    }
     if let Some(state) = split_state {
         // With the same target and its roots, each replica serves its part while it loads.
         state.sync_intact_files()?;
@@ -361,11 +378,6 @@ fn describe_plan(plan: &Plan, reports: &[Report]) -> Value {
             .is_some_and(|stored| stored.statement == plan.checkpoint),
     };
     let holders = BTreeSet::from_iter(reports.iter().filter(is_holder).map(|report| report.index));
-    let restrictions = plan.restrictions.iter().map(|(restriction, reporters)| {
-        let mut fields = json!(restriction);
-        fields["reporters"] = json!(reporters);
-        fields
-    });
     json!({
         "fingerprint": plan.reset_block.digest,
         "reset_number": plan.reset_block.view.get_reset_number(),
@@ -377,7 +389,15 @@ fn describe_plan(plan: &Plan, reports: &[Report]) -> Value {
         "intact_record_count": plan.intact_record_count,
         "dropped_height": plan.dropped_height,
         "is_lossless": plan.is_lossless,
-        "restrictions": Vec::from_iter(restrictions),
-        "omitted_restriction_count": plan.omitted_restriction_count,
+        "restrictions": describe_restrictions(&plan.restrictions),
+        "omitted_restrictions": describe_restrictions(&plan.omitted_restrictions),
     })
+}
+
+fn describe_restrictions(restrictions: &ReportedRestrictions) -> Vec<Value> {
+    Vec::from_iter(restrictions.iter().map(|(restriction, reporters)| {
+        let mut fields = json!(restriction);
+        fields["reporters"] = json!(reporters);
+        fields
+    }))
 }

@@ -2,8 +2,8 @@
 
 use heronfield_protocol::record::{Movement, ReleaseReason};
 use heronfield_protocol::{
-    AccountId, Command, Event, GovernanceAction, OperationId, Record, ResultCode, Timestamp,
-    WriteEvent,
+    AccountId, Command, Event, GovernanceAction, OperationId, Record, Restriction, ResultCode,
+    Timestamp, WriteEvent,
 };
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -22,7 +22,7 @@ pub struct FeedEvent {
     sequence: u64,
     executed_at: Time,
     /// The id of the write; for the end of a hold, the id of the hold. It is no key: other senders may use it too,
-    /// and the legs of a group share it and `sequence`.
+    /// and the legs of a group share it and `sequence`. A bank's own restriction that a view reset imposes has the nil UUID.
     id: Id,
     /// Set for `write_rejected`.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -49,7 +49,8 @@ pub struct FeedEvent {
     /// A bank's actions are `transfer`, `transfer_group`, `create_hold`, `post_hold`, `void_hold`, `open_account`,
     /// `set_account_blocks`, `close_account`, `add_key`, `retire_key`, `cancel_id`, `marker` and `tombstone`.
     /// The operators' are `admit_bank`, `suspend_bank`, `reinstate_bank`, `set_quotas`, `revoke_key`, `replace_keys`,
-    /// `add_currency`, `set_credit_limit`, `fund`, `defund` and `set_directory_entry`. Later versions may add more.
+    /// `add_currency`, `set_credit_limit`, `fund`, `defund` and `set_directory_entry`. A view reset that imposes a
+    /// dropped restriction again uses these and `revoke_all_keys`. Later versions may add more.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     action: Option<&'static str>,
@@ -117,6 +118,7 @@ impl FeedEvent {
                 ..
             }) => None,
             Event::Write(write) => Some(FeedSubject::describe_write(write, record.timestamp)),
+            Event::Restricted(imposed) => Some(FeedSubject::describe_restriction(imposed)),
             _ => None,
         }
         .unzip();
@@ -170,6 +172,18 @@ fn describe_record(record: &Record) -> Option<(FeedEventType, OperationId, Conte
                 ReleaseReason::Expired => FeedEventType::HoldExpired,
             };
             Some((event_type, hold.hold_id, Content::Hold(Hold::from(&**hold))))
+        }
+        Event::Restricted(imposed) => {
+            let id = imposed.proposal_id.unwrap_or_default();
+            Some(match imposed.restriction {
+                Restriction::LimitCredit { account_id, .. }
+                | Restriction::BlockAccount { account_id, .. } => (
+                    FeedEventType::AccountChanged,
+                    id,
+                    Content::Account(account_id),
+                ),
+                _ => (FeedEventType::BankChanged, id, Content::None),
+            })
         }
         _ => None,
     }

@@ -1,6 +1,9 @@
 //! The action of a write, and what it acts on, for feed events and receipts.
 
-use heronfield_protocol::{AccountAmount, Command, GovernanceAction, Timestamp, WriteEvent};
+use heronfield_protocol::reset::ImposedRestriction;
+use heronfield_protocol::{
+    AccountAmount, Amount, Command, GovernanceAction, Restriction, Timestamp, WriteEvent,
+};
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -90,6 +93,63 @@ impl FeedSubject {
             | Command::CancelId
             | Command::Tombstone => {}
         }
+        (action, subject)
+    }
+
+    /// Returns the name of the action that has the effect of `imposed`, and its subject.
+    pub(super) fn describe_restriction(imposed: &ImposedRestriction) -> (&'static str, Self) {
+        let mut subject = Self {
+            bank_id: Some(imposed.bank_id.0),
+            ..Self::default()
+        };
+        let action = match imposed.restriction {
+            Restriction::RevokeKey { public_key } => {
+                subject.describe_governance(GovernanceAction::RevokeKey(public_key))
+            }
+            Restriction::RevokeAllKeys { .. } => "revoke_all_keys",
+            Restriction::SuspendBank { .. } => "suspend_bank",
+            Restriction::LimitQuotas {
+                bank_id,
+                account_quota,
+                hold_quota,
+            } => subject.describe_governance(GovernanceAction::SetQuotas {
+                bank_id,
+                account_quota,
+                hold_quota,
+            }),
+            Restriction::LimitCredit {
+                account_id,
+                minor_units,
+            } => {
+                let amount = Amount(minor_units.cast_signed());
+                subject.account_id = Some(AccountNumber(account_id));
+                subject.amount = imposed
+                    .currency
+                    .map(|currency| Decimal::from_amount(amount, currency));
+                subject.currency = imposed.currency.map(CurrencyCode);
+                "set_credit_limit"
+            }
+            Restriction::RetireKey {
+                public_key,
+                expires_at,
+                ..
+            } => {
+                subject.public_key = Some(public_key.to_string());
+                subject.valid_until = Some(Time(expires_at));
+                "retire_key"
+            }
+            Restriction::BlockAccount {
+                account_id,
+                is_debit_blocked,
+                is_credit_blocked,
+                ..
+            } => {
+                subject.account_id = Some(AccountNumber(account_id));
+                subject.is_debit_blocked = Some(is_debit_blocked);
+                subject.is_credit_blocked = Some(is_credit_blocked);
+                "set_account_blocks"
+            }
+        };
         (action, subject)
     }
 

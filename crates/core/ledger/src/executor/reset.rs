@@ -37,8 +37,9 @@ pub(super) fn record_reset(
             if carried
                 .proposal_id
                 .is_none_or(|id| !decided_ids.contains(&id))
+                && let Some(imposed) = recorder.get_tables().resolve_restriction(*carried)
             {
-                recorder.record_event(Event::Restricted(carried.restriction))?;
+                recorder.record_event(Event::Restricted(Box::new(imposed)))?;
             }
         }
     }

@@ -158,7 +158,7 @@ impl Tables {
                 self.insert_reset(reset_number);
                 Ok(())
             }
-            Event::Restricted(restriction) => self.apply_restriction(restriction),
+            Event::Restricted(ref imposed) => self.apply_restriction(imposed.restriction),
             Event::HorizonAdvanced { bank_id, horizon } => {
                 let bank = self.get_bank_mut(bank_id)?;
                 bank.min_created_at = bank.min_created_at.max(horizon.0.saturating_add(1));

@@ -1,6 +1,9 @@
 //! The table of view resets, and the restrictions that a reset imposes.
 
-use heronfield_protocol::{BankId, PublicKey, RecordedReset, ResetList, Restriction};
+use heronfield_protocol::reset::ImposedRestriction;
+use heronfield_protocol::{
+    BankId, CarriedRestriction, PublicKey, RecordedReset, ResetList, Restriction,
+};
 
 use super::rows::{KeyRow, ResetRow};
 use super::{ApplyError, Tables};
@@ -27,6 +30,54 @@ impl Tables {
         });
     }
 
+    /// Combines `carried` with the present limits and blocks. Returns `None` if it applies to nothing.
+    pub(crate) fn resolve_restriction(
+        &self,
+        carried: CarriedRestriction,
+    ) -> Option<ImposedRestriction> {
+        let (mut restriction, mut currency) = (carried.restriction, None);
+        let bank = self.get_bank(self.find_restricted_bank(restriction)?);
+        match &mut restriction {
+            Restriction::LimitQuotas {
+                account_quota,
+                hold_quota,
+                ..
+            } => {
+                *account_quota = bank.account_quota.min(*account_quota);
+                *hold_quota = bank.hold_quota.min(*hold_quota);
+            }
+            Restriction::LimitCredit {
+                account_id,
+                minor_units,
+            } => {
+                let (_, account) = self.get_account(*account_id)?;
+                *minor_units = account.credit_limit.0.unsigned_abs().min(*minor_units);
+                currency = Some(account.currency);
+            }
+            Restriction::BlockAccount {
+                account_id,
+                is_debit_blocked,
+                is_credit_blocked,
+                ..
+            } => {
+                let (_, account) = self.get_account(*account_id)?;
+                *is_debit_blocked |= account.is_debit_blocked;
+                *is_credit_blocked |= account.is_credit_blocked;
+            }
+            Restriction::RevokeKey { .. }
+            | Restriction::RevokeAllKeys { .. }
+            | Restriction::SuspendBank { .. }
+            | Restriction::RetireKey { .. } => {}
+        }
+        Some(ImposedRestriction {
+            bank_id: BankId(bank.bank_id),
+            restriction,
+            proposal_id: carried.proposal_id,
+            currency,
+        })
+    }
+
+    /// Applies the restriction of a result of [`Self::resolve_restriction`].
     pub(super) fn apply_restriction(&mut self, restriction: Restriction) -> Result<(), ApplyError> {
         let Some(bank_index) = self.find_restricted_bank(restriction) else {
             return Ok(());
@@ -51,16 +102,14 @@ impl Tables {
                 ..
             } => {
                 let bank = self.banks.get_row_mut(bank_index);
-                bank.account_quota = bank.account_quota.min(account_quota);
-                bank.hold_quota = bank.hold_quota.min(hold_quota);
+                (bank.account_quota, bank.hold_quota) = (account_quota, hold_quota);
             }
             Restriction::LimitCredit {
                 account_id,
                 minor_units,
             } => {
                 let account = self.get_account_mut(account_id)?;
-                let limit = i64::try_from(minor_units).unwrap_or(i64::MAX);
-                account.credit_limit = account.credit_limit.min(limit);
+                account.credit_limit = i64::try_from(minor_units).unwrap_or(i64::MAX);
             }
             Restriction::RetireKey {
                 public_key,
@@ -74,8 +123,8 @@ impl Tables {
                 ..
             } => {
                 let account = self.get_account_mut(account_id)?;
-                account.is_debit_blocked |= u8::from(is_debit_blocked);
-                account.is_credit_blocked |= u8::from(is_credit_blocked);
+                account.is_debit_blocked = u8::from(is_debit_blocked);
+                account.is_credit_blocked = u8::from(is_credit_blocked);
             }
         }
         Ok(())

@@ -114,6 +114,7 @@ impl Record<'_> {
             }
             Event::Posting(posting) => (Some(posting.debit_bank_id), Some(posting.credit_bank_id)),
             Event::HoldReleased { hold, .. } => (Some(hold.bank_id), Some(hold.credit_bank_id)),
+            Event::Restricted(imposed) => (Some(imposed.bank_id), None),
             _ => (None, None),
         };
         first.into_iter().chain(second.filter(|_| second != first))

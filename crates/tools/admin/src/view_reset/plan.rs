@@ -5,12 +5,12 @@
 //! the reported blocks reach, and the fast votes above it, as a view change would. It then follows the
 //! highest valid blocks: their certificates may be among the lost ones, so they may have committed.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use heronfield_consensus::validation::get_min_timestamp;
 use heronfield_consensus::{FullBlock, LogEntry};
 use heronfield_protocol::peer_message::LatestCertificates;
-use heronfield_protocol::reset::MAX_RESTRICTION_COUNT;
 use heronfield_protocol::{
     Block, BlockContext, BlockHeader, BlockRef, Checkpoint, Committee, EpochConfig, Genesis,
     Height, ReplicaIndex, Request, Statement, Timestamp, View,
@@ -42,6 +42,11 @@ pub enum PlanError {
     NoState,
     #[error("reset_number must be above {0}, the number of the last reset")]
     ResetNumber(u64),
+    #[error(
+        "replica {0} has applied reset_number={1}, which fewer than f+1 reports confirm; pass a higher \
+         --reset-number, or the next one if its report is false"
+    )]
+    UnconfirmedReset(ReplicaIndex, u32),
 }
 
 /// What a view reset keeps.
@@ -66,8 +71,8 @@ pub struct Plan {
     pub is_lossless: bool,
     /// What the dropped history may have withdrawn, and the reset withdraws again.
     pub restrictions: ReportedRestrictions,
-    /// How many more there are than a reset can carry.
-    pub omitted_restriction_count: usize,
+    /// Those that have fewer than f+1 approvals, or exceed what a reset can carry.
+    pub omitted_restrictions: ReportedRestrictions,
     pub(crate) report_nonces: BTreeMap<ReplicaIndex, u64>,
     /// The blocks after the checkpoint up to the reset block, and their newest certificates.
     pub(crate) entry: LogEntry,
@@ -133,7 +138,7 @@ impl Plan {
             .map(|block| block.view)
             .chain(view_proofs.map(|proof| proof.get_opened_view()))
             .fold(View(0), View::max);
-        let reset_view = choose_reset_view(last_view, reset_number)?;
+        let reset_view = choose_reset_view(committee, reports, last_view, reset_number)?;
 
         let epoch = EpochConfig::from_genesis(genesis, committee);
         let tree = ReportedTree::build_tree(&epoch, checkpoint, reports);
@@ -183,8 +188,8 @@ impl Plan {
             && !may_drop_fast_commit;
         let calendar_time = last_context.calendar_time;
         let calendar_lag = last_context.timestamp.duration_since(calendar_time);
-        let restrictions = match is_lossless {
-            true => ReportedRestrictions::new(),
+        let (restrictions, omitted_restrictions) = match is_lossless {
+            true => Default::default(),
             false => collect_restrictions(
                 genesis,
                 committee,
@@ -194,11 +199,6 @@ impl Plan {
                 is_kept,
             ),
         };
-        let omitted_restriction_count = restrictions.len().saturating_sub(MAX_RESTRICTION_COUNT);
-        let restrictions = restrictions
-            .into_iter()
-            .take(MAX_RESTRICTION_COUNT)
-            .collect();
         let request = build_reset_request(&restrictions, committee.get_cluster_id(), calendar_time);
         let reset = build_reset_block(&epoch, reset_view, last_block, &last_context, request);
         let reset_block = reset.block.get_ref();
@@ -213,7 +213,7 @@ impl Plan {
             dropped_height,
             is_lossless,
             restrictions,
-            omitted_restriction_count,
+            omitted_restrictions,
             report_nonces,
             entry: LogEntry {
                 blocks,
@@ -252,12 +252,29 @@ fn check_reports_current(reports: &[Report]) -> Result<(), PlanError> {
     }
 }
 
-fn choose_reset_view(last_view: View, reset_number: Option<u32>) -> Result<View, PlanError> {
-    let last_number = last_view.get_reset_number();
+/// Cursors and votes tell two histories apart only by their reset numbers, so none may be used twice.
+fn choose_reset_view(
+    committee: &Committee,
+    reports: &[Report],
+    last_view: View,
+    reset_number: Option<u32>,
+) -> Result<View, PlanError> {
+    let mut claims = Vec::from_iter(
+        reports
+            .iter()
+            .map(|report| (report.last_reset_number, report.index)),
+    );
+    claims.sort_unstable_by_key(|&claim| Reverse(claim));
+    let (confirmed_number, _) = claims[committee.get_fault_limit()];
+    let last_number = last_view.get_reset_number().max(confirmed_number.into());
+    let (highest_number, index) = claims[0];
+    if reset_number.is_none() && u64::from(highest_number) > last_number {
+        return Err(PlanError::UnconfirmedReset(index, highest_number));
+    }
     reset_number
         .or_else(|| u32::try_from(last_number + 1).ok())
+        .filter(|&number| u64::from(number) > last_number)
         .map(View::for_reset)
-        .filter(|view| *view > last_view)
         .ok_or(PlanError::ResetNumber(last_number))
 }
 

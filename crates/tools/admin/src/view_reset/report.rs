@@ -44,6 +44,8 @@ pub struct Report {
     pub restricting_writes: Vec<RestrictingWrite>,
     /// Whether the operator has provided its saved approvals, of which there may be none.
     pub has_saved_approvals: bool,
+    /// The highest reset that the replica has applied, or 0. No certificate may have survived to prove it.
+    pub last_reset_number: u32,
 }
 
 /// Why a file is not a usable report.

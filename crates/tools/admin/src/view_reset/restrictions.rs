@@ -4,16 +4,18 @@
 //! that operators have saved. A proposal counts with f+1 valid approvals, so f operators cannot forge one.
 //! A later write that lifted a restriction is ignored, since an even later one may be lost.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use heronfield_consensus::FullBlock;
 use heronfield_protocol::operation::decode_operations;
+use heronfield_protocol::reset::{ImposedRestriction, MAX_RESTRICTION_COUNT};
 use heronfield_protocol::{
     BankId, BlockRef, CarriedRestriction, ClusterId, Command, Committee, Compact, Event, Genesis,
-    Operation, Proposal, Record, ReplicaIndex, Request, RequestHeader, ResetPayload, Restriction,
-    ResultCode, Route, SessionId, SigningKey, Timestamp, Write,
+    Operation, OperationId, Proposal, Record, ReplicaIndex, Request, RequestHeader, ResetPayload,
+    Restriction, ResultCode, Route, SessionId, SigningKey, Timestamp, Write,
 };
 
 use super::Report;
@@ -41,8 +43,10 @@ impl RestrictingWrite {
 
     /// Returns `None` unless `record` has imposed a restriction.
     pub fn from_record(record: Record<'_>) -> Option<Self> {
-        let Event::Write(event) = record.event else {
-            return None;
+        let event = match record.event {
+            Event::Write(event) => event,
+            Event::Restricted(imposed) => return Self::from_imposed(&imposed, record.timestamp),
+            _ => return None,
         };
         let write = Write {
             id: event.id,
@@ -53,12 +57,46 @@ impl RestrictingWrite {
         Self::from_write(event.bank_id, &write, record.timestamp)
             .filter(|_| event.result == ResultCode::Ok)
     }
+
+    /// Returns a bank's write that has the effect of `imposed`, in case a later reset drops this one.
+    fn from_imposed(imposed: &ImposedRestriction, timestamp: Timestamp) -> Option<Self> {
+        let command = match imposed.restriction {
+            Restriction::RetireKey {
+                public_key,
+                expires_at,
+                ..
+            } => Command::RetireKey {
+                public_key,
+                overlap_us: expires_at.0.saturating_sub(timestamp.0),
+            },
+            Restriction::BlockAccount {
+                account_id,
+                is_debit_blocked,
+                is_credit_blocked,
+                ..
+            } => Command::SetAccountBlocks {
+                account_id,
+                is_debit_blocked,
+                is_credit_blocked,
+            },
+            // A proposal needs its approvals, which the operators have saved.
+            _ => return None,
+        };
+        let write = Write {
+            id: OperationId::default(),
+            created_at: timestamp,
+            terms_digest: None,
+            command,
+        };
+        Self::from_write(imposed.bank_id, &write, timestamp)
+    }
 }
 
 /// Each restriction with the replicas whose reports have it. Those of the operators come first.
 pub type ReportedRestrictions = BTreeMap<CarriedRestriction, BTreeSet<ReplicaIndex>>;
 
-/// Returns the restrictions in `reports` that may date from after `kept_time`, outside the kept blocks.
+/// Returns the restrictions in `reports` that may date from after `kept_time`, outside the kept blocks:
+/// those that the reset imposes, and those that it omits.
 /// `calendar_lag` is how far the calendar time, by which proposals expire, was behind the block time.
 pub(crate) fn collect_restrictions(
     genesis: &Genesis,
@@ -67,7 +105,7 @@ pub(crate) fn collect_restrictions(
     kept_time: Timestamp,
     calendar_lag: Duration,
     is_kept: impl Fn(&BlockRef) -> bool,
-) -> ReportedRestrictions {
+) -> (ReportedRestrictions, ReportedRestrictions) {
     let mut restrictions = ReportedRestrictions::new();
     let mut approvers = BTreeMap::<_, BTreeSet<_>>::new();
     for report in reports {
@@ -123,17 +161,42 @@ pub(crate) fn collect_restrictions(
                 .insert(report.index);
         }
     }
+    let mut omitted = ReportedRestrictions::new();
     for (carried, public_keys) in approvers {
         let operator_keys = genesis.replicas.iter().map(|replica| replica.operator_key);
-        if operator_keys
+        let approval_count = operator_keys
             .filter(|key| public_keys.contains(key))
-            .count()
-            < committee.get_weak_quorum_size()
-        {
-            restrictions.remove(&carried);
+            .count();
+        if !committee.is_weak_quorum(approval_count) {
+            let entry = restrictions.remove_entry(&carried);
+            omitted.extend(entry.filter(|_| approval_count > 0));
         }
     }
-    restrictions
+    for carried in list_excess(&restrictions) {
+        omitted.extend(restrictions.remove_entry(&carried));
+    }
+    (restrictions, omitted)
+}
+
+/// Returns the restrictions beyond [`MAX_RESTRICTION_COUNT`]. Proposals rank first. The banks share the
+/// rest round-robin, so that none displaces another's, each starting with those that most reports have.
+fn list_excess(restrictions: &ReportedRestrictions) -> Vec<CarriedRestriction> {
+    let mut candidates = Vec::from_iter(restrictions);
+    candidates.sort_by_key(|(_, reporters)| Reverse(reporters.len()));
+    let mut counts = BTreeMap::<BankId, usize>::new();
+    let ranked = BTreeSet::from_iter(candidates.into_iter().map(|(&carried, _)| {
+        let rank = match carried.restriction {
+            Restriction::RetireKey { bank_id, .. } | Restriction::BlockAccount { bank_id, .. } => {
+                let count = counts.entry(bank_id).or_default();
+                *count += 1;
+                *count
+            }
+            _ => 0,
+        };
+        (rank, carried)
+    }));
+    let excess = ranked.into_iter().skip(MAX_RESTRICTION_COUNT);
+    excess.map(|(_, carried)| carried).collect()
 }
 
 fn list_restricting_writes(full: &FullBlock) -> Vec<RestrictingWrite> {

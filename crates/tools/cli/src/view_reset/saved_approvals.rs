@@ -1,6 +1,7 @@
 //! An operator's approvals of restrictions, saved beside its `operator.toml`.
 //!
 //! They outlast the replicas' disks. Each enacted proposal has 2f+1 of them, so any 2f+1 operators hold f+1.
+//! The operator that submits a proposal saves all of them, which allows for lost files.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -15,9 +16,21 @@ use heronfield_protocol::{Approval, BankId, Restriction};
 const DIRECTORY_NAME: &str = "restrictions";
 
 /// Saves `approval` beside the `operator.toml` at `config_path`, if its proposal has a restriction.
-pub fn save_approval(config_path: &Path, file: &ProposalFile, approval: &Approval) -> Result<()> {
+/// It only warns on failure, because a read-only directory must not delay a revocation.
+pub fn save_approval(config_path: &Path, file: &ProposalFile, approval: &Approval) {
+    if let Err(error) = write_approval(config_path, file, approval) {
+        tracing::warn!("the approval is not saved for a view reset: {error:#}");
+    }
+}
+
+fn write_approval(config_path: &Path, file: &ProposalFile, approval: &Approval) -> Result<()> {
     let directory = config_path.with_file_name(DIRECTORY_NAME);
-    let path = directory.join(format!("{}.json", file.id));
+    // A proposer chooses the id, so two proposals may share it.
+    let path = directory.join(format!(
+        "{}-{}.json",
+        file.id,
+        hex::encode(&approval.signature.0[..8])
+    ));
     if Restriction::from_action(file.parse_proposal()?.action).is_none() || path.exists() {
         return Ok(());
     }

@@ -272,3 +272,21 @@ fn fail_a_feed_without_cursor_whose_start_the_ledger_has_not_ordered() {
     assert_eq!(block_on(feed.read_page()), Err(expected));
     assert!(!expected.is_transient());
 }
+
+#[test]
+fn start_a_feed_without_cursor_whose_first_query_is_throttled() {
+    // One query exhausts the read budget for 2.5 s.
+    let cluster = TestCluster::start_cluster("--parameter old_read_cost_us=100000");
+    let client = cluster.connect_bank(2);
+    block_on(client.find_feed_range(None)).unwrap();
+    let mut feed = client.open_feed(None);
+    crate::sdk_queries::send_transfers(&cluster.connect_bank(1), 2, 2);
+    let mut entry_count = 0;
+    crate::support::wait_until("the feed has both transfers", || {
+        match block_on(feed.read_page()) {
+            Ok(page) => entry_count += page.entries.iterate_records().count(),
+            Err(error) => assert!(error.is_transient(), "{error}"),
+        }
+        entry_count == 2
+    });
+}

@@ -36,6 +36,14 @@ fn remove_data(cluster: &TestCluster, indexes: impl IntoIterator<Item = usize>) 
     }
 }
 
+fn remove_reset_files(cluster: &TestCluster) {
+    for index in 0..7 {
+        for name in [format!("report-{index}"), format!("approval-{index}")] {
+            fs::remove_file(cluster.directory.get_root().join(name)).unwrap();
+        }
+    }
+}
+
 fn write_reports(cluster: &TestCluster) -> String {
     for index in 0..7 {
         run_step(cluster, index, &format!("report --output report-{index}")).expect_success();

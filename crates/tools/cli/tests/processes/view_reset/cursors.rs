@@ -1,10 +1,15 @@
 //! Cursors, page tokens and receipts from before a reset.
 
+use std::fs;
+
 use heronfield_client::QueryError;
 use pollster::block_on;
 use serde_json::Value;
 
-use super::{create_backup, reset_stopped_cluster, reset_view, restore_backup, write_receipt};
+use super::{
+    create_backup, remove_reset_files, reset_stopped_cluster, reset_view, restore_backup, run_step,
+    write_receipt, write_reports,
+};
 use crate::gateway::Gateway;
 use crate::sdk_queries::send_transfers;
 use crate::support::{TestCluster, wait_until};
@@ -100,4 +105,30 @@ fn refuse_no_position_after_a_lossless_reset() {
         });
         assert_eq!(entry_count, 1);
     }
+}
+
+#[test]
+fn refuse_a_cursor_of_an_earlier_reset_from_the_same_backup() {
+    let mut cluster = TestCluster::start_cluster("");
+    create_backup(&mut cluster);
+    let [dropped_cursors, _] = [1, 500].map(|transfer_count| {
+        restore_backup(&mut cluster, false);
+        reset_stopped_cluster(&mut cluster);
+        send_transfers(&cluster.connect_bank(1), 2, transfer_count);
+        remove_reset_files(&cluster);
+        list_cursors(&cluster, 0)
+    });
+    cluster
+        .run_command(&format!("{FEED} {}", dropped_cursors[0]))
+        .expect_failure("resume_cursor=0,");
+
+    // A number that only f replicas state may be false, so the operators must choose one.
+    restore_backup(&mut cluster, false);
+    let root = cluster.directory.get_root();
+    for index in 0..5 {
+        fs::remove_file(root.join(format!("replica-{index}/last-reset"))).unwrap();
+    }
+    let plan = format!("plan {}", write_reports(&cluster));
+    run_step(&cluster, 0, &plan).expect_failure("has applied reset_number=2");
+    run_step(&cluster, 0, &format!("{plan} --reset-number 3")).expect_success();
 }

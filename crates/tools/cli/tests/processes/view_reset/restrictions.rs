@@ -2,9 +2,16 @@
 
 use std::fs;
 
+use heronfield_client::WriteId;
+use heronfield_protocol::reset::MAX_RESTRICTION_COUNT;
+use heronfield_protocol::{AccountId, Command, ResultCode};
+use pollster::block_on;
+use serde_json::{Value, json};
+
 use super::{
-    TRANSFER, create_backup, damage_files, remove_data, reset_stopped_cluster, restore_backup,
-    run_step, wait_until_stored, write_reports,
+    TRANSFER, approve_reset, create_backup, damage_files, list_names, remove_data,
+    remove_reset_files, reset_stopped_cluster, restore_backup, run_step, wait_until_stored,
+    write_reports,
 };
 use crate::membership::enact_action;
 use crate::sdk_queries::send_transfers;
@@ -16,6 +23,20 @@ fn read_public_key(cluster: &TestCluster, bank_id: u32) -> String {
         .as_str()
         .unwrap()
         .to_owned()
+}
+
+/// Returns the type, the action and the subject of each event in the feed of `bank_id`.
+fn list_actions(cluster: &TestCluster, bank_id: u32) -> Vec<Value> {
+    let result = cluster.run_command(&format!("feed --config bank-{bank_id}/bank.toml"));
+    result.expect_success();
+    let lines = result
+        .stdout
+        .lines()
+        .flat_map(serde_json::from_str::<Value>);
+    lines
+        .filter(|line| line["type"].is_string())
+        .map(|event| json!([event["type"], event["action"], event["subject"]]))
+        .collect()
 }
 
 #[track_caller]
@@ -60,6 +81,8 @@ fn keep_revocations_and_suspensions_that_no_disk_has() {
     restore_backup(&mut cluster, false);
     reset_stopped_cluster(&mut cluster);
     assert_transfer_fails(&cluster, 3, "bank_suspended");
+    let expected = json!(["bank_changed", "suspend_bank", { "bank_id": 3 }]);
+    assert_eq!(list_actions(&cluster, 3), [expected]);
     assert_transfer_fails(&cluster, 4, "key");
     cluster
         .run_command(&format!("{TRANSFER} --amount 1"))
@@ -85,14 +108,21 @@ fn keep_retired_keys_and_blocked_accounts_of_a_damaged_state() {
     ] {
         cluster.run_command(arguments).expect_success();
     }
-    wait_until_stored(&mut cluster);
-    cluster.processes.kill_all_replicas();
-    remove_data(&cluster, 1..7);
-    fs::remove_dir_all(cluster.directory.get_data_directory(0).join("wal")).unwrap();
-    damage_files(&cluster, [(0, "checkpoint")]);
-    cluster
-        .run_command("backup restore saved --config replica-1/replica.toml")
-        .expect_success();
+    keep_only_records_and_backup(&mut cluster);
+    reset_stopped_cluster(&mut cluster);
+    assert_eq!(cluster.read_balance(2), "1000000000.00");
+    assert_transfer_fails(&cluster, 3, "account_blocked");
+    let subject = json!({
+        "bank_id": 3, "account_id": "3", "is_debit_blocked": true, "is_credit_blocked": true,
+    });
+    let expected = json!(["account_changed", "set_account_blocks", subject]);
+    assert_eq!(list_actions(&cluster, 3), [expected]);
+    assert_transfer_fails(&cluster, 4, "key");
+
+    // A second reset from that backup finds them only in the records of the first.
+    send_transfers(&cluster.connect_bank(1), 2, 5000);
+    remove_reset_files(&cluster);
+    keep_only_records_and_backup(&mut cluster);
     reset_stopped_cluster(&mut cluster);
     assert_eq!(cluster.read_balance(2), "1000000000.00");
     assert_transfer_fails(&cluster, 3, "account_blocked");
@@ -135,4 +165,116 @@ fn refuse_a_lossy_plan_without_the_saved_approvals_of_a_quorum() {
     fs::create_dir(root.join("copied")).unwrap();
     run_step(&cluster, 0, report).expect_success();
     run_step(&cluster, 6, &approval).expect_success();
+}
+
+/// Operators 0 to 4 approve, operator 0 submits, and three of the others lose their saved approvals.
+#[test]
+fn impose_or_list_a_suspension_whose_saved_approvals_are_lost() {
+    let mut cluster = TestCluster::start_cluster("");
+    create_backup(&mut cluster);
+    let run_governance = |step: &str| {
+        let result = cluster.run_command(&format!("governance {step}"));
+        result.expect_success();
+    };
+    run_governance("propose proposal set-suspended --bank-id 3 --suspended true");
+    for index in 0..5 {
+        run_governance(&format!(
+            "approve proposal --config replica-{index}/operator.toml --output proposal.{index}"
+        ));
+    }
+    let approvals = list_names("proposal.N", 0..5);
+    run_governance(&format!(
+        "submit proposal {approvals} --config replica-0/operator.toml"
+    ));
+    restore_backup(&mut cluster, false);
+    cluster
+        .run_command("backup restore saved --config replica-6/replica.toml")
+        .expect_success();
+    let root = cluster.directory.get_root();
+    for index in 1..4 {
+        fs::remove_dir_all(root.join(format!("replica-{index}/restrictions"))).unwrap();
+    }
+    write_reports(&cluster);
+    for (first_index, expected_list) in [(0, "restrictions"), (1, "omitted_restrictions")] {
+        let reports = list_names("report-N", first_index..7);
+        let plan = run_step(&cluster, 6, &format!("plan {reports}"));
+        assert_eq!(
+            plan.expect_success()[expected_list][0]["type"],
+            "suspend_bank",
+            "first_index={first_index}"
+        );
+    }
+}
+
+/// Stops the replicas. Replica 0 keeps its records but cannot load them, and replica 1 has the backup.
+fn keep_only_records_and_backup(cluster: &mut TestCluster) {
+    wait_until_stored(cluster);
+    cluster.processes.kill_all_replicas();
+    remove_data(cluster, 1..7);
+    fs::remove_dir_all(cluster.directory.get_data_directory(0).join("wal")).unwrap();
+    damage_files(cluster, [(0, "checkpoint")]);
+    cluster
+        .run_command("backup restore saved --config replica-1/replica.toml")
+        .expect_success();
+}
+
+/// Replicas 5 and 6 do not approve, and the quorum needs both.
+#[test]
+fn keep_the_restriction_of_one_bank_while_another_exceeds_the_limit() {
+    let mut cluster = TestCluster::start_cluster("");
+    create_backup(&mut cluster);
+    let account_ids = (1_000_000..).take(MAX_RESTRICTION_COUNT).map(AccountId);
+    let currency = "EUR".parse().unwrap();
+    let commands = account_ids.flat_map(|account_id| {
+        let opening = Command::OpenAccount {
+            account_id,
+            currency,
+        };
+        [opening, Command::CloseAccount(account_id)]
+    });
+    let writes = commands.map(|command| WriteId::generate_unique().build_write(command));
+    let client = cluster.connect_bank(1);
+    for batch in Vec::from_iter(writes).chunks(200) {
+        for outcome in block_on(client.execute_batch(batch)) {
+            assert_eq!(outcome.unwrap().result, ResultCode::Ok);
+        }
+    }
+    cluster
+        .run_command("account block 3 --config bank-3/bank.toml")
+        .expect_success();
+    keep_only_records_and_backup(&mut cluster);
+    let arguments = format!("{} --accept-loss", write_reports(&cluster));
+    let plans = Vec::from_iter((0..5).map(|index| approve_reset(&cluster, index, &arguments)));
+    let apply = format!("apply {} --accept-loss", list_names("approval-N", 0..5));
+    for index in 0..5 {
+        run_step(&cluster, index, &apply).expect_success();
+    }
+    cluster.restart_replicas(0..7);
+    cluster.kill_replicas(2..4);
+    assert_transfer_fails(&cluster, 3, "account_blocked");
+    let omitted = plans[0]["omitted_restrictions"].as_array().unwrap();
+    assert_eq!((omitted.len(), &omitted[0]["bank_id"]), (1, &json!(1)));
+}
+
+/// Known issue: a dropped block has the request, but not its outcome.
+#[test]
+#[should_panic(expected = "the reset has ended the key")]
+fn keep_a_key_whose_retirement_a_dropped_block_has_rejected() {
+    let mut cluster = TestCluster::start_cluster("");
+    create_backup(&mut cluster);
+    send_transfers(&cluster.connect_bank(1), 2, 20_000);
+    wait_until_stored(&mut cluster);
+    let public_key = read_public_key(&cluster, 4);
+    cluster
+        .run_command(&format!(
+            "bank retire-key {public_key} --overlap 0 --config bank-4/bank.toml"
+        ))
+        .expect_failure("last_key");
+    restore_backup(&mut cluster, true);
+    reset_stopped_cluster(&mut cluster);
+    let result = cluster.run_command("account get 4 --config bank-4/bank.toml");
+    assert!(
+        result.parse_json()["error"].is_null(),
+        "the reset has ended the key"
+    );
 }

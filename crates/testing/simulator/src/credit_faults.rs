@@ -1,0 +1,59 @@
+//! Banks that break the rules of credit, and the path of a demand.
+
+use std::time::Duration;
+
+use heronfield_client::session::Input;
+use heronfield_protocol::bank_message::{Credit, Demand};
+use heronfield_protocol::{BankMessage, ReplicaIndex, Timestamp, encode_value};
+
+use super::Simulation;
+use super::network::Frame;
+
+impl Simulation {
+    /// Makes the bank `bank_index` send without asking for credit.
+    pub fn ignore_credit(&mut self, bank_index: usize) {
+        self.banks[bank_index].ignores_credit = true;
+    }
+
+    /// Makes the bank `bank_index` demand the largest grant at the front of the queue every `interval`,
+    /// and use none.
+    pub fn hoard_credit(&mut self, bank_index: usize, interval: Duration) {
+        let demand = Demand {
+            number: u32::MAX,
+            demanded_at: Timestamp(0),
+            min_bytes: u32::MAX,
+            max_bytes: u32::MAX,
+        };
+        for replica in self.keys.committee.list_replicas() {
+            self.send_demand(bank_index, replica, demand);
+        }
+        self.schedule_action(interval, move |cluster| {
+            cluster.hoard_credit(bank_index, interval)
+        });
+    }
+
+    pub(super) fn send_demand(&mut self, bank_index: usize, replica: ReplicaIndex, demand: Demand) {
+        if self.banks[bank_index].ignores_credit {
+            let credit = Credit {
+                demand_number: demand.number,
+                byte_count: u32::MAX,
+                is_congested: false,
+            };
+            let input = Input::Message(replica, BankMessage::Credit(credit));
+            return self.schedule_action(Duration::ZERO, move |cluster| {
+                cluster.run_session(bank_index, input)
+            });
+        }
+        let node = self.get_bank_node(bank_index);
+        for machine in self.list_machines_of(replica) {
+            if demand.number > 1 {
+                self.invariants
+                    .get_credit_checker(machine)
+                    .record_completion(node, self.now);
+            }
+            let frame = Frame::Request(encode_value(&demand));
+            self.network
+                .send_frame(node, machine, frame, Duration::ZERO);
+        }
+    }
+}

@@ -7,6 +7,8 @@ no commit for 13 to 15 s, 12 to 15 view changes, and over 460,000 unanswered cal
 
 ## Design
 
+The code, with its tests, is the commit "Grant credit from the receiver". The next commit, "Remove credit from the receiver", reverts it.
+
 A session sends 2 KiB plus what was answered in the last 500 ms without asking. For more it sends a demand to all replicas, and waits for all but f grants. Its next demand ends the grant.
 A replica lets eight banks hold a grant, or one more than have finished within 1.5 round trips plus 20 ms. While eight banks wait, it reports congestion, and sessions must ask for every request.
 Demands carry the bank's time, so that all replicas serve them in one order.

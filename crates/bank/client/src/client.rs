@@ -345,7 +345,7 @@ impl Client {
             .collect()
     }
 
-    /// Returns how many bytes of operations the bank's link is known to carry in a second, up to 1 MiB.
+    /// Returns how many bytes of operations the bank's link is known to carry in a second, from 4 KiB to 512 KiB.
     /// A submission is never divided, so a caller that can choose should keep it below this size.
     pub fn get_link_bytes(&self) -> usize {
         self.state.shared.link_bytes.load(Ordering::Relaxed)

@@ -57,7 +57,7 @@ pub enum NotSent {
         /// The size of a request with only these operations.
         byte_count: usize,
     },
-    /// The timeout passed while the call waited for the in-flight window or for credit.
+    /// The timeout passed while the call waited for the in-flight window.
     #[error("the in-flight window stayed full for {0:?}")]
     Timeout(Duration),
     /// The call cannot execute one of its operations as specified, and so sent none.

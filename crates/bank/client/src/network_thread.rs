@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use heronfield_protocol::bank_message::RefusalReason;
 use heronfield_protocol::{
-    BankMessage, Compact, Digest, Now, Operation, ReplicaIndex, Route, decode_value, encode_value,
+    BankMessage, Compact, Digest, Now, Operation, ReplicaIndex, Route, decode_value,
 };
 use heronfield_transport::{CloseReason, ConnectionId, Connections, DialOptions, Handler, Peer};
 use parking_lot::Mutex;
@@ -157,10 +157,6 @@ impl NetworkThread {
                     {
                         connections.send_frame(id, request.as_bytes());
                     }
-                }
-                Action::Demand(replica, demand) => {
-                    let id = client.connection_ids[usize::from(replica)];
-                    connections.send_frame(id, &encode_value(&demand));
                 }
                 Action::Complete(completion) => {
                     self.base_latency = client.session.get_base_latency();

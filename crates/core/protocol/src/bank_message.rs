@@ -1,15 +1,9 @@
-//! The messages from a replica to a bank. In the other direction a frame is one [`crate::Request`]
-//! or one [`Demand`].
+//! The messages from a replica to a bank. In the other direction a frame is one [`crate::Request`].
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use crate::{BankId, Digest, Request, SessionId, Timestamp, View, decode_value};
-
-/// The largest grant.
-pub const MAX_CREDIT_BYTES: usize = 1 << 20;
-/// The size of an encoded [`Demand`]. Every request is longer.
-const DEMAND_BYTES: usize = 20;
+use crate::{BankId, Digest, Request, SessionId, View};
 
 /// A message from a replica to a bank. The connection authenticates the replica.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -26,39 +20,6 @@ pub enum BankMessage {
     /// The view whose leader proposes next. A replica sends it to all banks when it stops leading, or
     /// succeeds a leader that has neither disconnected nor handed over. It is only a hint.
     LeaderChange(View),
-    /// The answer to a [`Demand`]. A session that sends none never receives it.
-    Credit(Credit),
-}
-
-/// Asks for credit, and states that the session has sent all that its previous credit covered.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Demand {
-    /// New for each demand of the session.
-    pub number: u32,
-    /// By the bank's clock. It gives the demands one order at all replicas.
-    pub demanded_at: Timestamp,
-    /// The size of the smallest request that the session can send next.
-    pub min_bytes: u32,
-    /// The most bytes that the session would send, or 0 if it only returns its previous credit.
-    pub max_bytes: u32,
-}
-
-impl Demand {
-    /// Returns the demand in a bank's `frame`, or `None` if the frame must be a request.
-    pub fn parse_frame(frame: &[u8]) -> Option<Self> {
-        (frame.len() == DEMAND_BYTES).then(|| decode_value(frame).ok())?
-    }
-}
-
-/// One replica's permission to send.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Credit {
-    /// The [`Demand::number`] that it answers.
-    pub demand_number: u32,
-    /// How many bytes of requests the session may send now, once.
-    pub byte_count: u32,
-    /// Whether many banks wait, so that the session must ask for each further request too.
-    pub is_congested: bool,
 }
 
 /// The outcomes of a request. Honest replicas send identical bytes for one execution.

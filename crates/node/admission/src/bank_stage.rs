@@ -1,34 +1,25 @@
 //! The sessions of a share of the banks: admits their requests and finds the connection of a reply.
 //!
-//! A connection that causes refusals, or whose bank exceeds its request rate or its credit, is not
-//! read for a while, so a flood waits in its own TCP window.
+//! A connection that causes refusals, or whose bank exceeds its request rate, is not read for a
+//! while, so a flood waits in its own TCP window.
 
-use std::collections::{BTreeSet, HashMap};
-use std::sync::Arc;
+use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
-use heronfield_protocol::bank_message::{AddressedMessage, Demand};
+use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::request::MAX_BANK_SESSION_COUNT;
-use heronfield_protocol::{
-    BankId, BankMessage, ClusterId, Now, PublicKey, RefusalReason, SessionId,
-};
-use parking_lot::Mutex;
+use heronfield_protocol::{BankId, BankMessage, ClusterId, PublicKey, RefusalReason, SessionId};
 
 use crate::budget::{ByteBudget, Charge};
 use crate::reply_backlog::ReplyBacklog;
 use crate::request_limiter::RequestLimiter;
-use crate::{
-    AdmissionOutput, AdmissionStage, ConnectionTable, CreditScheduler, KeyDirectory, PauseSchedule,
-};
+use crate::{AdmissionOutput, AdmissionStage, ConnectionTable, KeyDirectory, PauseSchedule};
 
 /// The most memory in requests that one stage may have queued for ordering.
 const ORDERING_BUDGET_SIZE: usize = 32 << 20;
 const BUSY_PAUSE: Duration = Duration::from_millis(20);
 /// An invalid signature fails the batch for every bank in it, so it causes a long pause.
 const UNAUTHORIZED_PAUSE: Duration = Duration::from_secs(1);
-
-/// All bank loops of a replica receive through one link, so they share one scheduler.
-pub type SharedCreditScheduler = Arc<Mutex<CreditScheduler>>;
 
 /// The authenticated remote end of a bank's connection.
 #[derive(Clone, Copy, Debug)]
@@ -52,10 +43,6 @@ pub struct BankStage<Id> {
     admission: AdmissionStage,
     /// An entry outlives the bank's connections, so reconnecting does not reset its limiter.
     banks: HashMap<BankId, Bank<Id>>,
-    credit_scheduler: SharedCreditScheduler,
-    /// The answers to demands that have not been sent yet.
-    credits: Vec<AddressedMessage>,
-    overdrawn_banks: BTreeSet<BankId>,
     ordering_budget: ByteBudget,
     pauses: PauseSchedule<Id>,
     reply_backlog: ReplyBacklog<Id>,
@@ -63,13 +50,10 @@ pub struct BankStage<Id> {
 
 impl<Id: Copy + Ord> BankStage<Id> {
     /// Creates a stage that accepts signatures made for `cluster_id`.
-    pub fn new(cluster_id: ClusterId, credit_scheduler: SharedCreditScheduler) -> Self {
+    pub fn new(cluster_id: ClusterId) -> Self {
         Self {
             admission: AdmissionStage::new(cluster_id),
             banks: HashMap::new(),
-            credit_scheduler,
-            credits: Vec::new(),
-            overdrawn_banks: BTreeSet::new(),
             ordering_budget: ByteBudget::new(ORDERING_BUDGET_SIZE),
             pauses: PauseSchedule::default(),
             reply_backlog: ReplyBacklog::default(),
@@ -99,11 +83,7 @@ impl<Id: Copy + Ord> BankStage<Id> {
         if let Some(index) =
             replaced_index.or((sessions.len() >= MAX_BANK_SESSION_COUNT).then_some(0))
         {
-            let (removed, removed_id) = sessions.remove(index);
-            connections.close_connection(removed_id);
-            self.credit_scheduler
-                .lock()
-                .close_demand((removed.bank_id, removed.session_id));
+            connections.close_connection(sessions.remove(index).1);
         }
         sessions.push((session, id));
         // The key may have been revoked since the handshake.
@@ -113,11 +93,7 @@ impl<Id: Copy + Ord> BankStage<Id> {
     /// Forgets the closed connection `id` of `bank_id`.
     pub fn remove_session(&mut self, id: Id, bank_id: BankId) {
         if let Some(bank) = self.banks.get_mut(&bank_id) {
-            for (session, _) in bank.sessions.extract_if(.., |(_, other)| *other == id) {
-                self.credit_scheduler
-                    .lock()
-                    .close_demand((bank_id, session.session_id));
-            }
+            bank.sessions.retain(|(_, other)| *other != id);
         }
     }
 
@@ -153,60 +129,18 @@ impl<Id: Copy + Ord> BankStage<Id> {
         }
     }
 
-    /// Queues a demand, or adds a request to the batch. A malformed frame closes the connection.
+    /// Adds a frame from the connection `id` to the batch. A malformed one closes the connection.
     pub fn handle_frame(
         &mut self,
         connections: &mut impl ConnectionTable<Id = Id>,
         id: Id,
         (bank_id, session_id): (BankId, SessionId),
         frame: &[u8],
-        read_clocks: impl FnOnce() -> Now,
     ) {
-        if let Some(demand) = Demand::parse_frame(frame) {
-            let round_trip = connections.measure_round_trip(id).unwrap_or_default();
-            let mut scheduler = self.credit_scheduler.lock();
-            let answer =
-                scheduler.record_demand((bank_id, session_id), demand, round_trip, read_clocks());
-            return self.credits.extend(answer);
-        }
-        if self
-            .credit_scheduler
-            .lock()
-            .record_request((bank_id, session_id), frame.len())
-        {
-            self.overdrawn_banks.insert(bank_id);
-        }
         if let Err(error) = self.admission.handle_frame(bank_id, session_id, frame) {
             tracing::debug!(%bank_id, %error, "malformed request");
             connections.close_connection(id);
         }
-    }
-
-    /// Returns the credits that are due at the monotonic time `now`, for the banks of all loops, and when
-    /// it must be called next. Pauses the banks that have overdrawn theirs.
-    pub fn grant_credits(
-        &mut self,
-        connections: &mut impl ConnectionTable<Id = Id>,
-        now: Duration,
-    ) -> (Vec<AddressedMessage>, Option<Instant>) {
-        let mut scheduler = self.credit_scheduler.lock();
-        scheduler.grant_credits(now, &mut self.credits);
-        self.overdrawn_banks
-            .retain(|&bank_id| scheduler.is_overdrawn(bank_id));
-        for bank in self
-            .overdrawn_banks
-            .iter()
-            .filter_map(|bank_id| self.banks.get(bank_id))
-        {
-            for &(_, id) in &bank.sessions {
-                self.pauses.pause_connection(connections, id, BUSY_PAUSE);
-            }
-        }
-        let convert_time = |time: Duration| connections.get_time() + time.saturating_sub(now);
-        (
-            std::mem::take(&mut self.credits),
-            scheduler.get_deadline().map(convert_time),
-        )
     }
 
     /// Verifies the batch, or refuses it if too much waits for ordering. If a request is admitted,
@@ -232,11 +166,6 @@ impl<Id: Copy + Ord> BankStage<Id> {
         addressed: &AddressedMessage,
         send_frame: impl FnOnce(&mut Table, Id),
     ) {
-        if let BankMessage::Reply(_) | BankMessage::Refusal { .. } = addressed.message {
-            self.credit_scheduler
-                .lock()
-                .record_answer(addressed.bank_id);
-        }
         let mut sessions = self.get_sessions(addressed.bank_id).iter();
         let Some(&(_, id)) = sessions.find(|(other, _)| other.session_id == addressed.session_id)
         else {

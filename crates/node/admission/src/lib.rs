@@ -6,7 +6,6 @@
 mod admission;
 mod bank_stage;
 mod budget;
-mod credit;
 mod input_interval;
 mod key_directory;
 mod pause_schedule;
@@ -15,12 +14,11 @@ mod request_limiter;
 mod send_limits;
 mod transfer_stage;
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 pub use admission::{AdmissionOutput, AdmissionStage};
-pub use bank_stage::{BankSession, BankStage, SharedCreditScheduler};
+pub use bank_stage::{BankSession, BankStage};
 pub use budget::Charge;
-pub use credit::{CreditScheduler, MIN_SLOT_COUNT};
 use heronfield_protocol::BankId;
 use heronfield_transport::{ConnectionId, Connections};
 pub use input_interval::InputInterval;
@@ -40,8 +38,6 @@ pub trait ConnectionTable {
     fn get_time(&self) -> Instant;
     /// See [`Connections::get_queued_size`].
     fn get_queued_size(&self, id: Self::Id) -> Option<usize>;
-    /// See [`Connections::measure_round_trip`].
-    fn measure_round_trip(&self, id: Self::Id) -> Option<Duration>;
     /// See [`Connections::set_paused`].
     fn set_paused(&mut self, id: Self::Id, is_paused: bool);
     /// See [`Connections::close_connection`].
@@ -57,10 +53,6 @@ impl ConnectionTable for Connections {
 
     fn get_queued_size(&self, id: ConnectionId) -> Option<usize> {
         Connections::get_queued_size(self, id)
-    }
-
-    fn measure_round_trip(&self, id: ConnectionId) -> Option<Duration> {
-        Connections::measure_round_trip(self, id)
     }
 
     fn set_paused(&mut self, id: ConnectionId, is_paused: bool) {

@@ -39,8 +39,6 @@ pub enum ViolationKind {
     ThroughputCollapse,
     /// An honest replica sent a message that exceeds the frame limit.
     OversizedMessage,
-    /// A replica let more banks send at once than it had earned slots for.
-    ExcessCredit,
     /// One transfer was saved at two sequence numbers.
     DuplicateExecution,
     /// The order holds more writes than the clients submitted.
@@ -68,10 +66,7 @@ impl ViolationKind {
             Self::ConflictingSignatures => "P3",
             Self::Disagreement => "P1",
             Self::AnswerBeforeReady => "P4",
-            Self::CommitStall
-            | Self::ThroughputCollapse
-            | Self::OversizedMessage
-            | Self::ExcessCredit => "P5",
+            Self::CommitStall | Self::ThroughputCollapse | Self::OversizedMessage => "P5",
             Self::TruncationBeforeStable => "P6",
             Self::SignatureBeforeSync => "P7",
             Self::UnexpectedExit | Self::NotRecovered | Self::LeaderReplaced => "recovery",

@@ -83,8 +83,6 @@ pub struct Bank {
     pub last_answered_invoke_time: Option<Duration>,
     /// The time of the earliest scheduled tick.
     pub tick_time: Duration,
-    /// Whether it grants its own demands.
-    pub ignores_credit: bool,
 }
 
 impl Bank {
@@ -105,7 +103,6 @@ impl Bank {
             redating: RedatingTraffic::default(),
             last_answered_invoke_time: None,
             tick_time: Duration::MAX,
-            ignores_credit: false,
         }
     }
 

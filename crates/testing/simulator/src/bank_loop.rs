@@ -3,12 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use heronfield_admission::{
-    BankSession, BankStage, ConnectionTable, InputInterval, KeyDirectory, SharedCreditScheduler,
-};
+use heronfield_admission::{BankSession, BankStage, ConnectionTable, InputInterval, KeyDirectory};
 use heronfield_protocol::authenticator::SessionCredential;
 use heronfield_protocol::bank_message::AddressedMessage;
-use heronfield_protocol::{BankId, BankMessage, ClusterId, Now};
+use heronfield_protocol::{BankId, BankMessage, ClusterId};
 use heronfield_transport::MAX_CLIENT_READ_SIZE;
 
 use super::hardware::Work;
@@ -36,13 +34,9 @@ pub struct BankLoop {
 }
 
 impl BankLoop {
-    pub fn new(
-        cluster_id: ClusterId,
-        credit_scheduler: SharedCreditScheduler,
-        now: Instant,
-    ) -> Self {
+    pub fn new(cluster_id: ClusterId, now: Instant) -> Self {
         Self {
-            stage: BankStage::new(cluster_id, credit_scheduler),
+            stage: BankStage::new(cluster_id),
             sessions: BTreeMap::new(),
             inputs: Vec::new(),
             readable_nodes: BTreeSet::new(),
@@ -75,7 +69,6 @@ impl BankLoop {
         &mut self,
         connections: &mut NodeConnections<'_>,
         directory: &KeyDirectory,
-        now: Now,
         work: &mut Work,
     ) -> Vec<StageOutput> {
         let mut outputs = Vec::new();
@@ -100,17 +93,14 @@ impl BankLoop {
                 }
             }
         }
-        self.read_connections(connections, now, work);
+        self.read_connections(connections, work);
         let (batch, charge) = self.stage.flush_batch();
         work.add_signature_batch(batch.requests.len());
         outputs.extend(charge.map(|charge| StageOutput::Requests(batch.requests, charge)));
         for refusal in batch.refusals {
             outputs.extend(self.send_message(connections, refusal));
         }
-        let (credits, credit_deadline) = self.stage.grant_credits(connections, now.monotonic);
-        outputs.extend((!credits.is_empty()).then_some(StageOutput::Credits(credits)));
         let resume_at = self.stage.resume_connections(connections);
-        let resume_at = resume_at.into_iter().chain(credit_deadline).min();
         self.next_resume_time =
             resume_at.map_or(Duration::MAX, |time| connections.convert_time(time));
         outputs
@@ -157,12 +147,7 @@ impl BankLoop {
         Some(StageOutput::BankMessage(receiver?, addressed.message))
     }
 
-    fn read_connections(
-        &mut self,
-        connections: &mut NodeConnections<'_>,
-        clocks: Now,
-        work: &mut Work,
-    ) {
+    fn read_connections(&mut self, connections: &mut NodeConnections<'_>, work: &mut Work) {
         let now = connections.convert_time(connections.get_time());
         if self.readable_nodes.is_empty() || now < self.next_read_time {
             return;
@@ -179,8 +164,7 @@ impl BankLoop {
                 if let Some(session) = self.sessions.get(&node) {
                     self.stage.limit_request_rate(connections, session.bank_id);
                     let sender = (session.bank_id, session.session_id);
-                    self.stage
-                        .handle_frame(connections, node, sender, &frame, || clocks);
+                    self.stage.handle_frame(connections, node, sender, &frame);
                 }
             }
             true

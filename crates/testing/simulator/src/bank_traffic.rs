@@ -134,9 +134,6 @@ impl Simulation {
                 Action::Send(replica, request) => {
                     self.send_request(self.get_bank_node(bank_index), replica, &request);
                 }
-                Action::Demand(replica, demand) => {
-                    self.send_demand(bank_index, replica, demand);
-                }
                 Action::Complete(completion) => {
                     self.banks[bank_index].record_completion(completion, self.now);
                 }

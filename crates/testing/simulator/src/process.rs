@@ -5,15 +5,12 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use heronfield_admission::{
-    Charge, KeyDirectory, SharedCreditScheduler, TransferStage, compute_bank_loop_count,
-};
+use heronfield_admission::{Charge, KeyDirectory, TransferStage, compute_bank_loop_count};
 use heronfield_consensus_stage::{
     ConsensusSetup, OrderingAction, OrderingInput, OrderingStage, Persisted, VerificationJob,
     VerificationResult, WalCommand, WalStage,
 };
 use heronfield_protocol::authenticator::SessionCredential;
-use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::{BankId, BankMessage, EpochConfig, Now, ReplicaIndex, VerifiedRequest};
 use heronfield_safety::VotingRecord;
 use heronfield_state::{StageId, StateAction, StateConfig, StateInput, StateStage, build_stages};
@@ -68,8 +65,6 @@ pub enum StageOutput {
     BankSession(SessionCredential),
     BankDisconnected(BankId),
     BankMessage(NodeId, BankMessage),
-    /// For the banks of any bank loop.
-    Credits(Vec<AddressedMessage>),
     Ordering(OrderingAction),
     Wal(Persisted),
     Verifier(VerificationResult),
@@ -164,14 +159,7 @@ impl Process {
             .hardware
             .map_or(1, |hardware| hardware.core_count as usize);
         let loop_count = compute_bank_loop_count(core_count);
-        let credit_scheduler = SharedCreditScheduler::default();
-        let create_loop = |_| {
-            BankLoop::new(
-                keys.committee.get_cluster_id(),
-                credit_scheduler.clone(),
-                instant,
-            )
-        };
+        let create_loop = |_| BankLoop::new(keys.committee.get_cluster_id(), instant);
         let process = Self {
             _data_directory: directory,
             started_at: now,
@@ -260,7 +248,7 @@ impl Process {
                     .input_interval
                     .update_duration(get_status, network.get_instant());
                 let connections = &mut network.get_connections(node, Channel::Bank);
-                bank_loop.run_iteration(connections, &self.bank_keys, now, work)
+                bank_loop.run_iteration(connections, &self.bank_keys, work)
             }
             Stage::Ordering => self.run_ordering_step(now, work),
             Stage::Wal => {

@@ -45,7 +45,6 @@ impl Simulation {
                 self.queue_ordering_input(machine, OrderingInput::BankDisconnected(bank_id));
             }
             StageOutput::BankMessage(node, message) => self.send_to_bank(machine, node, message),
-            StageOutput::Credits(credits) => self.send_to_banks(machine, credits),
             StageOutput::Ordering(action) => self.route_ordering_action(machine, action),
             StageOutput::Wal(persisted) => self.release_signatures(machine, persisted),
             StageOutput::Verifier(result) => {
@@ -73,12 +72,7 @@ impl Simulation {
                 node,
                 self.get_credential(node, self.machines[machine].index),
             ),
-            Packet::Closed => {
-                self.invariants
-                    .get_credit_checker(machine)
-                    .record_completion(node, self.now);
-                BankLoopInput::Closed(node)
-            }
+            Packet::Closed => BankLoopInput::Closed(node),
             Packet::Readable
                 if byzantine_replica
                     .is_some_and(|byzantine_replica| !byzantine_replica.accepts_bank(bank_id)) =>
@@ -356,15 +350,6 @@ impl Simulation {
     }
 
     fn send_to_bank(&mut self, machine: NodeId, node: NodeId, message: BankMessage) {
-        if let BankMessage::Credit(credit) = message
-            && let Err(error) = self
-                .invariants
-                .get_credit_checker(machine)
-                .check_credit(node, credit, self.now)
-        {
-            self.invariants
-                .add_violation(ViolationKind::ExcessCredit, machine, error);
-        }
         if let BankMessage::Refusal { reason, .. } = message {
             self.coverage.count_path(match reason {
                 RefusalReason::NotReady => "not_ready_refusal",

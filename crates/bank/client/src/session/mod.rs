@@ -1,7 +1,7 @@
 //! The SDK's protocol logic, without sockets, clocks, threads or a random source.
 //!
 //! ```text
-//! submit ─► queue ── pacer, credit ─► in flight ── f+1 matching replies ─► Complete
+//! submit ─► queue ── pacer, window ─► in flight ── f+1 matching replies ─► Complete
 //!                                       │ timer, request lost: sign the same operations again
 //!                                       │ timer, otherwise: send the same bytes to replicas that refused
 //!                                       └ deadline ─► Complete, outcome unknown
@@ -11,7 +11,6 @@
 //! writes are deduplicated by id, and a read that a second execution has reordered is not reported.
 //! `docs/protocol.md` states the bounds.
 
-mod credit;
 mod in_flight;
 mod interface;
 mod leaders;
@@ -20,7 +19,6 @@ mod queue;
 mod reply_quorum;
 mod retry_timer;
 mod routing;
-mod sending;
 mod submission;
 #[cfg(test)]
 mod tests;
@@ -38,18 +36,18 @@ use heronfield_protocol::{
 };
 use parking_lot::Mutex;
 
-use self::credit::CreditTracker;
 use self::in_flight::{Attempt, InFlightBatch, PROBE_DELAY};
 pub use self::interface::{Action, ClusterParameters, Completion, Input, Limits};
 use self::leaders::LeaderTracker;
 use self::pacer::Pacer;
 pub(crate) use self::queue::BatchQueue;
-use self::queue::MAX_OPEN_BYTES;
+use self::queue::{Batch, MAX_OPEN_BYTES};
+use self::reply_quorum::ReplyQuorum;
 use self::retry_timer::{MAX_RETRY_INTERVAL, RetryTimer};
 use self::routing::Router;
 pub use self::submission::{Batchable, discard_reordered_reads};
-use self::window::Window;
 pub use self::window::can_queue_request;
+use self::window::{TARGET_LATENCY, Window};
 use self::witnesses::Witnesses;
 use crate::{ClientError, NotSent, OutcomeUnknown};
 
@@ -78,7 +76,6 @@ pub struct Session<Token> {
     /// In order of first signing.
     in_flight: Vec<InFlightBatch<Token>>,
     window: Window,
-    credit: CreditTracker,
     retry_timer: RetryTimer,
     /// Since when requests have been sent and none has been answered.
     unanswered_since: Option<Duration>,
@@ -117,7 +114,6 @@ impl<Token> Session<Token> {
             pacer: Pacer::default(),
             in_flight: Vec::new(),
             window: Window::new(limits.timeout),
-            credit: CreditTracker::new(),
             retry_timer: RetryTimer::new(limits.timeout),
             unanswered_since: None,
             answered_until: Duration::ZERO,
@@ -148,7 +144,6 @@ impl<Token> Session<Token> {
     /// Applies `input`, performs all work that is due at `now`, and appends to `actions`.
     pub fn handle_input(&mut self, input: Input, now: Now, actions: &mut Vec<Action<Token>>) {
         self.last_input_at = now.monotonic;
-        self.credit.expire_answers(now.monotonic);
         match input {
             Input::Connected(replica) => self.record_connection(replica, now.monotonic, actions),
             Input::Disconnected(replica) => {
@@ -168,9 +163,6 @@ impl<Token> Session<Token> {
                     reason,
                 },
             ) => self.record_refusal(replica, request_digest, reason, now.monotonic),
-            Input::Message(replica, BankMessage::Credit(credit)) => {
-                self.credit.record_credit(replica, credit)
-            }
             Input::Tick => {}
         }
         self.expire_batches(now.monotonic, actions);
@@ -231,8 +223,7 @@ impl<Token> Session<Token> {
         let expires_at = queue.get_oldest()?.opened_at + self.timeout;
         Some(
             self.find_next_batch(&queue)
-                .filter(|next| next.is_within_allowance || !self.credit.is_waiting())
-                .map_or(expires_at, |next| next.due_at.min(expires_at)),
+                .map_or(expires_at, |(_, send_time)| send_time.min(expires_at)),
         )
     }
 
@@ -272,7 +263,7 @@ impl<Token> Session<Token> {
 
     /// See [`crate::Client::get_link_bytes`].
     pub(crate) fn get_link_bytes(&self) -> usize {
-        self.credit.get_link_bytes()
+        self.window.get_link_bytes()
     }
 
     /// Returns how many requests have been signed, including those signed again.
@@ -306,11 +297,6 @@ impl<Token> Session<Token> {
             batch.record_finished_replica(replica, false, weak_quorum_size, now);
         }
         self.send_copies(actions);
-        actions.extend(
-            self.credit
-                .get_pending_demand()
-                .map(|demand| Action::Demand(replica, demand)),
-        );
     }
 
     fn record_disconnection(
@@ -422,9 +408,8 @@ impl<Token> Session<Token> {
         let is_broadcast = !route.is_direct();
         // The wait for a new leader is no queue, and neither batches nor broadcasts would shorten it.
         let has_same_leader = !self.leaders.has_changed_since(signed_at);
-        self.credit.record_answer(batch.get_request_bytes(), now);
         if is_broadcast {
-            self.credit
+            self.window
                 .record_broadcast(batch.get_request_bytes(), latency);
             let repliers = batch.quorum.find_senders(&answer);
             self.router
@@ -460,7 +445,6 @@ impl<Token> Session<Token> {
                 now - batch.get_first_signing_time(),
                 !batch.attempt.get_route().is_direct(),
             );
-            self.credit.record_timeout();
             self.window.record_timeout(batch.get_request_bytes());
             let cause = OutcomeUnknown::Timeout {
                 timeout,
@@ -529,6 +513,72 @@ impl<Token> Session<Token> {
     fn get_silence(&self) -> Duration {
         self.unanswered_since
             .map_or(Duration::ZERO, |since| self.last_input_at - since)
+    }
+
+    /// Returns the index of the next batch in `queue` and when it is due, or `None` if it must wait
+    /// for a request in flight.
+    fn find_next_batch(&self, queue: &BatchQueue<Token>) -> Option<(usize, Duration)> {
+        let retry_timeout = self.retry_timer.get_timeout();
+        // Under a lasting backlog the oldest batch is always about to expire. If it went first, every
+        // batch would expire in flight.
+        let max_latency = (retry_timeout + TARGET_LATENCY)
+            .min(self.timeout / 2)
+            .max(self.get_silence());
+        let min_opened_at = (self.last_input_at + max_latency).saturating_sub(self.timeout);
+        let (index, batch) = queue.find_batch(min_opened_at)?;
+        let is_stalled = !self.in_flight.is_empty()
+            && self.get_silence() >= retry_timeout.max(MAX_RETRY_INTERVAL);
+        let has_room = !is_stalled && self.window.has_room_for(batch.get_request_bytes());
+        has_room.then(|| match queue.is_sealed(index) {
+            true => (index, batch.opened_at),
+            false => (index, self.pacer.get_next_send_time()),
+        })
+    }
+
+    fn pop_due_batch(&self, now: Duration) -> Option<Batch<Token>> {
+        let mut queue = self.queue.lock();
+        let (index, _) = self
+            .find_next_batch(&queue)
+            .filter(|&(_, due_at)| due_at <= now)?;
+        queue.remove_batch(index, self.window.get_max_request_bytes())
+    }
+
+    fn send_batches(&mut self, now: Now, actions: &mut Vec<Action<Token>>) {
+        while let Some(batch) = self.pop_due_batch(now.monotonic) {
+            let (payload, count) = (batch.payload.as_bytes(), batch.operation_count);
+            let replica_count = self.cluster.committee.get_replica_count();
+            let backlog_bytes = payload.len() + self.queue.lock().get_queued_bytes();
+            if self.leaders.is_successor_overdue(now.monotonic) {
+                self.router.forget_route();
+            }
+            let route = match batch.has_ordered_reads {
+                true => Route::BROADCAST,
+                false => self.router.choose_route(backlog_bytes, replica_count),
+            };
+            let attempt =
+                self.send_request(payload, count, batch.max_expires_at, route, now, actions);
+            let oldest_age = self.in_flight.first().map_or(Duration::ZERO, |oldest| {
+                now.monotonic - oldest.get_first_signing_time()
+            });
+            self.pacer.record_send(count, oldest_age, now.monotonic);
+            let was_queued = self.window.record_send(batch.get_request_bytes());
+            self.unanswered_since.get_or_insert(now.monotonic);
+            self.in_flight.push(InFlightBatch {
+                retry_at: now.monotonic + attempt.get_first_interval(),
+                attempt,
+                earlier_attempts: Vec::new(),
+                deadline: batch.opened_at + self.timeout,
+                max_expires_at: batch.max_expires_at,
+                submissions: batch.submissions,
+                quorum: ReplyQuorum::default(),
+                witnesses: batch
+                    .has_ordered_reads
+                    .then(|| Witnesses::new(self.leaders.get_connected())),
+                last_refusal: None,
+                has_lost_connection: false,
+                was_queued,
+            });
+        }
     }
 
     fn send_request(

@@ -35,12 +35,6 @@ impl<Token> Batch<Token> {
         REQUEST_OVERHEAD_BYTES + self.payload.as_bytes().len()
     }
 
-    /// Estimates the size of a request with only the first submission.
-    pub(super) fn estimate_min_bytes(&self) -> usize {
-        REQUEST_OVERHEAD_BYTES
-            + self.payload.as_bytes().len() * self.submissions[0].1 / self.operation_count
-    }
-
     /// Keeps the first submissions that fit in a request of `max_bytes`, at least one, and returns the others.
     fn split_off(&mut self, max_bytes: usize) -> Option<Self> {
         if self.get_request_bytes() <= max_bytes || self.submissions.len() == 1 {

@@ -1,10 +1,9 @@
-mod credit;
 mod flow_control;
 mod repeated_reads;
 mod routing;
+mod slow_link;
 
 use bytes::Bytes;
-use heronfield_protocol::bank_message::{Credit, Demand};
 use heronfield_protocol::request::{MAX_REQUEST_BYTES, MAX_REQUEST_OPERATIONS};
 use heronfield_protocol::{ClusterId, Committee, Compact, Outcome, ResultCode, VerifiedRequest};
 
@@ -25,8 +24,6 @@ struct Harness {
     view: View,
     sent: Vec<(ReplicaIndex, Request)>,
     completions: Vec<Completion<u64>>,
-    /// The demands that the test answers. With `None`, each is granted at once.
-    demands: Option<Vec<Demand>>,
 }
 
 impl Harness {
@@ -48,7 +45,6 @@ impl Harness {
             view: View(0),
             sent: Vec::new(),
             completions: Vec::new(),
-            demands: None,
         };
         (0..7).for_each(|index| harness.apply_input(Input::Connected(ReplicaIndex(index))));
         harness
@@ -61,39 +57,11 @@ impl Harness {
             wall: Timestamp(0).saturating_add(self.time),
         };
         self.session.handle_input(input, now, &mut actions);
-        let mut demands = Vec::new();
         for action in actions {
             match action {
                 Action::Send(replica, request) => self.sent.push((replica, request)),
                 Action::Complete(completion) => self.completions.push(completion),
-                Action::Demand(replica, demand) => demands.push((replica, demand)),
             }
-        }
-        for (replica, demand) in demands {
-            match &mut self.demands {
-                Some(demands) => demands.extend((replica.0 == 0).then_some(demand)),
-                None => self.send_credits(&[replica.0], demand, demand.max_bytes, false),
-            }
-        }
-    }
-
-    fn send_credits(
-        &mut self,
-        replicas: &[u16],
-        demand: Demand,
-        byte_count: u32,
-        is_congested: bool,
-    ) {
-        let credit = Credit {
-            demand_number: demand.number,
-            byte_count,
-            is_congested,
-        };
-        for &index in replicas {
-            self.apply_input(Input::Message(
-                ReplicaIndex(index),
-                BankMessage::Credit(credit),
-            ));
         }
     }
 
@@ -109,6 +77,13 @@ impl Harness {
             self.apply_input(Input::Tick);
         }
         self.time = end;
+    }
+
+    /// Ends the slow start, as the answer to a full batch on a fast link does.
+    fn skip_slow_start(&mut self) {
+        self.session
+            .window
+            .record_broadcast(MAX_OPEN_BYTES, MILLISECOND);
     }
 
     fn submit_operation(&mut self, operation: u64) {
@@ -467,6 +442,7 @@ fn shrink_window_when_replicas_are_busy() {
         (RefusalReason::NotReady, 3, 2),
     ] {
         let mut harness = Harness::connect_session(Limits::default());
+        harness.skip_slow_start();
         for token in 0..20 {
             harness
                 .session

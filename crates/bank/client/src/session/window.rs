@@ -22,6 +22,12 @@ const UNQUEUED_LATENCY_GAIN: f64 = 1.5;
 const MAX_TARGET_LATENCY: Duration = Duration::from_millis(7_500);
 /// After `busy`, the limit regains this fraction of the answered bytes, so few requests are refused.
 const RECOVERY_DIVISOR: usize = 16;
+/// The time that one request should take on the bank's own link.
+const LINK_PERIOD: Duration = Duration::from_secs(1);
+/// Seven copies take under 2 s at 128 kbit/s.
+const MIN_LINK_BYTES: usize = 4 << 10;
+/// Bounds the extrapolation from one answer, because a traffic shaper passes a short burst at once.
+const MAX_LINK_GAIN: f64 = 16.0;
 
 /// Returns whether a driver sends a request on a connection on which `queued_size` bytes wait. A
 /// replica that reads too slowly misses the request and fetches it from a peer.
@@ -34,9 +40,13 @@ pub(super) struct Window {
     deliveries: DeliveryWindow,
     /// What a session may send beyond its recent rate.
     burst_bytes: usize,
+    /// The bytes of broadcasts that the bank's link is known to carry in [`LINK_PERIOD`]. They bound the burst.
+    link_bytes: usize,
     /// What the replicas are believed to hold for this session.
     limit_bytes: usize,
     in_flight_count: usize,
+    /// Whether the last request that was sent with nothing in flight was large.
+    has_started_with_backlog: bool,
     /// The latency of the last request that was sent without a queue, or any lower one since.
     unqueued_latency: Duration,
 }
@@ -49,31 +59,58 @@ impl Window {
         Self {
             deliveries: DeliveryWindow::new(max_target_latency),
             burst_bytes: MAX_REQUEST_BYTES,
+            link_bytes: MIN_LINK_BYTES,
             limit_bytes: MAX_WINDOW_BYTES,
             in_flight_count: 0,
+            has_started_with_backlog: false,
             unqueued_latency: Duration::ZERO,
         }
     }
 
-    pub(super) fn count_in_flight_bytes(&self) -> usize {
-        self.deliveries.count_in_flight_bytes()
-    }
-
     /// One request always fits. Small ones are limited to the number of full ones in the largest window.
     pub(super) fn has_room_for(&self, byte_count: usize) -> bool {
-        let target_latency =
-            TARGET_LATENCY.max(self.unqueued_latency.mul_f64(UNQUEUED_LATENCY_GAIN));
+        // Small requests come from a steady load, which must reach the followers if the leader delays it.
+        let burst_bytes = match self.has_started_with_backlog && byte_count > MIN_LINK_BYTES {
+            true => self.burst_bytes.min(self.link_bytes),
+            false => self.burst_bytes,
+        };
         self.in_flight_count == 0
             || self.in_flight_count < MAX_WINDOW_BYTES / MAX_OPEN_BYTES
                 && self.deliveries.count_in_flight_bytes() + byte_count <= self.limit_bytes
-                && self
-                    .deliveries
-                    .count_free_bytes(self.burst_bytes, target_latency)
-                    >= byte_count
+                && self.count_free_bytes(burst_bytes) >= byte_count
+    }
+
+    /// Returns the size above which a batch is divided. Behind another request, it waits until all of it fits.
+    pub(super) fn get_max_request_bytes(&self) -> usize {
+        match self.in_flight_count {
+            0 => self.count_free_bytes(self.link_bytes),
+            _ => usize::MAX,
+        }
+    }
+
+    pub(super) fn get_link_bytes(&self) -> usize {
+        self.link_bytes
+    }
+
+    fn count_free_bytes(&self, burst_bytes: usize) -> usize {
+        let target_latency =
+            TARGET_LATENCY.max(self.unqueued_latency.mul_f64(UNQUEUED_LATENCY_GAIN));
+        self.deliveries
+            .count_free_bytes(burst_bytes, target_latency)
+    }
+
+    /// The `latency` of a broadcast includes its commit, so it gives only a lower bound of the link's rate.
+    pub(super) fn record_broadcast(&mut self, byte_count: usize, latency: Duration) {
+        let gain = LINK_PERIOD.div_duration_f64(latency).min(MAX_LINK_GAIN);
+        self.link_bytes =
+            ((byte_count as f64 * gain) as usize).clamp(self.link_bytes, MAX_REQUEST_BYTES);
     }
 
     /// Returns whether the request is queued behind others: more than one batch's bytes are now in flight.
     pub(super) fn record_send(&mut self, byte_count: usize) -> bool {
+        if self.in_flight_count == 0 {
+            self.has_started_with_backlog = byte_count > MIN_LINK_BYTES / 2;
+        }
         self.deliveries.record_send(byte_count);
         self.in_flight_count += 1;
         self.in_flight_count > 1 && self.deliveries.count_in_flight_bytes() > MAX_OPEN_BYTES
@@ -102,7 +139,7 @@ impl Window {
     /// Records that a batch has reached its deadline. Its request may still be queued, uncounted.
     pub(super) fn record_timeout(&mut self, byte_count: usize) {
         self.deliveries.record_loss(byte_count);
-        self.burst_bytes = 0;
+        (self.burst_bytes, self.link_bytes) = (0, MIN_LINK_BYTES);
         self.in_flight_count -= 1;
     }
 

@@ -9,7 +9,6 @@ use std::time::{Duration, Instant};
 use heronfield_client::{BankConfig, ReplicaEndpoint};
 use heronfield_protocol::activity::{HistoryRange, Page};
 use heronfield_protocol::bank_message::{AddressedMessage, RefusalReason};
-use heronfield_protocol::bank_message::{Credit, Demand};
 use heronfield_protocol::operation::decode_operations;
 use heronfield_protocol::outcome::encode_outcomes;
 use heronfield_protocol::request::{BANK_WINDOW_BYTES, MAX_REQUEST_BYTES};
@@ -348,15 +347,6 @@ impl Handler for MockReplica {
     }
 
     fn handle_frame(&mut self, connections: &mut Connections, id: ConnectionId, frame: &[u8]) {
-        if let Some(demand) = Demand::parse_frame(frame) {
-            let credit = Credit {
-                demand_number: demand.number,
-                byte_count: demand.max_bytes,
-                is_congested: false,
-            };
-            connections.send_frame(id, &encode_value(&BankMessage::Credit(credit)));
-            return;
-        }
         let request = Request::parse_bytes(frame).unwrap();
         let mut operations = Vec::new();
         decode_operations(

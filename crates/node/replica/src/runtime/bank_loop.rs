@@ -37,10 +37,7 @@ pub(super) struct BankLoop {
 impl BankLoop {
     pub fn new(config: &ReplicaConfig, router: Arc<Router>) -> Self {
         Self {
-            stage: BankStage::new(
-                router.committee.get_cluster_id(),
-                router.credit_scheduler.clone(),
-            ),
+            stage: BankStage::new(router.committee.get_cluster_id()),
             input_interval: InputInterval::new(config.max_input_interval_us, Instant::now()),
             io: FilteredIo::new(router.traffic_filter.clone()),
             frame: Vec::new(),
@@ -142,9 +139,7 @@ impl Handler for BankLoop {
             .accept_frame(Endpoint::Bank(bank_id, session_id), frame)
         {
             self.stage
-                .handle_frame(connections, id, (bank_id, session_id), frame, || {
-                    self.router.read_clocks()
-                });
+                .handle_frame(connections, id, (bank_id, session_id), frame);
         }
     }
 
@@ -166,16 +161,9 @@ impl Handler for BankLoop {
 
     fn finish_iteration(&mut self, connections: &mut Connections) -> Option<Instant> {
         self.submit_to_ordering(connections);
-        let (credits, credit_deadline) = self
-            .stage
-            .grant_credits(connections, self.router.origin.elapsed());
-        if !credits.is_empty() {
-            self.router.send_to_banks(credits);
-        }
         self.input_interval
             .update_duration(|| self.router.status.get_status(), connections.get_time());
-        let resume_at = self.stage.resume_connections(connections);
-        let deadline = resume_at.into_iter().chain(credit_deadline).min();
+        let deadline = self.stage.resume_connections(connections);
         self.io.send_due_frames(connections, deadline)
     }
 }

@@ -198,7 +198,6 @@ fn build_router(
             .collect(),
         replica_addresses: Arc::new(RwLock::new(config.replicas.clone())),
         blocked_flags: config.replicas.iter().map(|_| false.into()).collect(),
-        credit_scheduler: Default::default(),
         bank_keys: RwLock::new(KeyDirectory::from_genesis(genesis)),
         status: Arc::new(status),
         metrics: Arc::new(Metrics::default()),

@@ -10,7 +10,7 @@ use mio::net::TcpStream;
 use super::delayed_ack::DelayedAck;
 use super::liveness::Liveness;
 use super::socket::{
-    SocketWriter, count_unacknowledged_bytes, read_path_state, read_with_arrival_time,
+    SocketWriter, count_unacknowledged_bytes, measure_queueing_delay, read_with_arrival_time,
 };
 use crate::CloseReason;
 use crate::frame::{FrameDecoder, HEADER_SIZE, RETAINED_CAPACITY, encode_header};
@@ -92,12 +92,8 @@ impl Connection {
         self.stream.peer_addr().ok()
     }
 
-    pub fn measure_round_trip(&self) -> Duration {
-        read_path_state(&self.stream).min_round_trip + 2 * self.link.peer.hello.get_injected_delay()
-    }
-
     pub fn measure_queueing_delay(&self) -> Duration {
-        read_path_state(&self.stream).queueing_delay
+        measure_queueing_delay(&self.stream)
     }
 
     /// Makes closing the socket discard its unsent bytes. If that fails, they are sent as usual.

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use slab::Slab;
 
@@ -110,12 +110,6 @@ impl Connections {
     pub fn count_undelivered_bytes(&self, id: ConnectionId) -> Option<usize> {
         self.find_open_connection(id)
             .map(Connection::count_undelivered_bytes)
-    }
-
-    /// Returns the lowest recent round trip, the injected delay included. It costs a system call.
-    pub fn measure_round_trip(&self, id: ConnectionId) -> Option<Duration> {
-        self.find_open_connection(id)
-            .map(Connection::measure_round_trip)
     }
 
     /// Returns the remote end, or `None` if the connection is down.

@@ -68,14 +68,8 @@ pub(super) fn count_unacknowledged_bytes(stream: &TcpStream) -> usize {
     byte_count.try_into().unwrap_or(0)
 }
 
-/// What the kernel knows about the path of a connection. All is zero if it does not say.
-pub(super) struct PathState {
-    pub min_round_trip: Duration,
-    /// By how much a round trip may now exceed the lowest one.
-    pub queueing_delay: Duration,
-}
-
-pub(super) fn read_path_state(stream: &TcpStream) -> PathState {
+/// Returns by how much a round trip may now exceed the lowest one, or zero if the kernel does not say.
+pub(super) fn measure_queueing_delay(stream: &TcpStream) -> Duration {
     use nix::libc::{IPPROTO_TCP, TCP_INFO, getsockopt, socklen_t, tcp_info};
     let mut size = size_of::<tcp_info>() as socklen_t;
     // SAFETY: `tcp_info` has only integers, the descriptor is open, and the kernel writes at most `size` bytes.
@@ -96,10 +90,7 @@ pub(super) fn read_path_state(stream: &TcpStream) -> PathState {
         info.tcpi_min_rtt.min(info.tcpi_rtt),
     ]
     .map(|time_us| Duration::from_micros(time_us.into()));
-    PathState {
-        min_round_trip,
-        queueing_delay: round_trip + 4 * deviation - min_round_trip,
-    }
+    round_trip + 4 * deviation - min_round_trip
 }
 
 /// Writes a single record with `send`, which skips the file layer that `writev` goes through.

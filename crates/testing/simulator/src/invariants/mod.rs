@@ -4,7 +4,6 @@
 //! block is committed, and a checkpoint stable, only if enough votes were really released.
 
 mod agreement;
-mod credit;
 mod expiry;
 mod outcomes;
 mod signatures;
@@ -23,7 +22,6 @@ use heronfield_protocol::{
 };
 use heronfield_safety::VotingRecord;
 
-use self::credit::CreditChecker;
 use self::expiry::ExpiryChecker;
 use self::outcomes::OutcomeChecker;
 use super::cluster_keys::{ClusterKeys, build_opening_tables};
@@ -57,7 +55,6 @@ enum QueryCancellation {
 #[derive(Default)]
 struct ProcessFacts {
     has_been_ready: bool,
-    credit_checker: CreditChecker,
     /// Whether the state has matched a stable checkpoint since it was last unavailable.
     is_state_certified: bool,
     pending_cancellation: Option<QueryCancellation>,
@@ -205,10 +202,6 @@ impl Invariants {
         tracing::error!(?kind, %message);
         let message = format_args!("machine {machine}: {message}");
         self.violations.add_violation(kind, message);
-    }
-
-    pub fn get_credit_checker(&mut self, machine: NodeId) -> &mut CreditChecker {
-        &mut self.machines[machine].process.credit_checker
     }
 
     pub fn get_highest_view(&self) -> View {

@@ -111,15 +111,6 @@ impl Medium {
         self.links.entry(pair).or_default().0 = conditions;
     }
 
-    /// Returns the one-way delay of `flow` without queues and losses.
-    pub fn get_delay(&self, pair: (NodeId, NodeId), flow: &Flow) -> Duration {
-        flow.base_delay
-            + self
-                .links
-                .get(&pair)
-                .map_or(Duration::ZERO, |link| link.0.extra_delay)
-    }
-
     /// Sends `byte_count` bytes of `flow` from the first node of `pair` to the second.
     pub fn send_segment(
         &mut self,

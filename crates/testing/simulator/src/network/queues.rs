@@ -210,17 +210,6 @@ impl ConnectionTable for NodeConnections<'_> {
             .get_queued_size(self.node, remote, self.channel)
     }
 
-    fn measure_round_trip(&self, remote: NodeId) -> Option<Duration> {
-        let state = self.network.routes.get(&self.get_inbound_route(remote))?;
-        let pairs = [(remote, self.node), (self.node, remote)];
-        Some(
-            pairs
-                .map(|pair| self.network.medium.get_delay(pair, &state.flow))
-                .into_iter()
-                .sum(),
-        )
-    }
-
     fn set_paused(&mut self, remote: NodeId, is_paused: bool) {
         let (route, now) = (self.get_inbound_route(remote), self.network.now);
         let queues = &mut self.network.get_state(route).queues;

@@ -4,7 +4,6 @@
 
 mod byzantine;
 mod clocks;
-mod credit;
 mod failover;
 mod liveness;
 mod load;

@@ -17,5 +17,7 @@ payment, needs an event that sets `ended_write` and an operation that probes for
 
 **After the retention.** `unknown_hold` now suggests that no money moved, so a read whose end may have left the state is `too_old`. A posting or
 voiding stays `unknown_hold`, because that write needs a final rejection and did move nothing.
+At first a UUIDv7 with a time after the horizon stayed `unknown_hold`. That was also the answer for a posted hold whose `created_at` preceded the time in its id.
+No assumption about an id is safe, so once a bank has a horizon, a hold that never existed is `too_old` as well.
 
 **Tests.** `report_how_each_hold_ended_even_if_it_ended_under_earlier_rules` shows the old answers under rules 3 beside the new ones.

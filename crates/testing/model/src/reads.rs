@@ -113,11 +113,9 @@ impl Model {
             Ok(hold) => (ResultCode::Ok, Detail::Hold(Box::new(hold))),
             Err(result) if self.state.rules < RulesVersion::V4 => (result, Detail::None),
             Err(_) if actual.result == ResultCode::Throttled => (actual.result, Detail::None),
-            Err(ResultCode::UnknownHold) => match self.horizons.get(&bank_id) {
-                Some(&horizon) if hold_id.get_created_at() <= Some(horizon) => {
-                    (ResultCode::TooOld, Detail::None)
-                }
-                _ => (ResultCode::UnknownHold, Detail::None),
+            Err(ResultCode::UnknownHold) => match self.horizons.contains_key(&bank_id) {
+                true => (ResultCode::TooOld, Detail::None),
+                false => (ResultCode::UnknownHold, Detail::None),
             },
             Err(result) => {
                 let mut end = self.state.ended_holds[&(bank_id, hold_id)];

@@ -223,13 +223,27 @@ fn report_the_end_record_of_a_hold_within_its_block_and_after_a_restart() {
 
 #[test]
 fn answer_too_old_once_the_end_of_a_hold_has_left_the_state() {
+    check_expired_end(OperationId::from_u128(1));
+}
+
+#[test]
+fn answer_too_old_for_a_hold_whose_uuid7_is_later_than_its_created_at() {
+    let time_ms = u128::from(START_TIME.0 / 1000 + 2000);
+    check_expired_end(OperationId::from_u128(time_ms << 80 | 0x7000_8000 << 48));
+}
+
+fn check_expired_end(hold_id: OperationId) {
     let mut ledger = TestLedger::new(Parameters {
         retention_bytes: 500,
         min_retention_us: 0,
         segment_record_count: 4,
         ..Parameters::default()
     });
-    let hold_id = create_hold(&mut ledger, 5);
+    let write = Write {
+        id: hold_id,
+        ..ledger.build_write(build_hold(build_transfer(1, 2, 5), TIMEOUT_US, None))
+    };
+    assert_eq!(ledger.submit_write(1, &write).result, Ok);
     assert_eq!(ledger.submit_command(1, build_post(hold_id, None)), Ok);
     while ledger.follower.get_first_retained_index() < 4 {
         assert_eq!(

@@ -2,6 +2,7 @@
 
 use heronfield_protocol::{
     Compact, Detail, EndedHold, Event, OperationId, Outcome, Record, ReleaseReason, ResultCode,
+    Timestamp,
 };
 
 use super::Runner;
@@ -26,7 +27,8 @@ impl Runner<'_, '_> {
                 (end.reason.to_result(), Detail::EndedHold(Box::new(end)))
             } else if matches!(self.steps[operation_index], Step::Throttled) {
                 (ResultCode::Throttled, Detail::None)
-            } else if bank.is_within_horizon(hold_id.get_created_at().unwrap_or_default()) {
+            } else if bank.is_within_horizon(Timestamp(0)) {
+                // The time in a UUIDv7 proves nothing, because the hold may have had an earlier `created_at`.
                 (ResultCode::TooOld, Detail::None)
             } else {
                 (ResultCode::UnknownHold, Detail::None)

@@ -1,0 +1,108 @@
+# Journal
+
+Each decision names its problem, the options with their numbers, and what failed. [`bugs/`](bugs) has one file per bug, named after its symptom.
+An entry describes the code of its time; [`docs/`](../docs) describes the present.
+
+## Ordering
+
+- [Block time under wrong clocks, and the rules version](decisions/block-time.md)
+- [Certified commits and suspended timers](decisions/certified-commits.md)
+- [Splitting the consensus engine](decisions/consensus-components.md)
+- [Fast commit](decisions/fast-commit.md)
+- [Ordering protocol](decisions/ordering-protocol.md)
+- [Review of the ordering protocol](decisions/protocol-review.md)
+- [Restrictions across a lossy view reset](decisions/reset-restrictions.md)
+- [View reset](decisions/view-reset.md)
+- [Voting record](decisions/voting-record.md)
+- [The write-ahead log](decisions/write-ahead-log.md)
+
+## Dissemination and leader changes
+
+- [One window type, and reports instead of guesses](decisions/delivery-windows.md)
+- [Dialling a name with several addresses](decisions/dialling-several-addresses.md)
+- [Floods, and the cost of suspecting a leader sooner](decisions/floods.md)
+- [A leader that orders only forwards](decisions/ignored-banks.md)
+- [Digests in blocks against inline bodies](decisions/inline-bodies.md)
+- [epoll against io_uring](decisions/io-uring.md)
+- [Fair queuing in the lanes](decisions/lane-fairness.md)
+- [Lanes, one leader monitor, and handover](decisions/lanes-and-leader-monitor.md)
+- [Request routing and authentication](decisions/request-routing.md)
+- [Saturated links](decisions/saturated-links.md)
+- [Followers judge a slow leader, and lanes carry the steady load](decisions/slow-leaders.md)
+- [Transport and threads](decisions/transport.md)
+
+## Ledger
+
+- [Confirm a stated owner instead of naming it](decisions/account-owners.md)
+- [`not_found` stays final when the clocks step back](decisions/confirmed-time.md)
+- [End records: how a hold ended](decisions/end-records.md)
+- [Ledger execution](decisions/ledger-execution.md)
+- [Repeated ids](decisions/repeated-ids.md)
+- [Fresh transfers were `too_old` with a retention of 1 MB](decisions/too-old-with-small-retention.md)
+
+## State and history
+
+- [Keeping the archive complete](decisions/archive-refill.md)
+- [`history_unavailable` beside `too_old`](decisions/history-unavailable.md)
+- [Merkle hashing of the tables](decisions/merkle-hashing.md)
+- [Split the state crate](decisions/state-crates.md)
+- [State layout](decisions/state-layout.md)
+- [State transfer](decisions/state-transfer.md)
+- [Statement indexes](decisions/statement-indexes.md)
+- [Volume markers](decisions/volume-markers.md)
+
+## SDK and feeds
+
+- [Cursors that name their history](decisions/cursors.md)
+- [Feed lag after outages](decisions/feed-after-outage.md)
+- [The bank's index of its ids](decisions/id-index.md)
+- [The cost of 1,800 live feeds](decisions/live-feeds.md)
+- [Why some banks waited 5.5 s after a silent outage](decisions/reconnect-after-outage.md)
+- [Why a large bank lost its outcomes after an outage](decisions/resends-after-outage.md)
+- [Batching in the SDK](decisions/sdk-batching.md)
+- [What banks wait for after a leader change or an outage](decisions/sdk-failover.md)
+- [One retry timer and one window in the SDK](decisions/sdk-flow-control.md)
+
+## Files and gateway
+
+- [A closed contract for CSV files](decisions/csv-contract.md)
+- [What the CSV reader may skip](decisions/csv-input.md)
+- [Files, ISO 20022 and the HTTP gateway](decisions/gateway.md)
+- [ISO 20022: honour it or refuse it by name](decisions/iso20022-honour-or-refuse.md)
+- [Whose id a payment has](decisions/iso20022-ids.md)
+- [Integers of 2^53 or more in JSON](decisions/large-json-integers.md)
+- [The gateway's budget for request bodies](decisions/request-body-budget.md)
+- [Confirming a pacs.028](decisions/status-requests.md)
+
+## Operations
+
+- [File permissions](decisions/file-permissions.md)
+- [Operator commands and process tests](decisions/operator-commands.md)
+- [What the operator's tools cannot know](decisions/operator-tool-limits.md)
+- [The status page and the alerts around an outage](decisions/truthful-monitoring.md)
+
+## Measurements
+
+- [Timing the banks' features, and what it changed](decisions/bank-features.md)
+- [Baseline](decisions/baseline.md)
+- [The bulk rate](decisions/bulk-rate.md)
+- [The outliers of the p99 without a fault](decisions/generator-lag.md)
+- [Latency at 70,000 transfers/s](decisions/latency.md)
+- [Measuring faults on real processes](decisions/measuring-faults.md)
+- [Measuring other systems](decisions/peers.md)
+- [First measurements of recovery](decisions/recovery-measurements.md)
+- [Separate machines, more replicas and more banks](decisions/separate-machines.md)
+- [Latency and CPU time without faults](decisions/steady-state-cost.md)
+
+## Testing
+
+- [Checking the promises on real processes](decisions/chaos-testing.md)
+- [Fuzzing the ordering stage](decisions/fuzzing-ordering.md)
+- [Independent check of the promises](decisions/independent-check.md)
+- [Load, bandwidth and processor time in the simulator](decisions/simulated-load.md)
+- [The simulator](decisions/simulator.md)
+
+## Structure
+
+- [Keeping each crate to its job](decisions/crate-duties.md)
+- [The shared types of version 4](decisions/version-4-types.md)

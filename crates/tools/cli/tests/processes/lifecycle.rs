@@ -76,7 +76,7 @@ fn hand_over_on_sigterm() {
     // The peers would also replace a leader that just exits, so look for the leader's own suspect.
     let logs =
         (0..7).map(|index| fs::read_to_string(cluster.directory.get_log_path(index)).unwrap());
-    assert!(String::from_iter(logs).contains("it is stopping"));
+    assert!(String::from_iter(logs).contains("this replica is stopping"));
     load.verify_ledger();
 }
 

@@ -32,10 +32,6 @@
 //! [`ClientPool`] shares network threads among many banks. [`Session`] is the same logic without
 //! I/O, for simulation or another runtime.
 
-// The mock cluster of the integration tests names this crate.
-#[cfg(test)]
-extern crate self as heronfield_client;
-
 mod archive_policy;
 mod background;
 mod batch;

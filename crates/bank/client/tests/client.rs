@@ -1,7 +1,5 @@
 //! The client over real sockets, against honest and faulty mock replicas.
 
-mod mock_cluster;
-
 use std::sync::mpsc;
 use std::task::{Context, Waker};
 use std::time::{Duration, Instant};
@@ -12,11 +10,11 @@ use futures_util::future::{FutureExt, select};
 use heronfield_client::{
     BankConfig, Client, ClientError, ConfigError, Limits, OutcomeUnknown, QueryError, WriteId,
 };
+use heronfield_mock_cluster::Behavior::*;
+use heronfield_mock_cluster::{ARCHIVED_ID, MockCluster};
 use heronfield_protocol::{
     AccountId, Amount, Command, Operation, Outcome, Reference, ResultCode, Timestamp, Transfer,
 };
-use mock_cluster::Behavior::*;
-use mock_cluster::{ARCHIVED_ID, MockCluster};
 
 const READ: Operation<'static> = Operation::GetAccount(AccountId(1));
 
@@ -277,7 +275,7 @@ fn answer_too_old_only_if_a_quorum_has_removed_the_records() {
         (4, ResultCode::HistoryUnavailable),
         (5, ResultCode::TooOld),
     ] {
-        let mut behaviors = [mock_cluster::Behavior::HasArchiveGap; 7];
+        let mut behaviors = [heronfield_mock_cluster::Behavior::HasArchiveGap; 7];
         behaviors[..too_old_count].fill(LacksHistory);
         let cluster = MockCluster::start_replicas(behaviors);
         let client = connect_with_timeout(&cluster, Duration::from_secs(60));

@@ -1,15 +1,11 @@
 //! The memory of waiting calls. It is measured for the whole process, so this file has only one test.
 
-#[allow(dead_code, reason = "the other tests use the other behaviors")]
-mod mock_cluster;
-
 use std::sync::mpsc;
 use std::time::Duration;
 
 use heronfield_client::{Client, Limits, NotSent};
+use heronfield_mock_cluster::{Behavior, MockCluster};
 use heronfield_protocol::{Command, Operation, OperationId, Timestamp};
-
-use self::mock_cluster::{Behavior, MockCluster};
 
 const MAX_QUEUED_BYTES: usize = 16 << 20;
 

@@ -1,18 +1,13 @@
 //! Ordered execution against mock replicas that leave some requests unanswered.
 
-#[allow(dead_code, reason = "the SDK's tests use the other behaviors")]
-#[path = "../../client/tests/mock_cluster/mod.rs"]
-mod mock_cluster;
-
 use std::time::Duration;
 
 use heronfield_client::{Client, ClientError, Limits, OutcomeUnknown, WriteId};
 use heronfield_csv::{SubmissionError, TransferFile};
+use heronfield_mock_cluster::{Behavior, MockCluster};
 use heronfield_protocol::{AccountId, Command, Operation};
 use heronfield_submission::execution::execute_in_order;
 use heronfield_submission::id_index::IndexedClient;
-
-use self::mock_cluster::{Behavior, MockCluster};
 
 const TIMEOUT: Duration = Duration::from_secs(5);
 

@@ -1,17 +1,22 @@
 //! Indexes whose content cannot be compared with the history, because the archives lack its start.
 
-#[allow(dead_code, reason = "the integration tests use the other behaviors")]
-#[path = "../../tests/mock_cluster/mod.rs"]
-mod mock_cluster;
-
 use futures_executor::block_on;
+use heronfield_id_index::LOCK_TIMEOUT;
+use heronfield_id_index::fixtures::{
+    build_entry, build_id, build_update, enter_own_process, write_version_1_file,
+};
+use heronfield_mock_cluster::{ARCHIVED_ID, Behavior, MockCluster, OLD_ARCHIVED_ID};
 use heronfield_protocol::Command;
 
-use self::mock_cluster::{ARCHIVED_ID, Behavior, MockCluster, OLD_ARCHIVED_ID};
-use super::connections::LOCK_TIMEOUT;
-use super::rows::{BUCKETS, COVERAGE, encode_numbers};
-use super::tests::{build_entry, build_id, build_update, enter_own_process};
 use super::*;
+use crate::BankConfig;
+
+/// The type of `cluster.config` belongs to the build of this crate without `cfg(test)`.
+fn load_config(cluster: &MockCluster) -> BankConfig {
+    let path = cluster.config.key_file.with_file_name("bank.toml");
+    cluster.config.write_file(&path).unwrap();
+    BankConfig::load_file(path).unwrap()
+}
 
 /// Runs `test` on an index in a new directory, against replicas with `behavior`.
 fn check_index(behavior: Behavior, test: impl FnOnce(&IdIndex)) {
@@ -20,7 +25,7 @@ fn check_index(behavior: Behavior, test: impl FnOnce(&IdIndex)) {
 
 fn check_index_with_replicas(behaviors: [Behavior; 7], test: impl FnOnce(&IdIndex)) {
     let cluster = MockCluster::start_replicas(behaviors);
-    let client = Client::connect_bank(&cluster.config).unwrap();
+    let client = Client::connect_bank(&load_config(&cluster)).unwrap();
     let client = client.with_id_index(
         vec![cluster.config.key_file.with_file_name("index")],
         || false,
@@ -69,18 +74,9 @@ fn answer_from_an_unverifiable_index_only_within_seven_days_and_without_a_reset(
     }
 }
 
-/// Writes an index of version 1 beside `index`, by which the bank has no write in the first 28 records.
 fn write_version_1_index(index: &IdIndex) {
     let path = index.store.read_coverage().unwrap().0.path.clone();
-    let path = path.with_extension("").with_extension("v1.sqlite");
-    let connection = rusqlite::Connection::open(&path).unwrap();
-    tables::create_tables(&connection, path.file_name().unwrap().as_encoded_bytes()).unwrap();
-    COVERAGE
-        .write_row(&connection, 0, &encode_numbers(&[0, 28, 0, 0]))
-        .unwrap();
-    BUCKETS
-        .write_row(&connection, 0, &encode_numbers(&[0, rows::KEY_END]))
-        .unwrap();
+    write_version_1_file(&path);
 }
 
 #[test]
@@ -157,7 +153,7 @@ fn finish_an_update_whose_range_a_reset_has_dropped() {
 fn check_two_directories(filled_index: usize, test: impl FnOnce(&IdIndex, &str)) {
     let cluster = MockCluster::start_replicas([Behavior::KeepsRecordsFrom(21); 7]);
     let directories = ["first", "second"].map(|name| cluster.config.key_file.with_file_name(name));
-    let client = Client::connect_bank(&cluster.config).unwrap();
+    let client = Client::connect_bank(&load_config(&cluster)).unwrap();
     let filled = client.with_id_index(vec![directories[filled_index].clone()], || false);
     let store = &filled.get_id_index().unwrap().store;
     fill_store(store, 28);
@@ -221,8 +217,9 @@ fn ignore_the_reset_number_of_two_liars() {
 fn end_a_call_by_its_timeout_while_a_closed_index_is_locked() {
     use rustix::process::{Resource, Rlimit, setrlimit};
 
-    if !enter_own_process("history_tests::end_a_call_by_its_timeout_while_a_closed_index_is_locked")
-    {
+    if !enter_own_process(
+        "id_index::history_tests::end_a_call_by_its_timeout_while_a_closed_index_is_locked",
+    ) {
         return;
     }
     let cluster = MockCluster::start_replicas([Behavior::KeepsRecordsFrom(0); 7]);
@@ -231,7 +228,7 @@ fn end_a_call_by_its_timeout_while_a_closed_index_is_locked() {
         timeout: Duration::from_secs(2),
         ..Default::default()
     };
-    let client = Client::connect_with_limits(&cluster.config, limits).unwrap();
+    let client = Client::connect_with_limits(&load_config(&cluster), limits).unwrap();
     let client = client.with_id_index(vec![directory.clone()], || false);
     while find_entry(client.get_id_index().unwrap(), ARCHIVED_ID).is_none() {
         std::thread::sleep(MIN_UPDATE_INTERVAL);
@@ -286,7 +283,7 @@ fn refuse_only_the_redated_ids_that_an_omission_may_hide() {
     for (id_day, is_executed) in [(4, false), (12, false), (13, true)] {
         let cluster = MockCluster::start_replicas([Behavior::HasHorizon(get_day(id_day)); 7]);
         let directory = cluster.config.key_file.with_file_name("index");
-        let client = Client::connect_bank(&cluster.config).unwrap();
+        let client = Client::connect_bank(&load_config(&cluster)).unwrap();
         let client = client.with_id_index(vec![directory], || true);
         let index = client.get_id_index().unwrap();
         let mut update = build_update(0..5, Vec::new(), 0);
@@ -312,7 +309,7 @@ fn refuse_only_the_redated_ids_that_an_omission_may_hide() {
 #[test]
 #[cfg(target_os = "linux")]
 fn change_no_setting_of_the_host_process() {
-    if !enter_own_process("history_tests::change_no_setting_of_the_host_process") {
+    if !enter_own_process("id_index::history_tests::change_no_setting_of_the_host_process") {
         return;
     }
     let read_settings = || {

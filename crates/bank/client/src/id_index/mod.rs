@@ -3,48 +3,34 @@
 //! The index is derived from the history that f+1 replicas confirm, so it can be deleted at any time.
 //! Each request states how far the index reaches, and the ledger executes a new id only if its own
 //! state covers the rest. That statement is true because every search is checked against one root
-//! (`hash_tree`), and the root against the ledger's history (`verifier`).
+//! ([`heronfield_id_index`]), and the root against the ledger's history (`verifier`).
 
-mod connections;
-mod directories;
 mod guard;
-mod guarded_connection;
-mod hash_tree;
 #[cfg(test)]
 mod history_tests;
-mod open_limit;
-mod predecessor;
-mod rows;
-mod store;
-mod tables;
-#[cfg(test)]
-mod tests;
 mod updater;
 mod verifier;
 
-use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use futures_timer::Delay;
+pub use heronfield_id_index::{
+    IndexEntry, IndexSearch, install_truncation_handler, list_default_directories,
+};
+use heronfield_id_index::{
+    IndexError, MEMORY_DIRECTORY, READER_COUNT, Store, search_inline, search_store,
+};
 use heronfield_protocol::{Operation, OperationId, Parameters, Timestamp};
-use rusqlite::ErrorCode;
 
-use self::connections::READER_COUNT;
-pub use self::directories::list_default_directories;
-pub use self::guarded_connection::install_truncation_handler;
-use self::store::{MEMORY_DIRECTORY, Store};
-pub use self::tables::IndexEntry;
 use self::updater::Updater;
 use self::verifier::Verifier;
 use crate::background::{run_blocking, run_in_background};
 use crate::timeout::run_with_timeout;
 use crate::{Client, QueryError};
 
-/// More ids than this are looked up outside the async worker threads.
-const MAX_INLINE_ID_COUNT: usize = 16;
 /// The shortest time between two background updates, and between a failed update and the next.
 const MIN_UPDATE_INTERVAL: Duration = Duration::from_millis(250);
 /// Background updates per `min_retention_us`: by default, one in 15 s.
@@ -55,90 +41,17 @@ const VERIFICATIONS_PER_RETENTION: u32 = 4;
 /// The lower limit of that, for test networks. It is less than a view reset takes.
 const MIN_VERIFICATION_LIFETIME: Duration = Duration::from_secs(2);
 
-/// Why the index cannot be read or updated.
+/// Why the index cannot be verified or updated.
 #[derive(Debug, thiserror::Error)]
-enum IndexError {
+enum UpdateError {
     #[error("cannot read the history: {0}")]
     Query(#[from] QueryError),
     #[error(
         "the replicas' archives lack records from record_index={0}; the operators must restore them"
     )]
     Gap(u64),
-    #[error("no usable directory ({0})")]
-    NoDirectory(String),
-    #[error(
-        "cannot read {path}, which may have ids that the archives lack ({1}); make it readable, or delete it to forget them",
-        path = .0.display()
-    )]
-    Unreadable(PathBuf, Box<Self>),
-    #[error("{0}")]
-    Damaged(&'static str),
     #[error(transparent)]
-    Database(#[from] rusqlite::Error),
-    #[error(transparent)]
-    Io(#[from] io::Error),
-}
-
-impl IndexError {
-    /// Returns whether another process has held a lock for the whole timeout.
-    fn is_locked(&self) -> bool {
-        match self {
-            Self::Database(error) => error.sqlite_error_code() == Some(ErrorCode::DatabaseBusy),
-            Self::Io(error) => error.kind() == io::ErrorKind::WouldBlock,
-            _ => false,
-        }
-    }
-
-    /// Returns whether the volume accepts no more writes, so that only another directory helps.
-    fn is_write_failure(&self) -> bool {
-        use ErrorCode::{DiskFull, ReadOnly, SystemIoFailure};
-        use io::ErrorKind::{QuotaExceeded, ReadOnlyFilesystem, StorageFull};
-        match self {
-            Self::Database(error) => {
-                !self.is_damage()
-                    && matches!(
-                        error.sqlite_error_code(),
-                        Some(DiskFull | ReadOnly | SystemIoFailure)
-                    )
-            }
-            Self::Io(error) => matches!(
-                error.kind(),
-                StorageFull | QuotaExceeded | ReadOnlyFilesystem
-            ),
-            _ => false,
-        }
-    }
-
-    /// Returns whether the cause lies in the files, so that a rebuild removes it.
-    fn is_damage(&self) -> bool {
-        use rusqlite::ffi;
-        match self {
-            Self::Damaged(_) => true,
-            // Without a code, a column has the wrong type or a row is missing. `Unknown` is a wrong schema.
-            Self::Database(error) => error.sqlite_error().is_none_or(|error| {
-                matches!(
-                    error.code,
-                    ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase | ErrorCode::Unknown
-                ) || matches!(
-                    error.extended_code.get(),
-                    ffi::SQLITE_IOERR_READ
-                        | ffi::SQLITE_IOERR_SHORT_READ
-                        | ffi::SQLITE_IOERR_CORRUPTFS
-                )
-            }),
-            _ => false,
-        }
-    }
-}
-
-/// What the index knows about the ids of some operations.
-pub struct IndexSearch {
-    /// The index has read the history up to this record index.
-    pub end_index: u64,
-    /// One per operation.
-    pub entries: Vec<Option<IndexEntry>>,
-    /// If it has skipped records that the replicas had discarded, it may lack ids used up to this block time.
-    pub omitted_at: Option<Timestamp>,
+    Store(#[from] IndexError),
 }
 
 /// The id index of one bank. [`Client::get_id_index`] returns that of a client.
@@ -361,36 +274,4 @@ fn get_id(operation: &Operation<'_>) -> Option<OperationId> {
         Operation::GetTransfer { id, .. } => Some(*id),
         _ => None,
     }
-}
-
-/// Returns the result if that takes only a few reads of an open, intact database.
-fn search_inline(store: &Store, ids: &[Option<OperationId>]) -> Option<IndexSearch> {
-    let coverage = store.get_last_coverage();
-    if ids.iter().flatten().all(|&id| coverage.excludes_id(id)) {
-        return Some(IndexSearch {
-            end_index: coverage.end,
-            omitted_at: coverage.omitted_at,
-            entries: vec![None; ids.len()],
-        });
-    }
-    let search = |connection: &_, coverage| search_snapshot(connection, coverage, ids);
-    (ids.len() <= MAX_INLINE_ID_COUNT).then(|| store.try_read_snapshot(search))?
-}
-
-fn search_store(store: &Store, ids: &[Option<OperationId>]) -> Result<IndexSearch, IndexError> {
-    store.read_snapshot(|connection, coverage| search_snapshot(connection, coverage, ids))
-}
-
-fn search_snapshot(
-    connection: &rusqlite::Connection,
-    coverage: tables::Coverage,
-    ids: &[Option<OperationId>],
-) -> Result<IndexSearch, IndexError> {
-    let find_entry = |id| tables::find_entry(connection, id, coverage);
-    let entries = ids.iter().map(|id| id.map_or(Ok(None), find_entry));
-    Ok(IndexSearch {
-        end_index: coverage.end,
-        omitted_at: coverage.omitted_at,
-        entries: entries.collect::<Result<_, _>>()?,
-    })
 }

@@ -5,12 +5,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::future::try_join_all;
+use heronfield_id_index::{Anchor, Format, IndexEntry, Predecessor, Store, Update};
 use heronfield_protocol::{Command, HistoryRange, Page, Timestamp};
 
-use super::IndexError;
-use super::predecessor::{Format, Predecessor};
-use super::store::Store;
-use super::tables::{Anchor, IndexEntry, Update};
+use super::UpdateError;
 use super::verifier::{AnchorStatus, Verification, Verifier};
 use crate::background::run_blocking;
 use crate::{Client, PageReader, QueryError};
@@ -56,14 +54,14 @@ impl Updater {
 
     /// Extends the index to the block time `to`, or else to the present. If the future is dropped,
     /// the transactions so far stay.
-    pub async fn read_history(&mut self, to: Option<Timestamp>) -> Result<(), IndexError> {
+    pub async fn read_history(&mut self, to: Option<Timestamp>) -> Result<(), UpdateError> {
         while !self.extend_index(to).await? {}
         Ok(())
     }
 
     /// One attempt of [`Self::read_history`]. Returns `false` if the index has lost what this attempt
     /// appended, because the attempt's range may then be from a history that a reset has dropped.
-    async fn extend_index(&mut self, to: Option<Timestamp>) -> Result<bool, IndexError> {
+    async fn extend_index(&mut self, to: Option<Timestamp>) -> Result<bool, UpdateError> {
         // This precedes the verification, so a reset at any time invalidates the new anchor or the old one.
         let (range, lineage) = self.client.find_retained_range(to).await?;
         self.select_kept_records(&range).await?;
@@ -79,7 +77,7 @@ impl Updater {
             }
             if coverage.end >= range.end_index {
                 if has_reset && to.is_none() {
-                    return Err(IndexError::Gap(coverage.end));
+                    return Err(UpdateError::Gap(coverage.end));
                 }
                 let store = self.store.clone();
                 run_blocking(move || store.remove_predecessors()).await?;
@@ -87,7 +85,7 @@ impl Updater {
             }
             if is_anchor_lacking && !self.is_archive_discarded().await {
                 if self.find_required_index(&range).await? <= coverage.end {
-                    return Err(IndexError::Gap(coverage.end));
+                    return Err(UpdateError::Gap(coverage.end));
                 }
                 tracing::warn!("rebuilding the id index, which is older than the archives");
                 let store = self.store.clone();
@@ -120,7 +118,7 @@ impl Updater {
                 .copy_writes(&mut cursor, start_index..range.end_index)
                 .await
             {
-                Err(IndexError::Query(error)) if error.is_history_lacking() => {
+                Err(UpdateError::Query(error)) if error.is_history_lacking() => {
                     let lacking_index = cursor.end_index.max(start_index);
                     skipped_indexes = self
                         .bridge_gap(&mut cursor, lacking_index, &range, &mut source)
@@ -157,7 +155,7 @@ impl Updater {
         lacking_index: u64,
         range: &HistoryRange,
         source: &mut Option<GapSource>,
-    ) -> Result<Range<u64>, IndexError> {
+    ) -> Result<Range<u64>, UpdateError> {
         // An index in memory would skip again at every start.
         let is_archive_discarded = !self.store.is_in_memory() && self.is_archive_discarded().await;
         let next_index = match is_archive_discarded {
@@ -199,7 +197,7 @@ impl Updater {
         }
         can_skip
             .then_some(cursor.end_index..next_index)
-            .ok_or(IndexError::Gap(lacking_index))
+            .ok_or(UpdateError::Gap(lacking_index))
     }
 
     /// Returns another index that has read `lacking_index`. Fails if one cannot be read, because it may
@@ -209,7 +207,7 @@ impl Updater {
         lacking_index: u64,
         can_skip: bool,
         range: &HistoryRange,
-    ) -> Result<Option<GapSource>, IndexError> {
+    ) -> Result<Option<GapSource>, UpdateError> {
         let store = self.store.clone();
         for path in run_blocking(move || store.list_predecessor_paths()).await? {
             let predecessor = run_blocking(move || Predecessor::open_file(&path)).await?;
@@ -318,7 +316,7 @@ impl Updater {
         &self,
         cursor: &mut Cursor,
         record_indexes: Range<u64>,
-    ) -> Result<(), IndexError> {
+    ) -> Result<(), UpdateError> {
         let mut reader = self.client.open_write_reader(record_indexes.clone());
         let (mut entries, mut has_more) = read_entries(&mut reader).await;
         loop {
@@ -375,7 +373,7 @@ impl Cursor {
         &mut self,
         entries: Vec<IndexEntry>,
         next_index: u64,
-    ) -> Result<bool, IndexError> {
+    ) -> Result<bool, UpdateError> {
         let update = Update {
             record_indexes: self.end_index..next_index,
             entries,
@@ -395,7 +393,7 @@ impl Cursor {
         &mut self,
         source: &GapSource,
         end_index: u64,
-    ) -> Result<(), IndexError> {
+    ) -> Result<(), UpdateError> {
         let predecessor = &source.predecessor;
         let end_index = end_index.min(predecessor.record_indexes.end);
         if source.unconfirmed_end > self.end_index {

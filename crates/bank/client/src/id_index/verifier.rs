@@ -4,11 +4,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use heronfield_id_index::{Anchor, Coverage, Store};
 use heronfield_protocol::Timestamp;
 
-use super::IndexError;
-use super::store::Store;
-use super::tables::{Anchor, Coverage};
+use super::UpdateError;
 use super::updater::REQUIRED_PERIOD;
 use crate::background::run_blocking;
 use crate::{Client, QueryError};
@@ -56,7 +55,7 @@ impl Verifier {
     }
 
     /// Like [`Self::verify_index`], unless that has succeeded within `max_age`.
-    pub async fn refresh_verification(&self, max_age: Duration) -> Result<(), IndexError> {
+    pub async fn refresh_verification(&self, max_age: Duration) -> Result<(), UpdateError> {
         let _guard = self.lock.lock().await;
         match self.store.is_verified(max_age) {
             true => Ok(()),
@@ -66,7 +65,7 @@ impl Verifier {
     }
 
     /// Starts a rebuild if the history does not confirm the index.
-    pub async fn verify_index(&self) -> Result<Verification, IndexError> {
+    pub async fn verify_index(&self) -> Result<Verification, UpdateError> {
         loop {
             let store = self.store.clone();
             let (database, coverage) = run_blocking(move || store.read_coverage()).await?;

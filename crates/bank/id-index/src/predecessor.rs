@@ -15,28 +15,30 @@ use super::rows::{BUCKETS, COVERAGE, KEY_END, WRITES, decode_numbers};
 use super::tables::{self, Coverage, IndexEntry};
 
 /// What binds a predecessor to the history.
-pub(super) enum Format {
+pub enum Format {
     /// Only its last entry, if it has any.
     Version1(Option<IndexEntry>),
+    /// The current format, with the coverage of the file.
     Version2(Coverage),
 }
 
 /// One snapshot of a database. Every call may block.
-pub(super) struct Predecessor {
+pub struct Predecessor {
     path: PathBuf,
     connection: GuardedConnection,
     /// The records that it covers.
     pub record_indexes: Range<u64>,
+    /// The format of the file.
     pub format: Format,
 }
 
 /// Returns where version 1 has the index that is now at `path`.
-pub(super) fn locate_version_1(path: &Path) -> PathBuf {
+pub(crate) fn locate_version_1(path: &Path) -> PathBuf {
     path.with_extension("").with_extension("v1.sqlite")
 }
 
 /// Returns where the index `path` is kept during its rebuild.
-pub(super) fn locate_retired(path: &Path) -> PathBuf {
+pub(crate) fn locate_retired(path: &Path) -> PathBuf {
     path.with_extension("retired")
 }
 

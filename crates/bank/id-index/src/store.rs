@@ -19,12 +19,12 @@ use super::predecessor::{Predecessor, locate_retired, locate_version_1};
 use super::tables::{self, Coverage, Update};
 
 /// As the last of the directories, it keeps the index in memory if no other is writable.
-pub(super) const MEMORY_DIRECTORY: &str = ":memory:";
+pub const MEMORY_DIRECTORY: &str = ":memory:";
 /// Ends the search on a file system whose locks always fail.
 const MAX_FALLBACK_COUNT: u64 = 8;
 
 /// Opens the database on first use. Every call may block.
-pub(super) struct Store {
+pub struct Store {
     /// The first that is writable holds the database.
     directories: Vec<PathBuf>,
     file_name: String,
@@ -39,6 +39,7 @@ pub(super) struct Store {
 }
 
 impl Store {
+    /// Opens `file_name` on first use, in the first usable one of `directories`.
     pub fn new(directories: Vec<PathBuf>, file_name: String) -> Self {
         Self {
             directories,
@@ -68,6 +69,7 @@ impl Store {
         verified_at.is_some_and(|time| time.elapsed().is_ok_and(|age| age < max_age))
     }
 
+    /// Returns whether the open database has no files.
     pub fn is_in_memory(&self) -> bool {
         self.database
             .lock()
@@ -281,8 +283,9 @@ impl Store {
 }
 
 /// One database. Its files may be closed while it is idle, and are then opened again on use.
-pub(super) struct Database {
+pub struct Database {
     directory_index: usize,
+    /// The main file of the database.
     pub path: PathBuf,
     /// That of the main file, or `None` in memory.
     inode: Option<u64>,
@@ -382,7 +385,7 @@ impl Database {
 
 #[cfg(test)]
 mod tests {
-    use super::super::tests::{build_entry, build_update};
+    use super::super::fixtures::{build_entry, build_update};
     use super::*;
 
     #[test]

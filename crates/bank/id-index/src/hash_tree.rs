@@ -16,16 +16,16 @@ const MAX_BUCKET_LENGTH: usize = 60;
 const MAX_DEPTH: u32 = 14;
 
 /// The hash of an id and the record index of its entry.
-pub(super) type Slot = [u64; 2];
+pub(crate) type Slot = [u64; 2];
 
-pub(super) fn hash_id(id: OperationId) -> u64 {
+pub(crate) fn hash_id(id: OperationId) -> u64 {
     let digest = Digest::hash_bytes("heronfield/id-index", &id.0);
     u64::from_le_bytes(*digest.0.first_chunk().expect("a digest has 32 bytes")) % KEY_END
 }
 
 /// The checksum of a node's row, with the lowest bit replaced by whether the node is a branch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) struct Link(pub u64);
+pub(crate) struct Link(pub u64);
 
 impl Link {
     fn new(checksum: u64, is_branch: bool) -> Self {

@@ -2,57 +2,15 @@ use std::fs;
 use std::ops::Range;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use std::time::Duration;
 
-use heronfield_protocol::{BankId, Command, RecordedWrite, ResultCode, WriteEvent};
-
-use super::tables::{Anchor, Update};
+use super::fixtures::{build_entry, build_id, build_update, enter_own_process};
 use super::*;
 
 const FILE_NAME: &str = "index.sqlite";
 
 fn open_store(directory: &Path) -> Store {
     Store::new(vec![directory.to_owned()], FILE_NAME.into())
-}
-
-/// Returns a UUIDv7. Two records share each millisecond.
-pub(super) fn build_id(record_index: u64) -> OperationId {
-    uuid::Builder::from_unix_timestamp_millis(record_index / 2, &[record_index as u8; 10])
-        .into_uuid()
-        .into()
-}
-
-pub(super) fn build_entry(record_index: u64) -> IndexEntry {
-    let write = RecordedWrite {
-        record_index,
-        sequence: record_index + 1,
-        timestamp: Timestamp(1),
-        write: WriteEvent {
-            bank_id: BankId(1),
-            id: build_id(record_index),
-            age_us: 0,
-            result: ResultCode::Ok,
-            counterparty_id: None,
-            terms_digest: None,
-            command: Command::Marker,
-        },
-    };
-    IndexEntry::new(record_index, &write)
-}
-
-pub(super) fn build_update(
-    record_indexes: Range<u64>,
-    entries: Vec<IndexEntry>,
-    first_kept_index: u64,
-) -> Update {
-    Update {
-        record_indexes,
-        entries,
-        has_omissions: false,
-        unconfirmed_end: 0,
-        first_kept_index,
-        verified_anchor: Anchor::default(),
-        anchor: Anchor::default(),
-    }
 }
 
 fn append_entries(store: &Store, record_indexes: Range<u64>, first_kept_index: u64) -> u64 {
@@ -364,20 +322,6 @@ fn use_more_indexes_than_the_limit_on_open_files_allows_at_once() {
         assert_eq!(verify_entries(store, 0, 20), 10);
         assert!(store.is_verified(Duration::MAX));
     }
-}
-
-/// Returns `true` in a process that runs only the test `name`. Elsewhere it runs that process, and asserts
-/// that the test passes there.
-pub(super) fn enter_own_process(name: &str) -> bool {
-    if std::env::var_os("HAS_OWN_PROCESS").is_some() {
-        return true;
-    }
-    let mut command = std::process::Command::new(std::env::current_exe().unwrap());
-    command.args(["--exact", &format!("id_index::{name}")]);
-    let output = command.env("HAS_OWN_PROCESS", "1").output().unwrap();
-    let stdout = String::from_utf8_lossy(&output.stdout);
-    assert!(stdout.contains("1 passed"), "{}: {stdout}", output.status);
-    false
 }
 
 /// Uses another process, because closing a file here would release this process's locks.

@@ -5,10 +5,10 @@ use rusqlite::{Connection, OptionalExtension};
 use super::IndexError;
 
 /// Keys are non-negative 64-bit integers.
-pub(super) const KEY_END: u64 = 1 << 63;
+pub(crate) const KEY_END: u64 = 1 << 63;
 
 /// The statements of a table whose rows are `key, value ‖ checksum`.
-pub(super) struct Table {
+pub(crate) struct Table {
     select: &'static str,
     select_from: &'static str,
     replace: &'static str,
@@ -33,17 +33,17 @@ macro_rules! define_table {
 }
 
 /// One row: the [`Coverage`](super::tables::Coverage) of the other tables.
-pub(super) const COVERAGE: Table = define_table!("coverage");
+pub(crate) const COVERAGE: Table = define_table!("coverage");
 /// The inner nodes of the [hash tree](super::hash_tree).
-pub(super) const BRANCHES: Table = define_table!("branches");
+pub(crate) const BRANCHES: Table = define_table!("branches");
 /// Its leaves, by first hash: pairs of a hash and a key of [`WRITES`].
-pub(super) const BUCKETS: Table = define_table!("buckets");
+pub(crate) const BUCKETS: Table = define_table!("buckets");
 /// The bank's writes by record index.
-pub(super) const WRITES: Table = define_table!("writes");
+pub(crate) const WRITES: Table = define_table!("writes");
 
 /// A row whose checksum is right.
 #[derive(Default)]
-pub(super) struct Row {
+pub(crate) struct Row {
     pub key: u64,
     pub value: Vec<u8>,
     pub checksum: u64,
@@ -116,12 +116,12 @@ fn compute_checksum(key: u64, value: &[u8]) -> u64 {
     crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, value) ^ key
 }
 
-pub(super) fn encode_numbers(numbers: &[u64]) -> Vec<u8> {
+pub(crate) fn encode_numbers(numbers: &[u64]) -> Vec<u8> {
     Vec::from_iter(numbers.iter().map(|number| number.to_le_bytes())).into_flattened()
 }
 
 /// Splits `value` into arrays of `N` numbers.
-pub(super) fn decode_numbers<const N: usize>(value: &[u8]) -> impl Iterator<Item = [u64; N]> {
+pub(crate) fn decode_numbers<const N: usize>(value: &[u8]) -> impl Iterator<Item = [u64; N]> {
     let arrays = value.as_chunks().0.as_chunks().0.iter();
     arrays.map(|array| array.map(u64::from_le_bytes))
 }

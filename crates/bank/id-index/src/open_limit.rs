@@ -15,14 +15,14 @@ const DESCRIPTOR_LIMIT_PER_INDEX: u64 = 64;
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// The connections of an index, or `None` while they are closed.
-pub(super) type ConnectionSlot = Mutex<Option<Arc<Connections>>>;
+pub(crate) type ConnectionSlot = Mutex<Option<Arc<Connections>>>;
 
 static OPEN_COUNT: AtomicU64 = AtomicU64::new(0);
 /// In order of opening.
 static OPEN_SLOTS: Mutex<VecDeque<Weak<ConnectionSlot>>> = Mutex::new(VecDeque::new());
 
 /// The right to have one index open.
-pub(super) struct OpenPermit(());
+pub(crate) struct OpenPermit(());
 
 impl OpenPermit {
     /// Closes an idle index if the limit is reached, and blocks while all are in use.
@@ -49,7 +49,7 @@ impl Drop for OpenPermit {
 }
 
 /// Allows the connections that were just put into `slot` to be closed whenever nothing uses them.
-pub(super) fn register_slot(slot: &Arc<ConnectionSlot>) {
+pub(crate) fn register_slot(slot: &Arc<ConnectionSlot>) {
     let mut slots = OPEN_SLOTS.lock();
     slots.retain(|slot| slot.strong_count() > 0);
     slots.push_back(Arc::downgrade(slot));

@@ -17,21 +17,22 @@ use super::tables::{self, Coverage};
 
 /// The size limit of an index in memory: 1 GiB, about seven million writes.
 const MEMORY_SETTINGS: &str = "PRAGMA page_size = 4096; PRAGMA max_page_count = 262144";
-pub(super) const READER_COUNT: usize = 4;
+/// How many searches of one index can run at the same time.
+pub const READER_COUNT: usize = 4;
 /// A process that holds a lock for this long counts as suspended.
-pub(super) const LOCK_TIMEOUT: Duration = Duration::from_secs(20);
+pub const LOCK_TIMEOUT: Duration = Duration::from_secs(20);
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// A power loss may undo the last updates, which are then read from the history again.
 const SETTINGS: &str = "PRAGMA synchronous = NORMAL; PRAGMA cell_size_check = ON; \
     PRAGMA cache_size = -131072; \
     PRAGMA wal_autocheckpoint = 16384; PRAGMA journal_size_limit = 268435456";
 
-pub(super) fn report_damage(path: &Path, error: &IndexError) {
+pub(crate) fn report_damage(path: &Path, error: &IndexError) {
     tracing::warn!(path = %path.display(), %error, "rebuilding the id index");
 }
 
 /// Connections that were opened together, and so to the same files.
-pub(super) struct Connections {
+pub(crate) struct Connections {
     pub inodes: [Option<u64>; 3],
     pub writer: GuardedConnection,
     readers: Vec<GuardedConnection>,
@@ -134,7 +135,7 @@ fn open_uri(path: &Path, parameters: &str) -> Result<GuardedConnection, IndexErr
 }
 
 /// Opens an existing database, even on a volume that is full or read-only.
-pub(super) fn open_read_only(path: &Path) -> Result<GuardedConnection, IndexError> {
+pub(crate) fn open_read_only(path: &Path) -> Result<GuardedConnection, IndexError> {
     let [_, log_path, _] = list_files(path);
     match open_uri(path, "mode=ro") {
         // The `-shm` file cannot be written, so no other process is using the database either.
@@ -154,12 +155,12 @@ fn get_owner(path: &Path) -> &[u8] {
 }
 
 /// Returns whether the directory of `path` belongs to `user_id` or root. Its owner could forge outcomes.
-pub(super) fn is_directory_trusted(path: &Path, user_id: u32) -> io::Result<bool> {
+pub(crate) fn is_directory_trusted(path: &Path, user_id: u32) -> io::Result<bool> {
     Ok([0, user_id].contains(&fs::metadata(path.with_file_name(""))?.uid()))
 }
 
 /// Creates the directory of `path`, and keeps other processes from opening or removing its databases.
-pub(super) fn lock_directory(path: &Path) -> io::Result<File> {
+pub(crate) fn lock_directory(path: &Path) -> io::Result<File> {
     let directory = path.with_file_name("");
     heronfield_files::create_private_directories(&directory)?;
     let (file, started_at) = (File::open(directory)?, Instant::now());
@@ -182,7 +183,7 @@ fn list_files(path: &Path) -> [PathBuf; 3] {
     })
 }
 
-pub(super) fn read_inodes(path: &Path) -> [Option<u64>; 3] {
+pub(crate) fn read_inodes(path: &Path) -> [Option<u64>; 3] {
     list_files(path).map(|path| Some(fs::metadata(path).ok()?.ino()))
 }
 
@@ -194,14 +195,14 @@ fn ignore_missing_file(result: io::Result<()>) -> io::Result<()> {
 }
 
 /// Removes the database `path` with its log.
-pub(super) fn remove_files(path: &Path) -> io::Result<()> {
+pub(crate) fn remove_files(path: &Path) -> io::Result<()> {
     list_files(path)
         .iter()
         .try_for_each(|path| ignore_missing_file(fs::remove_file(path)))
 }
 
 /// Renames the database `path` with its log. The database is last, so an interrupted call can be repeated.
-pub(super) fn rename_files(path: &Path, new_path: &Path) -> io::Result<()> {
+pub(crate) fn rename_files(path: &Path, new_path: &Path) -> io::Result<()> {
     list_files(path)
         .into_iter()
         .zip(list_files(new_path))

@@ -17,13 +17,14 @@ const MAX_EXTRA_DELETION_COUNT: usize = 100_000;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct IndexEntry {
     /// The index of the write's record, or of a later record that repeats it.
-    pub(super) record_index: u64,
+    pub record_index: u64,
     encoded_write: Vec<u8>,
     is_confirmed: bool,
 }
 
 impl IndexEntry {
-    pub(super) fn new(record_index: u64, write: &RecordedWrite<'_>) -> Self {
+    /// Encodes `write`, which the record at `record_index` contains or repeats.
+    pub fn new(record_index: u64, write: &RecordedWrite<'_>) -> Self {
         Self {
             record_index,
             encoded_write: write.encode_to_vec(),
@@ -31,7 +32,7 @@ impl IndexEntry {
         }
     }
 
-    pub(super) fn from_row(row: Row) -> Result<Self, IndexError> {
+    pub(crate) fn from_row(row: Row) -> Result<Self, IndexError> {
         RecordedWrite::decode_exact(&row.value)
             .or(Err(IndexError::Damaged("a write does not decode")))?;
         Ok(Self {
@@ -41,7 +42,7 @@ impl IndexEntry {
         })
     }
 
-    pub(super) fn compute_slot(&self) -> Slot {
+    pub(crate) fn compute_slot(&self) -> Slot {
         [hash_id(self.decode_write().write.id), self.record_index]
     }
 
@@ -58,7 +59,7 @@ impl IndexEntry {
 }
 
 /// Fails for the index of another bank or network, whose coverage says nothing about `owner`.
-pub(super) fn check_owner(connection: &Connection, owner: &[u8]) -> Result<(), IndexError> {
+pub(crate) fn check_owner(connection: &Connection, owner: &[u8]) -> Result<(), IndexError> {
     let stored: Vec<u8> = connection.query_row("SELECT name FROM owner", [], |row| row.get(0))?;
     (stored == owner).then_some(()).ok_or(IndexError::Damaged(
         "the file belongs to another bank or network",
@@ -66,7 +67,7 @@ pub(super) fn check_owner(connection: &Connection, owner: &[u8]) -> Result<(), I
 }
 
 /// Fills a new database. `owner` identifies the network and the bank.
-pub(super) fn create_tables(connection: &Connection, owner: &[u8]) -> Result<(), IndexError> {
+pub(crate) fn create_tables(connection: &Connection, owner: &[u8]) -> Result<(), IndexError> {
     connection.execute("CREATE TABLE owner AS SELECT ? AS name", [owner])?;
     for name in ["coverage", "branches", "buckets", "writes"] {
         connection.execute_batch(&format!(
@@ -86,8 +87,10 @@ pub(super) fn create_tables(connection: &Connection, owner: &[u8]) -> Result<(),
 /// that leave no such record: a restart from the genesis file, older copies of all disks, and a reset under
 /// rules before version 4. Their records have later block times than those that they replace.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Anchor {
+pub struct Anchor {
+    /// The block time of the position.
     pub timestamp: Timestamp,
+    /// The number of records before the position.
     pub record_count: u64,
     /// At most that of the replicas' view at the time. Only a reset drops records.
     pub reset_number: u64,
@@ -95,8 +98,10 @@ pub(super) struct Anchor {
 
 /// The range of record indexes that the index covers.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Coverage {
+pub struct Coverage {
+    /// The first record index covered.
     pub start: u64,
+    /// The record index after the last one covered.
     pub end: u64,
     /// Identifies the history that was read. Its `record_count` is at least `end`.
     pub anchor: Anchor,
@@ -106,7 +111,7 @@ pub(super) struct Coverage {
     pub unconfirmed_end: u64,
     /// The latest time inside a UUIDv7 of that range.
     max_id_time: Timestamp,
-    pub root: Link,
+    pub(crate) root: Link,
 }
 
 impl Coverage {
@@ -116,7 +121,7 @@ impl Coverage {
     }
 }
 
-pub(super) fn read_coverage(connection: &Connection) -> Result<Coverage, IndexError> {
+pub(crate) fn read_coverage(connection: &Connection) -> Result<Coverage, IndexError> {
     let row = COVERAGE.find_row(connection, 0)?.unwrap_or_default();
     let [
         start,
@@ -173,7 +178,7 @@ fn write_coverage(connection: &Connection, coverage: Coverage) -> Result<(), Ind
 }
 
 /// Returns the entry of `id`. `coverage` is from the same transaction.
-pub(super) fn find_entry(
+pub(crate) fn find_entry(
     connection: &Connection,
     id: OperationId,
     coverage: Coverage,
@@ -200,7 +205,7 @@ pub(super) fn find_entry(
 }
 
 /// One step of the index through the history.
-pub(super) struct Update {
+pub struct Update {
     /// The records that `entries` come from.
     pub record_indexes: Range<u64>,
     /// In the order of their record indexes.
@@ -219,7 +224,7 @@ pub(super) struct Update {
 
 /// Applies the part of `update` that no other process has applied, atomically. An update that does not
 /// adjoin the coverage, or whose history may differ from the coverage's, changes nothing.
-pub(super) fn apply_update(connection: &mut Connection, update: &Update) -> Result<(), IndexError> {
+pub(crate) fn apply_update(connection: &mut Connection, update: &Update) -> Result<(), IndexError> {
     let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
     let mut coverage = read_coverage(&transaction)?;
     if !update.record_indexes.contains(&coverage.end)

@@ -27,6 +27,7 @@ use tempfile::TempDir;
 /// How a mock replica answers. An honest one returns a read's account number as its sequence.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Behavior {
+    /// Answers every request.
     Honest,
     /// Answers `throttled` to the first read of each odd account.
     ThrottlesOnce,
@@ -52,31 +53,29 @@ pub enum Behavior {
     HasArchiveGap,
     /// Sends its pages over a link that takes this long per record index.
     SendsPagesSlowly(Duration),
-    /// Has the records from this index on of the history of [`answer_archive_query`].
+    /// Has the records from this index on of the history of `answer_archive_query`.
     KeepsRecordsFrom(u64),
     /// Like [`Self::KeepsRecordsFrom`], in the first view after a reset.
-    #[allow(dead_code, reason = "only the unit tests of the id index use it")]
     KeepsRecordsAfterReset(u64),
-    /// Has the history of [`answer_archive_query`]. Its first `FindRange` ends at a block that is then dropped.
-    #[allow(dead_code, reason = "only the unit tests of the id index use it")]
+    /// Has the history of `answer_archive_query`. Its first `FindRange` ends at a block that is then dropped.
     DropsBlockAfterFirstRange,
-    /// Has the history of [`answer_archive_query`], and answers `too_old` to any id dated up to this time.
-    #[allow(dead_code, reason = "only the unit tests of the id index use it")]
+    /// Has the history of `answer_archive_query`, and answers `too_old` to any id dated up to this time.
     HasHorizon(Timestamp),
     /// Answers no request that has more operations than this, as if the bank's link were too slow for it.
-    #[allow(dead_code, reason = "only the tests of ordered execution use it")]
     AnswersUpTo(usize),
     /// Answers no request that requires an earlier one, as if that had taken the link for the whole timeout.
-    #[allow(dead_code, reason = "only the tests of ordered execution use it")]
     IgnoresPipelinedRequests,
-    /// Has the history of [`answer_archive_query`], with both writes at a block time that never advances.
+    /// Has the history of `answer_archive_query`, with both writes at a block time that never advances.
     /// A view reset precedes the first subscription after `reset` is set. If `is_lossy`, the writes follow it.
     ResetsWithFrozenTime {
+        /// Triggers the reset.
         reset: &'static OnceLock<()>,
+        /// Whether the reset drops records.
         is_lossy: bool,
     },
     /// What [`Self::ResetsWithFrozenTime`] becomes.
     HasResetWithFrozenTime {
+        /// Whether the reset has dropped records.
         is_lossy: bool,
     },
     /// Counts queries and answers none.
@@ -90,6 +89,7 @@ pub enum Behavior {
 }
 
 const DAY_US: u64 = 24 * 3600 * 1_000_000;
+/// The id of the write at record index 25 of the mock history.
 pub const ARCHIVED_ID: OperationId = OperationId::from_u128(25);
 /// The id of a write that is older than the seven days which an index requires.
 pub const OLD_ARCHIVED_ID: OperationId = OperationId::from_u128(13);
@@ -285,7 +285,7 @@ fn answer_archive_query(query: ActivityQuery, first_kept_index: u64) -> Outcome 
     }
 }
 
-/// Returns the query by which a feed gets the whole history of [`answer_archive_query`].
+/// Returns the query by which a feed gets the whole history of `answer_archive_query`.
 fn select_whole_history(query: ActivityQuery) -> ActivityQuery {
     match query {
         ActivityQuery::FindRange { .. } => ActivityQuery::FindRange {
@@ -455,6 +455,7 @@ impl Authorizer for MockAuthorizer {
 
 /// Mock replicas on free loopback ports, and the configuration of one bank.
 pub struct MockCluster {
+    /// The configuration of bank 1.
     pub config: BankConfig,
     /// The requests that any replica with [`Behavior::IgnoresQueries`] or [`Behavior::AnswersUpTo`] has ignored.
     pub ignored_queries: DigestSet,
@@ -463,6 +464,7 @@ pub struct MockCluster {
 }
 
 impl MockCluster {
+    /// Starts one replica for each of `behaviors`.
     pub fn start_replicas(behaviors: [Behavior; 7]) -> Self {
         let directory = tempfile::tempdir().unwrap();
         let tls_keys = behaviors.map(|_| SigningKey::generate_random());

@@ -94,7 +94,7 @@ fn catch_bus_error<T>(access: impl FnOnce() -> T) -> Option<T> {
 }
 
 /// See the module documentation. The connection is `None` after a fault.
-pub(super) struct GuardedConnection(Mutex<Option<Connection>>);
+pub(crate) struct GuardedConnection(Mutex<Option<Connection>>);
 
 impl GuardedConnection {
     /// `connection` must not have read its database yet.

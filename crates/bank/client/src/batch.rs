@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use futures_timer::Delay;
-use futures_util::future::join_all;
-use heronfield_protocol::{Operation, ResultCode, Timestamp};
+use futures_util::future::{join, join_all};
+use heronfield_protocol::{Detail, Operation, Outcome, ResultCode, Timestamp};
 
 use crate::{CallResult, Client, ClientError, OutcomeUnknown, WriteId};
 
@@ -52,24 +52,21 @@ fn needs_retry(result: &CallResult) -> bool {
 }
 
 /// Returns whether `operation` is a look-up and `result` is `not_found`.
-pub fn is_absent_write(operation: &Operation<'_>, result: &CallResult) -> bool {
+fn is_absent_write(operation: &Operation<'_>, result: &CallResult) -> bool {
     matches!(operation, Operation::GetTransfer { .. })
         && result
             .as_ref()
             .is_ok_and(|outcome| outcome.result == ResultCode::NotFound)
 }
 
-/// If `operation` is a `RequireWrite` and `result` is `not_found`, returns the look-up that tells an unused
-/// id from an expired one. The requirement has no date, so the ledger answers both alike.
-fn build_requirement_lookup(
-    operation: &Operation<'_>,
-    result: &CallResult,
-) -> Option<Operation<'static>> {
+/// If `operation` is a `RequireWrite` and `result` is `not_found`, returns the id to look up. The requirement
+/// has no date, so the ledger answers an unused id and an expired one alike.
+fn find_absent_requirement(operation: &Operation<'_>, result: &CallResult) -> Option<WriteId> {
     let (&Operation::RequireWrite { id, .. }, Ok(outcome)) = (operation, result) else {
         return None;
     };
     let created_at = id.get_created_at().unwrap_or_else(Timestamp::read_clock);
-    (outcome.result == ResultCode::NotFound).then(|| WriteId { id, created_at }.build_lookup())
+    (outcome.result == ResultCode::NotFound).then_some(WriteId { id, created_at })
 }
 
 impl Client {
@@ -128,25 +125,62 @@ impl Client {
 
     async fn execute_with_retries(&self, operations: &[Operation<'_>]) -> Vec<CallResult> {
         let client = self.with_shared_timeout();
-        let mut units = list_units(operations);
+        let units = list_units(operations);
         let mut results = client.execute_units(operations, &units).await;
-        // The retries may take the whole timeout, so these are sent first.
-        let lookups = Vec::from_iter((0..operations.len()).filter_map(|index| {
-            let lookup = [build_requirement_lookup(
-                &operations[index],
-                &results[index],
-            )?];
+        let client = &client;
+        let checks = Vec::from_iter((0..operations.len()).filter_map(|index| {
+            let write_id = find_absent_requirement(&operations[index], &results[index])?;
+            let check = async move { (index, client.check_not_expired(write_id).await) };
             client
-                .needs_id_index(&lookup)
-                .then(|| (index, client.execute_submission(&lookup, None)))
+                .needs_id_index(&[write_id.build_lookup()])
+                .then_some(check)
         }));
+        // The retries may take the whole timeout, so the checks run beside them.
+        let retries = client.retry_units(operations, units, &mut results);
+        for (index, check) in join(join_all(checks), retries).await.0 {
+            if find_absent_requirement(&operations[index], &results[index]).is_some()
+                && let Err(error) = check
+            {
+                results[index] = Err(error.mark_as_sent());
+            }
+        }
+        results
+    }
+
+    /// Fails with `too_old` if `write_id` may belong to a write that has left the ledger's state.
+    async fn check_not_expired(&self, mut write_id: WriteId) -> Result<(), ClientError> {
+        let mut results = self
+            .execute_submission(&[write_id.build_lookup()], None)
+            .await;
+        if let Outcome {
+            detail: Detail::StoredWrite(first),
+            ..
+        } = results.remove(0)?
+        {
+            // The id index may have given that answer.
+            write_id.created_at = first.created_at;
+            let results = self
+                .without_id_index()
+                .execute_submission(&[write_id.build_lookup()], None);
+            results.await.remove(0)?;
+        }
+        Ok(())
+    }
+
+    /// Sends the throttled ones of `units` again until the shared timeout, and updates `results`.
+    async fn retry_units(
+        &self,
+        operations: &[Operation<'_>],
+        mut units: Vec<Range<usize>>,
+        results: &mut [CallResult],
+    ) {
         loop {
             units.retain(|unit| results[unit.clone()].iter().any(needs_retry));
-            if units.is_empty() || client.get_remaining_time() <= THROTTLE_DELAY {
+            if units.is_empty() || self.get_remaining_time() <= THROTTLE_DELAY {
                 break;
             }
             Delay::new(THROTTLE_DELAY).await;
-            let new_results = client.execute_units(operations, &units).await;
+            let new_results = self.execute_units(operations, &units).await;
             for (index, result) in units.iter().cloned().flatten().zip(new_results) {
                 // A retry without a reply adds nothing to the ledger's last answer.
                 let has_reply = result
@@ -157,14 +191,6 @@ impl Client {
                 }
             }
         }
-        for (index, lookup) in lookups {
-            if build_requirement_lookup(&operations[index], &results[index]).is_some()
-                && let error @ Err(_) = lookup.await.remove(0)
-            {
-                results[index] = error.map_err(ClientError::mark_as_sent);
-            }
-        }
-        results
     }
 
     /// Executes `units` once, and returns the results of their operations.

@@ -27,7 +27,7 @@ use crate::{
 /// Concurrent calls are batched into signed requests automatically and are not ordered among
 /// themselves. The futures work on any executor.
 ///
-/// An id that has left the ledger's state is `too_old` for seven days, whatever its `created_at` is now.
+/// An id that has left the ledger's state gets its first outcome for seven days, whatever its `created_at` is now.
 /// The [id index](crate::id_index) that tells is stored beside the key file, and is created only once a
 /// call has an id that is not a recent one of [`WriteId::generate_unique`](crate::WriteId::generate_unique).
 /// Such a call is `index_behind` if the index cannot be updated within its timeout.
@@ -35,8 +35,10 @@ use crate::{
 pub struct Client {
     state: Arc<ClientState>,
     /// When the timeout started that all calls of this handle share, by the pool's clock.
-    started_at: Option<Duration>,
-    id_index: Option<Arc<IdIndex>>,
+    started_at: Option<Arc<Mutex<Duration>>>,
+    pub(crate) id_index: Option<Arc<IdIndex>>,
+    /// See [`Self::with_index_timeout`].
+    pub(crate) index_timeout: Option<Duration>,
 }
 
 struct ClientState {
@@ -85,6 +87,7 @@ impl Client {
             state,
             started_at: None,
             id_index: None,
+            index_timeout: None,
         }
     }
 
@@ -123,13 +126,37 @@ impl Client {
         }
     }
 
+    /// Returns a handle whose calls wait up to `index_timeout` for an update of the id index, after which
+    /// their own timeout starts again. With [`Duration::MAX`] they wait even for a rebuild.
+    pub fn with_index_timeout(&self, index_timeout: Duration) -> Self {
+        Self {
+            index_timeout: Some(index_timeout),
+            ..self.clone()
+        }
+    }
+
+    /// Runs [`IdIndex::follow_history`], if this handle has an index.
+    pub async fn follow_history(&self) {
+        if let Some(index) = &self.id_index {
+            index.follow_history().await;
+        }
+    }
+
+    /// Runs [`IdIndex::save_recent_writes`], if this handle has an index.
+    pub async fn save_recent_writes(&self) {
+        if let Some(index) = &self.id_index {
+            index.save_recent_writes().await;
+        }
+    }
+
     /// Returns a handle that sends operations as they are. The ledger then **executes an expired id
     /// again** if its `created_at` is later than the first time.
     pub fn without_id_index(&self) -> Self {
         Self {
             state: self.state.clone(),
-            started_at: self.started_at,
+            started_at: self.started_at.clone(),
             id_index: None,
+            index_timeout: self.index_timeout,
         }
     }
 
@@ -141,8 +168,9 @@ impl Client {
     /// Returns a handle whose calls all end within one [`Limits::timeout`] from now, or by the end of
     /// the timeout that this handle already shares. Use it for the steps of one larger call.
     pub fn with_shared_timeout(&self) -> Self {
+        let start_timeout = || Arc::new(Mutex::new(self.state.pool.read_clock()));
         Self {
-            started_at: Some(self.get_start_time()),
+            started_at: Some(self.started_at.clone().unwrap_or_else(start_timeout)),
             ..self.clone()
         }
     }
@@ -150,12 +178,21 @@ impl Client {
     /// Returns the timeout of a call that starts now.
     pub fn get_remaining_time(&self) -> Duration {
         let (timeout, now) = (self.state.limits.timeout, self.state.pool.read_clock());
-        (self.started_at.unwrap_or(now) + timeout).saturating_sub(now)
+        let started_at = self.started_at.as_ref().map_or(now, |time| *time.lock());
+        (started_at + timeout).saturating_sub(now)
     }
 
     fn get_start_time(&self) -> Duration {
         self.started_at
-            .unwrap_or_else(|| self.state.pool.read_clock())
+            .as_ref()
+            .map_or_else(|| self.state.pool.read_clock(), |time| *time.lock())
+    }
+
+    /// Starts the timeout again, for every handle that shares it.
+    pub(crate) fn restart_shared_timeout(&self) {
+        if let Some(started_at) = &self.started_at {
+            *started_at.lock() = self.state.pool.read_clock();
+        }
     }
 
     /// Like [`Self::submit_with_deadline`], with a future instead of a callback.

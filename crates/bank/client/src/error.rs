@@ -8,6 +8,14 @@ use heronfield_protocol::{Outcome, RefusalReason, ResultCode};
 /// The end of one operation. An [`Outcome`] is final, whether its result is `ok` or a rejection.
 pub type CallResult = Result<Outcome, ClientError>;
 
+/// Returns the ledger's result, indeterminate or not, or `None` if there was no reply.
+pub fn get_result_code(answer: &CallResult) -> Option<ResultCode> {
+    answer.as_ref().map_or_else(
+        |error| error.get_result_code(),
+        |outcome| Some(outcome.result),
+    )
+}
+
 /// Why a call has no outcome. In both cases it is safe to submit the same operation again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ClientError {

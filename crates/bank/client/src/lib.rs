@@ -25,7 +25,7 @@
 //! # }
 //! ```
 //!
-//! An id that has left the ledger's state is `too_old` under any `created_at` for seven days, because
+//! An id that has left the ledger's state gets its first outcome under any `created_at` for seven days, because
 //! the client keeps an [index of the bank's ids](id_index) on disk.
 //!
 //! [`Client::open_statement`], [`Client::open_feed`] and [`Client::get_receipt`] read the history.
@@ -39,6 +39,7 @@ mod client;
 mod config;
 mod error;
 pub mod id_index;
+mod in_order;
 mod network_thread;
 mod pool;
 mod query;
@@ -46,13 +47,12 @@ pub mod session;
 mod timeout;
 mod write_id;
 
-pub use batch::is_absent_write;
 pub use client::Client;
 pub use config::{BankConfig, ConfigError, CsvSettings, ReplicaEndpoint};
-pub use error::{CallResult, ClientError, NotSent, OutcomeUnknown};
+pub use error::{CallResult, ClientError, NotSent, OutcomeUnknown, get_result_code};
 pub use pool::ClientPool;
 pub use query::{
     Feed, Lineage, PageReader, QueryError, Statement, StatementEntry, get_record_index,
 };
 pub use session::{Limits, Session};
-pub use write_id::{MissingCreatedAt, WriteId};
+pub use write_id::{MissingCreatedAt, WriteId, generate_undated_id};

@@ -32,6 +32,13 @@ pub(crate) fn record_backdated_ids(operations: &[Operation<'_>]) {
     }
 }
 
+/// Generates a random UUIDv8. Unlike a UUIDv7 it contains no time, and so suits any `created_at`.
+pub fn generate_undated_id() -> OperationId {
+    uuid::Builder::from_custom_bytes(rand::random())
+        .into_uuid()
+        .into()
+}
+
 /// The `id` and `created_at` of a write. Store it before sending, and reuse it for every retry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct WriteId {

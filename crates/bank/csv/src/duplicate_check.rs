@@ -3,12 +3,11 @@
 use std::collections::HashMap;
 use std::sync::OnceLock;
 
-use heronfield_client::QueryError;
+use heronfield_client::{Client, QueryError};
 use heronfield_formats::text::Quoted;
 use heronfield_protocol::{AccountId, Amount, Command, OperationId, ResultCode};
 use heronfield_submission::duplicates::{NewPayment, find_duplicates, hash_id_pattern};
 use heronfield_submission::execution::{get_result_code, look_up_ids};
-use heronfield_submission::id_index::IndexedClient;
 
 use super::file_lock::FileLock;
 use super::{SubmissionError, TransferFile, TransferRow};
@@ -64,7 +63,7 @@ impl TransferFile {
     /// [`Self::submit_file`] starts with this step.
     pub async fn check_duplicates(
         &mut self,
-        client: &IndexedClient,
+        client: &Client,
     ) -> Result<Option<FileLock>, SubmissionError> {
         let rows = &self.rows;
         let mut indexes =
@@ -84,7 +83,7 @@ impl TransferFile {
             return Ok(None);
         };
         let row_index = RowIndex::new(rows);
-        let duplicates = find_duplicates(client.get_client(), &payments, None, |recorded| {
+        let duplicates = find_duplicates(client, &payments, None, |recorded| {
             !matches!(&recorded.write.command, Command::Transfer(paid)
                 if row_index.contains_payment(recorded.write.id, (paid.debit_account, paid.credit_account, paid.amount)))
         })

@@ -5,10 +5,9 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
-use heronfield_client::{CallResult, ClientError};
+use heronfield_client::{CallResult, Client, ClientError};
 use heronfield_protocol::ResultCode;
 use heronfield_submission::execution::{get_result_code, get_stored_write, look_up_ids};
-use heronfield_submission::id_index::IndexedClient;
 
 use super::submission::submit_rows;
 use super::{RowId, RowResult, TransferFile};
@@ -83,7 +82,7 @@ impl TransferFile {
     /// Looks up every id of a refused file. Executes nothing new.
     pub async fn find_earlier_outcomes(
         &self,
-        client: &IndexedClient,
+        client: &Client,
     ) -> Result<EarlierOutcomes, ClientError> {
         let row_ids = self.rows.iter().map(|row| RowId {
             row_number: row.row_number,

@@ -5,13 +5,12 @@
 //! A file that finds another digest in a slot is refused if it
 //! may be a copy, and otherwise tries the next slot. These hashes are part of the format.
 
-use heronfield_client::{CallResult, ClientError};
+use heronfield_client::{CallResult, Client, ClientError};
 use heronfield_formats::identity::convert_to_id;
 use heronfield_protocol::operation::Fingerprint;
 use heronfield_protocol::{Digest, OperationId, ResultCode, TermsDigest, Timestamp};
 use heronfield_submission::duplicates::{NewPayment, TIME_UNITS_US, truncate_time};
 use heronfield_submission::execution::{WriteStatus, get_stored_write, look_up_ids, write_markers};
-use heronfield_submission::id_index::IndexedClient;
 
 use super::TransferRow;
 
@@ -26,7 +25,7 @@ pub struct FileLock {
 impl FileLock {
     /// Returns `None` if a copy holds the lock. `payments` are the `rows` at `row_indexes`.
     pub(super) async fn acquire_lock(
-        client: &IndexedClient,
+        client: &Client,
         rows: &[TransferRow],
         row_indexes: Vec<usize>,
         payments: &[NewPayment],
@@ -81,7 +80,7 @@ impl FileLock {
     }
 
     /// Frees the lock if the `answers` to the file reject all its new rows, which may then be sent under other ids.
-    pub(super) async fn release_if_rejected(self, client: &IndexedClient, answers: &[CallResult]) {
+    pub(super) async fn release_if_rejected(self, client: &Client, answers: &[CallResult]) {
         let is_rejected =
             |&index: &usize| WriteStatus::from_answer(&answers[index]) == WriteStatus::Rejected;
         if self.row_indexes.iter().all(is_rejected) {

@@ -2,7 +2,7 @@
 
 use std::io::{self, BufRead, Write};
 
-use heronfield_client::CallResult;
+use heronfield_client::{CallResult, Client};
 use heronfield_formats::table::remove_trailing_zeros;
 use heronfield_formats::text::escape_formula;
 use heronfield_formats::time::format_time;
@@ -12,7 +12,6 @@ use heronfield_submission::execution::{
     WriteStatus, get_first_created_at, get_result_code, get_result_name, get_sequence,
     get_stored_write, look_up_ids,
 };
-use heronfield_submission::id_index::IndexedClient;
 use serde::Serialize;
 
 use super::text_id::has_serial_number;
@@ -116,7 +115,7 @@ impl TransferRow {
 
 /// Converts the `answers` to `rows`. Looks up the first write of each id that has a conflict.
 pub(super) async fn resolve_answers(
-    client: &IndexedClient,
+    client: &Client,
     rows: &[TransferRow],
     answers: &[CallResult],
 ) -> Vec<RowResult> {

@@ -8,8 +8,7 @@ use heronfield_protocol::{
     AccountId, Command, Currency, Detail, Operation, Reference, ResultCode, Timestamp, Transfer,
 };
 use heronfield_submission::duplicates::{build_row_digest, hash_id_pattern};
-use heronfield_submission::execution::{execute_in_order, get_stored_write};
-use heronfield_submission::id_index::IndexedClient;
+use heronfield_submission::execution::get_stored_write;
 
 use super::results::resolve_answers;
 use super::{ControlTotals, RowAmount, RowResult, TransferFile, TransferRow};
@@ -38,7 +37,7 @@ impl TransferFile {
         let account_ids: BTreeSet<_> = self.rows.iter().map(|row| row.debit_account).collect();
         let reads: Vec<_> = account_ids.into_iter().map(Operation::GetAccount).collect();
         let mut currencies = HashMap::new();
-        for answer in execute_in_order(client, &reads, |_| {}).await {
+        for answer in client.execute_in_order(&reads, |_| {}).await {
             match answer.map(|outcome| outcome.detail) {
                 Ok(Detail::Account(account)) => {
                     currencies.insert(account.account_id, account.currency);
@@ -66,7 +65,7 @@ impl TransferFile {
     /// If a row has no currency because [`Self::prepare_rows`] was not called.
     pub async fn submit_file(
         &mut self,
-        client: &IndexedClient,
+        client: &Client,
         has_only_new_payments: bool,
         report_progress: impl Fn(usize),
     ) -> Result<Option<Vec<RowResult>>, SubmissionError> {
@@ -119,7 +118,7 @@ fn prepare_row(
 
 /// Executes `rows` in order.
 pub(super) async fn submit_rows<'a>(
-    client: &IndexedClient,
+    client: &Client,
     rows: impl IntoIterator<Item = &'a TransferRow>,
     report_progress: impl Fn(usize),
 ) -> Vec<CallResult> {
@@ -129,7 +128,7 @@ pub(super) async fn submit_rows<'a>(
 
 /// Repeats those of `rows` whose ids are known, which gives their outcomes. A new id is answered with `error`.
 async fn submit_known_rows(
-    client: &IndexedClient,
+    client: &Client,
     rows: &[TransferRow],
     error: ClientError,
 ) -> Vec<CallResult> {

@@ -8,7 +8,6 @@ use heronfield_client::{Client, ClientError};
 use heronfield_protocol::{
     AccountId, BankId, BankName, Currency, Detail, DirectoryEntry, Operation, ResultCode,
 };
-use heronfield_submission::execution::execute_in_order;
 
 use super::document::{Document, Instruction};
 use super::incoming::LOOKUP_CURRENCY;
@@ -56,7 +55,7 @@ impl DirectoryCache {
             .into_iter()
             .map(|(account_id, owner)| Operation::CheckOwner { account_id, owner });
         let reads = Vec::from_iter(bank_reads.chain(owner_reads));
-        let answers = execute_in_order(client, &reads, |_| {}).await;
+        let answers = client.execute_in_order(&reads, |_| {}).await;
         for (read, answer) in reads.into_iter().zip(answers) {
             let outcome = answer?;
             match (read, outcome.detail) {

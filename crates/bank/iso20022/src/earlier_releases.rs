@@ -13,7 +13,6 @@ use heronfield_submission::duplicates::{
     MINUTE_US, NewPayment, find_duplicates, is_row_digest, truncate_time,
 };
 use heronfield_submission::execution::get_result_code;
-use heronfield_submission::id_index::IndexedClient;
 
 use super::TransactionStatus;
 use super::decision::{refuse_payment, resolve_transfer};
@@ -47,7 +46,7 @@ impl EarlierTransfers {
     /// Sets [`Attempt::withheld_status`] of each new payment that equals an earlier transfer, or cannot be compared.
     pub(super) async fn withhold_duplicates(
         &self,
-        client: &IndexedClient,
+        client: &Client,
         directory: &BankDirectory,
         attempts: &mut [Attempt<'_>],
     ) -> Result<(), ClientError> {
@@ -92,7 +91,7 @@ impl EarlierTransfers {
         }
         let document_ids = HashSet::from_iter(attempts.iter().map(|attempt| attempt.id));
         match self
-            .compare_payments(client.get_client(), &payments, &document_ids)
+            .compare_payments(client, &payments, &document_ids)
             .await
         {
             Ok(duplicates) => {

@@ -6,10 +6,9 @@
 use std::time::{Duration, Instant};
 
 use heronfield_client::session::REQUEST_LIFETIME;
-use heronfield_client::{CallResult, OutcomeUnknown};
+use heronfield_client::{CallResult, Client, OutcomeUnknown};
 use heronfield_protocol::{Command, Operation, OperationId, ResultCode, Timestamp};
 use heronfield_submission::execution::{get_first_created_at, get_result_code};
-use heronfield_submission::id_index::IndexedClient;
 
 use super::decision::{Denial, decide_payment};
 use super::directory::BankDirectory;
@@ -88,7 +87,7 @@ type Answers = (Vec<CallResult>, Vec<Option<Box<Denial>>>);
 /// Executes `attempts` under the dates of their messages. Under any later date, the bank's horizon
 /// would not keep an unchanged message from being paid again.
 pub(super) async fn execute_attempts(
-    client: &IndexedClient,
+    client: &Client,
     directory: &BankDirectory,
     attempts: &[Attempt<'_>],
     report_progress: impl Fn(usize),
@@ -102,7 +101,7 @@ pub(super) async fn execute_attempts(
 /// Replaces each `id_conflict` among `answers` with the look-up of the earlier write. So it does with a repeat under
 /// the same date, which differs only in its [origin](super::origin) if an earlier release has sent the same message.
 async fn look_up_differing_writes(
-    client: &IndexedClient,
+    client: &Client,
     attempts: &[Attempt<'_>],
     answers: &mut [CallResult],
 ) {
@@ -124,7 +123,7 @@ async fn look_up_differing_writes(
 /// A request for a payment whose deadline has passed by the bank's clock can execute until the ledger's
 /// time has passed it too. Only a look-up after that shows that the payment is not settled.
 async fn confirm_late_refusals(
-    client: &IndexedClient,
+    client: &Client,
     attempts: &[Attempt<'_>],
     answers: &mut [CallResult],
 ) {
@@ -147,7 +146,7 @@ async fn confirm_late_refusals(
         return;
     };
     let time = deadline.saturating_add(Duration::from_micros(1));
-    let final_answers = match client.get_client().wait_for_ledger_time(time).await {
+    let final_answers = match client.wait_for_ledger_time(time).await {
         Ok(()) => client.execute_in_order(&lookups, |_| {}).await,
         Err(error) => vec![Err(error); lookups.len()],
     };
@@ -157,7 +156,7 @@ async fn confirm_late_refusals(
 }
 
 async fn run_passes(
-    client: &IndexedClient,
+    client: &Client,
     directory: &BankDirectory,
     attempts: &[Attempt<'_>],
     report_progress: impl Fn(usize),
@@ -215,7 +214,7 @@ async fn run_passes(
                 denials.push(denial);
             }
         }
-        let has_time = progressed_at.elapsed() < client.get_client().get_limits().timeout;
+        let has_time = progressed_at.elapsed() < client.get_limits().timeout;
         match deadline {
             _ if is_complete && postponed_count > 0 => {}
             Some(deadline) if !is_complete && has_time && has_expired(client, deadline).await => {
@@ -228,18 +227,18 @@ async fn run_passes(
 }
 
 /// Returns whether requests have expired at `deadline`, by the bank's clock or by the ledger's time.
-async fn has_expired(client: &IndexedClient, deadline: Timestamp) -> bool {
+async fn has_expired(client: &Client, deadline: Timestamp) -> bool {
     let (now, check) = (Timestamp::read_clock(), [Operation::CheckTime(deadline)]);
     deadline <= now.saturating_add(CLOCK_TOLERANCE)
         || deadline <= now.saturating_add(REQUEST_LIFETIME)
-            && get_result_code(&client.get_client().execute_submission(&check, None).await[0])
+            && get_result_code(&client.execute_submission(&check, None).await[0])
                 == Some(ResultCode::Ok)
 }
 
 /// A resent look-up has no answer if a later write is older than it, as each repeated payment is. A status
 /// needs no position among the writes, so those look-ups are sent again without them.
 async fn repeat_reordered_lookups(
-    client: &IndexedClient,
+    client: &Client,
     operations: &[Operation<'_>],
     answers: &mut [CallResult],
 ) {

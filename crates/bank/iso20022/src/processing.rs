@@ -1,8 +1,8 @@
 //! Executes the transactions of a document and gives each its status.
 
+use heronfield_client::Client;
 use heronfield_formats::time::check_not_in_future;
 use heronfield_protocol::Timestamp;
-use heronfield_submission::id_index::IndexedClient;
 
 use super::directory::DirectoryCache;
 use super::earlier_releases::EarlierTransfers;
@@ -24,19 +24,16 @@ pub struct LedgerCache {
 /// Executes the transactions of `document` in order and returns one status each.
 /// `report_progress` receives the number of transactions that the ledger has answered.
 pub async fn process_document(
-    client: &IndexedClient,
+    client: &Client,
     cache: &LedgerCache,
     document: &Document,
     report_progress: impl Fn(usize),
 ) -> Result<Vec<TransactionStatus>, IsoError> {
     check_document(document, Timestamp::read_clock())?;
-    let (transactions, plain_client) = (&document.transactions, client.get_client());
+    let transactions = &document.transactions;
     let mut attempts = Vec::from_iter(transactions.iter().map(Attempt::new));
     let prepare_attempts = async {
-        let directory = cache
-            .directory
-            .read_directory(plain_client, document)
-            .await?;
+        let directory = cache.directory.read_directory(client, document).await?;
         cache
             .earlier_transfers
             .withhold_duplicates(client, &directory, &mut attempts)
@@ -88,7 +85,7 @@ pub async fn process_document(
         status.is_refused &= attempt.withheld_status.is_none();
     }
     answer_incoming_requests(
-        plain_client,
+        client,
         &directory,
         transactions,
         &mut answers,

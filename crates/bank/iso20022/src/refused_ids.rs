@@ -3,13 +3,12 @@
 //! Another payment may settle under that id later, and a pacs.028 that fits both must not be confirmed.
 //! Each refused payment leaves a marker with its fingerprints, in the first free *slot* of the id.
 
-use heronfield_client::CallResult;
+use heronfield_client::{CallResult, Client};
 use heronfield_formats::identity::convert_to_id;
 use heronfield_protocol::{
     Amount, Currency, Digest, OperationId, ResultCode, StoredWrite, TermsDigest, Timestamp,
 };
 use heronfield_submission::execution::{Marker, get_result_code, get_stored_write, write_markers};
-use heronfield_submission::id_index::IndexedClient;
 
 use super::fingerprints::{add_fingerprint, hash_amount};
 use super::{OriginalTerms, Payment, Transaction, TransactionStatus};
@@ -55,7 +54,7 @@ pub(super) fn find_min_payment_date(transactions: &[Transaction]) -> Timestamp {
 /// indexes, in ascending order, of those that found no slot. A refusal whose marker may be missing becomes
 /// unknown, so that the bank sends it again.
 pub(super) async fn record_refusals(
-    client: &IndexedClient,
+    client: &Client,
     transactions: &[Transaction],
     answers: &[CallResult],
     statuses: &mut [TransactionStatus],

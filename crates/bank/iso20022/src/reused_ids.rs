@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use heronfield_client::CallResult;
+use heronfield_client::{CallResult, Client};
 use heronfield_formats::identity::convert_to_id;
 use heronfield_protocol::{
     Amount, Digest, Operation, OperationId, ResultCode, StoredWrite, Timestamp,
@@ -13,7 +13,6 @@ use heronfield_protocol::{
 use heronfield_submission::execution::{
     WriteStatus, get_result_code, get_stored_write, write_markers,
 };
-use heronfield_submission::id_index::IndexedClient;
 
 use super::refused_ids::{
     SLOT_COUNT, derive_refusal_id, find_min_payment_date, matches_other_refusal,
@@ -64,7 +63,7 @@ fn derive_fingerprints_id(transaction: &Transaction) -> OperationId {
 /// becomes unknown, so that the bank sends it again. `answers` has the look-up of each refused payment,
 /// and `unrecorded_indexes` the refusals that count as conflicts although their ids are unused.
 pub(super) async fn record_reused_ids(
-    client: &IndexedClient,
+    client: &Client,
     transactions: &[Transaction],
     answers: &[CallResult],
     unrecorded_indexes: &[usize],
@@ -118,7 +117,7 @@ pub(super) async fn record_reused_ids(
 
 /// Corrects the status of each request whose look-up, in `answers`, may have found another payment.
 pub(super) async fn verify_status_requests(
-    client: &IndexedClient,
+    client: &Client,
     transactions: &[Transaction],
     answers: &[CallResult],
     statuses: &mut [TransactionStatus],
@@ -134,7 +133,7 @@ pub(super) async fn verify_status_requests(
 }
 
 async fn verify_chunk(
-    client: &IndexedClient,
+    client: &Client,
     transactions: &[Transaction],
     answers: &[CallResult],
     statuses: &mut [TransactionStatus],

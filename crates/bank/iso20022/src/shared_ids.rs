@@ -4,13 +4,12 @@
 //! *agent id*, which also hashes that agent. It is always sent under the plain id first: the ledger then answers
 //! `id_conflict` or `too_old` to every resend, and so never applies it under both ids.
 
-use heronfield_client::CallResult;
+use heronfield_client::{CallResult, Client};
 use heronfield_formats::identity::convert_to_id;
 use heronfield_protocol::{Digest, Operation, OperationId, ResultCode, Timestamp};
 use heronfield_submission::execution::{
     WriteStatus, get_result_code, get_stored_write, write_markers,
 };
-use heronfield_submission::id_index::IndexedClient;
 
 use super::origin::{AgentKey, Origin};
 use super::passes::Attempt;
@@ -52,7 +51,7 @@ fn find_agent_id(transaction: &Transaction, answer: &CallResult) -> Option<Opera
 /// Returns the index and the second attempt of each transaction that needs its agent id, once the markers of those
 /// payments are written. If a marker may be missing, its error replaces their `answers` instead.
 pub(super) async fn prepare_agent_attempts<'a>(
-    client: &IndexedClient,
+    client: &Client,
     transactions: &'a [Transaction],
     answers: &mut [CallResult],
 ) -> (Vec<usize>, Vec<Attempt<'a>>) {
@@ -83,7 +82,7 @@ pub(super) async fn prepare_agent_attempts<'a>(
 
 /// Withholds the final status of each request that does not state which of several debtor agents it means.
 pub(super) async fn verify_debtor_agents(
-    client: &IndexedClient,
+    client: &Client,
     transactions: &[Transaction],
     answers: &[CallResult],
     statuses: &mut [TransactionStatus],

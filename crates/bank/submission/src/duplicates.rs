@@ -14,7 +14,7 @@ use heronfield_protocol::{
     AccountId, Amount, Command, Digest, Operation, ResultCode, TermsDigest, Timestamp,
 };
 
-use crate::execution::{execute_in_order, generate_undated_id, get_result_code};
+use crate::execution::{generate_undated_id, get_result_code};
 
 /// The units in microseconds to which a spreadsheet may truncate a time.
 pub const TIME_UNITS_US: [u64; 3] = [1, 1_000_000, MINUTE_US];
@@ -224,7 +224,10 @@ async fn find_record_indexes(
         id: generate_undated_id(),
         created_at: min_created_at.max(Timestamp(1)),
     }];
-    let answers = execute_in_order(&client.without_id_index(), &probe, |_| {}).await;
+    let answers = client
+        .without_id_index()
+        .execute_in_order(&probe, |_| {})
+        .await;
     let is_retained = get_result_code(&answers[0]) == Some(ResultCode::NotFound);
     // The ledger accepts a write that is dated this far ahead of its block.
     let max_lead = client.get_genesis().parameters.get_max_request_lifetime();

@@ -5,7 +5,6 @@
 
 pub mod duplicates;
 pub mod execution;
-pub mod id_index;
 
 /// The largest number of transfers in one file. All of them are held in memory.
 pub const MAX_TRANSFER_COUNT: usize = 10_000_000;

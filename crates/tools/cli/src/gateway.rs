@@ -54,7 +54,7 @@ pub fn run_gateway(arguments: GatewayArguments, output: &Output) -> Result<()> {
     };
     ignore_reload_signals()?;
     let file_limit = raise_file_limit(MIN_OPEN_FILE_COUNT)?;
-    let client = connection.open_connection()?.indexed_client;
+    let client = connection.open_connection()?.client;
     let token_file = arguments
         .token_file
         .unwrap_or_else(|| connection.config.with_file_name("gateway.token"));

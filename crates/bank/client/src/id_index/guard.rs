@@ -1,7 +1,8 @@
 //! Keeps a submission from executing an expired id again.
 //!
 //! The ledger refuses an expired id under its first `created_at`. So each id that the index knows is
-//! sent under that date, and a `RequireIndex` makes the ledger check that the index lacks no expired id.
+//! looked up under that date, and a `RequireIndex` makes the ledger check that the index lacks no expired id.
+//! The index then replaces each refusal with the first outcome.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -16,11 +17,12 @@ use heronfield_protocol::request::{
 use heronfield_protocol::{Command, Operation, ResultCode, Timestamp};
 
 use super::updater::REQUIRED_PERIOD;
-use super::{IdIndex, IndexSearch};
+use super::{IdIndex, IndexSearch, MAX_UPDATE_COUNT, is_expired};
 use crate::background::run_in_background;
 use crate::network_thread::Callback;
 use crate::session::REQUEST_LIFETIME;
-use crate::{CallResult, Client, ClientError, NotSent, OutcomeUnknown, WriteId};
+use crate::timeout::run_with_timeout;
+use crate::{CallResult, Client, ClientError, NotSent, OutcomeUnknown, WriteId, get_result_code};
 
 /// What a waiting submission takes beyond its payload: its task, its callback and the channel of its results.
 const TASK_OVERHEAD_BYTES: usize = 768;
@@ -30,6 +32,11 @@ const fn build_refusal(result: ResultCode) -> CallResult {
     Err(ClientError::OutcomeUnknown(OutcomeUnknown::Indeterminate(
         result,
     )))
+}
+
+/// Returns whether the ledger has executed the look-up with `result`, and has not refused its id.
+fn may_be_retained(result: &CallResult) -> bool {
+    result.is_ok() || *result == Err(OutcomeUnknown::ReorderedRead.into())
 }
 
 impl Client {
@@ -47,8 +54,8 @@ impl Client {
         };
         operations.iter().any(|operation| match operation {
             Operation::Write(write) => match write.command {
-                // The first two have no effect, and the operators have signed the date of a proposal.
-                Command::Marker | Command::Tombstone | Command::Govern(_) => false,
+                // A tombstone is meant for an expired id.
+                Command::Tombstone => false,
                 _ => may_have_expired(write.id, write.created_at),
             },
             Operation::GetTransfer { id, created_at } => may_have_expired(*id, *created_at),
@@ -108,6 +115,15 @@ struct GuardedSubmission {
     deadline: Option<Timestamp>,
 }
 
+/// What the index contributed to one request.
+struct GuardedRequest {
+    /// The `end_index` of the requirement.
+    end_index: u64,
+    has_known_ids: bool,
+    /// The indexes of the operations with restored dates.
+    redated_indexes: Vec<usize>,
+}
+
 impl GuardedSubmission {
     fn decode_operations(&self) -> Vec<Operation<'_>> {
         let mut operations = Vec::with_capacity(self.operation_count);
@@ -118,40 +134,87 @@ impl GuardedSubmission {
 
     /// If the requirement fails, no operation has had an effect, so sending all again keeps their order.
     async fn execute_operations(&self) -> Vec<CallResult> {
-        let mut is_resent = false;
+        let mut resend_count = 0;
         loop {
-            let (end_index, redated_indexes, results) = self.run_step(self.submit_request()).await;
+            let (mut request, results) = self.run_step(self.submit_request()).await;
             let mut results = results.await;
-            match results.remove(0) {
+            let is_index_behind = match results.remove(0) {
                 Err(ClientError::NotSent(NotSent::Size { .. })) => {
                     return self.run_step(self.execute_without_requirement()).await;
                 }
-                Err(error @ ClientError::NotSent(_)) if is_resent => {
+                Err(error @ ClientError::NotSent(_)) if resend_count > 0 => {
                     return vec![Err(error.mark_as_sent()); results.len()];
                 }
-                INDEX_BEHIND
-                    if results.contains(&INDEX_BEHIND)
-                        && self.run_step(self.advance_index(end_index)).await =>
-                {
-                    is_resent = true;
-                }
-                _ if redated_indexes.is_empty() => return results,
-                _ => {
-                    return self
-                        .run_step(self.record_later_dates(&redated_indexes, results))
-                        .await;
-                }
+                result => result == INDEX_BEHIND && results.contains(&INDEX_BEHIND),
+            };
+            request
+                .redated_indexes
+                .retain(|&index| may_be_retained(&results[index]));
+            if request.redated_indexes.is_empty() && !results.iter().any(is_expired) {
+                return results;
             }
+            if resend_count == MAX_UPDATE_COUNT
+                || !self
+                    .run_step(self.prepare_resend(&request, is_index_behind, &mut results))
+                    .await
+            {
+                return self
+                    .run_step(self.complete_results(&request.redated_indexes, results))
+                    .await;
+            }
+            resend_count += 1;
         }
     }
 
-    /// Returns the `end_index` of the requirement, the indexes of the operations with restored dates, and
-    /// the results of the requirement and the operations.
+    /// Returns whether another request can get better `results`, and first updates the index if that needs it.
+    async fn prepare_resend(
+        &self,
+        request: &GuardedRequest,
+        is_index_behind: bool,
+        results: &mut [CallResult],
+    ) -> bool {
+        if request.has_known_ids {
+            self.answer_expired_ids(results).await;
+        }
+        if is_index_behind {
+            return results.contains(&INDEX_BEHIND) && self.advance_index(request.end_index).await;
+        }
+        // A reset may have dropped the first write. Several operations are not sent again, because the
+        // others have executed.
+        let may_be_dropped =
+            |result| is_expired(result) || get_result_code(result) == Some(ResultCode::NotFound);
+        if !request.has_known_ids || !matches!(&*results, [result] if may_be_dropped(result)) {
+            return false;
+        }
+        let timeout = self.client.get_remaining_time();
+        run_with_timeout(timeout, self.index.verify_recently()).await == Some(true)
+            && self.search_index().await.entries[0].is_none()
+    }
+
+    async fn complete_results(
+        &self,
+        redated_indexes: &[usize],
+        results: Vec<CallResult>,
+    ) -> Vec<CallResult> {
+        let mut results = self.record_later_dates(redated_indexes, results).await;
+        self.answer_expired_ids(&mut results).await;
+        results
+    }
+
+    async fn answer_expired_ids(&self, results: &mut [CallResult]) {
+        if results.iter().any(is_expired) {
+            let operations = self.decode_operations();
+            self.index
+                .answer_expired_ids(&self.client, &operations, results)
+                .await;
+        }
+    }
+
+    /// Also returns the results of the requirement and the operations.
     async fn submit_request(
         &self,
     ) -> (
-        u64,
-        Vec<usize>,
+        GuardedRequest,
         impl Future<Output = Vec<CallResult>> + use<>,
     ) {
         let search = self.search_index().await;
@@ -163,7 +226,12 @@ impl GuardedSubmission {
         };
         request.insert(0, requirement);
         let results = self.client.execute_submission(&request, self.deadline);
-        (search.end_index, redated_indexes, results)
+        let request = GuardedRequest {
+            end_index: search.end_index,
+            has_known_ids: search.entries.iter().any(Option::is_some),
+            redated_indexes,
+        };
+        (request, results)
     }
 
     fn list_redated_indexes(&self, sent: &[Operation<'_>]) -> Vec<usize> {
@@ -196,7 +264,7 @@ impl GuardedSubmission {
                     .execute_submission(&request, Some(deadline))
                     .await;
                 let redated_indexes = self.list_redated_indexes(&request);
-                return self.record_later_dates(&redated_indexes, results).await;
+                return self.complete_results(&redated_indexes, results).await;
             }
             if !self.advance_index(range.record_count - 1).await {
                 return vec![INDEX_BEHIND; self.operation_count];
@@ -213,16 +281,7 @@ impl GuardedSubmission {
 
     /// Returns whether to try again with an index that reaches beyond `end_index`.
     async fn advance_index(&self, end_index: u64) -> bool {
-        let update = self
-            .index
-            .advance_index(end_index, self.client.get_remaining_time());
-        let has_advanced = update.await;
-        let has_time = !self.client.get_remaining_time().is_zero();
-        if !has_time {
-            // A rebuild may take longer than any call.
-            self.index.start_background_update(Duration::ZERO);
-        }
-        has_advanced && has_time
+        self.index.wait_for_update(&self.client, end_index).await
     }
 
     /// Moves `step` to the heap, where it and the decoded operations count towards the limit of the queue.
@@ -248,6 +307,18 @@ impl GuardedSubmission {
         let mut operations = self.decode_operations();
         let (mut lookups, mut unconfirmed_dates) = (Vec::new(), Vec::new());
         for (operation, entry) in operations.iter_mut().zip(&search.entries) {
+            // If a reset has dropped the first write, this one would execute under the restored date.
+            // So a look-up replaces it, and `record_later_dates` sends it only while the id is retained.
+            if let (Operation::Write(write), Some(entry)) = (&*operation, entry)
+                && write.command != Command::Tombstone
+                && (!entry.is_confirmed()
+                    || write.created_at > entry.decode_write().get_created_at())
+            {
+                *operation = Operation::GetTransfer {
+                    id: write.id,
+                    created_at: write.created_at,
+                };
+            }
             let (id, created_at) = match operation {
                 Operation::Write(write)
                     if !matches!(write.command, Command::Tombstone | Command::Govern(_)) =>
@@ -258,7 +329,11 @@ impl GuardedSubmission {
                 _ => continue,
             };
             if let Some(entry) = entry {
-                *created_at = entry.decode_write().get_created_at().min(*created_at);
+                *created_at = match entry.is_confirmed() {
+                    true => entry.decode_write().get_created_at().min(*created_at),
+                    // In a look-up, the date 0 means that the date is unknown.
+                    false => Timestamp(0),
+                };
             } else if let Some(omitted_at) = search.omitted_at
                 && let Ok(identity) = WriteId::from_parts(id, None)
                 // The margin is for an id that was used before the time inside it.
@@ -292,7 +367,7 @@ impl GuardedSubmission {
         let (operations, mut repeats) = (self.decode_operations(), Vec::new());
         for (index, (operation, result)) in operations.iter().zip(&mut results).enumerate() {
             if let Operation::Write(write) = operation
-                && result.is_ok()
+                && may_be_retained(result)
                 && redated_indexes.binary_search(&index).is_ok()
             {
                 // The record may expire first, and then the write must not execute.

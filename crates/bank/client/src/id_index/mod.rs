@@ -5,6 +5,7 @@
 //! state covers the rest. That statement is true because every search is checked against one root
 //! ([`heronfield_id_index`]), and the root against the ledger's history (`verifier`).
 
+mod expired_ids;
 mod guard;
 #[cfg(test)]
 mod history_tests;
@@ -25,12 +26,15 @@ use heronfield_id_index::{
 };
 use heronfield_protocol::{Operation, OperationId, Parameters, Timestamp};
 
+pub(crate) use self::expired_ids::is_expired;
 use self::updater::Updater;
 use self::verifier::Verifier;
 use crate::background::{run_blocking, run_in_background};
 use crate::timeout::run_with_timeout;
 use crate::{Client, QueryError};
 
+/// How often in a row the retention may overtake the index before a call reports `index_behind`.
+pub(crate) const MAX_UPDATE_COUNT: u32 = 32;
 /// The shortest time between two background updates, and between a failed update and the next.
 const MIN_UPDATE_INTERVAL: Duration = Duration::from_millis(250);
 /// Background updates per `min_retention_us`: by default, one in 15 s.
@@ -201,6 +205,23 @@ impl IdIndex {
             || has_advanced()
     }
 
+    /// Like [`Self::advance_index`], within the time that a call of `client` has for it.
+    pub(crate) async fn wait_for_update(self: &Arc<Self>, client: &Client, end_index: u64) -> bool {
+        let timeout = client
+            .index_timeout
+            .unwrap_or_else(|| client.get_remaining_time());
+        let started_at = Instant::now();
+        let has_advanced = self.advance_index(end_index, timeout).await;
+        if started_at.elapsed() >= timeout {
+            // A rebuild may take longer than any call.
+            self.start_background_update(Duration::ZERO);
+        }
+        if client.index_timeout.is_some() {
+            client.restart_shared_timeout();
+        }
+        has_advanced && !client.get_remaining_time().is_zero()
+    }
+
     fn is_index_in_use(&self) -> bool {
         self.has_expired_records.load(Ordering::Relaxed)
             && self.store.is_verified(self.verification_lifetime)
@@ -225,7 +246,9 @@ impl IdIndex {
         timeout: Duration,
     ) -> Vec<Option<IndexEntry>> {
         let started_at = Instant::now();
-        if run_with_timeout(timeout, self.verify_recently()).await != Some(true) {
+        if !self.has_expired_records.load(Ordering::Relaxed)
+            || run_with_timeout(timeout, self.verify_recently()).await != Some(true)
+        {
             return vec![None; operations.len()];
         }
         let timeout = timeout.saturating_sub(started_at.elapsed());

@@ -91,7 +91,7 @@ pub(super) async fn open_account(
         currency: request.currency.0,
     };
     execute_write(
-        &gateway.indexed_client,
+        &gateway.client,
         parse_write_id(&request.id, &request.created_at)?,
         command,
     )
@@ -128,12 +128,7 @@ pub(super) async fn set_account_blocks(
         is_debit_blocked,
         is_credit_blocked,
     };
-    execute_write(
-        &gateway.indexed_client,
-        parse_write_id(&id, &created_at)?,
-        command,
-    )
-    .await
+    execute_write(&gateway.client, parse_write_id(&id, &created_at)?, command).await
 }
 
 /// Close an account for good.
@@ -147,7 +142,7 @@ pub(super) async fn close_account(
     Json(request): Json<WriteIdentity>,
 ) -> WriteResponse {
     execute_write(
-        &gateway.indexed_client,
+        &gateway.client,
         request.parse_write_id()?,
         Command::CloseAccount(account_id),
     )

@@ -87,11 +87,7 @@ pub(super) async fn submit_proposal(
     };
     // The ledger alone enacts these approvals at most once, so an index that is behind must not stop them.
     let operation = write_id.build_write(write.command);
-    let answer = match gateway
-        .indexed_client
-        .execute_operation(operation.clone())
-        .await
-    {
+    let answer = match gateway.client.execute_operation(operation.clone()).await {
         Err(error) if error.get_result_code() == Some(ResultCode::IndexBehind) => {
             client.execute_operation(operation).await
         }

@@ -79,10 +79,5 @@ pub(super) async fn create_group(
 ) -> WriteResponse {
     let write_id = parse_write_id(&request.id, &request.created_at)?;
     let group = parse_group("legs", &request.legs, &request.reference)?;
-    execute_write(
-        &gateway.indexed_client,
-        write_id,
-        Command::TransferGroup(group),
-    )
-    .await
+    execute_write(&gateway.client, write_id, Command::TransferGroup(group)).await
 }

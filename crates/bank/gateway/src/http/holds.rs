@@ -66,7 +66,7 @@ pub(super) async fn create_hold(
         group_digest,
     };
     execute_write(
-        &gateway.indexed_client,
+        &gateway.client,
         write_id,
         Command::CreateHold(Box::new(hold)),
     )
@@ -202,7 +202,7 @@ pub(super) async fn post_hold(
             amount: None,
             reference,
         };
-        return execute_write(&gateway.indexed_client, write_id, command).await;
+        return execute_write(&gateway.client, write_id, command).await;
     };
     let posting = HoldPosting {
         hold_id,
@@ -240,10 +240,7 @@ pub(super) async fn post_hold(
     let operation = write_id
         .build_write(Command::PostHoldInCurrency(Box::new(posting)))
         .with_terms_digest(Some(digest));
-    build_response(
-        write_id,
-        gateway.indexed_client.execute_operation(operation).await,
-    )
+    build_response(write_id, gateway.client.execute_operation(operation).await)
 }
 
 /// Release a hold without a transfer.
@@ -255,7 +252,7 @@ pub(super) async fn void_hold(
     Json(request): Json<WriteIdentity>,
 ) -> WriteResponse {
     execute_write(
-        &gateway.indexed_client,
+        &gateway.client,
         request.parse_write_id()?,
         Command::VoidHold(hold_id),
     )

@@ -58,13 +58,8 @@ pub(super) async fn submit_iso20022(
         read_document(BufReader::new(decode_text(&body[..], None)), &time_zone)
     })
     .await?;
-    let statuses = process_document(
-        &gateway.indexed_client,
-        &gateway.ledger_cache,
-        &document,
-        |_| {},
-    )
-    .await?;
+    let statuses =
+        process_document(&gateway.client, &gateway.ledger_cache, &document, |_| {}).await?;
     let report = run_blocking(move || {
         let mut report = Vec::new();
         write_status_report(&mut report, &document, &statuses).expect("writing to memory succeeds");

@@ -126,5 +126,5 @@ async fn change_keys(gateway: &Gateway, write_id: WriteId, command: Command<'_>)
             detail,
         ));
     }
-    execute_write(&gateway.indexed_client, write_id, command).await
+    execute_write(&gateway.client, write_id, command).await
 }

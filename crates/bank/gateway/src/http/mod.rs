@@ -33,7 +33,6 @@ use axum::routing::get;
 use axum::{Json, Router};
 use heronfield_client::Client;
 use heronfield_iso20022::LedgerCache;
-use heronfield_submission::id_index::IndexedClient;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
@@ -54,7 +53,6 @@ const MAX_STREAM_COUNT: usize = 256;
 /// What the handlers share.
 struct Gateway {
     client: Client,
-    indexed_client: Arc<IndexedClient>,
     /// Off by default: a key that the holder of a stolen token adds would outlast that token.
     can_change_keys: bool,
     ledger_cache: LedgerCache,
@@ -140,21 +138,20 @@ pub fn build_openapi() -> utoipa::openapi::OpenApi {
 
 /// Builds the API of the bank of `client`, and starts the updates of its id index.
 fn build_router(
-    client: IndexedClient,
+    client: Client,
     can_change_keys: bool,
     is_stopping: watch::Receiver<bool>,
     metrics: Arc<Metrics>,
 ) -> Router {
-    let timeout = client.get_client().get_limits().timeout;
-    let indexed_client = Arc::new(client.with_update_timeout(timeout));
-    let follower = indexed_client.clone();
+    let timeout = client.get_limits().timeout;
+    let client = client.with_index_timeout(timeout);
+    let follower = client.clone();
     tokio::spawn(async move { follower.follow_history().await });
     let ledger_cache = LedgerCache::default();
     Router::from(list_routes())
         .route("/openapi.json", get(|| async { Json(build_openapi()) }))
         .with_state(Arc::new(Gateway {
-            client: indexed_client.get_client().clone(),
-            indexed_client,
+            client,
             can_change_keys,
             ledger_cache,
             stream_permits: Arc::new(Semaphore::new(MAX_STREAM_COUNT)),

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use axum_server::Handle;
 use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
-use heronfield_submission::id_index::IndexedClient;
+use heronfield_client::Client;
 use tokio::net::TcpSocket;
 use tokio::sync::watch;
 
@@ -110,15 +110,15 @@ impl Server {
     /// The server and `client` together open at most `file_limit` files.
     pub async fn serve_api(
         self,
-        client: IndexedClient,
+        client: Client,
         token: Token,
         can_change_keys: bool,
         file_limit: u64,
         shutdown: impl Future<Output = ()> + Send + 'static,
     ) -> io::Result<()> {
-        heronfield_iso20022::get_time_zone(client.get_client()).map_err(io::Error::other)?;
+        heronfield_iso20022::get_time_zone(&client).map_err(io::Error::other)?;
         // An export writes nothing while it waits for the ledger.
-        let call_timeout = client.get_client().get_limits().timeout;
+        let call_timeout = client.get_limits().timeout;
         let min_idle_timeout = call_timeout.saturating_add(call_timeout / 2);
         let (timeout_sender, idle_timeout) = watch::channel(IDLE_TIMEOUT.max(min_idle_timeout));
         let handle = Handle::new();
@@ -137,7 +137,7 @@ impl Server {
             .max_concurrent_streams(MAX_CONCURRENT_STREAMS)
             .max_send_buf_size(MAX_UNSENT_BYTES);
         let (stop_sender, is_stopping) = watch::channel(false);
-        let replica_count = client.get_client().get_genesis().replicas.len();
+        let replica_count = client.get_genesis().replicas.len();
         let connection_limit = Arc::new(ConnectionLimit::new(file_limit, replica_count));
         let metrics = Arc::new(Metrics::new(connection_limit.clone()));
         tokio::spawn({

@@ -62,12 +62,7 @@ pub(super) async fn create_transfer(
     Json(request): Json<TransferRequest>,
 ) -> WriteResponse {
     let (write_id, transfer) = request.parse_transfer()?;
-    execute_write(
-        &gateway.indexed_client,
-        write_id,
-        Command::Transfer(transfer),
-    )
-    .await
+    execute_write(&gateway.client, write_id, Command::Transfer(transfer)).await
 }
 
 /// Independent transfers, executed in order.
@@ -106,10 +101,7 @@ pub(super) async fn create_transfer_batch(
             .map_err(|error| error.into_element_problem("transfers", index))?;
         operations.push(write_id.build_write(Command::Transfer(transfer)));
     }
-    let answers = gateway
-        .indexed_client
-        .execute_in_order(&operations, |_| {})
-        .await;
+    let answers = gateway.client.execute_in_order(&operations, |_| {}).await;
     let results = request
         .transfers
         .iter()
@@ -206,7 +198,7 @@ pub(super) async fn get_transfer(
 ) -> Result<Json<RecordedWrite>, Problem> {
     let write_id = query.build_write_id(id);
     let answer = gateway
-        .indexed_client
+        .client
         .execute_operation(write_id.build_lookup())
         .await;
     let write = WriteResult::from_answer(write_id.id, &answer);

@@ -2,13 +2,12 @@
 
 use axum::Json;
 use axum::http::StatusCode;
-use heronfield_client::{CallResult, WriteId};
+use heronfield_client::{CallResult, Client, WriteId};
 use heronfield_formats::time::check_not_in_future;
 use heronfield_protocol::{Command, OperationId, Timestamp};
 use heronfield_submission::execution::{
     WriteStatus, get_first_created_at, get_result_name, get_sequence,
 };
-use heronfield_submission::id_index::IndexedClient;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -75,7 +74,7 @@ pub(super) fn parse_write_id(id: &Id, created_at: &Option<Time>) -> Result<Write
 
 /// Executes one write.
 pub(super) async fn execute_write(
-    client: &IndexedClient,
+    client: &Client,
     write_id: WriteId,
     command: Command<'_>,
 ) -> WriteResponse {

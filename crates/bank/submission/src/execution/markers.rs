@@ -5,14 +5,10 @@
 
 use std::time::Duration;
 
-use heronfield_client::{CallResult, Client, ClientError, WriteId};
-use heronfield_formats::identity::convert_to_id;
-use heronfield_protocol::{
-    Command, Digest, Operation, OperationId, ResultCode, TermsDigest, Timestamp,
-};
+use heronfield_client::{CallResult, Client, ClientError};
+use heronfield_protocol::{Command, Operation, OperationId, ResultCode, TermsDigest, Timestamp};
 
-use super::{execute_in_order, get_result_code};
-use crate::id_index::IndexedClient;
+use super::{generate_undated_id, get_result_code};
 
 /// How long a marker precedes its payments. After its expiry, the dates in between remain for other markers.
 const DATE_OFFSET: Duration = Duration::from_millis(1);
@@ -24,12 +20,6 @@ const PROBE_COUNT: u64 = 1024;
 
 /// The id and the digest of a marker.
 pub type Marker = (OperationId, Option<TermsDigest>);
-
-/// Unlike a generated UUIDv7, the id contains no time, and so suits any `created_at`.
-pub fn generate_undated_id() -> OperationId {
-    let unique_id = WriteId::generate_unique().id;
-    convert_to_id(Digest::hash_bytes("heronfield/undated-id", &unique_id.0))
-}
 
 fn is_too_old(answer: &CallResult) -> bool {
     get_result_code(answer) == Some(ResultCode::TooOld)
@@ -59,7 +49,7 @@ impl RetryMargins {
 
 /// Writes `markers` in order, for payments that are dated `min_payment_date` or later. Returns one answer each.
 pub async fn write_markers(
-    client: &IndexedClient,
+    client: &Client,
     markers: &[Marker],
     min_payment_date: Timestamp,
 ) -> Vec<CallResult> {
@@ -80,7 +70,7 @@ pub async fn write_markers(
         if indexes.is_empty() {
             break;
         }
-        let new_answers = match find_accepted_date(client.get_client(), created_at).await {
+        let new_answers = match find_accepted_date(client, created_at).await {
             // The date is not the cause: the id has a tombstone, or an unconfirmed entry in the index.
             Ok(date) if date == created_at => break,
             Ok(date) => {
@@ -120,7 +110,7 @@ async fn find_accepted_date(
             id,
             created_at: Timestamp(date),
         }));
-        for (date, answer) in dates.zip(execute_in_order(&client, &lookups, |_| {}).await) {
+        for (date, answer) in dates.zip(client.execute_in_order(&lookups, |_| {}).await) {
             if !is_too_old(&answer) {
                 end = answer.map(|_| date)?;
                 break;

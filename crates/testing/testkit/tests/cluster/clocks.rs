@@ -12,7 +12,6 @@ use heronfield_protocol::status::Phase;
 use heronfield_protocol::{
     AccountId, Amount, Command, Hold, Operation, ResultCode, Timestamp, Transfer,
 };
-use heronfield_submission::id_index::IndexedClient;
 
 use crate::harness::{FOLLOWERS, ScenarioSteps, check_scenario};
 
@@ -96,24 +95,14 @@ fn report_not_ready_while_not_voting_or_not_executing() {
 /// delayed until after the look-up, must not execute.
 #[test]
 fn execute_no_expired_request_after_a_lookup_has_answered_not_found() {
-    check_with_slow_ledger(|indexed_client| {
-        let client = indexed_client.get_client();
+    check_with_slow_ledger(|client| {
         for has_index in [false, true] {
-            let (write_id, expires_at) = (WriteId::generate_unique(), Timestamp::read_clock());
-            let look_up_write = || {
-                run_async(async {
-                    let answer = match has_index {
-                        true => {
-                            indexed_client
-                                .execute_operation(write_id.build_lookup())
-                                .await
-                        }
-                        false => client.execute_operation(write_id.build_lookup()).await,
-                    };
-                    Ok(answer?.result)
-                })
-            };
-            assert_eq!(look_up_write()?, ResultCode::NotFound);
+            let (mut write_id, expires_at) = (WriteId::generate_unique(), Timestamp::read_clock());
+            if has_index {
+                write_id.id = heronfield_client::generate_undated_id();
+            }
+            let outcome = pollster::block_on(client.execute_operation(write_id.build_lookup()))?;
+            assert_eq!(outcome.result, ResultCode::NotFound);
             let write = [write_id.build_write(Command::Marker)];
             let answers = pollster::block_on(client.execute_submission(&write, Some(expires_at)));
             assert!(
@@ -160,7 +149,7 @@ fn keep_not_found_final_after_all_clocks_step_back() {
 
 #[test]
 fn execute_no_request_for_a_payment_after_it_is_refused_as_late() {
-    check_with_slow_ledger(|indexed_client| {
+    check_with_slow_ledger(|client| {
         let deadline = Timestamp::read_clock();
         let deadline_text = format_time(deadline).to_string();
         let (date, time) = deadline_text.split_once('T').unwrap();
@@ -178,7 +167,7 @@ fn execute_no_request_for_a_payment_after_it_is_refused_as_late() {
         let document = read_document(text.as_bytes(), &BusinessTimeZone::UTC)?;
         let statuses = run_async(async {
             let cache = LedgerCache::default();
-            Ok(process_document(indexed_client, &cache, &document, |_| {}).await?)
+            Ok(process_document(client, &cache, &document, |_| {}).await?)
         })?;
         assert!(statuses[0].is_refused, "statuses={statuses:?}");
         // It stands for a request that was sent before the deadline and is still in flight.
@@ -187,7 +176,7 @@ fn execute_no_request_for_a_payment_after_it_is_refused_as_late() {
             deadline,
             Command::Marker,
         )];
-        let client = indexed_client.get_client().without_id_index();
+        let client = client.without_id_index();
         let answers = pollster::block_on(client.execute_submission(&write, Some(deadline)));
         assert!(answers[0].is_err(), "answers={answers:?}");
         Ok(())
@@ -197,7 +186,7 @@ fn execute_no_request_for_a_payment_after_it_is_refused_as_late() {
 /// By the ledger's time the second payment is late, but not by the bank's clock.
 #[test]
 fn settle_the_other_payments_if_only_the_ledger_has_passed_a_deadline() {
-    check_with_ledger_offset(8, |indexed_client| {
+    check_with_ledger_offset(8, |client| {
         let now = Timestamp::read_clock();
         let deadline = format_time(now.saturating_add(Duration::from_secs(4)));
         let [first, second, third] = ["T-1", "T-2", "T-3"].map(|id| {
@@ -214,7 +203,7 @@ fn settle_the_other_payments_if_only_the_ledger_has_passed_a_deadline() {
         let document = read_document(text.as_bytes(), &BusinessTimeZone::UTC)?;
         let statuses = run_async(async {
             let cache = LedgerCache::default();
-            Ok(process_document(indexed_client, &cache, &document, |_| {}).await?)
+            Ok(process_document(client, &cache, &document, |_| {}).await?)
         })?;
         let reason_codes = Vec::from_iter(statuses.iter().map(|status| status.reason_code));
         assert_eq!(
@@ -230,7 +219,7 @@ fn settle_the_other_payments_if_only_the_ledger_has_passed_a_deadline() {
 #[test]
 fn settle_later_parts_of_a_document_before_a_postponed_payment() {
     const LAST_INDEX: usize = 2100;
-    check_with_ledger_offset(20, |indexed_client| {
+    check_with_ledger_offset(20, |client| {
         let now = Timestamp::read_clock();
         let format_expiry = |delay_s| {
             let deadline = format_time(now.saturating_add(Duration::from_secs(delay_s)));
@@ -252,7 +241,7 @@ fn settle_later_parts_of_a_document_before_a_postponed_payment() {
         let document = read_document(text.as_bytes(), &BusinessTimeZone::UTC)?;
         let statuses = run_async(async {
             let cache = LedgerCache::default();
-            Ok(process_document(indexed_client, &cache, &document, |_| {}).await?)
+            Ok(process_document(client, &cache, &document, |_| {}).await?)
         })?;
         let refusals = statuses
             .iter()
@@ -264,12 +253,12 @@ fn settle_later_parts_of_a_document_before_a_postponed_payment() {
 }
 
 /// Runs `scenario` as bank 8, while the ledger's calendar time is 5 s behind that bank's clock.
-fn check_with_slow_ledger(scenario: impl FnOnce(&IndexedClient) -> Result<()>) {
+fn check_with_slow_ledger(scenario: impl FnOnce(&Client) -> Result<()>) {
     check_with_ledger_offset(-5, scenario);
 }
 
 /// Runs `scenario` as bank 8, while the replicas' clocks are `offset_s` ahead of that bank's clock.
-fn check_with_ledger_offset(offset_s: i32, scenario: impl FnOnce(&IndexedClient) -> Result<()>) {
+fn check_with_ledger_offset(offset_s: i32, scenario: impl FnOnce(&Client) -> Result<()>) {
     check_scenario("", |cluster, load| {
         cluster.inject_steps(&[&format!("set_clock {offset_s}")], &[0, 1, 2, 3, 4, 5, 6])?;
         load.stop_load();
@@ -287,11 +276,11 @@ fn check_with_ledger_offset(offset_s: i32, scenario: impl FnOnce(&IndexedClient)
         };
         let client = Client::connect_with_limits(&config, limits)?;
         let index_directory = tempfile::tempdir()?;
-        scenario(&IndexedClient::new(
-            client,
-            vec![index_directory.path().into()],
-            || false,
-        ))?;
+        scenario(
+            &client
+                .with_id_index(vec![index_directory.path().into()], || false)
+                .with_index_timeout(Duration::MAX),
+        )?;
         cluster.restore_replicas()
     });
 }

@@ -9,9 +9,7 @@ use heronfield_client::id_index::list_default_directories;
 use heronfield_client::{BankConfig, Client, ClientError, Limits};
 use heronfield_console::parsers::parse_seconds;
 use heronfield_console::progress::start_spinner;
-use heronfield_console::system::run_async;
 use heronfield_protocol::{AccountId, AccountState, Detail, Operation, Outcome, ResultCode};
-use heronfield_submission::id_index::IndexedClient;
 
 /// How a command reaches the ledger.
 #[derive(Debug, Args)]
@@ -41,11 +39,10 @@ impl ConnectionOptions {
             Some(directory) => vec![directory.clone()],
             None => list_default_directories(&self.config),
         };
-        let indexed_client = IndexedClient::new(client, directories, is_archive_discarded);
-        Ok(BankConnection {
-            client: indexed_client.get_client().clone(),
-            indexed_client,
-        })
+        let client = client
+            .with_id_index(directories, is_archive_discarded)
+            .with_index_timeout(Duration::MAX);
+        Ok(BankConnection { client })
     }
 }
 
@@ -53,8 +50,6 @@ impl ConnectionOptions {
 pub struct BankConnection {
     /// The asynchronous client.
     pub client: Client,
-    /// The client for ids that may have been used before.
-    pub indexed_client: IndexedClient,
 }
 
 impl BankConnection {
@@ -63,15 +58,6 @@ impl BankConnection {
         let _spinner = start_spinner("Waiting for matching replies");
         pollster::block_on(self.client.execute_operation(operation))
             .map_err(|error| self.explain_error(error))
-    }
-
-    /// Like [`Self::execute_operation`], for a write or look-up whose id may have left the ledger's state.
-    pub fn execute_with_index(&self, operation: Operation<'_>) -> Result<Outcome> {
-        let _spinner = start_spinner("Waiting for matching replies");
-        run_async(async {
-            let answer = self.indexed_client.execute_operation(operation).await;
-            answer.map_err(|error| self.explain_error(error))
-        })
     }
 
     /// Executes a read. It has no effect, so an indeterminate result is an outcome like any other,

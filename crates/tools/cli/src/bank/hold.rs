@@ -187,7 +187,7 @@ fn read_hold_currency(
         let created_at = Timestamp(u64::MAX);
         anyhow::Ok(
             match connection
-                .execute_with_index(Operation::GetTransfer { id, created_at })?
+                .execute_operation(Operation::GetTransfer { id, created_at })?
                 .detail
             {
                 Detail::StoredWrite(write) => Some(write),

@@ -39,7 +39,7 @@ pub fn run_lookup(arguments: &LookupArguments, output: &Output) -> Result<()> {
         .unwrap_or(EARLIEST_CREATED_AT);
     let connection = arguments.connection.open_connection()?;
     let outcome = connection
-        .execute_with_index(WriteId { id, created_at }.build_lookup())
+        .execute_operation(WriteId { id, created_at }.build_lookup())
         .or_else(|error| {
             if let Some(result) = find_result_code(&error) {
                 output.print_fields(&json!({ "id": id, "result": result, "sequence": null }))?;

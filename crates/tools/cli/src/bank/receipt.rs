@@ -97,7 +97,7 @@ fn fetch_receipt(arguments: &GetArguments, output: &Output) -> Result<()> {
         (None, Some(id)) => {
             let created_at = id.get_created_at().unwrap_or(EARLIEST_CREATED_AT);
             let outcome = connection
-                .execute_with_index(Operation::GetTransfer { id, created_at })
+                .execute_operation(Operation::GetTransfer { id, created_at })
                 .with_context(|| describe_failed_lookup(id))?;
             let Detail::StoredWrite(write) = outcome.detail else {
                 bail!("id {id}: {}", outcome.result)

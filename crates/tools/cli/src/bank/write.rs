@@ -8,7 +8,6 @@ use heronfield_client::WriteId;
 use heronfield_console::Output;
 use heronfield_console::UnknownOutcome;
 use heronfield_console::parsers::parse_timestamp;
-use heronfield_console::system::run_async;
 use heronfield_formats::time::format_time;
 use heronfield_protocol::{
     Command, Detail, Operation, OperationId, Outcome, Reference, ResultCode, Timestamp,
@@ -55,14 +54,9 @@ impl WriteOptions {
             _ => error,
         })?;
         let execute = |operation| {
-            let outcome = match self.id {
-                Some(_) => connection.execute_with_index(operation)?,
-                None => connection.execute_operation(operation)?,
-            };
-            run_async(async {
-                connection.indexed_client.save_recent_writes().await;
-                Ok(outcome)
-            })
+            let outcome = connection.execute_operation(operation)?;
+            pollster::block_on(connection.client.save_recent_writes());
+            Ok(outcome)
         };
         run_write(write_id, command, execute, output)
     }
@@ -75,7 +69,7 @@ impl WriteOptions {
         };
         let WriteId { id, created_at } = write_id;
         let answer = self.connection.open_connection().and_then(|connection| {
-            connection.execute_with_index(Operation::GetTransfer { id, created_at })
+            connection.execute_operation(Operation::GetTransfer { id, created_at })
         });
         match answer.map(|outcome| outcome.result) {
             Ok(ResultCode::NotFound) => error,
@@ -174,10 +168,10 @@ pub fn execute_write(
     command: Command<'_>,
     output: &Output,
 ) -> Result<()> {
-    let execute = |operation: Operation<'_>| match connection.execute_with_index(operation.clone())
-    {
+    let execute = |operation: Operation<'_>| match connection.execute_operation(operation.clone()) {
         Err(error) if find_result_code(&error) == Some(ResultCode::IndexBehind) => {
-            connection.execute_operation(operation)
+            let client = connection.client.without_id_index();
+            BankConnection { client }.execute_operation(operation)
         }
         answer => answer,
     };

@@ -3,32 +3,28 @@
 use std::io::{self, IsTerminal, Write};
 
 use anyhow::{Context, Result, bail};
+use heronfield_client::Client;
 use heronfield_console::progress::start_item_progress;
 use heronfield_console::{Output, UnknownOutcome};
 use heronfield_csv::{EarlierOutcomes, RowResult, TransferFile};
 use heronfield_formats::table::MAX_SHOWN_VALUE_COUNT;
 use heronfield_protocol::Timestamp;
 use heronfield_submission::execution::run_blocking;
-use heronfield_submission::id_index::IndexedClient;
 
 use super::listing::format_row_totals;
 use super::{ResultFile, SubmitArguments, Summary, describe_refusal};
 
 /// Executes `file`, or if it is refused, reports what earlier submissions did with its rows.
 pub(super) async fn submit_csv(
-    client: &IndexedClient,
+    client: &Client,
     mut file: TransferFile,
     arguments: &SubmitArguments,
     result_file: ResultFile,
     output: &Output,
 ) -> Result<Summary> {
-    file.prepare_rows(
-        client.get_client(),
-        arguments.control_totals,
-        Timestamp::read_clock(),
-    )
-    .await
-    .with_context(|| describe_failed_check(&file, arguments))?;
+    file.prepare_rows(client, arguments.control_totals, Timestamp::read_clock())
+        .await
+        .with_context(|| describe_failed_check(&file, arguments))?;
     ask_for_confirmation(&mut file, output).await?;
     let results = {
         let progress = start_item_progress("Submitting", file.get_rows().len() as u64);
@@ -83,7 +79,7 @@ async fn ask_for_confirmation(file: &mut TransferFile, output: &Output) -> io::R
 
 /// Returns the first results of the refused `file` if all of it was executed. Otherwise fails with the refusal.
 async fn find_earlier_results(
-    client: &IndexedClient,
+    client: &Client,
     file: &TransferFile,
     arguments: &SubmitArguments,
     output: &Output,

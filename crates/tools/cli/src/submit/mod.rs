@@ -11,7 +11,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use heronfield_client::BankConfig;
+use heronfield_client::{BankConfig, Client};
 use heronfield_console::UnknownOutcome;
 use heronfield_console::progress::{start_byte_progress, start_item_progress};
 use heronfield_console::system::run_async;
@@ -20,7 +20,6 @@ use heronfield_csv::{ControlTotals, TransferFile};
 use heronfield_formats::text::decode_text;
 use heronfield_formats::time::DateOrder;
 use heronfield_iso20022::{BusinessTimeZone, Document, LedgerCache};
-use heronfield_submission::id_index::IndexedClient;
 use result_file::ResultFile;
 use summary::Summary;
 
@@ -86,7 +85,7 @@ pub fn run_submit(arguments: SubmitArguments, output: &Output) -> Result<()> {
         }
         return listing::print_listing(&content, output);
     };
-    let client = connection.indexed_client;
+    let client = connection.client;
     let suffix = match content {
         Content::Csv(_) => "results.csv",
         Content::Iso20022(_) => "pacs.002.xml",
@@ -162,7 +161,7 @@ fn read_content(arguments: &SubmitArguments, time_zone: &BusinessTimeZone) -> Re
 }
 
 async fn submit_document(
-    client: &IndexedClient,
+    client: &Client,
     document: &Document,
     result_file: ResultFile,
 ) -> Result<Summary> {

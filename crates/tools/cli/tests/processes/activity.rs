@@ -11,8 +11,7 @@ use heronfield_protocol::{
     AccountId, Amount, Command, Operation, Reference, ResultCode, Timestamp, Transfer,
 };
 use heronfield_setup::cluster::Signal;
-use heronfield_submission::execution::{execute_in_order, get_result_code};
-use heronfield_submission::id_index::IndexedClient;
+use heronfield_submission::execution::get_result_code;
 use serde_json::{Value, json};
 
 use crate::exactly_once::expired_ids::expire_records;
@@ -190,7 +189,7 @@ fn answer_queries_while_another_client_resends_at_the_read_budget() {
         let resend_writes = async |call_count: u32| {
             for _ in 0..call_count {
                 match is_ordered {
-                    true => execute_in_order(&resender, &writes, |_| {}).await,
+                    true => resender.execute_in_order(&writes, |_| {}).await,
                     false => resender.execute_batch(&writes).await,
                 };
             }
@@ -221,7 +220,9 @@ fn answer_queries_while_another_client_resends_at_the_read_budget() {
             let is_index_used = index.advance_index(0, limits.timeout).await;
             let name = format!("payment-{is_ordered}");
             let directories = vec![cluster.directory.get_root().join(&name)];
-            let payer = IndexedClient::new(reader.clone(), directories, || false);
+            let payer = reader
+                .with_id_index(directories, || false)
+                .with_index_timeout(Duration::MAX);
             let transfer = Command::Transfer(Transfer {
                 debit_account: AccountId(1),
                 credit_account: AccountId(2),

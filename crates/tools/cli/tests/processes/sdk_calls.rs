@@ -12,8 +12,6 @@ use heronfield_console::system::run_async;
 use heronfield_protocol::{
     AccountId, ActivityQuery, Operation, OperationId, ResultCode, Timestamp,
 };
-use heronfield_submission::execution::execute_in_order;
-use heronfield_submission::id_index::IndexedClient;
 use pollster::block_on;
 
 use crate::exactly_once::expired_ids::{expire_records, start_cluster};
@@ -47,12 +45,14 @@ fn connect_with_limits(cluster: &TestCluster, limits: Limits) -> Client {
     Client::connect_with_limits(&config, limits).unwrap()
 }
 
-fn add_index(cluster: &TestCluster, client: Client) -> IndexedClient {
+fn add_index(cluster: &TestCluster, client: Client) -> Client {
     let directory = cluster
         .directory
         .get_bank_config_path(1)
         .with_file_name("sdk-index");
-    IndexedClient::new(client, vec![directory], || false)
+    client
+        .with_id_index(vec![directory], || false)
+        .with_index_timeout(Duration::MAX)
 }
 
 pub fn submit_operations(
@@ -97,7 +97,10 @@ fn answer_each_operation_after_a_requirement_in_order() {
     run_async(async {
         let answers = client.execute_in_order(&build_operations(10), |_| {}).await;
         assert_eq!(list_results(&answers), expected);
-        let answers = execute_in_order(client.get_client(), &build_operations(20), |_| {}).await;
+        let answers = client
+            .without_id_index()
+            .execute_in_order(&build_operations(20), |_| {})
+            .await;
         assert_eq!(list_results(&answers), expected);
         let answers = [
             client.execute_operation(build_requirement(10, 3)).await,
@@ -135,7 +138,7 @@ fn execute_nothing_in_order_before_the_required_write() {
         let execute_write = || block_on(client.execute_operation(required_write.clone()));
         required_sequence.get_or_init(|| execute_write().unwrap().sequence);
     };
-    let call = execute_in_order(&client, &operations, execute_required_write);
+    let call = client.execute_in_order(&operations, execute_required_write);
     let answers = run_async(async { Ok(call.await) }).unwrap();
     assert_eq!(list_results(&answers), [ResultCode::Ok; 2]);
     assert_eq!(required_sequence.get(), Some(&1));
@@ -149,23 +152,16 @@ fn keep_the_answer_of_an_applied_write_if_a_tombstone_is_not_sent() {
         max_queued_bytes: 1,
         ..Limits::default()
     };
-    let indexed_client = add_index(&cluster, connect_with_limits(&cluster, limits));
-    let client = indexed_client.get_client();
+    let client = add_index(&cluster, connect_with_limits(&cluster, limits));
     run_async(async {
-        indexed_client
-            .execute_operation(build_payment(1, 1))
-            .await
-            .unwrap();
+        client.execute_operation(build_payment(1, 1)).await.unwrap();
         expire_records(&cluster);
-        indexed_client
-            .execute_operation(build_payment(2, 1))
-            .await
-            .unwrap();
+        client.execute_operation(build_payment(2, 1)).await.unwrap();
         // The index is verified now, so the first request of the call executes.
         let index = client.get_id_index().unwrap();
         assert!(index.advance_index(u64::MAX, TIMEOUT).await);
         let operations = [build_payment(1, 1), build_payment(3, 1)];
-        let mut call = pin!(indexed_client.execute_in_order(&operations, |_| {}));
+        let mut call = pin!(client.execute_in_order(&operations, |_| {}));
         let mut context = Context::from_waker(Waker::noop());
         assert!(call.as_mut().poll(&mut context).is_pending());
         wait_until("the new transfer is applied", || {
@@ -174,8 +170,8 @@ fn keep_the_answer_of_an_applied_write_if_a_tombstone_is_not_sent() {
         // From here on, the call runs only while the queue is full.
         let mut answers = Vec::new();
         wait_until("the call ends", || {
-            let release_sender = block_network_thread(client);
-            let queued_read = submit_operations(client, &[READ]);
+            let release_sender = block_network_thread(&client);
+            let queued_read = submit_operations(&client, &[READ]);
             if let Poll::Ready(final_answers) = call.as_mut().poll(&mut context) {
                 answers = final_answers;
             }

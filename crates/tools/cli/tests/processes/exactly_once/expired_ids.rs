@@ -7,8 +7,6 @@ use heronfield_client::WriteId;
 use heronfield_csv::TransferFile;
 use heronfield_formats::time::format_time;
 use heronfield_protocol::{AccountId, Command, Operation, Timestamp};
-use heronfield_submission::execution::execute_in_order;
-use heronfield_submission::id_index::IndexedClient;
 use pollster::block_on;
 use serde_json::json;
 
@@ -209,14 +207,13 @@ fn write_file_markers(cluster: &TestCluster, content: &str) {
     let index_directory = tempfile::tempdir().unwrap();
     runtime.block_on(async {
         let directories = vec![index_directory.path().into()];
-        let client = IndexedClient::new(cluster.connect_bank(1), directories, || false);
-        file.prepare_rows(
-            client.get_client(),
-            Default::default(),
-            Timestamp::read_clock(),
-        )
-        .await
-        .unwrap();
+        let client = cluster
+            .connect_bank(1)
+            .with_id_index(directories, || false)
+            .with_index_timeout(std::time::Duration::MAX);
+        file.prepare_rows(&client, Default::default(), Timestamp::read_clock())
+            .await
+            .unwrap();
         file.check_duplicates(&client).await.unwrap();
     });
 }
@@ -280,7 +277,7 @@ fn pay_later_file_after_several_requests_of_reads() {
     let cluster = start_cluster("keep");
     let reads = vec![Operation::GetAccount(AccountId(1)); 5000];
     let runtime = tokio::runtime::Runtime::new().unwrap();
-    let answers = runtime.block_on(execute_in_order(&cluster.connect_bank(1), &reads, |_| {}));
+    let answers = runtime.block_on(cluster.connect_bank(1).execute_in_order(&reads, |_| {}));
     assert!(answers.iter().all(Result::is_ok));
     expect_later_file_paid_after_expiry(&cluster);
 }

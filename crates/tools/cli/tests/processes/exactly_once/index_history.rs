@@ -4,10 +4,9 @@ use std::fs;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use heronfield_client::{Feed, QueryError, WriteId};
+use heronfield_client::{Client, Feed, QueryError, WriteId};
 use heronfield_formats::time::format_time;
 use heronfield_protocol::{Command, Operation, OperationId, ResultCode, Timestamp};
-use heronfield_submission::id_index::IndexedClient;
 use pollster::block_on;
 
 use super::expired_ids::{
@@ -34,9 +33,12 @@ fn copy_data_directories(cluster: &mut TestCluster, from: &str, to: &str) {
     cluster.restart_replicas(0..7);
 }
 
-fn open_index(cluster: &TestCluster, name: &str) -> IndexedClient {
+fn open_index(cluster: &TestCluster, name: &str) -> Client {
     let directory = cluster.directory.get_root().join(name);
-    IndexedClient::new(cluster.connect_bank(1), vec![directory], || false)
+    cluster
+        .connect_bank(1)
+        .with_id_index(vec![directory], || false)
+        .with_index_timeout(Duration::MAX)
 }
 
 /// The bank's last write precedes the fork, and the second history grows beyond the end of the index.

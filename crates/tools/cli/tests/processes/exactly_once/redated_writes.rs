@@ -9,8 +9,7 @@ use heronfield_protocol::request::MAX_REQUEST_OPERATIONS;
 use heronfield_protocol::{
     AccountId, Amount, Command, Operation, OperationId, Reference, ResultCode, Timestamp, Transfer,
 };
-use heronfield_submission::execution::{get_first_created_at, get_result_code};
-use heronfield_submission::id_index::IndexedClient;
+use heronfield_submission::execution::{get_first_created_at, get_result_code, get_sequence};
 use pollster::block_on;
 
 use super::expired_ids::{expire_records, start_cluster};
@@ -43,17 +42,19 @@ fn pay_no_expired_uuid_v7_under_later_date() {
         let writes = ids
             .iter()
             .map(|&id| build_transfer(id, Timestamp::read_clock(), 1));
-        list_results(&block_on(client.execute_batch(&Vec::from_iter(writes))))
+        let answers = block_on(client.execute_batch(&Vec::from_iter(writes)));
+        assert_eq!(list_results(&answers), vec![ResultCode::Ok; ids.len()]);
+        Vec::from_iter(answers.iter().map(get_sequence))
     };
     // Every second id is generated ahead of its use.
     let ids = Vec::from_iter((0..80).map(|_| WriteId::generate_unique().id));
     let used_ids = Vec::from_iter(ids.iter().copied().step_by(2));
-    assert_eq!(send_now(&used_ids), [ResultCode::Ok; 40]);
+    let first_sequences = send_now(&used_ids);
     expire_records(&cluster);
     for _ in 0..2 {
         assert_eq!(
-            send_now(&ids),
-            [ResultCode::TooOld, ResultCode::Ok].repeat(40)
+            Vec::from_iter(send_now(&ids).into_iter().step_by(2)),
+            first_sequences
         );
     }
     assert_eq!(cluster.read_balance(2), "1000000000.80");
@@ -77,11 +78,10 @@ fn pay_no_write_that_the_index_has_answered() {
         |writes: &[Operation]| list_results(&block_on(plain_client.execute_batch(writes)));
     let send_with_new_index = |writes: &[Operation]| {
         let directory = tempfile::tempdir().unwrap();
-        let indexed_client =
-            IndexedClient::new(client.clone(), vec![directory.path().join("index")], || {
-                false
-            });
-        run_async(async { Ok(indexed_client.execute_in_order(writes, |_| {}).await) }).unwrap()
+        let client = client
+            .with_id_index(vec![directory.path().join("index")], || false)
+            .with_index_timeout(Duration::MAX);
+        run_async(async { Ok(client.execute_in_order(writes, |_| {}).await) }).unwrap()
     };
     let first_created_at = Timestamp::read_clock();
     assert_eq!(
@@ -140,10 +140,20 @@ fn pay_no_expired_id_of_any_kind_under_any_date() {
         let write = build_transfer(identity.id, identity.created_at, 1);
         repeats.splice(..0, [identity.build_lookup(), write]);
     }
+    let assert_first_outcome = |repeat: &Operation, answer: &CallResult| {
+        let id = match repeat {
+            Operation::Write(write) => write.id,
+            Operation::GetTransfer { id, .. } => *id,
+            _ => unreachable!(),
+        };
+        let first = &results[ids.iter().position(|&other| other == id).unwrap()];
+        assert_eq!(get_result_code(answer), Some(ResultCode::Ok), "{repeat:?}");
+        assert_eq!(get_sequence(answer), get_sequence(first), "{repeat:?}");
+    };
     for client in [client, cluster.connect_bank(1)] {
         for repeat in &repeats {
             let result = block_on(client.execute_operation(repeat.clone()));
-            assert_eq!(list_results(&[result]), [ResultCode::TooOld], "{repeat:?}");
+            assert_first_outcome(repeat, &result);
         }
     }
     // The second submission leaves no room in its request for a requirement.
@@ -152,12 +162,60 @@ fn pay_no_expired_id_of_any_kind_under_any_date() {
         let new_id = OperationId::from_u128(number);
         operations.push(build_transfer(new_id, Timestamp::read_clock(), 100));
         operations.resize(operation_count, Operation::GetAccount(AccountId(1)));
-        let mut expected = vec![ResultCode::TooOld; repeats.len()];
-        expected.resize(operation_count, ResultCode::Ok);
         let results = submit_operations(&cluster.connect_bank(1), &operations).recv();
-        assert_eq!(list_results(&results.unwrap()), expected);
+        let answers = results.unwrap();
+        assert_eq!(
+            list_results(&answers),
+            vec![ResultCode::Ok; operation_count]
+        );
+        for (repeat, answer) in repeats.iter().zip(&answers) {
+            assert_first_outcome(repeat, answer);
+        }
     }
     assert_eq!(cluster.read_balance(2), "1000000002.04");
+}
+
+#[test]
+fn give_every_call_the_first_outcome_of_a_uuid_v7_dated_before_its_id() {
+    let cluster = start_cluster("keep");
+    let client = cluster.connect_bank(1);
+    let created_at = Timestamp::read_clock();
+    std::thread::sleep(Duration::from_secs(2));
+    let ids = [(); 4].map(|()| OperationId::from(uuid::Uuid::now_v7()));
+    let payments = ids.map(|id| build_transfer(id, created_at, 10_000));
+    let first_answers = block_on(client.execute_batch(&payments));
+    assert_eq!(list_results(&first_answers), [ResultCode::Ok; 4]);
+    expire_records(&cluster);
+    let unindexed = block_on(client.without_id_index().execute_batch(&payments));
+    assert_eq!(list_results(&unindexed), [ResultCode::TooOld; 4]);
+    // Each call has its own id, so that none is protected by the tombstone of another.
+    let calls: [&dyn Fn(Operation<'static>) -> CallResult; 4] = [
+        &|write| block_on(client.execute_operation(write)),
+        &|write| block_on(client.execute_batch(&[write])).remove(0),
+        &|write| block_on(client.execute_in_order(&[write], |_| {})).remove(0),
+        &|write| {
+            submit_operations(&client, &[write])
+                .recv()
+                .unwrap()
+                .remove(0)
+        },
+    ];
+    for (index, execute_write) in calls.iter().enumerate() {
+        let mut dates = [
+            Timestamp::read_clock(),
+            ids[index].get_created_at().unwrap(),
+        ];
+        dates.rotate_left(index % 2);
+        for date in [created_at, dates[0], dates[1]] {
+            let answer = execute_write(build_transfer(ids[index], date, 10_000));
+            assert_eq!(
+                (get_result_code(&answer), get_sequence(&answer)),
+                (Some(ResultCode::Ok), get_sequence(&first_answers[index])),
+                "index={index} date={date:?}"
+            );
+        }
+    }
+    assert_eq!(cluster.read_balance(2), "1000000400.00");
 }
 
 #[test]
@@ -190,19 +248,16 @@ fn pay_new_ids_and_no_indexed_one_on_a_network_without_archive() {
         let write = build_transfer(OperationId::from_u128(number), Timestamp::read_clock(), 1);
         let client = cluster.connect_bank(1);
         let result = block_on(client.execute_operation(write));
-        block_on(client.get_id_index().unwrap().save_recent_writes());
-        get_result_code(&result).unwrap()
+        block_on(client.save_recent_writes());
+        assert_eq!(get_result_code(&result), Some(ResultCode::Ok));
+        get_first_created_at(&result)
     };
-    for (number, expected) in [
-        (1, ResultCode::Ok),
-        (1, ResultCode::TooOld),
-        (2, ResultCode::Ok),
-    ] {
+    for (number, is_repeat) in [(1, false), (1, true), (2, false)] {
         expire_records(&cluster);
         // A running replica may still read a discarded segment from memory.
         (0..7).for_each(|index| cluster.stop_replica(index));
         cluster.restart_replicas(0..7);
-        assert_eq!(execute_transfer(&cluster, number), expected);
+        assert_eq!(execute_transfer(&cluster, number).is_some(), is_repeat);
     }
     assert_eq!(cluster.read_balance(2), "1000000000.02");
 }

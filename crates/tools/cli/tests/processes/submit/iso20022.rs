@@ -7,7 +7,6 @@ use heronfield_formats::time::format_time;
 use heronfield_iso20022::{BusinessTimeZone, LedgerCache, process_document, read_document};
 use heronfield_protocol::{Amount, Currency, Timestamp};
 use heronfield_submission::execution::WriteStatus;
-use heronfield_submission::id_index::IndexedClient;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, waitid};
 use tokio::runtime::Runtime;
 
@@ -114,7 +113,10 @@ fn settle_only_between_the_requested_times() {
 fn reject_a_payment_whose_deadline_passes_during_an_outage() {
     let mut cluster = TestCluster::start_cluster("");
     let index_directories = vec![cluster.directory.get_root().join("id-index")];
-    let client = IndexedClient::new(cluster.connect_bank(1), index_directories, || false);
+    let client = cluster
+        .connect_bank(1)
+        .with_id_index(index_directories, || false)
+        .with_index_timeout(Duration::MAX);
     // As in a gateway, the cache lets the second document be sent without a read.
     let (cache, runtime) = (LedgerCache::default(), Runtime::new().unwrap());
     let process_text = |text: &str| {

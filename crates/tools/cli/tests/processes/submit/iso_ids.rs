@@ -1,7 +1,6 @@
 //! Text ids of ISO 20022 payments: their characters, their reuse, and those that earlier releases have settled.
 
 use heronfield_iso20022::{BusinessTimeZone, LedgerCache, process_document, read_document};
-use heronfield_submission::id_index::IndexedClient;
 
 use super::{format_balance, list_values};
 use crate::support::{IsoPayment, TestCluster};
@@ -146,7 +145,10 @@ fn compare_only_with_earlier_releases_while_a_gateway_keeps_its_cache() {
     let cluster = TestCluster::start_cluster("");
     cluster.settle_as_earlier_release(&build_payment("Łódź-1").format_payment());
     let index_directories = vec![cluster.directory.get_root().join("id-index")];
-    let client = IndexedClient::new(cluster.connect_bank(1), index_directories, || false);
+    let client = cluster
+        .connect_bank(1)
+        .with_id_index(index_directories, || false)
+        .with_index_timeout(std::time::Duration::MAX);
     let (cache, runtime) = (
         LedgerCache::default(),
         tokio::runtime::Runtime::new().unwrap(),

@@ -2,17 +2,14 @@
 //! keep an expired id from being executed again.
 
 use std::pin::Pin;
-use std::time::Instant;
 
-use heronfield_client::id_index::{IndexEntry, IndexSearch};
-use heronfield_client::{CallResult, Client, ClientError, WriteId};
 use heronfield_protocol::operation::PayloadEncoder;
 use heronfield_protocol::request::{MAX_REQUEST_OPERATIONS, REQUEST_OVERHEAD_BYTES};
-use heronfield_protocol::{Command, Compact, Operation, OperationId, ResultCode, Timestamp};
+use heronfield_protocol::{Command, Compact, Operation, ResultCode, Timestamp};
 
-use super::get_result_code;
-use super::markers::generate_undated_id;
-use crate::id_index::IndexedClient;
+use super::call::{RequestPlan, SentRequest};
+use crate::id_index::{IdIndex, IndexEntry, IndexSearch, is_expired};
+use crate::{CallResult, Client, WriteId, generate_undated_id, get_result_code};
 
 /// Above the encoded size of a `RequireIndex`.
 const INDEX_REQUIREMENT_BYTES: usize = 16;
@@ -53,33 +50,33 @@ fn is_same_run(first: &Option<IndexEntry>, second: &Option<IndexEntry>) -> bool 
 /// One request whose answers have not been read.
 pub(super) struct PendingBatch<'a> {
     operations: &'a [Operation<'a>],
-    index: Option<&'a IndexedClient>,
+    index: Option<&'a IdIndex>,
     search: Option<IndexSearch>,
     /// Whether each operation of the request is one of `operations`.
     is_reported: Vec<bool>,
-    pub has_required_write: bool,
-    pub queued_at: Instant,
-    /// About the size of the request.
-    pub byte_count: usize,
-    /// A row cannot serve as the marker, because an earlier submission may have recorded it.
-    pub marker_id: Option<OperationId>,
+    has_required_write: bool,
     answers: Pin<Box<dyn Future<Output = Vec<CallResult>> + Send>>,
 }
 
 impl<'a> PendingBatch<'a> {
-    /// Submits as many of `unsent` as fit in a request of `max_bytes`, to be executed after the write `required_id`.
+    /// Submits as many of `unsent` as `plan` allows.
     ///
     /// A `RequireWrite` of the caller ends the request, and is sent without dependents: those are
     /// sent only after its answer.
     pub async fn submit_prefix(
         client: &Client,
-        index: Option<&'a IndexedClient>,
+        index: Option<&'a IdIndex>,
         unsent: &'a [Operation<'a>],
-        max_bytes: usize,
-        required_id: Option<OperationId>,
-        can_use_new_ids: bool,
+        plan: RequestPlan,
         deadline: Option<Timestamp>,
-    ) -> Self {
+    ) -> (Self, SentRequest) {
+        let RequestPlan {
+            max_bytes,
+            required_id,
+            can_use_new_ids,
+            ..
+        } = plan;
+        let max_bytes = max_bytes.min(client.get_link_bytes());
         let (length, byte_count) = measure_prefix(unsent, max_bytes, |index| index == 0);
         let mut operations = &unsent[..length];
         if let Some(position) = operations.iter().position(is_write_requirement) {
@@ -87,9 +84,7 @@ impl<'a> PendingBatch<'a> {
         }
         let mut search = None;
         if let Some(index) = index {
-            let result = index
-                .get_index()
-                .search_index(operations, client.get_remaining_time());
+            let result = index.search_index(operations, client.get_remaining_time());
             let entries = &mut search.insert(result.await).entries;
             if entries.iter().any(Option::is_some) {
                 let (length, _) = measure_prefix(operations, max_bytes, |index| {
@@ -148,26 +143,21 @@ impl<'a> PendingBatch<'a> {
                 },
             );
         }
-        Self {
+        let sent = SentRequest {
+            length: operations.len(),
+            byte_count,
+            marker_id: marker.map(|marker| marker.id),
+            end_index: search.as_ref().map_or(0, |search| search.end_index),
+        };
+        let batch = Self {
             operations,
             index,
             search,
             is_reported,
             has_required_write: required_id.is_some(),
-            queued_at: Instant::now(),
-            byte_count,
-            marker_id: marker.map(|marker| marker.id),
             answers: Box::pin(client.execute_submission(&request, deadline)),
-        }
-    }
-
-    pub fn get_length(&self) -> usize {
-        self.operations.len()
-    }
-
-    /// Returns how far the index had read the history when the request was built.
-    pub fn get_end_index(&self) -> u64 {
-        self.search.as_ref().map_or(0, |search| search.end_index)
+        };
+        (batch, sent)
     }
 
     /// Also returns whether the required marker had no outcome.
@@ -185,11 +175,9 @@ impl<'a> PendingBatch<'a> {
                 .zip(&answers)
                 .any(|(entry, answer)| entry.is_some() && is_expired(answer))
         {
-            let entries = index
-                .get_index()
-                .find_current_entries(self.operations, client.get_remaining_time())
+            index
+                .answer_expired_ids(client, self.operations, &mut answers)
                 .await;
-            answer_expired_ids(client, self.operations, &entries, &mut answers).await;
         }
         (answers, has_overtaken)
     }
@@ -220,55 +208,5 @@ fn push_run<'a>(request: &mut Vec<Operation<'a>>, end_index: u64, run: &[Operati
             dependent_count,
         });
         request.extend_from_slice(run);
-    }
-}
-
-/// Returns whether `answer` is one that the ledger gives to an id that it no longer retains.
-fn is_expired(answer: &CallResult) -> bool {
-    matches!(
-        get_result_code(answer),
-        Some(ResultCode::IndexBehind | ResultCode::TooOld)
-    )
-}
-
-/// Replaces the answers to the ids that only the index knows.
-async fn answer_expired_ids(
-    client: &Client,
-    operations: &[Operation<'_>],
-    entries: &[Option<IndexEntry>],
-    answers: &mut [CallResult],
-) {
-    let (mut tombstones, mut redated_answers) = (Vec::new(), Vec::new());
-    for ((operation, entry), answer) in operations.iter().zip(entries).zip(answers) {
-        let Some(entry) = entry.as_ref().filter(|_| is_expired(answer)) else {
-            continue;
-        };
-        if !entry.is_confirmed() {
-            *answer =
-                Err(heronfield_client::OutcomeUnknown::Indeterminate(ResultCode::TooOld).into());
-            continue;
-        }
-        let first = entry.decode_write();
-        let Operation::Write(write) = operation else {
-            *answer = Ok(first.answer_lookup(first.sequence));
-            continue;
-        };
-        *answer = Ok(first.answer_repeat(write));
-        if write.created_at > first.get_created_at() {
-            tombstones.push(Operation::build_write(
-                write.id,
-                write.created_at,
-                Command::Tombstone,
-            ));
-            redated_answers.push(answer);
-        }
-    }
-    // To the ledger these writes are new. Their answers are final only once it refuses them too, for
-    // a client without the index and after the index has pruned their ids.
-    let results = client.execute_batch(&tombstones).await;
-    for (answer, result) in redated_answers.into_iter().zip(results) {
-        if result.is_err() && get_result_code(&result) != Some(ResultCode::TooOld) {
-            *answer = result.map_err(ClientError::mark_as_sent);
-        }
     }
 }

@@ -1,0 +1,101 @@
+//! Executes any number of operations in order. This file performs the I/O that [`OrderedCall`] asks for.
+
+mod batch;
+mod call;
+#[cfg(test)]
+mod tests;
+mod window;
+
+use std::collections::VecDeque;
+use std::time::Instant;
+
+use futures_timer::Delay;
+use heronfield_protocol::{Operation, Timestamp};
+
+use self::batch::PendingBatch;
+use self::call::{Action, OrderedCall};
+use crate::{CallResult, Client, NotSent};
+
+impl Client {
+    /// Executes `operations` and returns one answer each. `report_progress` receives the number of
+    /// answers so far. The timeout applies to each request.
+    ///
+    /// The ledger may reorder concurrent requests, and a transfer may spend what an earlier one
+    /// received. So each request requires the marker that ends the one in flight before it, and is sent
+    /// again if it overtook that. Nothing is executed after an operation that stays unanswered or throttled;
+    /// the remaining operations share its error, unless the ledger has answered them. A request that times out
+    /// behind another, or with 8 operations or more, is first sent again in parts, so an outage can take three timeouts.
+    ///
+    /// A request without a write has no marker, and is answered before the next one is sent.
+    ///
+    /// A `RequireWrite` is repeated like a throttled operation while its write has no outcome. A query or
+    /// a `RequireIndex` beside other operations fails the call with `NotSent`.
+    pub async fn execute_in_order(
+        &self,
+        operations: &[Operation<'_>],
+        report_progress: impl Fn(usize),
+    ) -> Vec<CallResult> {
+        self.execute_with_deadline(operations, None, report_progress)
+            .await
+    }
+
+    /// Like [`Self::execute_in_order`], with the `deadline` of [`Self::submit_with_deadline`].
+    pub async fn execute_with_deadline(
+        &self,
+        operations: &[Operation<'_>],
+        deadline: Option<Timestamp>,
+        report_progress: impl Fn(usize),
+    ) -> Vec<CallResult> {
+        let is_unsupported = |operation: &Operation| {
+            matches!(
+                operation,
+                Operation::Query(_) | Operation::RequireIndex { .. }
+            )
+        };
+        if let Some(index) = operations.iter().position(is_unsupported) {
+            return match operations {
+                [_] => self.execute_batch(operations).await,
+                _ => vec![Err(NotSent::UnsupportedOperation { index }.into()); operations.len()],
+            };
+        }
+        // Each request has its own requirements, which also cover its marker.
+        let sender = self.without_id_index();
+        let index = self
+            .id_index
+            .as_ref()
+            .filter(|_| self.needs_id_index(operations));
+        let mut call = OrderedCall::new(operations, self.get_limits().timeout);
+        let (started_at, mut batches) = (Instant::now(), VecDeque::new());
+        loop {
+            match call.take_action() {
+                Action::Send(plan) => {
+                    let (index, unsent) =
+                        (index.map(AsRef::as_ref), &operations[plan.start_index..]);
+                    let (batch, request) =
+                        PendingBatch::submit_prefix(&sender, index, unsent, plan, deadline).await;
+                    batches.push_back(batch);
+                    call.handle_sent_request(request, started_at.elapsed());
+                }
+                Action::Receive => {
+                    let batch = batches.pop_front().expect("a request is in flight");
+                    let (answers, has_overtaken) = batch.receive_answers(&sender).await;
+                    if deadline.is_some_and(|deadline| deadline <= Timestamp::read_clock()) {
+                        call.handle_deadline();
+                    }
+                    call.handle_answers(answers, has_overtaken, started_at.elapsed());
+                    batches.truncate(call.get_in_flight_count());
+                    report_progress(call.get_answer_count());
+                }
+                Action::UpdateIndex { end_index } => {
+                    let has_advanced = match index {
+                        Some(index) => index.wait_for_update(&sender, end_index).await,
+                        None => false,
+                    };
+                    call.handle_index_update(has_advanced, started_at.elapsed());
+                }
+                Action::Sleep(duration) => Delay::new(duration).await,
+                Action::Finish => return call.into_answers(),
+            }
+        }
+    }
+}

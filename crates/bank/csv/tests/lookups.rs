@@ -1,0 +1,40 @@
+//! The look-ups of a file against mock replicas that leave some requests unanswered.
+
+use std::time::Duration;
+
+use heronfield_client::{Client, ClientError, Limits, OutcomeUnknown};
+use heronfield_csv::{SubmissionError, TransferFile};
+use heronfield_mock_cluster::{Behavior, MockCluster};
+
+/// An abandoned request still occupies the link, so only one may precede each retry.
+#[tokio::test]
+async fn look_up_the_ids_of_a_file_in_one_request_window() {
+    let cluster = MockCluster::start_replicas([Behavior::AnswersUpTo(1); 7]);
+    let limits = Limits {
+        timeout: Duration::from_secs(3),
+        ..Limits::default()
+    };
+    let client = Client::connect_with_limits(&cluster.config, limits).unwrap();
+    let index_directory = cluster.config.key_file.with_file_name("id-index");
+    let client = client
+        .with_id_index(vec![index_directory], || false)
+        .with_index_timeout(Duration::MAX);
+    let mut text = String::from("id,created_at,debit_account,credit_account,amount,currency\n");
+    text.extend((0..16_000).map(|index| format!("TX-{index},2026-12-15,1,2,1.00,EUR\n")));
+    let mut file = TransferFile::read_file(text.as_bytes(), Default::default()).unwrap();
+    let error = file.submit_file(&client, false, |_| {}).await.err();
+    assert!(
+        matches!(
+            error,
+            Some(SubmissionError::Call(ClientError::OutcomeUnknown(
+                OutcomeUnknown::Timeout { .. }
+            )))
+        ),
+        "error={error:?}"
+    );
+    let request_count = cluster.ignored_queries.lock().unwrap().len();
+    assert!(
+        (1..=3).contains(&request_count),
+        "request_count={request_count}"
+    );
+}

@@ -408,9 +408,13 @@ impl<Token> Session<Token> {
         let is_broadcast = !route.is_direct();
         // The wait for a new leader is no queue, and neither batches nor broadcasts would shorten it.
         let has_same_leader = !self.leaders.has_changed_since(signed_at);
+        let share = match is_broadcast {
+            true => 1.0,
+            false => 1.0 / self.cluster.committee.get_replica_count() as f64,
+        };
+        self.window
+            .record_link_sample(batch.get_request_bytes(), share, latency);
         if is_broadcast {
-            self.window
-                .record_broadcast(batch.get_request_bytes(), latency);
             let repliers = batch.quorum.find_senders(&answer);
             self.router
                 .record_broadcast(repliers, latency, &self.leaders, now);

@@ -83,7 +83,7 @@ impl Harness {
     fn skip_slow_start(&mut self) {
         self.session
             .window
-            .record_broadcast(MAX_OPEN_BYTES, MILLISECOND);
+            .record_link_sample(MAX_OPEN_BYTES, 1.0, MILLISECOND);
     }
 
     fn submit_operation(&mut self, operation: u64) {

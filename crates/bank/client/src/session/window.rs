@@ -28,6 +28,10 @@ const LINK_PERIOD: Duration = Duration::from_secs(1);
 const MIN_LINK_BYTES: usize = 4 << 10;
 /// Bounds the extrapolation from one answer, because a traffic shaper passes a short burst at once.
 const MAX_LINK_GAIN: f64 = 16.0;
+/// The latency of a request of up to this size is taken for that of a commit.
+const MAX_SHORT_REQUEST_BYTES: usize = MIN_LINK_BYTES / 8;
+/// The size that may be tried on that assumption alone. It is too long for a direct request.
+const PROBE_BYTES: usize = MIN_LINK_BYTES / 2 * 3;
 
 /// Returns whether a driver sends a request on a connection on which `queued_size` bytes wait. A
 /// replica that reads too slowly misses the request and fetches it from a peer.
@@ -42,6 +46,9 @@ pub(super) struct Window {
     burst_bytes: usize,
     /// The bytes of broadcasts that the bank's link is known to carry in [`LINK_PERIOD`]. They bound the burst.
     link_bytes: usize,
+    /// The latency of the last short request, or any lower one since. It is not time on the bank's link.
+    commit_latency: Option<Duration>,
+    max_target_latency: Duration,
     /// What the replicas are believed to hold for this session.
     limit_bytes: usize,
     in_flight_count: usize,
@@ -60,6 +67,8 @@ impl Window {
             deliveries: DeliveryWindow::new(max_target_latency),
             burst_bytes: MAX_REQUEST_BYTES,
             link_bytes: MIN_LINK_BYTES,
+            commit_latency: None,
+            max_target_latency,
             limit_bytes: MAX_WINDOW_BYTES,
             in_flight_count: 0,
             has_started_with_backlog: false,
@@ -99,11 +108,21 @@ impl Window {
             .count_free_bytes(burst_bytes, target_latency)
     }
 
-    /// The `latency` of a broadcast includes its commit, so it gives only a lower bound of the link's rate.
-    pub(super) fn record_broadcast(&mut self, byte_count: usize, latency: Duration) {
-        let gain = LINK_PERIOD.div_duration_f64(latency).min(MAX_LINK_GAIN);
-        self.link_bytes =
-            ((byte_count as f64 * gain) as usize).clamp(self.link_bytes, MAX_REQUEST_BYTES);
+    /// Records that the link has carried `share` of the copies of a broadcast of `byte_count` bytes within `latency`.
+    pub(super) fn record_link_sample(&mut self, byte_count: usize, share: f64, latency: Duration) {
+        let link_time = latency.saturating_sub(self.commit_latency.unwrap_or_default());
+        self.commit_latency = match self.commit_latency {
+            Some(previous) if byte_count > MAX_SHORT_REQUEST_BYTES => Some(previous.min(latency)),
+            _ => Some(latency),
+        };
+        let extrapolate_bytes = |period: Duration, time| {
+            (byte_count as f64 * MAX_LINK_GAIN.min(share * period.div_duration_f64(time))) as usize
+        };
+        // `commit_latency` may be too high, so a request must meet the target even if `latency` was all link time.
+        let max_bytes = extrapolate_bytes(self.max_target_latency, latency).max(PROBE_BYTES);
+        self.link_bytes = extrapolate_bytes(LINK_PERIOD, link_time)
+            .min(max_bytes)
+            .clamp(self.link_bytes, MAX_REQUEST_BYTES);
     }
 
     /// Returns whether the request is queued behind others: more than one batch's bytes are now in flight.
@@ -140,6 +159,7 @@ impl Window {
     pub(super) fn record_timeout(&mut self, byte_count: usize) {
         self.deliveries.record_loss(byte_count);
         (self.burst_bytes, self.link_bytes) = (0, MIN_LINK_BYTES);
+        self.commit_latency = None;
         self.in_flight_count -= 1;
     }
 

@@ -65,3 +65,51 @@ fn reach_full_batches_after_one_answer_on_a_fast_link() {
         "answered_at={answered_at:?}"
     );
 }
+
+/// Sends one short request and then `request_count` of the size that the session advises, one at a time, as
+/// `submit` does. Returns the size that it advises afterwards.
+fn measure_link_bytes(link_kbit: u32, commit_ms: u32, request_count: usize) -> usize {
+    const MAX_MARKER_BYTES: usize = 20;
+    let mut bank = Harness::connect_session(Limits::default());
+    let mut write_count = 1;
+    for _ in 0..=request_count {
+        let build_write = |_| WriteId::generate_unique().build_write(Command::Marker);
+        let writes = Vec::from_iter((0..write_count).map(build_write));
+        bank.session
+            .submit_operations(&writes, 0, bank.time)
+            .unwrap();
+        let request = loop {
+            bank.advance_time(MILLISECOND);
+            if let Some(request) = bank.take_requests().pop() {
+                break request;
+            }
+        };
+        let bit_count = 7 * 8 * request.as_bytes().len() as u32;
+        bank.advance_time(bit_count * MILLISECOND / link_kbit + commit_ms * MILLISECOND);
+        bank.send_replies(&[0, 1, 2], &request, b"ok");
+        assert!(bank.completions.pop().unwrap().result.is_ok());
+        bank.take_requests();
+        write_count = 4_096.min(bank.session.get_link_bytes() / MAX_MARKER_BYTES);
+    }
+    bank.session.get_link_bytes()
+}
+
+#[test]
+fn advise_long_requests_on_a_fast_link_while_commits_are_slow() {
+    for (commit_ms, request_count) in [(60, 2), (1_000, 4), (2_000, 7)] {
+        let link_bytes = measure_link_bytes(1_000_000, commit_ms, request_count);
+        assert!(
+            link_bytes > 64 << 10,
+            "commit_ms={commit_ms} link_bytes={link_bytes}"
+        );
+    }
+}
+
+#[test]
+fn advise_short_requests_on_a_slow_link_whatever_the_commit_latency() {
+    for commit_ms in [60, 1_000] {
+        assert_eq!(measure_link_bytes(128, commit_ms, 10), 4 << 10);
+        // The link carries seven copies of 17.4 KiB in a second.
+        assert!(measure_link_bytes(1_000, commit_ms, 10) < 20 << 10);
+    }
+}

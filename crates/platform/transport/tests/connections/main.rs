@@ -2,4 +2,5 @@
 
 mod authentication;
 mod delivery;
+mod slow_link;
 mod support;

@@ -21,7 +21,7 @@ pub enum IoSize {
     Large = 1 << 20,
 }
 
-/// A share of the [`MAX_IN_FLIGHT_BYTES`] of this process, until it is dropped.
+/// A share of the `MAX_IN_FLIGHT_BYTES` of this process, until it is dropped.
 pub struct IoPermit {
     byte_count: usize,
 }

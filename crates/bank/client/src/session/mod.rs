@@ -398,12 +398,6 @@ impl<Token> Session<Token> {
             return;
         }
         let batch = self.in_flight.remove(index);
-        let is_first_execution = witness_count >= weak_quorum_size
-            && signed_at == batch.get_first_signing_time()
-            && batch
-                .witnesses
-                .as_ref()
-                .is_some_and(Witnesses::is_unanimous);
         let latency = now - signed_at;
         let is_broadcast = !route.is_direct();
         // The wait for a new leader is no queue, and neither batches nor broadcasts would shorten it.
@@ -433,7 +427,8 @@ impl<Token> Session<Token> {
         self.window
             .record_answer(batch.get_request_bytes(), batch.was_queued, age, now);
         actions.push(Action::Complete(Completion {
-            repeated_request: (!is_first_execution && batch.may_have_repeated())
+            repeated_request: batch
+                .may_have_repeated()
                 .then(|| batch.attempt.request.clone()),
             submissions: batch.submissions,
             reset_number: answer.0,

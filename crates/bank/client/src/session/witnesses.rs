@@ -1,9 +1,10 @@
-//! Which replies to a batch with reads beside writes are from its first execution.
+//! Whether to wait for the replies to the first execution of a batch with reads beside writes.
 //!
 //! A later execution returns the first outcome of each write, but a new value for each read. Such a
 //! batch is therefore broadcast, so that every replica replies to every execution. A replica whose
 //! connection has been open since the batch was signed is a *witness*: its first reply is from the
-//! first execution.
+//! first execution, unless it has skipped that block by a state transfer. One such witness and f faulty
+//! ones form a reply quorum, so the witnesses' answer must still pass `discard_reordered_reads`.
 
 use heronfield_protocol::{Committee, ReplicaIndex, ReplicaMask};
 
@@ -37,11 +38,6 @@ impl Witnesses {
             self.first_replies.add_reply(replica, answer);
         }
         self.first_replies.find_senders(answer).count_replicas()
-    }
-
-    /// A witness that has skipped blocks by a state transfer disagrees with the others.
-    pub(super) fn is_unanimous(&self) -> bool {
-        self.first_replies.is_unanimous()
     }
 
     /// Returns whether f+1 first replies can still match although f witnesses stay silent.

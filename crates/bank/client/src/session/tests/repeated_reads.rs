@@ -29,6 +29,10 @@ fn list_accepted(sequences: [u64; 3], disturb: impl Fn(&mut Harness, &Request)) 
     disturb(&mut harness, &first);
     let newest = harness.take_requests().pop().unwrap_or(first);
     harness.send_replies(&[0, 1, 2, 3], &newest, encode_sequences(sequences));
+    take_accepted(&mut harness)
+}
+
+fn take_accepted(harness: &mut Harness) -> Vec<bool> {
     let mut accepted = Vec::new();
     harness
         .completions
@@ -44,8 +48,9 @@ fn reconnect_replica(harness: &mut Harness, index: u16) {
 
 #[test]
 fn report_no_read_from_a_second_execution_of_its_submission() {
-    let disturbances: [fn(&mut Harness, &Request); 3] = [
+    let disturbances: [fn(&mut Harness, &Request); 4] = [
         |harness, _| harness.advance_time(4 * SECOND),
+        |harness, _| harness.apply_input(Input::Disconnected(ReplicaIndex(6))),
         |harness, _| (0..3).for_each(|index| reconnect_replica(harness, index)),
         |harness, request| harness.send_replies(&[0], request, b"first execution"),
     ];
@@ -62,8 +67,6 @@ fn report_no_read_from_a_second_execution_of_its_submission() {
 #[test]
 fn report_the_reads_beside_a_write_that_the_caller_repeats() {
     assert_eq!(list_accepted([807, 791, 807], |_, _| {}), [true; 3]);
-    let accepted = list_accepted([807, 791, 807], |harness, _| reconnect_replica(harness, 6));
-    assert_eq!(accepted, [true; 3]);
 }
 
 #[test]
@@ -82,4 +85,23 @@ fn answer_every_read_from_the_first_execution_while_two_replicas_restart() {
         sequences.extend(results.iter().flatten().map(|outcome| outcome.sequence))
     });
     assert_eq!(sequences, [790, 791, 791]);
+}
+
+/// Replica 0 has skipped the first execution by a state transfer, and replicas 1 and 2 are Byzantine.
+#[test]
+fn report_no_read_from_a_second_execution_that_is_the_first_reply_of_three_replicas() {
+    let disturbances: [fn(&mut Harness); 2] = [
+        |harness| harness.advance_time(4 * SECOND),
+        |harness| (3..7).for_each(|index| reconnect_replica(harness, index)),
+    ];
+    let accepted = disturbances.map(|disturb| {
+        let mut harness = Harness::connect_session(Limits::default());
+        let first = submit_reads_around_write(&mut harness);
+        disturb(&mut harness);
+        let newest = harness.take_requests().pop().unwrap_or(first.clone());
+        harness.send_replies(&[0], &newest, encode_sequences([807, 791, 807]));
+        harness.send_replies(&[1, 2], &first, encode_sequences([807, 791, 807]));
+        take_accepted(&mut harness)
+    });
+    assert_eq!(accepted, [[false, true, false]; 2]);
 }

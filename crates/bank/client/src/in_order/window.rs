@@ -13,7 +13,9 @@ const INITIAL_REQUEST_COUNT: usize = 2;
 /// Enough to fill the SDK's window.
 const MAX_REQUEST_COUNT: usize = 8;
 /// A request that has timed out is sent again in this many parts.
-const PART_COUNT: usize = 8;
+const PART_COUNT: usize = 16;
+/// Parts of a request with fewer operations are mostly overhead, and so hardly faster.
+const MIN_DIVISIBLE_LENGTH: usize = 8;
 /// This many timeouts in a row end the call.
 const MAX_TIMEOUT_COUNT: u32 = 3;
 
@@ -57,7 +59,7 @@ impl RequestWindow {
         // The link may still hold the bytes of the requests that timed out before.
         let was_queued = is_pipelined || self.timeout_count > 0;
         self.timeout_count += 1;
-        self.timeout_count < MAX_TIMEOUT_COUNT && (was_queued || length >= PART_COUNT)
+        self.timeout_count < MAX_TIMEOUT_COUNT && (was_queued || length >= MIN_DIVISIBLE_LENGTH)
     }
 }
 
@@ -86,9 +88,7 @@ mod tests {
     fn keep_the_requests_in_flight_within_the_timeout() {
         for full_request_ms in [1, 300, 1_700, 2_400, 4_000, 9_000, 30_000, 100_000] {
             let mut window = RequestWindow::default();
-            for _ in 0..2 {
-                assert!(window.record_timeout(100, window.request_bytes, false));
-            }
+            assert!(window.record_timeout(100, MAX_REQUEST_BYTES, false));
             for _ in 0..50 {
                 let byte_count = window.request_count * window.request_bytes;
                 let latency = Duration::from_millis(full_request_ms) * byte_count as u32

@@ -249,3 +249,36 @@ fn count_timeouts_apart_from_calls_that_the_sdk_drops() {
         "{report}"
     );
 }
+
+/// `bank_count` banks submit 90,000 transfers within 10 ms, which take over 2 s on the replicas' links.
+#[track_caller]
+fn assert_commits_during_burst(bank_count: usize) {
+    let hardware = Hardware {
+        megabits_per_second: 20.0,
+        ..Hardware::default()
+    };
+    let mut cluster = Simulation::start_cluster(Settings::new_for_load(bank_count, hardware), 1);
+    cluster.run_for(2 * SECOND);
+    cluster.set_total_rate(9_000_000.0, 0.0);
+    cluster.run_for(SECOND / 100);
+    cluster.set_total_rate(500.0, 0.0);
+    let period = cluster.run_period(2 * SECOND);
+    cluster.assert_no_violations();
+    let report = cluster.measure_load(&period);
+    assert!(
+        report.max_commit_gap_ms <= 1_000.0,
+        "commits stalled: {report}"
+    );
+}
+
+#[test]
+fn keep_committing_during_a_burst_of_4_banks() {
+    assert_commits_during_burst(4);
+}
+
+/// Known issue: each bank's connection gets as much of a replica's link as a peer's does.
+#[test]
+#[should_panic(expected = "commits stalled")]
+fn keep_committing_during_a_burst_of_300_banks() {
+    assert_commits_during_burst(300);
+}

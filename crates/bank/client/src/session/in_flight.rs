@@ -35,6 +35,7 @@ pub(super) struct Attempt {
     /// The replicas that have replied, or that may have executed the request while disconnected. A
     /// replica replies only once.
     finished_replicas: ReplicaMask,
+    pub first_reply_at: Option<Duration>,
     /// Whether the request may execute, or have executed, without a reply quorum.
     may_lack_replies: bool,
     /// The replicas that have refused the request since it was last sent to them.
@@ -51,6 +52,7 @@ impl Attempt {
             timeout,
             queued_at: now,
             finished_replicas: ReplicaMask::default(),
+            first_reply_at: None,
             may_lack_replies: false,
             precedes_clock_step: false,
             refusals: Vec::new(),

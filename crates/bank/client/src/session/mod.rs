@@ -375,6 +375,7 @@ impl<Token> Session<Token> {
         let is_newest_attempt = reply.request_digest == batch.attempt.request.get_digest();
         if is_newest_attempt {
             batch.record_finished_replica(replica, true, weak_quorum_size, now);
+            batch.attempt.first_reply_at.get_or_insert(now);
         }
         let answer = (reply.view.get_reset_number(), reply.payload);
         let witnesses = batch.witnesses.as_mut();
@@ -415,6 +416,11 @@ impl<Token> Session<Token> {
         } else if has_same_leader && latency < PROBE_DELAY {
             // A longer latency is that of an outage, which says nothing about the route.
             self.router.record_direct_latency(latency);
+            // A reply is not late before the usual latency, however near or faulty the first replier is.
+            let first_reply_at = batch.attempt.first_reply_at.unwrap_or(now);
+            let due_at = first_reply_at.max(signed_at + self.pacer.get_base_latency());
+            self.router
+                .record_reply_delay(now.saturating_sub(due_at), now);
         }
         self.answered_until = self.answered_until.max(signed_at);
         self.unanswered_since = (!self.in_flight.is_empty()).then_some(now);

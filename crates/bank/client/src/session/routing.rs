@@ -16,7 +16,7 @@ use super::retry_timer::MAX_PAUSE;
 
 /// One in this many requests is broadcast although the direct route works.
 const PROBE_REQUEST_COUNT: u64 = 256;
-/// How long direct requests name 2f+1 repliers after some have withheld their replies.
+/// How long direct requests name 2f+1 repliers after some have withheld or delayed their replies.
 const FULL_QUORUM_DURATION: Duration = Duration::from_secs(600);
 
 #[derive(Debug)]
@@ -71,6 +71,14 @@ impl Router {
     pub(super) fn record_withheld_replies(&mut self, now: Duration) {
         self.full_quorum_until = now + FULL_QUORUM_DURATION;
         self.forget_route();
+    }
+
+    /// Records that a direct request waited `delay` for its last replier alone. Faulty repliers could
+    /// otherwise hold every request until just before its retry timeout.
+    pub(super) fn record_reply_delay(&mut self, delay: Duration, now: Duration) {
+        if delay > MAX_PAUSE && now >= self.full_quorum_until {
+            self.record_withheld_replies(now);
+        }
     }
 
     /// Names another replier instead of `replica`. Returning to broadcasts would triple the messages of

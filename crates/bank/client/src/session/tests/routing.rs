@@ -296,3 +296,31 @@ fn broadcast_every_256th_request() {
     });
     assert_eq!(Vec::from_iter(broadcast_indexes), [0, 254, 510]);
 }
+
+/// The last reply arrives before the retry timeout of 130 ms. A slow leader delays all replies alike.
+#[test]
+fn name_a_full_quorum_of_repliers_after_a_late_reply() {
+    for (first_reply_ms, last_reply_ms, expected_count) in
+        [(40, 120, 5), (40, 80, 4), (110, 120, 4)]
+    {
+        let mut harness = Harness::connect_session(Limits::default());
+        harness.complete_round_trip(40 * MILLISECOND);
+        harness.submit_operation(1);
+        let request = harness.take_requests().remove(0);
+        assert!(request.get_header().route.is_direct());
+        harness.advance_time(first_reply_ms * MILLISECOND);
+        harness.send_replies(&[0, 1], &request, b"ok");
+        harness.advance_time((last_reply_ms - first_reply_ms) * MILLISECOND);
+        harness.send_replies(&[2], &request, b"ok");
+        harness.advance_time(SECOND);
+        (0..10).for_each(|_| harness.complete_round_trip(40 * MILLISECOND));
+        harness.submit_operation(2);
+        let route = harness.take_requests().remove(0).get_header().route;
+        let repliers = (0..7).filter(|&index| route.has_replier(ReplicaIndex(index)));
+        assert_eq!(
+            repliers.count(),
+            expected_count,
+            "first_reply_ms={first_reply_ms}, last_reply_ms={last_reply_ms}"
+        );
+    }
+}

@@ -40,9 +40,40 @@ It can collapse without any full link. Release builds on loopback, alternating w
 | `month-end`, 70,000/s | 68,700, 72 ms, 119 ms; 68,500, 111 ms, 238 ms | 67,300, 77 ms, 341 ms; **18,100, 2,623 ms, 6,332 ms** |
 | `bulk`, 1,000,000/s, 20 banks | 972,000, 87 ms, 187 ms; 721,000, 938 ms, 2,374 ms | 941,000, 129 ms, 288 ms; 956,000, 153 ms, 339 ms |
 
-The likely cause, not confirmed: both signals are delays measured in the process, so waiting for a processor looks like a full link. Slots shrink, the replica reports congestion,
-and then every request needs a grant, which sustains the congestion. The next attempt needs evidence that the link is full, such as a receive rate near its recent
-maximum, and a small demand must not take a whole slot.
+## The collapse in the simulator
+
+`Settings::new_for_load` with 1,800 banks, 10 Gbit/s, round trips of 0.1 ms, seed 1, and `month-end` at 20,000 transfers/s, which is 23,000 calls/s.
+In the third second of the load every replica has 0.1 cores instead of eight. Calls answered per second, one run each:
+
+| `max_stage_latency` | Without credit: second 2, second 7 | With credit |
+|---|---|---|
+| 10 ms | 22,600, 22,500 | 13,100, 6,000 |
+| 30 ms | 23,100, 24,600 | 3,400, 4,600 |
+| 3 ms, and `jitter` of 30 ms | 23,300, 23,600 | 15,500, 7,400 |
+
+So a delay in each step is enough, with idle links and before the cores are taken away. Round trips of 20 ms do not prevent it: 4,800 and 4,000 at 30 ms.
+The first guess, a lack of processor time, was wrong by itself: with round trips of 20 ms, a second on 0.5 cores at 70,000/s left no trace a second later.
+
+The cause, from the code and these runs; the slot count was not traced:
+
+1. With `S` slots and grants that take `D`, `S × T / D` banks finish within the target delay `T`. So slots grow only while `D < T`, and otherwise fall to eight, or towards one while answers lag.
+   `T` comes from the kernel's lowest round trip, and is 20 ms on loopback. `D` includes every wait for a thread at both ends, which fewer slots do not shorten.
+2. Eight waiting banks count as congestion, and then every active session needs a grant for each request. That keeps over eight banks waiting.
+3. With hundreds of banks waiting, a grant has 4 KiB, about 70 transfers. At a `D` of 30 ms that allows at most 19,000 transfers/s, and a round of 1,800 banks takes 6.7 s.
+   The real run had 18,100/s and a p99 of 6.3 s; its `D` was not measured.
+
+## The next design, not built
+
+Pace grants by bytes per second, and use no delay as a signal.
+
+- Each replica has one token bucket. A grant takes its bytes from it, and so does every request sent without credit. A grant holds no slot, so slots, probation and `AnswerLag` go.
+- The rate is four fifths of the link's capacity, less what peers send. Begin with a stated capacity, which proves the mechanism. A safe default must estimate it:
+  double the rate while demands wait, and lower it only on the kernel's evidence from more than f peer connections, such as retransmissions, never below 20 Mbit/s.
+- A session keeps its allowance unless the bucket is in debt. Waiting banks alone are no congestion, so that state cannot sustain itself.
+- Demands keep their common order. An unused grant wastes tokens, so a bank's next grant is at most twice what it used.
+
+It must pass `keep_committing_during_a_burst_of_300_banks` and match the middle column above. In that burst, measured for 4 s, the longest commit gap is the whole 4 s without credit (three seeds),
+249 ms with it, 149 ms if four banks send the same transfers, and 208 ms at 500 Mbit/s.
 
 Banks that ignore credit remain a limit in any variant: a replica that stops reading one still receives a socket buffer from it.
 

@@ -52,7 +52,7 @@ In the third second of the load every replica has 0.1 cores instead of eight. Ca
 | 3 ms, and `jitter` of 30 ms | 23,300, 23,600 | 15,500, 7,400 |
 
 So a delay in each step is enough, with idle links and before the cores are taken away. Round trips of 20 ms do not prevent it: 4,800 and 4,000 at 30 ms.
-The first guess, a lack of processor time, was wrong by itself: with round trips of 20 ms, a second on 0.5 cores at 70,000/s left no trace a second later.
+The first guess, a lack of processor time, did not reproduce it: with round trips of 20 ms, a second on 0.5 cores at 70,000/s left no trace a second later.
 
 The cause, from the code and these runs; the slot count was not traced:
 

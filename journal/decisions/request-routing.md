@@ -67,3 +67,9 @@ out and were broadcast, which tripled the packets. Falling back with the oldest 
 lengthening the interval with the age of unanswered requests, gave 46,000/s and 0.9 s. That is not a cure:
 1,800 banks that each broadcast twice a second still exceed such a link. Both runs also had a bug of mine that the simulator found later: each fall-back
 leaked the size of the MACs from the SDK's window. `decisions/separate-machines.md` has the later figures.
+
+## Late repliers
+
+`delay_each_bank_at_most_once_while_followers_withhold_replies` passed by its seed. Under `RepeatFetches`, two faulty repliers of four answered after 123 ms, below the retry timeout of 136 ms,
+so the SDK kept naming them. It now names 2f+1 once a quorum comes over 50 ms after both the first reply and the usual latency. Of 20 seeds, four delayed a bank twice before, and one does now.
+That one is not traced.

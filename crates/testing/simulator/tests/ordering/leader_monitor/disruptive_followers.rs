@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use heronfield_byzantine::ByzantineBehavior;
-use heronfield_simulator::{LinkConditions, LoadReport, Settings, Simulation};
+use heronfield_simulator::{
+    Hardware, LinkConditions, LoadReport, MONTH_END_EXPONENT, Settings, Simulation,
+};
 
 use crate::SECOND;
 use crate::leader_monitor::byzantine_monitoring::{
@@ -112,15 +114,38 @@ fn delay_each_bank_at_most_once_while_followers_withhold_replies() {
         (ByzantineBehavior::WithholdDirectReplies, 10),
         (ByzantineBehavior::RepeatFetches, 4),
     ] {
-        let mut simulation = start_twenty_banks();
-        let report = measure_behavior(&mut simulation, behavior, 2, duration_s * SECOND);
-        let count_delays = |bank_index| simulation.count_delay_periods(bank_index, SECOND / 10);
-        let delay_counts = Vec::from_iter((0..20).map(count_delays));
-        assert!(
-            delay_counts.iter().all(|&count| count <= 1) && report.max_ms < 300.0,
-            "{behavior:?}: delay_counts={delay_counts:?}, {report}"
-        );
+        assert_at_most_one_delay(start_twenty_banks(), behavior, duration_s);
     }
+}
+
+/// Known issue: one of the first 20 seeds delays a bank twice.
+#[test]
+#[should_panic(expected = "delay_counts")]
+fn delay_each_bank_at_most_once_while_followers_reply_late() {
+    let settings = Settings {
+        wal: Settings::new(7).wal,
+        ..Settings::new_for_load(20, Hardware::default())
+    };
+    let mut simulation = Simulation::start_cluster(settings, 10);
+    simulation.run_for(3 * SECOND);
+    simulation.set_total_rate(1_000.0, MONTH_END_EXPONENT);
+    simulation.run_for(SECOND);
+    assert_at_most_one_delay(simulation, ByzantineBehavior::RepeatFetches, 4);
+}
+
+#[track_caller]
+fn assert_at_most_one_delay(
+    mut simulation: Simulation,
+    behavior: ByzantineBehavior,
+    duration_s: u32,
+) {
+    let report = measure_behavior(&mut simulation, behavior, 2, duration_s * SECOND);
+    let count_delays = |bank_index| simulation.count_delay_periods(bank_index, SECOND / 10);
+    let delay_counts = Vec::from_iter((0..20).map(count_delays));
+    assert!(
+        delay_counts.iter().all(|&count| count <= 1) && report.max_ms < 300.0,
+        "{behavior:?}: delay_counts={delay_counts:?}, {report}"
+    );
 }
 
 #[test]

@@ -26,6 +26,7 @@ An entry describes the code of its time; [`docs/`](../docs) describes the presen
 - [epoll against io_uring](decisions/io-uring.md)
 - [Fair queuing in the lanes](decisions/lane-fairness.md)
 - [Lanes, one leader monitor, and handover](decisions/lanes-and-leader-monitor.md)
+- [Credit from the receiver: built, not shipped](decisions/receiver-credit.md)
 - [Request routing and authentication](decisions/request-routing.md)
 - [Saturated links](decisions/saturated-links.md)
 - [Followers judge a slow leader, and lanes carry the steady load](decisions/slow-leaders.md)
@@ -62,6 +63,7 @@ An entry describes the code of its time; [`docs/`](../docs) describes the presen
 - [Batching in the SDK](decisions/sdk-batching.md)
 - [What banks wait for after a leader change or an outage](decisions/sdk-failover.md)
 - [One retry timer and one window in the SDK](decisions/sdk-flow-control.md)
+- [Requests are sized by the bank's link](decisions/slow-bank-links.md)
 
 ## Files and gateway
 
@@ -105,4 +107,8 @@ An entry describes the code of its time; [`docs/`](../docs) describes the presen
 ## Structure
 
 - [Keeping each crate to its job](decisions/crate-duties.md)
+- [Failures of other systems](decisions/failures-of-other-systems.md)
+- [Measurements of format versions 1 to 3](decisions/measurements-of-formats-1-to-3.md)
+- [One client for expired ids](decisions/one-client.md)
+- [vg width="1100" height="640" viewBox="0 0 1100 640" xmlns="http://www.w3.org/2000/svg">](decisions/restarts.svg)
 - [The shared types of version 4](decisions/version-4-types.md)

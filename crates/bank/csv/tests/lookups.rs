@@ -1,6 +1,6 @@
 //! The look-ups of a file against mock replicas that leave some requests unanswered.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use heronfield_client::{Client, ClientError, Limits, OutcomeUnknown};
 use heronfield_csv::{SubmissionError, TransferFile};
@@ -15,6 +15,15 @@ async fn look_up_the_ids_of_a_file_in_one_request_window() {
         ..Limits::default()
     };
     let client = Client::connect_with_limits(&cluster.config, limits).unwrap();
+    // A request that precedes the connections is signed again, which the mock would count as another.
+    let started_at = Instant::now();
+    while client.get_connected_count() < 7 {
+        assert!(
+            started_at.elapsed() < Duration::from_secs(30),
+            "the client has not connected"
+        );
+        std::thread::sleep(Duration::from_millis(10));
+    }
     let index_directory = cluster.config.key_file.with_file_name("id-index");
     let client = client
         .with_id_index(vec![index_directory], || false)

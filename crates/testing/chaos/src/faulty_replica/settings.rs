@@ -26,6 +26,7 @@ pub struct FaultSettings {
     /// Whether all traffic except status queries is blocked.
     pub is_isolated: bool,
     /// How the replica's messages are rewritten.
+    #[serde(rename = "lie")] // The name of the action in `faults.csv`.
     pub behavior: Option<ByzantineBehavior>,
     /// How its disk misbehaves.
     pub disk_fault: Option<DiskFault>,

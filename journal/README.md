@@ -58,6 +58,7 @@ An entry describes the code of its time; [`docs/`](../docs) describes the presen
 - [Feed lag after outages](decisions/feed-after-outage.md)
 - [The bank's index of its ids](decisions/id-index.md)
 - [The cost of 1,800 live feeds](decisions/live-feeds.md)
+- [One client for expired ids](decisions/one-client.md)
 - [Why some banks waited 5.5 s after a silent outage](decisions/reconnect-after-outage.md)
 - [Why a large bank lost its outcomes after an outage](decisions/resends-after-outage.md)
 - [Batching in the SDK](decisions/sdk-batching.md)
@@ -69,6 +70,7 @@ An entry describes the code of its time; [`docs/`](../docs) describes the presen
 
 - [A closed contract for CSV files](decisions/csv-contract.md)
 - [What the CSV reader may skip](decisions/csv-input.md)
+- [Two untested fixes of the gateway and of `duplicate_peer`](decisions/gateway-pacing.md)
 - [Files, ISO 20022 and the HTTP gateway](decisions/gateway.md)
 - [ISO 20022: honour it or refuse it by name](decisions/iso20022-honour-or-refuse.md)
 - [Whose id a payment has](decisions/iso20022-ids.md)
@@ -90,6 +92,7 @@ An entry describes the code of its time; [`docs/`](../docs) describes the presen
 - [The bulk rate](decisions/bulk-rate.md)
 - [The outliers of the p99 without a fault](decisions/generator-lag.md)
 - [Latency at 70,000 transfers/s](decisions/latency.md)
+- [Measurements of format versions 1 to 3](decisions/measurements-of-formats-1-to-3.md)
 - [Measuring faults on real processes](decisions/measuring-faults.md)
 - [Measuring other systems](decisions/peers.md)
 - [First measurements of recovery](decisions/recovery-measurements.md)
@@ -99,6 +102,7 @@ An entry describes the code of its time; [`docs/`](../docs) describes the presen
 ## Testing
 
 - [Checking the promises on real processes](decisions/chaos-testing.md)
+- [Failures of other systems](decisions/failures-of-other-systems.md)
 - [Fuzzing the ordering stage](decisions/fuzzing-ordering.md)
 - [Independent check of the promises](decisions/independent-check.md)
 - [Load, bandwidth and processor time in the simulator](decisions/simulated-load.md)
@@ -107,8 +111,4 @@ An entry describes the code of its time; [`docs/`](../docs) describes the presen
 ## Structure
 
 - [Keeping each crate to its job](decisions/crate-duties.md)
-- [Failures of other systems](decisions/failures-of-other-systems.md)
-- [Measurements of format versions 1 to 3](decisions/measurements-of-formats-1-to-3.md)
-- [One client for expired ids](decisions/one-client.md)
-- [vg width="1100" height="640" viewBox="0 0 1100 640" xmlns="http://www.w3.org/2000/svg">](decisions/restarts.svg)
 - [The shared types of version 4](decisions/version-4-types.md)

@@ -217,7 +217,7 @@ fn write_file_markers(cluster: &TestCluster, content: &str) {
         )
         .await
         .unwrap();
-        file.check_duplicates(&client).await.unwrap();
+        file.check_duplicates(&client, |_| {}).await.unwrap();
     });
 }
 

@@ -96,7 +96,12 @@ fn export_continuously_and_audit_expired_transfer() {
         parse_time(resend["created_at"].as_str().unwrap(), None).unwrap(),
         Command::Marker,
     );
-    let outcome = pollster::block_on(cluster.connect_bank(1).execute_operation(write));
+    let outcome = pollster::block_on(
+        cluster
+            .connect_bank(1)
+            .without_id_index()
+            .execute_operation(write),
+    );
     assert!(outcome.unwrap_err().to_string().contains("too_old"));
 
     let exporter = BackgroundCommand::start_program(

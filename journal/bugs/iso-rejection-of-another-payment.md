@@ -9,5 +9,3 @@
 
 Giving agents named by BIC and by `MmbId` separate ids was rejected, even for different amounts: an agent that has settled under its BIC's id
 would settle again under its `MmbId`'s. A further id that hashes the amount would avoid that, but a pacs.028 need not state an amount. It was not built.
-
-**These fixes are not in the product yet.** Commit 572abad7 has them with their tests. It precedes the removal of `IndexedClient`, and conflicts with that in eight files.

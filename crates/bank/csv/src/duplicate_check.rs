@@ -6,6 +6,7 @@ use std::sync::OnceLock;
 use heronfield_client::{Client, QueryError};
 use heronfield_formats::text::Quoted;
 use heronfield_protocol::{AccountId, Amount, Command, OperationId, ResultCode};
+use heronfield_submission::Progress;
 use heronfield_submission::duplicates::{NewPayment, find_duplicates, hash_id_pattern};
 use heronfield_submission::execution::{get_result_code, look_up_ids};
 
@@ -64,6 +65,7 @@ impl TransferFile {
     pub async fn check_duplicates(
         &mut self,
         client: &Client,
+        report_progress: impl Fn(Progress),
     ) -> Result<Option<FileLock>, SubmissionError> {
         let rows = &self.rows;
         let mut indexes =
@@ -86,7 +88,7 @@ impl TransferFile {
         let duplicates = find_duplicates(client, &payments, None, |recorded| {
             !matches!(&recorded.write.command, Command::Transfer(paid)
                 if row_index.contains_payment(recorded.write.id, (paid.debit_account, paid.credit_account, paid.amount)))
-        })
+        }, report_progress)
         .await;
         drop(row_index);
         match duplicates {

@@ -7,6 +7,7 @@ use heronfield_formats::time::check_not_in_future;
 use heronfield_protocol::{
     AccountId, Command, Currency, Detail, Operation, Reference, ResultCode, Timestamp, Transfer,
 };
+use heronfield_submission::Progress;
 use heronfield_submission::duplicates::{build_row_digest, hash_id_pattern};
 use heronfield_submission::execution::get_stored_write;
 
@@ -67,16 +68,17 @@ impl TransferFile {
         &mut self,
         client: &Client,
         has_only_new_payments: bool,
-        report_progress: impl Fn(usize),
+        report_progress: impl Fn(Progress),
     ) -> Result<Option<Vec<RowResult>>, SubmissionError> {
         let lock = match has_only_new_payments || self.get_errors().is_some() {
             true => Ok(None),
-            false => self.check_duplicates(client).await,
+            false => self.check_duplicates(client, &report_progress).await,
         };
         let answers = match lock {
             Ok(_) if self.get_errors().is_some() => return Ok(None),
             Ok(lock) => {
-                let answers = submit_rows(client, &self.rows, report_progress).await;
+                let report_count = |count| report_progress(Progress::Submitting(count));
+                let answers = submit_rows(client, &self.rows, report_count).await;
                 if let Some(lock) = lock {
                     lock.release_if_rejected(client, &answers).await;
                 }

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use heronfield_client::{Client, ClientError, QueryError};
 use heronfield_protocol::record::RecordedWrite;
 use heronfield_protocol::{OperationId, ResultCode, Timestamp};
+use heronfield_submission::Progress;
 use heronfield_submission::duplicates::{
     MINUTE_US, NewPayment, find_duplicates, is_row_digest, truncate_time,
 };
@@ -49,6 +50,7 @@ impl EarlierTransfers {
         client: &Client,
         directory: &BankDirectory,
         attempts: &mut [Attempt<'_>],
+        report_progress: impl Fn(Progress),
     ) -> Result<(), ClientError> {
         let build_candidate = |(index, attempt): (usize, &Attempt)| {
             let transaction = attempt.transaction;
@@ -91,7 +93,7 @@ impl EarlierTransfers {
         }
         let document_ids = HashSet::from_iter(attempts.iter().map(|attempt| attempt.id));
         match self
-            .compare_payments(client, &payments, &document_ids)
+            .compare_payments(client, &payments, &document_ids, report_progress)
             .await
         {
             Ok(duplicates) => {
@@ -119,6 +121,7 @@ impl EarlierTransfers {
         client: &Client,
         payments: &[NewPayment],
         document_ids: &HashSet<OperationId>,
+        report_progress: impl Fn(Progress),
     ) -> Result<BTreeMap<usize, u64>, QueryError> {
         let timeout = client.get_limits().timeout;
         let guard = tokio::time::timeout(timeout, self.read_lock.lock())
@@ -140,7 +143,8 @@ impl EarlierTransfers {
             date_limit_us.fetch_max(next_date_us, Ordering::Relaxed);
             !document_ids.contains(&recorded.write.id)
         };
-        let duplicates = find_duplicates(client, payments, None, is_compared).await?;
+        let duplicates =
+            find_duplicates(client, payments, None, is_compared, report_progress).await?;
         self.date_limit_us
             .fetch_min(date_limit_us.into_inner(), Ordering::Relaxed);
         Ok(duplicates)

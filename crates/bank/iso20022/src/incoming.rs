@@ -39,6 +39,10 @@ impl RequestAgents {
         })
     }
 
+    pub(super) fn has_debtor(&self) -> bool {
+        self.debtor.is_some()
+    }
+
     pub(super) fn get_debtor_key(&self) -> Option<AgentKey> {
         self.debtor.as_ref()?.key
     }

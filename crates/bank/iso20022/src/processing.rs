@@ -3,6 +3,7 @@
 use heronfield_client::Client;
 use heronfield_formats::time::check_not_in_future;
 use heronfield_protocol::Timestamp;
+use heronfield_submission::Progress;
 
 use super::directory::DirectoryCache;
 use super::earlier_releases::EarlierTransfers;
@@ -22,12 +23,11 @@ pub struct LedgerCache {
 }
 
 /// Executes the transactions of `document` in order and returns one status each.
-/// `report_progress` receives the number of transactions that the ledger has answered.
 pub async fn process_document(
     client: &Client,
     cache: &LedgerCache,
     document: &Document,
-    report_progress: impl Fn(usize),
+    report_progress: impl Fn(Progress),
 ) -> Result<Vec<TransactionStatus>, IsoError> {
     check_document(document, Timestamp::read_clock())?;
     let transactions = &document.transactions;
@@ -36,7 +36,7 @@ pub async fn process_document(
         let directory = cache.directory.read_directory(client, document).await?;
         cache
             .earlier_transfers
-            .withhold_duplicates(client, &directory, &mut attempts)
+            .withhold_duplicates(client, &directory, &mut attempts, &report_progress)
             .await
             .map(|()| directory)
     };
@@ -49,14 +49,18 @@ pub async fn process_document(
             ]);
         }
     };
-    let (mut answers, mut denials) =
-        execute_attempts(client, &directory, &attempts, report_progress).await;
+    let (mut answers, mut denials) = execute_attempts(client, &directory, &attempts, |count| {
+        report_progress(Progress::Submitting(count))
+    })
+    .await;
     let (indexes, mut agent_attempts) =
         prepare_agent_attempts(client, transactions, &mut answers).await;
-    let check =
-        cache
-            .earlier_transfers
-            .withhold_duplicates(client, &directory, &mut agent_attempts);
+    let check = cache.earlier_transfers.withhold_duplicates(
+        client,
+        &directory,
+        &mut agent_attempts,
+        &report_progress,
+    );
     if let Err(error) = check.await {
         let status = TransactionStatus::from_answer(&Err(error));
         agent_attempts

@@ -145,40 +145,70 @@ async fn verify_chunk(
         else {
             continue;
         };
-        match &write.transfer {
-            Some(transfer) if !terms.matches_transfer(transfer) => {
-                *status = TransactionStatus::from_conflict(write.sequence);
-            }
-            // Under an id that is rejected, every payment is rejected.
-            _ if status.status != WriteStatus::Applied => {}
-            _ => {
-                let end_to_end_id = transaction.references.end_to_end_id.as_deref();
-                let amount = terms.amount.map(|(amount, _)| amount);
-                let ids = [
-                    match transaction.get_message_id() {
-                        Some(_) => derive_conflict_id(transaction, end_to_end_id),
-                        None => derive_ambiguity_id(transaction.id, end_to_end_id, amount),
-                    },
-                    derive_repeat_id(transaction),
-                    derive_fingerprints_id(transaction),
-                ];
-                let refusal_ids =
-                    (0..SLOT_COUNT).map(|index| derive_refusal_id(transaction.id, index));
-                let created_at = Timestamp(u64::MAX);
-                lookups.extend(
-                    ids.into_iter()
-                        .chain(refusal_ids)
-                        .map(|id| Operation::GetTransfer { id, created_at }),
-                );
-                requests.push((transaction, terms, write, status));
-            }
+        if write
+            .transfer
+            .as_ref()
+            .is_some_and(|transfer| !terms.matches_transfer(transfer))
+        {
+            *status = TransactionStatus::from_conflict(write.sequence);
         }
+        // Under an id that is used or rejected, every other payment of this bank is rejected.
+        let is_own_payment = terms.agents.has_debtor() || transaction.references.uetr.is_some();
+        if is_own_payment && status.status != WriteStatus::Applied {
+            continue;
+        }
+        let end_to_end_id = transaction.references.end_to_end_id.as_deref();
+        let amount = terms.amount.map(|(amount, _)| amount);
+        let ids = [
+            match transaction.get_message_id() {
+                Some(_) => derive_conflict_id(transaction, end_to_end_id),
+                None => derive_ambiguity_id(transaction.id, end_to_end_id, amount),
+            },
+            derive_repeat_id(transaction),
+            derive_fingerprints_id(transaction),
+        ];
+        let refusal_ids = (0..SLOT_COUNT).map(|index| derive_refusal_id(transaction.id, index));
+        let created_at = Timestamp(u64::MAX);
+        lookups.extend(
+            ids.into_iter()
+                .chain(refusal_ids)
+                .map(|id| Operation::GetTransfer { id, created_at }),
+        );
+        requests.push((transaction, terms, write, status));
     }
     let markers = client.execute_in_order(&lookups, |_| {}).await;
     for ((transaction, terms, write, status), markers) in
         requests.into_iter().zip(markers.as_chunks().0)
     {
-        verify_settlement(transaction, terms, write, markers, status);
+        match status.status {
+            WriteStatus::Applied => verify_settlement(transaction, terms, write, markers, status),
+            WriteStatus::Rejected => {
+                verify_rejection(transaction, terms, write, &markers[0], status)
+            }
+            WriteStatus::Unknown => {}
+        }
+    }
+}
+
+/// `request` names no debtor agent, so it may mean an incoming payment with the same text id. Withholds the rejection
+/// in `status` unless this bank has sent a payment that fits: that of `write`, or one that left `conflict_marker`.
+fn verify_rejection(
+    request: &Transaction,
+    terms: &OriginalTerms,
+    write: &StoredWrite,
+    conflict_marker: &CallResult,
+    status: &mut TransactionStatus,
+) {
+    let matches_write = !status.is_conflict
+        && !terms.has_other_date(request.created_at, write)
+        && terms
+            .find_unconfirmed_element(&request.references, write, write)
+            .is_none();
+    if !matches_write && get_stored_write(conflict_marker).is_none() {
+        *status = TransactionStatus::from_ambiguity(
+            status.sequence,
+            "this bank has used this id with other elements; state DbtrAgt under OrgnlTxRef",
+        );
     }
 }
 

@@ -80,7 +80,19 @@ pub(super) async fn prepare_agent_attempts<'a>(
     (indexes, attempts)
 }
 
-/// Withholds the final status of each request that does not state which of several debtor agents it means.
+/// Describes why `transaction` does not select one of several debtor agents, the first of which `stored` names.
+fn describe_ambiguous_agent(transaction: &Transaction, stored: Origin) -> Option<&'static str> {
+    match &transaction.instruction {
+        Instruction::StatusRequest(terms) => (stored.debtor_agent != terms.agents.get_debtor_key())
+            .then_some("several debtor agents have used this id; state DbtrAgt under OrgnlTxRef"),
+        Instruction::Payment(payment) => payment.origin.has_incomparable_agent(stored).then_some(
+            "may be settled under another name of DbtrAgt; resend the original, or give a new payment a UETR",
+        ),
+    }
+}
+
+/// Under an id that several debtor agents have used, withholds the final status of each request that does not state
+/// which one it means, and the rejection of each payment that may be settled under another name of its agent.
 pub(super) async fn verify_debtor_agents(
     client: &Client,
     transactions: &[Transaction],
@@ -89,10 +101,9 @@ pub(super) async fn verify_debtor_agents(
 ) {
     let (mut final_statuses, mut lookups) = (Vec::new(), Vec::new());
     for ((transaction, answer), status) in transactions.iter().zip(answers).zip(statuses) {
-        if let Instruction::StatusRequest(terms) = &transaction.instruction
-            && status.status != WriteStatus::Unknown
+        if status.status != WriteStatus::Unknown
             && let Some(origin) = find_stored_origin(transaction, answer)
-            && origin.debtor_agent != terms.agents.get_debtor_key()
+            && let Some(description) = describe_ambiguous_agent(transaction, origin)
         {
             // Only a confirmation has compared the message.
             let message_id = transaction
@@ -102,18 +113,15 @@ pub(super) async fn verify_debtor_agents(
                 id: derive_sharing_id(transaction.id, message_id),
                 created_at: Timestamp(u64::MAX),
             });
-            final_statuses.push(status);
+            final_statuses.push((status, description));
         }
     }
     let markers = client.execute_in_order(&lookups, |_| {}).await;
-    for (status, marker) in final_statuses.into_iter().zip(&markers) {
+    for ((status, description), marker) in final_statuses.into_iter().zip(&markers) {
         if marker.is_err() {
             *status = TransactionStatus::from_answer(marker);
         } else if get_result_code(marker) != Some(ResultCode::NotFound) {
-            *status = TransactionStatus::from_ambiguity(
-                status.sequence,
-                "several debtor agents have used this id; state DbtrAgt under OrgnlTxRef",
-            );
+            *status = TransactionStatus::from_ambiguity(status.sequence, description);
         }
     }
 }

@@ -102,16 +102,18 @@ impl StatementWriter {
         self.writer
             .write_value(&agent_path, entry.counterparty_bank_id)?;
         if !entry.reference.is_empty() {
-            let remainder: String = entry
-                .reference
-                .chars()
-                .skip(MAX_REMITTANCE_LENGTH)
-                .collect();
             self.writer.open_path("RmtInf")?;
-            self.writer
-                .write_text("Ustrd", &entry.reference, MAX_REMITTANCE_LENGTH)?;
-            self.writer
-                .write_text("Ustrd", &remainder, MAX_REMITTANCE_LENGTH)?;
+            for (offset, _) in entry
+                .reference
+                .char_indices()
+                .step_by(MAX_REMITTANCE_LENGTH)
+            {
+                self.writer.write_text(
+                    "Ustrd",
+                    &entry.reference[offset..],
+                    MAX_REMITTANCE_LENGTH,
+                )?;
+            }
             self.writer.close_path("RmtInf")?;
         }
         self.writer.close_path("NtryDtls/TxDtls")

@@ -14,6 +14,7 @@ use heronfield_protocol::{
     AccountId, Amount, Command, Digest, Operation, ResultCode, TermsDigest, Timestamp,
 };
 
+use crate::Progress;
 use crate::execution::{generate_undated_id, get_result_code};
 
 /// The units in microseconds to which a spreadsheet may truncate a time.
@@ -163,6 +164,7 @@ pub async fn find_duplicates(
     payments: &[NewPayment],
     to: Option<Timestamp>,
     is_compared: impl Fn(&RecordedWrite<'_>) -> bool,
+    report_progress: impl Fn(Progress),
 ) -> Result<BTreeMap<usize, u64>, QueryError> {
     let Some(min_created_at) = payments.iter().map(|payment| payment.created_at).min() else {
         return Ok(BTreeMap::new());
@@ -171,8 +173,14 @@ pub async fn find_duplicates(
     let mut finder = DuplicateFinder::new(payments);
     for _ in 0..MAX_READ_COUNT {
         let record_indexes = find_record_indexes(client, min_created_at, to).await?;
+        let (start_index, end_index) = (record_indexes.start, record_indexes.end);
         let mut reader = client.open_write_reader(record_indexes);
+        let mut next_index = start_index;
         loop {
+            report_progress(Progress::CheckingDuplicates {
+                read_count: next_index.saturating_sub(start_index),
+                record_count: end_index.saturating_sub(start_index),
+            });
             let page = match reader.read_page().await {
                 Ok(Some(page)) => page,
                 Ok(None) => return Ok(finder.list_duplicates()),
@@ -180,6 +188,7 @@ pub async fn find_duplicates(
                 Err(error) => return Err(error),
             };
             for (record_index, record) in page.entries.iterate_records() {
+                next_index = record_index + 1;
                 if let Some(write) = record.into_recorded_write(record_index)
                     && let Some(paid) = convert_paid_transfer(&write)
                     && is_compared(&write)

@@ -6,5 +6,19 @@
 pub mod duplicates;
 pub mod execution;
 
+/// How far the current phase of a submission is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Progress {
+    /// The duplicate check reads the bank's writes.
+    CheckingDuplicates {
+        /// The number of the ledger's records that it has passed.
+        read_count: u64,
+        /// The number of records in its range.
+        record_count: u64,
+    },
+    /// The ledger has answered this many transactions.
+    Submitting(usize),
+}
+
 /// The largest number of transfers in one file. All of them are held in memory.
 pub const MAX_TRANSFER_COUNT: usize = 10_000_000;

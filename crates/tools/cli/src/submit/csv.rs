@@ -4,7 +4,6 @@ use std::io::{self, IsTerminal, Write};
 
 use anyhow::{Context, Result, bail};
 use heronfield_client::Client;
-use heronfield_console::progress::start_item_progress;
 use heronfield_console::{Output, UnknownOutcome};
 use heronfield_csv::{EarlierOutcomes, RowResult, TransferFile};
 use heronfield_formats::table::MAX_SHOWN_VALUE_COUNT;
@@ -12,7 +11,7 @@ use heronfield_protocol::Timestamp;
 use heronfield_submission::execution::run_blocking;
 
 use super::listing::format_row_totals;
-use super::{ResultFile, SubmitArguments, Summary, describe_refusal};
+use super::{ResultFile, SubmitArguments, Summary, describe_refusal, start_progress};
 
 /// Executes `file`, or if it is refused, reports what earlier submissions did with its rows.
 pub(super) async fn submit_csv(
@@ -27,8 +26,7 @@ pub(super) async fn submit_csv(
         .with_context(|| describe_failed_check(&file, arguments))?;
     ask_for_confirmation(&mut file, output).await?;
     let results = {
-        let progress = start_item_progress("Submitting", file.get_rows().len() as u64);
-        let report_progress = |count| progress.set_position(count as u64);
+        let report_progress = start_progress(file.get_rows().len());
         file.submit_file(client, arguments.new_payments, report_progress)
             .await
             .with_context(|| describe_failed_check(&file, arguments))?

@@ -20,6 +20,7 @@ use heronfield_csv::{ControlTotals, TransferFile};
 use heronfield_formats::text::decode_text;
 use heronfield_formats::time::DateOrder;
 use heronfield_iso20022::{BusinessTimeZone, Document, LedgerCache};
+use heronfield_submission::Progress;
 use result_file::ResultFile;
 use summary::Summary;
 
@@ -118,6 +119,26 @@ fn describe_refusal(arguments: &SubmitArguments) -> String {
     )
 }
 
+/// Starts a progress bar, and returns the function that updates it.
+fn start_progress(transaction_count: usize) -> impl Fn(Progress) {
+    let bar = start_item_progress("Submitting", transaction_count as u64);
+    move |progress| {
+        let (message, position, length) = match progress {
+            Progress::CheckingDuplicates {
+                read_count,
+                record_count,
+            } => ("Checking for duplicates", read_count, record_count),
+            Progress::Submitting(count) => ("Submitting", count as u64, transaction_count as u64),
+        };
+        if bar.message() != message {
+            bar.reset();
+            bar.set_message(message);
+        }
+        bar.set_length(length);
+        bar.set_position(position);
+    }
+}
+
 fn read_content(arguments: &SubmitArguments, time_zone: &BusinessTimeZone) -> Result<Content> {
     let file = File::open(&arguments.file)?;
     let progress = start_byte_progress("Validating", file.metadata()?.len());
@@ -166,14 +187,12 @@ async fn submit_document(
     result_file: ResultFile,
 ) -> Result<Summary> {
     let cache = LedgerCache::default();
-    let progress = start_item_progress("Submitting", document.transactions.len() as u64);
-    let statuses = heronfield_iso20022::process_document(client, &cache, document, |count| {
-        progress.set_position(count as u64)
-    })
-    .await
-    .with_context(|| {
-        format!("the document was refused and nothing was sent ({UNREAD_FILE_NOTE})")
-    })?;
+    let report_progress = start_progress(document.transactions.len());
+    let statuses = heronfield_iso20022::process_document(client, &cache, document, report_progress)
+        .await
+        .with_context(|| {
+            format!("the document was refused and nothing was sent ({UNREAD_FILE_NOTE})")
+        })?;
     let path = result_file.write_content(
         |output| heronfield_iso20022::write_status_report(output, document, &statuses),
         heronfield_iso20022::read_status_report,

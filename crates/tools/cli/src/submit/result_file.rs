@@ -15,6 +15,9 @@ use heronfield_submission::execution::WriteStatus;
 type ResultReader =
     fn(&mut dyn BufRead, &mut dyn FnMut(OperationId, WriteStatus)) -> io::Result<()>;
 
+/// The number of results of each id, indexed by [`WriteStatus`]. Several debtor agents may share an id.
+type StatusCounts = HashMap<OperationId, [u32; 3]>;
+
 /// A result file whose location is checked before anything is sent, and which replaces an earlier
 /// one only when it is complete.
 pub(super) struct ResultFile {
@@ -75,29 +78,29 @@ impl ResultFile {
 fn list_statuses(
     write: impl Fn(&mut dyn Write) -> io::Result<()>,
     read: ResultReader,
-) -> io::Result<HashMap<OperationId, WriteStatus>> {
-    let (mut content, mut statuses) = (Vec::new(), HashMap::new());
+) -> io::Result<StatusCounts> {
+    let (mut content, mut statuses) = (Vec::new(), StatusCounts::new());
     write(&mut content)?;
     read(&mut content.as_slice(), &mut |id, status| {
-        statuses.insert(id, status);
+        statuses.entry(id).or_default()[status as usize] += 1;
     })?;
     Ok(statuses)
 }
 
 /// Returns the first of `path` and its numbered variants that has no known result that differs from `statuses`.
-fn choose_path(
-    path: &Path,
-    statuses: &HashMap<OperationId, WriteStatus>,
-    read: ResultReader,
-) -> PathBuf {
+fn choose_path(path: &Path, statuses: &StatusCounts, read: ResultReader) -> PathBuf {
     let is_replaceable = |path: &PathBuf| {
         let (mut has_results, mut loses_result) = (false, false);
-        let mut visit = |id, status| {
+        let mut remaining_counts = statuses.clone();
+        let mut visit = |id, status: WriteStatus| {
             has_results = true;
-            loses_result |= status != WriteStatus::Unknown
-                && statuses
-                    .get(&id)
-                    .is_some_and(|&new_status| new_status != status);
+            if status != WriteStatus::Unknown
+                && let Some(counts) = remaining_counts.get_mut(&id)
+            {
+                let count = &mut counts[status as usize];
+                loses_result |= *count == 0;
+                *count = count.saturating_sub(1);
+            }
         };
         let is_read = File::open(path)
             .and_then(|file| read(&mut BufReader::new(file), &mut visit))
@@ -129,7 +132,11 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("results.csv");
         let text = format!("row,source_id,id,status,result,sequence\n2,a,{ID},applied,ok,1\n");
+        let rejected = text.replace("applied", "rejected");
+        let statuses =
+            list_statuses(|output| output.write_all(rejected.as_bytes()), read_results).unwrap();
         for (content, is_replaceable) in [
+            (format!("{rejected}3,a,{ID},rejected,ok,2\n"), false),
             (text.replace("applied", "unknown"), true),
             (text.replace("applied", "rejected"), true),
             (text.replace("083f", "083e"), true),
@@ -142,11 +149,7 @@ mod tests {
             (text, false),
         ] {
             std::fs::write(&path, &content).unwrap();
-            let actual = choose_path(
-                &path,
-                &HashMap::from([(ID.parse().unwrap(), WriteStatus::Rejected)]),
-                read_results,
-            );
+            let actual = choose_path(&path, &statuses, read_results);
             assert_eq!(actual == path, is_replaceable, "{content}");
         }
     }

@@ -214,7 +214,7 @@ fn write_file_markers(cluster: &TestCluster, content: &str) {
         file.prepare_rows(&client, Default::default(), Timestamp::read_clock())
             .await
             .unwrap();
-        file.check_duplicates(&client).await.unwrap();
+        file.check_duplicates(&client, |_| {}).await.unwrap();
     });
 }
 

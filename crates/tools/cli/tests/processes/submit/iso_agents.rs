@@ -181,3 +181,73 @@ fn answer_a_receiver_from_its_incoming_payments() {
         assert_eq!(request_status(3, payment, "1", "2"), "PDNG AG09");
     }
 }
+
+#[test]
+fn reject_no_incoming_payment_in_a_request_without_agents() {
+    let cluster = TestCluster::start_cluster("");
+    // The receiver's own payment under the same id is settled, rejected by the ledger, or cancelled.
+    for (id, amount, creditor_agent, own_status) in [
+        ("TX-1", "7.00", "3", "ACSC"),
+        ("TX-2", "9000000000.00", "3", "RJCT"),
+        ("TX-3", "7.00", "999", "RJCT"),
+    ] {
+        let identifier = ("TxId", id);
+        let incoming_payment = IsoPayment {
+            identifier,
+            ..IsoPayment::FIRST
+        };
+        cluster.expect_status_report(&incoming_payment.format_payment(), 0, &["ACSC"]);
+        let own_payment = IsoPayment {
+            identifier,
+            amount,
+            ..IsoPayment::REGENERATED
+        };
+        for (text, expected) in [
+            (format_payment(own_payment, "2", creditor_agent), own_status),
+            (format_request(own_payment, ""), own_status),
+            (format_request(incoming_payment, ""), "PDNG AM05"),
+        ] {
+            let status = submit_document(&cluster, 2, &text);
+            assert!(
+                status.starts_with(expected),
+                "id={id} status={status} expected={expected}"
+            );
+        }
+    }
+}
+
+#[test]
+fn reject_no_settled_payment_whose_agent_is_named_differently() {
+    let cluster = TestCluster::start_cluster("");
+    for (agent, amount) in [("AAAADEFF", "1.00"), ("BBBBDEFF", "2.00")] {
+        cluster.expect_status_report(&format_sponsored_payment(agent, amount), 0, &["ACSC"]);
+    }
+    // This may be the `MmbId` of the second agent.
+    cluster.expect_status_report(
+        &format_sponsored_payment("5001", "2.00"),
+        3,
+        &["PDNG", "AM05", "UETR"],
+    );
+    assert_eq!(cluster.read_balance(2), format_balance(300));
+}
+
+#[test]
+fn keep_the_known_result_of_each_payment_with_a_shared_id() {
+    let cluster = TestCluster::start_cluster("");
+    let texts = ["AAAADEFF", "BBBBDEFF"].map(|agent| format_sponsored_payment(agent, "1.00"));
+    let text = format!("<E>{}</E>", texts.concat());
+    cluster.expect_status_report(&text, 0, &["ACSC"]);
+    cluster.expect_status_report(&text.replacen(">1.00<", ">2.00<", 1), 1, &["RJCT"]);
+    let report = cluster.read_file("message.xml.pacs.002.xml");
+    assert_eq!(list_values(&report, "TxSts"), ["ACSC", "ACSC"]);
+}
+
+/// Known issue: a BIC and a `MmbId` may name one agent, whose resend an agent id would pay again.
+#[test]
+#[should_panic(expected = "status=RJCT AM05")]
+fn settle_equal_ids_of_agents_named_by_bic_and_by_member_id() {
+    let cluster = TestCluster::start_cluster("");
+    cluster.expect_status_report(&format_sponsored_payment("AAAADEFF", "1.00"), 0, &["ACSC"]);
+    let status = submit_document(&cluster, 1, &format_sponsored_payment("5001", "2.00"));
+    assert!(status.starts_with("ACSC"), "status={status}");
+}

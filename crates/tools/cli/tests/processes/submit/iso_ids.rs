@@ -1,6 +1,9 @@
 //! Text ids of ISO 20022 payments: their characters, their reuse, and those that earlier releases have settled.
 
+use std::cell::Cell;
+
 use heronfield_iso20022::{BusinessTimeZone, LedgerCache, process_document, read_document};
+use heronfield_submission::Progress;
 
 use super::{format_balance, list_values};
 use crate::support::{IsoPayment, TestCluster};
@@ -169,7 +172,16 @@ fn compare_only_with_earlier_releases_while_a_gateway_keeps_its_cache() {
         }
         .format_payment();
         let document = read_document(text.as_bytes(), &BusinessTimeZone::UTC).unwrap();
-        let statuses = runtime.block_on(process_document(&client, &cache, &document, |_| {}));
+        let has_read_records = Cell::new(false);
+        let statuses = runtime.block_on(process_document(&client, &cache, &document, |progress| {
+            if let Progress::CheckingDuplicates {
+                read_count: 1.., ..
+            } = progress
+            {
+                has_read_records.set(true);
+            }
+        }));
+        assert!(expected.is_none() || has_read_records.get(), "id={id}");
         assert_eq!(statuses.unwrap()[0].reason_code, expected, "id={id}");
     }
     assert_eq!(cluster.read_balance(2), format_balance(3 * 850));

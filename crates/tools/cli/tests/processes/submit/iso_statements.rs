@@ -77,8 +77,13 @@ fn deliver_remittance_information_whole_or_refuse_it() {
             )
     };
     let mut expected = String::new();
-    for (id, letter) in [("T-1", "a"), ("T-2", "λ"), ("T-3", "請")] {
-        let text = letter.repeat(140);
+    for (id, letter, count) in [
+        ("T-1", "a", 140),
+        ("T-2", "λ", 140),
+        ("T-3", "請", 140),
+        ("T-5", "b", 420),
+    ] {
+        let text = letter.repeat(count);
         cluster.expect_status_report(&format_payment(id, &text), 0, &["ACSC"]);
         expected += &format!("{end_to_end_id} {text}");
     }

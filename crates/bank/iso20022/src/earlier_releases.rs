@@ -14,6 +14,7 @@ use heronfield_submission::duplicates::{
     MINUTE_US, NewPayment, find_duplicates, is_row_digest, truncate_time,
 };
 use heronfield_submission::execution::get_result_code;
+use tokio::time::Instant;
 
 use super::TransactionStatus;
 use super::decision::{refuse_payment, resolve_transfer};
@@ -26,8 +27,9 @@ use super::passes::Attempt;
 pub(super) struct EarlierTransfers {
     /// Every transfer of an earlier release is dated before this time, in microseconds.
     date_limit_us: AtomicU64,
-    /// Held during the first read of the history, whose result may save the waiting documents theirs.
-    read_lock: tokio::sync::Mutex<()>,
+    /// Held during the first read of the history, whose result may save the waiting documents theirs. It has the
+    /// time and the error of the last such read that timed out.
+    read_lock: tokio::sync::Mutex<Option<(Instant, QueryError)>>,
 }
 
 impl Default for EarlierTransfers {
@@ -123,14 +125,7 @@ impl EarlierTransfers {
         document_ids: &HashSet<OperationId>,
         report_progress: impl Fn(Progress),
     ) -> Result<BTreeMap<usize, u64>, QueryError> {
-        let timeout = client.get_limits().timeout;
-        let guard = tokio::time::timeout(timeout, self.read_lock.lock())
-            .await
-            .or(Err(QueryError::Timeout(timeout)))?;
-        let is_first_read = self.date_limit_us.load(Ordering::Relaxed) == u64::MAX;
-        let _guard = is_first_read.then_some(guard);
-        let min_date = payments.iter().map(|payment| payment.created_at).min();
-        let Some(min_date) = min_date.filter(|&date| self.may_have_date(date)) else {
+        let Some(min_date) = payments.iter().map(|payment| payment.created_at).min() else {
             return Ok(BTreeMap::new());
         };
         let date_limit_us = AtomicU64::new(truncate_time(min_date, MINUTE_US).0);
@@ -143,10 +138,79 @@ impl EarlierTransfers {
             date_limit_us.fetch_max(next_date_us, Ordering::Relaxed);
             !document_ids.contains(&recorded.write.id)
         };
-        let duplicates =
-            find_duplicates(client, payments, None, is_compared, report_progress).await?;
+        let read = async {
+            let duplicates =
+                find_duplicates(client, payments, None, is_compared, report_progress).await?;
+            Ok((duplicates, date_limit_us.load(Ordering::Relaxed)))
+        };
+        self.share_first_read(min_date, read).await
+    }
+
+    /// Runs `read`, which returns the duplicates and a date limit, unless the first read excludes `min_date`.
+    ///
+    /// The wait for that read has no timeout of its own: a busy bank's history takes longer than any call, and each
+    /// page has one. If a page times out, so do all waiting documents, instead of one after the other.
+    async fn share_first_read(
+        &self,
+        min_date: Timestamp,
+        read: impl Future<Output = Result<(BTreeMap<usize, u64>, u64), QueryError>>,
+    ) -> Result<BTreeMap<usize, u64>, QueryError> {
+        let started_at = Instant::now();
+        let last_timeout = self.read_lock.lock().await;
+        if !self.may_have_date(min_date) {
+            return Ok(BTreeMap::new());
+        }
+        if let Some((failed_at, error)) = &*last_timeout
+            && *failed_at > started_at
+        {
+            return Err(*error);
+        }
+        let is_first_read = self.date_limit_us.load(Ordering::Relaxed) == u64::MAX;
+        let mut guard = is_first_read.then_some(last_timeout);
+        let result = read.await;
+        if let (Some(last_timeout), Err(error @ QueryError::Timeout(_))) = (&mut guard, &result) {
+            **last_timeout = Some((Instant::now(), *error));
+        }
+        let (duplicates, date_limit_us) = result?;
         self.date_limit_us
-            .fetch_min(date_limit_us.into_inner(), Ordering::Relaxed);
+            .fetch_min(date_limit_us, Ordering::Relaxed);
         Ok(duplicates)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    const DATE: Timestamp = Timestamp(MINUTE_US);
+    const READ_DURATION: Duration = Duration::from_secs(3600);
+
+    #[tokio::test(start_paused = true)]
+    async fn wait_for_a_slow_first_read_and_share_only_its_timeout() {
+        let timeout = QueryError::Timeout(Duration::from_secs(5));
+        let too_old = QueryError::Refused(ResultCode::TooOld);
+        let own_result = BTreeMap::from([(0, 7)]);
+        for (first_result, expected) in [
+            (Ok((BTreeMap::new(), DATE.0)), Ok(BTreeMap::new())),
+            (Ok((BTreeMap::new(), DATE.0 + 1)), Ok(own_result.clone())),
+            (Err(timeout), Err(timeout)),
+            (Err(too_old), Ok(own_result.clone())),
+        ] {
+            let transfers = EarlierTransfers::default();
+            let first_read = async {
+                tokio::time::sleep(READ_DURATION).await;
+                first_result
+            };
+            let read_again = || async { Ok((own_result.clone(), DATE.0 + 1)) };
+            let (_, actual) = tokio::join!(
+                biased;
+                transfers.share_first_read(DATE, first_read),
+                transfers.share_first_read(DATE, read_again()),
+            );
+            assert_eq!(actual, expected);
+            assert!(transfers.share_first_read(DATE, read_again()).await.is_ok());
+        }
     }
 }

@@ -122,6 +122,13 @@ fn hash_composite<'a>(block: &Block, path: &str, name: &'a str) -> Option<Elemen
     (!leaves.is_empty()).then(|| hash_element(name, &leaves))
 }
 
+/// Hashes the element that names the debtor agent of the `CdtTrfTxInf` in `block`.
+pub(super) fn hash_debtor_agent(block: &Block) -> Option<Fingerprint> {
+    ["DbtrAgt", "Dbtr"]
+        .into_iter()
+        .find_map(|name| Some(hash_composite(block, name, name)?.1))
+}
+
 pub(super) fn hash_message(message: &MessageIdentity) -> Element<'static> {
     // Senders write `pacs.009.001.08`, `PACS.009` or `pacs009`.
     let digits = message.name.chars().filter(char::is_ascii_digit);

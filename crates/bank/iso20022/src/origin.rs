@@ -115,13 +115,6 @@ impl Origin {
         (self.is_indirect || other.is_indirect)
             && AgentKey::is_other_agent(self.debtor_agent, other.debtor_agent)
     }
-
-    /// Returns whether one payment is indirect, and a BIC names one debtor agent and a `MmbId` the other.
-    pub(super) fn has_incomparable_agent(self, other: Self) -> bool {
-        let agents = self.debtor_agent.zip(other.debtor_agent);
-        (self.is_indirect || other.is_indirect)
-            && agents.is_some_and(|(first, second)| first.is_bic != second.is_bic)
-    }
 }
 
 #[cfg(test)]

@@ -99,7 +99,8 @@ pub(super) async fn execute_attempts(
 }
 
 /// Replaces each `id_conflict` among `answers` with the look-up of the earlier write. So it does with a repeat under
-/// the same date, which differs only in its [origin](super::origin) if an earlier release has sent the same message.
+/// the same date, which differs only in its [origin](super::origin) if an earlier release has sent the same message,
+/// and with each repeat of an indirect payment, whose id another debtor agent may have used.
 async fn look_up_differing_writes(
     client: &Client,
     attempts: &[Attempt<'_>],
@@ -109,8 +110,13 @@ async fn look_up_differing_writes(
         .iter_mut()
         .zip(attempts)
         .filter(|(answer, attempt)| {
+            let transaction = attempt.transaction;
+            let is_indirect = transaction
+                .get_payment()
+                .is_some_and(|payment| payment.origin.is_indirect);
             get_result_code(answer) == Some(ResultCode::IdConflict)
-                || get_first_created_at(answer) == Some(attempt.transaction.created_at)
+                || get_first_created_at(answer)
+                    .is_some_and(|date| is_indirect || date == transaction.created_at)
         })
         .map(|(answer, attempt)| (answer, attempt.build_lookup()))
         .unzip();

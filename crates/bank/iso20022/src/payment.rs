@@ -4,7 +4,7 @@ use std::io::BufRead;
 use std::sync::Arc;
 
 use heronfield_formats::table::remove_trailing_zeros;
-use heronfield_protocol::operation::MAX_REFERENCE_BYTES;
+use heronfield_protocol::operation::{Fingerprint, MAX_REFERENCE_BYTES};
 use heronfield_protocol::{Amount, Currency, Reference, TermsDigest, Timestamp};
 
 use super::block::Block;
@@ -12,7 +12,7 @@ use super::conditions::{Condition, read_message_conditions, read_payment_conditi
 use super::document::{MessageIdentity, References};
 use super::envelope::MessageReader;
 use super::fields::Fields;
-use super::fingerprints::hash_payment;
+use super::fingerprints::{hash_debtor_agent, hash_payment};
 use super::origin::Origin;
 use super::party::{PAYEE_ELEMENTS, PAYER_ELEMENTS, find_foreign_member_id};
 use super::schema::PAYMENT_MESSAGE;
@@ -37,6 +37,7 @@ pub struct Payment {
     /// with the fingerprint of each element that a pacs.028 can state.
     pub terms_digest: TermsDigest,
     pub(super) origin: Origin,
+    pub(super) debtor_agent_fingerprint: Option<Fingerprint>,
     pub(super) conditions: Box<[Condition]>,
     /// The debited side.
     pub payer: Party,
@@ -156,6 +157,7 @@ fn parse_payment(
             origin,
         )),
         origin,
+        debtor_agent_fingerprint: hash_debtor_agent(fields.block),
         payer,
         payee,
         conditions: conditions.as_slice().into(),

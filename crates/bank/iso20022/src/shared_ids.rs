@@ -6,11 +6,12 @@
 
 use heronfield_client::{CallResult, Client};
 use heronfield_formats::identity::convert_to_id;
-use heronfield_protocol::{Digest, Operation, OperationId, ResultCode, Timestamp};
+use heronfield_protocol::{Digest, Operation, OperationId, ResultCode, Timestamp, WriteKind};
 use heronfield_submission::execution::{
     WriteStatus, get_result_code, get_stored_write, write_markers,
 };
 
+use super::fingerprints::get_element_fingerprints;
 use super::origin::{AgentKey, Origin};
 use super::passes::Attempt;
 use super::refused_ids::find_min_payment_date;
@@ -48,6 +49,26 @@ fn find_agent_id(transaction: &Transaction, answer: &CallResult) -> Option<Opera
     Some(derive_agent_id(transaction.id, agent?))
 }
 
+/// Returns whether the ledger cannot show if the payment in `transaction` and the one that `answer` has found under its id
+/// are of one debtor agent. A BIC and a `MmbId` may name the same agent, and releases before 0.4 stored no [`AgentKey`].
+pub(super) fn has_unknown_agent(transaction: &Transaction, answer: &CallResult) -> bool {
+    let (Some(payment), Some(write)) = (transaction.get_payment(), get_stored_write(answer)) else {
+        return false;
+    };
+    let (origin, stored) = (payment.origin, Origin::from_write(write));
+    let has_comparable_keys = stored
+        .and_then(|stored| stored.debtor_agent.zip(origin.debtor_agent))
+        .is_some_and(|(first, second)| first.is_bic == second.is_bic);
+    let has_same_element = payment
+        .debtor_agent_fingerprint
+        .is_some_and(|fingerprint| get_element_fingerprints(write).contains(&fingerprint));
+    transaction.references.uetr.is_none()
+        && matches!(write.kind, WriteKind::Transfer | WriteKind::CancelId)
+        && (origin.is_indirect || stored.is_some_and(|stored| stored.is_indirect))
+        && !has_comparable_keys
+        && !has_same_element
+}
+
 /// Returns the index and the second attempt of each transaction that needs its agent id, once the markers of those
 /// payments are written. If a marker may be missing, its error replaces their `answers` instead.
 pub(super) async fn prepare_agent_attempts<'a>(
@@ -55,44 +76,41 @@ pub(super) async fn prepare_agent_attempts<'a>(
     transactions: &'a [Transaction],
     answers: &mut [CallResult],
 ) -> (Vec<usize>, Vec<Attempt<'a>>) {
-    let (mut indexes, mut attempts, mut markers) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut indexes, mut attempts) = (Vec::new(), Vec::new());
+    let (mut marked_indexes, mut markers) = (Vec::new(), Vec::new());
     for (index, (transaction, answer)) in transactions.iter().zip(&*answers).enumerate() {
-        let Some(id) = find_agent_id(transaction, answer) else {
+        let agent_id = find_agent_id(transaction, answer);
+        // A payment with an unknown agent may get an agent id when it is resent under another name.
+        if agent_id.is_none()
+            && !(has_unknown_agent(transaction, answer)
+                && find_stored_origin(transaction, answer).is_some())
+        {
             continue;
-        };
-        indexes.push(index);
-        attempts.push(Attempt {
-            id,
-            ..Attempt::new(transaction)
-        });
+        }
         if transaction.get_payment().is_some() {
             let message_ids = [None, transaction.get_message_id()];
             markers.extend(message_ids.map(|id| (derive_sharing_id(transaction.id, id), None)));
         }
+        marked_indexes.push(index);
+        if let Some(id) = agent_id {
+            indexes.push(index);
+            attempts.push(Attempt {
+                id,
+                ..Attempt::new(transaction)
+            });
+        }
     }
     let marker_answers = write_markers(client, &markers, find_min_payment_date(transactions)).await;
     if let Some(failure) = marker_answers.iter().find(|answer| answer.is_err()) {
-        attempts.clear();
-        for index in indexes.drain(..) {
+        for index in marked_indexes {
             answers[index] = failure.clone();
         }
+        return Default::default();
     }
     (indexes, attempts)
 }
 
-/// Describes why `transaction` does not select one of several debtor agents, the first of which `stored` names.
-fn describe_ambiguous_agent(transaction: &Transaction, stored: Origin) -> Option<&'static str> {
-    match &transaction.instruction {
-        Instruction::StatusRequest(terms) => (stored.debtor_agent != terms.agents.get_debtor_key())
-            .then_some("several debtor agents have used this id; state DbtrAgt under OrgnlTxRef"),
-        Instruction::Payment(payment) => payment.origin.has_incomparable_agent(stored).then_some(
-            "may be settled under another name of DbtrAgt; resend the original, or give a new payment a UETR",
-        ),
-    }
-}
-
-/// Under an id that several debtor agents have used, withholds the final status of each request that does not state
-/// which one it means, and the rejection of each payment that may be settled under another name of its agent.
+/// Withholds the final status of each request that does not state which of several debtor agents it means.
 pub(super) async fn verify_debtor_agents(
     client: &Client,
     transactions: &[Transaction],
@@ -103,7 +121,8 @@ pub(super) async fn verify_debtor_agents(
     for ((transaction, answer), status) in transactions.iter().zip(answers).zip(statuses) {
         if status.status != WriteStatus::Unknown
             && let Some(origin) = find_stored_origin(transaction, answer)
-            && let Some(description) = describe_ambiguous_agent(transaction, origin)
+            && let Instruction::StatusRequest(terms) = &transaction.instruction
+            && origin.debtor_agent != terms.agents.get_debtor_key()
         {
             // Only a confirmation has compared the message.
             let message_id = transaction
@@ -113,15 +132,18 @@ pub(super) async fn verify_debtor_agents(
                 id: derive_sharing_id(transaction.id, message_id),
                 created_at: Timestamp(u64::MAX),
             });
-            final_statuses.push((status, description));
+            final_statuses.push(status);
         }
     }
     let markers = client.execute_in_order(&lookups, |_| {}).await;
-    for ((status, description), marker) in final_statuses.into_iter().zip(&markers) {
+    for (status, marker) in final_statuses.into_iter().zip(&markers) {
         if marker.is_err() {
             *status = TransactionStatus::from_answer(marker);
         } else if get_result_code(marker) != Some(ResultCode::NotFound) {
-            *status = TransactionStatus::from_ambiguity(status.sequence, description);
+            *status = TransactionStatus::from_ambiguity(
+                status.sequence,
+                "several debtor agents have used this id; state DbtrAgt under OrgnlTxRef",
+            );
         }
     }
 }

@@ -13,6 +13,7 @@ use super::decision::{Denial, resolve_transfer};
 use super::directory::BankDirectory;
 use super::fingerprints::get_message_digest;
 use super::origin::Origin;
+use super::shared_ids::has_unknown_agent;
 use super::terms::is_same_reference;
 use super::{Payment, Transaction};
 
@@ -119,6 +120,17 @@ pub(super) fn build_payment_status(
         (None, Some(denial)) => build_denied_status(*denial, answer, payment),
         (None, None) => build_status(answer, Some(payment)),
     };
+    // Equal terms under the date of the first write are its own message, sent again.
+    let may_be_other_payment = status.is_conflict || status.repeat_of.is_some();
+    if status.status != WriteStatus::Unknown
+        && may_be_other_payment
+        && has_unknown_agent(transaction, answer)
+    {
+        return TransactionStatus::from_ambiguity(
+            status.sequence,
+            "id used, maybe by another DbtrAgt; resend the original for its outcome, or give a new payment a UETR",
+        );
+    }
     let is_settled_repeat = status.status == WriteStatus::Applied && status.repeat_of.is_some();
     if is_settled_repeat && transaction.references.may_be_placeholder() {
         return TransactionStatus::from_ambiguity(

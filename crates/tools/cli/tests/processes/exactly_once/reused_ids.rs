@@ -91,6 +91,13 @@ fn confirm_only_the_settled_payment_to_status_request() {
     let request = unsent.format_status_request(true);
     cluster.expect_status_report(&request, 3, &["PDNG", "AM05"]);
     let request = request.replace("<TxInf>", "<TxInf><OrgnlEndToEndId>E-3</OrgnlEndToEndId>");
+    // Without `DbtrAgt`, it may be about a settled payment that this bank has received.
+    cluster.expect_status_report(&request, 3, &["PDNG", "AM05", "state DbtrAgt"]);
+    let request = request.replace(
+        "</TxInf>",
+        "<OrgnlTxRef><DbtrAgt><FinInstnId><ClrSysMmbId><MmbId>1</MmbId></ClrSysMmbId>\
+         </FinInstnId></DbtrAgt></OrgnlTxRef></TxInf>",
+    );
     cluster.expect_status_report(&request, 1, &["RJCT", "AM05"]);
 
     let opening = IsoPayment {

@@ -131,7 +131,10 @@ fn settle_nothing_again_under_an_agent_id_after_an_earlier_release() {
     // That release rejected the second payment, so the bank may have paid it under another id.
     cluster.settle_as_earlier_release(&first);
     cluster.expect_status_report(&first, 0, &["ACSC"]);
-    cluster.expect_status_report(&second, 1, &["RJCT", "AM05"]);
+    cluster.expect_status_report(&second, 3, &["PDNG", "AM05", "UETR"]);
+    // The fingerprint of `DbtrAgt` shows that this one is of the first agent.
+    let changed = format_sponsored_payment("AAAADEFF", "3.00");
+    cluster.expect_status_report(&changed, 1, &["RJCT", "AM05"]);
 
     cluster.settle_as_earlier_release(&second.replace("TILL01", "Łódź-1"));
     let other = format_sponsored_payment("AAAADEFF", "4.00");
@@ -242,12 +245,24 @@ fn keep_the_known_result_of_each_payment_with_a_shared_id() {
     assert_eq!(list_values(&report, "TxSts"), ["ACSC", "ACSC"]);
 }
 
-/// Known issue: a BIC and a `MmbId` may name one agent, whose resend an agent id would pay again.
+/// A BIC and a `MmbId` may name one agent, whose resend an agent id would pay again.
 #[test]
-#[should_panic(expected = "status=RJCT AM05")]
-fn settle_equal_ids_of_agents_named_by_bic_and_by_member_id() {
+fn give_no_final_status_if_the_debtor_agents_cannot_be_compared() {
     let cluster = TestCluster::start_cluster("");
     cluster.expect_status_report(&format_sponsored_payment("AAAADEFF", "1.00"), 0, &["ACSC"]);
-    let status = submit_document(&cluster, 1, &format_sponsored_payment("5001", "2.00"));
-    assert!(status.starts_with("ACSC"), "status={status}");
+    for amount in ["1.00", "2.00"] {
+        let payment = IsoPayment {
+            amount,
+            ..IsoPayment::FIRST
+        };
+        let text = format_sponsored_payment("5001", amount);
+        let redated = text.replace(payment.created_at, IsoPayment::REGENERATED.created_at);
+        for text in [text, redated, format_request(payment, "")] {
+            cluster.expect_status_report(&text, 3, &["PDNG", "AM05"]);
+        }
+    }
+    assert_eq!(cluster.read_balance(2), format_balance(100));
+    // No `RJCT` may precede this settlement.
+    cluster.expect_status_report(&format_sponsored_payment("BBBBDEFF", "2.00"), 0, &["ACSC"]);
+    assert_eq!(cluster.read_balance(2), format_balance(300));
 }

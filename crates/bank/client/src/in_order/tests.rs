@@ -160,7 +160,7 @@ fn end_after_three_timeouts_or_at_the_deadline() {
         };
         let answers = simulation.run_call(&build_writes(64), |_, _| NO_REPLY);
         assert_eq!(answers, [NO_REPLY; 64]);
-        assert_eq!(simulation.requests, [0..64, 0..8, 0..1][..timeout_count]);
+        assert_eq!(simulation.requests, [0..64, 0..4, 0..1][..timeout_count]);
         assert_eq!(simulation.now, TIMEOUT * timeout_count as u32);
     }
 }

@@ -16,7 +16,7 @@ execution by a state transfer stays connected, and with f faulty ones it made th
 it gives `ReorderedRead`, never a wrong value. A proof needs 2f+1 first replies, and a timer for when they do not come.
 
 **Limit.** If one request executes twice, no connection closes, and the first replies of all other honest replicas are delayed, the same f+1 replicas still pass off the second
-execution as a write that the caller repeated. The value is from within the call, but out of order with the submission's writes.
+execution as a write that the caller repeated. The value is from within the call, but out of order with the submission's writes. [Later fixed](hidden-first-execution.md), with the first cause.
 
 **Options rejected.** Returning the later value is linearizable for separate calls, but breaks the order within a submission. Sending the read as a request of its own
 doubles the latency and lets other writes come between. A cache of replies at the replicas would also cover a bank that loses more than f connections, but not a

@@ -103,9 +103,9 @@ pub enum OutcomeUnknown {
     /// would have completed the call was not sent.
     #[error("a later request of this call was not sent: {0}")]
     Interrupted(NotSent),
-    /// The operations executed again after a lost reply, so this read did not see the state at its
-    /// position among their writes.
-    #[error("the read executed again after the writes of its submission; send it separately")]
+    /// The read executed later than the writes around it, which either executed twice after a lost
+    /// reply, or repeat writes that are newer than every earlier answer to this client.
+    #[error("the read executed after the writes of its submission; send it separately")]
     ReorderedRead,
     /// The replicas agree on a reply that this version cannot decode.
     #[error("the reply does not match the request; the SDK and the replicas may differ in version")]

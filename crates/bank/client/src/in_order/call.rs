@@ -254,13 +254,14 @@ impl<'a> OrderedCall<'a> {
         discard_reordered_reads(
             &self.operations[..resent_count],
             &mut self.answers[..resent_count],
+            0,
             false,
         );
         self.answers
     }
 }
 
-fn is_timeout(answer: &CallResult) -> bool {
+pub(super) fn is_timeout(answer: &CallResult) -> bool {
     matches!(
         answer,
         Err(ClientError::NotSent(NotSent::Timeout(_))

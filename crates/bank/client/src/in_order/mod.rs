@@ -10,10 +10,11 @@ use std::collections::VecDeque;
 use std::time::Instant;
 
 use futures_timer::Delay;
-use heronfield_protocol::{Operation, Timestamp};
+use heronfield_protocol::{AccountId, Operation, Timestamp};
 
 use self::batch::PendingBatch;
-use self::call::{Action, OrderedCall};
+use self::call::{Action, OrderedCall, is_timeout};
+use crate::session::Batchable;
 use crate::{CallResult, Client, NotSent};
 
 impl Client {
@@ -27,6 +28,7 @@ impl Client {
     /// behind another, or with 8 operations or more, is first sent again in parts, so an outage can take three timeouts.
     ///
     /// A request without a write has no marker, and is answered before the next one is sent.
+    /// A call with both reads and writes starts with one more read.
     ///
     /// A `RequireWrite` is repeated like a throttled operation while its write has no outcome. A query or
     /// a `RequireIndex` beside other operations fails the call with `NotSent`.
@@ -57,6 +59,14 @@ impl Client {
                 [_] => self.execute_batch(operations).await,
                 _ => vec![Err(NotSent::UnsupportedOperation { index }.into()); operations.len()],
             };
+        }
+        if Batchable::has_ordered_reads(operations) {
+            // The session accepts reads beside a repeated write only once it has seen a later sequence.
+            let read = [Operation::GetAccount(AccountId(0))];
+            let answer = self.execute_submission(&read, None).await.remove(0);
+            if is_timeout(&answer) {
+                return vec![answer; operations.len()];
+            }
         }
         // Each request has its own requirements, which also cover its marker.
         let sender = self.without_id_index();

@@ -10,6 +10,7 @@ use heronfield_protocol::{
 use super::Action;
 use super::leaders::LeaderTracker;
 use super::queue::Submissions;
+use super::read_order::OrderCheck;
 use super::reply_quorum::ReplyQuorum;
 use super::retry_timer::MAX_RETRY_INTERVAL;
 use super::witnesses::Witnesses;
@@ -140,9 +141,9 @@ pub(super) struct InFlightBatch<Token> {
     pub quorum: ReplyQuorum,
     /// Only for a batch with reads beside writes.
     pub witnesses: Option<Witnesses>,
+    /// Only for a batch with reads beside writes.
+    pub order_check: Option<OrderCheck>,
     pub last_refusal: Option<RefusalReason>,
-    /// Whether a connection has closed since the first request was sent.
-    pub has_lost_connection: bool,
     /// Whether the session's own earlier requests may have added to its latency.
     pub(super) was_queued: bool,
 }
@@ -151,12 +152,6 @@ impl<Token> InFlightBatch<Token> {
     /// Returns the size that the window counts, which excludes the MACs and so is that of every attempt.
     pub(super) fn get_request_bytes(&self) -> usize {
         REQUEST_OVERHEAD_BYTES + self.attempt.request.get_payload().len()
-    }
-
-    /// Returns whether the reply quorum may be from a later execution than the first. One request can
-    /// execute twice too, but then its first replies have arrived or were lost with a connection.
-    pub(super) fn may_have_repeated(&self) -> bool {
-        !self.earlier_attempts.is_empty() || self.has_lost_connection || !self.quorum.is_unanimous()
     }
 
     pub(super) fn get_first_signing_time(&self) -> Duration {
@@ -210,7 +205,6 @@ impl<Token> InFlightBatch<Token> {
         now: Duration,
     ) {
         let (route, attempt) = (self.attempt.get_route(), &mut self.attempt);
-        self.has_lost_connection = true;
         if let Some(witnesses) = &mut self.witnesses {
             witnesses.record_disconnection(replica);
         }

@@ -9,7 +9,7 @@ use heronfield_protocol::{BankMessage, Committee, Genesis, Outcome, ReplicaIndex
 
 #[cfg(doc)]
 use super::Session;
-use super::discard_reordered_reads;
+use super::read_order::{ConfirmedSequence, OrderCheck, discard_reordered_reads};
 use crate::timeout::MAX_TIMEOUT;
 use crate::{CallResult, ClientError, OutcomeUnknown};
 
@@ -88,13 +88,24 @@ pub struct Completion<Token> {
     pub submissions: Vec<(Token, usize)>,
     /// The payload that f+1 replicas sent.
     pub result: Result<Bytes, ClientError>,
-    /// The request, if `result` may be from a later execution than the first.
-    pub(super) repeated_request: Option<Request>,
+    /// Only for a batch with reads beside writes.
+    pub(super) order_check: Option<OrderCheck>,
+    pub(super) confirmed_sequence: ConfirmedSequence,
     /// The number of the last view reset, as the senders of `result` state it, or 0 without a reply.
     pub(crate) reset_number: u64,
 }
 
 impl<Token> Completion<Token> {
+    pub(super) fn from_error(submissions: Vec<(Token, usize)>, error: ClientError) -> Self {
+        Self {
+            submissions,
+            result: Err(error),
+            order_check: None,
+            confirmed_sequence: ConfirmedSequence::default(),
+            reset_number: 0,
+        }
+    }
+
     /// Calls `deliver` for each submission, with one result per operation.
     pub fn deliver_results(self, mut deliver: impl FnMut(Token, &[CallResult])) {
         let operation_count = self.submissions.iter().map(|(_, count)| count).sum();
@@ -103,23 +114,33 @@ impl<Token> Completion<Token> {
                 .or(Err(OutcomeUnknown::MalformedReply.into()))
         });
         let mut results: Vec<_> = match outcomes {
-            Ok(outcomes) => outcomes.into_iter().map(require_determinate).collect(),
+            Ok(outcomes) => {
+                self.confirmed_sequence
+                    .record_outcomes(self.reset_number, &outcomes);
+                outcomes.into_iter().map(require_determinate).collect()
+            }
             Err(error) => vec![Err(error); operation_count],
         };
-        let mut repeated_operations = Vec::new();
-        if let Some(request) = &self.repeated_request {
+        let (mut checked_operations, mut start_sequence) = (Vec::new(), 0);
+        if let Some(check) = &self.order_check {
+            start_sequence = check.get_start_sequence(self.reset_number);
             // A payload that does not decode has not executed.
             let _ = decode_operations(
-                request.get_payload(),
+                check.request.get_payload(),
                 operation_count,
-                &mut repeated_operations,
+                &mut checked_operations,
             );
         }
         let mut start = 0;
         for (token, count) in self.submissions {
             let indexes = start..start + count;
-            if let Some(operations) = repeated_operations.get(indexes.clone()) {
-                discard_reordered_reads(operations, &mut results[indexes.clone()], true);
+            if let Some(operations) = checked_operations.get(indexes.clone()) {
+                discard_reordered_reads(
+                    operations,
+                    &mut results[indexes.clone()],
+                    start_sequence,
+                    true,
+                );
             }
             deliver(token, &results[indexes]);
             start += count;

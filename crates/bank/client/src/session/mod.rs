@@ -16,6 +16,7 @@ mod interface;
 mod leaders;
 mod pacer;
 mod queue;
+mod read_order;
 mod reply_quorum;
 mod retry_timer;
 mod routing;
@@ -42,10 +43,12 @@ use self::leaders::LeaderTracker;
 use self::pacer::Pacer;
 pub(crate) use self::queue::BatchQueue;
 use self::queue::{Batch, MAX_OPEN_BYTES};
+use self::read_order::ConfirmedSequence;
+pub use self::read_order::discard_reordered_reads;
 use self::reply_quorum::ReplyQuorum;
 use self::retry_timer::{MAX_RETRY_INTERVAL, RetryTimer};
 use self::routing::Router;
-pub use self::submission::{Batchable, discard_reordered_reads};
+pub use self::submission::Batchable;
 pub use self::window::can_queue_request;
 use self::window::{TARGET_LATENCY, Window};
 use self::witnesses::Witnesses;
@@ -81,6 +84,7 @@ pub struct Session<Token> {
     unanswered_since: Option<Duration>,
     /// When the newest answered request was signed.
     answered_until: Duration,
+    confirmed_sequence: ConfirmedSequence,
     /// The monotonic time of the last input.
     last_input_at: Duration,
 }
@@ -117,6 +121,7 @@ impl<Token> Session<Token> {
             retry_timer: RetryTimer::new(limits.timeout),
             unanswered_since: None,
             answered_until: Duration::ZERO,
+            confirmed_sequence: ConfirmedSequence::default(),
             last_input_at: Duration::ZERO,
         }
     }
@@ -237,12 +242,7 @@ impl<Token> Session<Token> {
         let queued = std::iter::from_fn(|| self.queue.lock().pop_oldest_if(|_| true))
             .map(|batch| (batch.submissions, NotSent::Closed.into()));
         sent.chain(queued)
-            .map(|(submissions, error)| Completion {
-                submissions,
-                result: Err(error),
-                repeated_request: None,
-                reset_number: 0,
-            })
+            .map(|(submissions, error)| Completion::from_error(submissions, error))
             .collect()
     }
 
@@ -433,9 +433,8 @@ impl<Token> Session<Token> {
         self.window
             .record_answer(batch.get_request_bytes(), batch.was_queued, age, now);
         actions.push(Action::Complete(Completion {
-            repeated_request: batch
-                .may_have_repeated()
-                .then(|| batch.attempt.request.clone()),
+            order_check: batch.order_check,
+            confirmed_sequence: self.confirmed_sequence.clone(),
             submissions: batch.submissions,
             reset_number: answer.0,
             result: Ok(answer.1),
@@ -570,6 +569,9 @@ impl<Token> Session<Token> {
             self.unanswered_since.get_or_insert(now.monotonic);
             self.in_flight.push(InFlightBatch {
                 retry_at: now.monotonic + attempt.get_first_interval(),
+                order_check: batch
+                    .has_ordered_reads
+                    .then(|| self.confirmed_sequence.start_check(attempt.request.clone())),
                 attempt,
                 earlier_attempts: Vec::new(),
                 deadline: batch.opened_at + self.timeout,
@@ -580,7 +582,6 @@ impl<Token> Session<Token> {
                     .has_ordered_reads
                     .then(|| Witnesses::new(self.leaders.get_connected())),
                 last_refusal: None,
-                has_lost_connection: false,
                 was_queued,
             });
         }
@@ -638,10 +639,5 @@ fn push_failure<Token>(
     error: ClientError,
     actions: &mut Vec<Action<Token>>,
 ) {
-    actions.push(Action::Complete(Completion {
-        submissions,
-        result: Err(error),
-        repeated_request: None,
-        reset_number: 0,
-    }));
+    actions.push(Action::Complete(Completion::from_error(submissions, error)));
 }

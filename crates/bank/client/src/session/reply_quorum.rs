@@ -41,10 +41,6 @@ impl ReplyQuorum {
         self.0.is_empty()
     }
 
-    pub(super) fn is_unanimous(&self) -> bool {
-        self.0.iter().all(|(_, answer)| *answer == self.0[0].1)
-    }
-
     pub(super) fn find_senders(&self, answer: &Answer) -> ReplicaMask {
         let matching = self.0.iter().filter(move |(_, known)| known == answer);
         matching.map(|&(sender, _)| sender).collect()

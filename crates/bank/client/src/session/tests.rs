@@ -398,7 +398,8 @@ fn deliver_rejections_as_outcomes_and_indeterminate_results_as_unknown() {
     let deliver = |submissions| {
         let mut delivered = Vec::new();
         let completion = Completion {
-            repeated_request: None,
+            order_check: None,
+            confirmed_sequence: ConfirmedSequence::default(),
             reset_number: 0,
             submissions,
             result: Ok(payload.clone().into()),

@@ -92,6 +92,7 @@ fn answer_each_operation_after_a_requirement_in_order() {
             build_payment(number + 3, 300),
         ]
     };
+    let repeated_write = build_payment(10, 1);
     let mut expected = [ResultCode::Ok; 5];
     expected[3] = ResultCode::InsufficientFunds;
     run_async(async {
@@ -124,6 +125,12 @@ fn answer_each_operation_after_a_requirement_in_order() {
         Ok(())
     })
     .unwrap();
+    // A new client has seen no sequence, and repeats a write between two reads.
+    let read = Operation::GetAccount(AccountId(1));
+    let operations = [read.clone(), repeated_write, read];
+    let client = cluster.connect_bank(1).without_id_index();
+    let answers = run_async(async { Ok(client.execute_in_order(&operations, |_| {}).await) });
+    assert_eq!(list_results(&answers.unwrap()), [ResultCode::Ok; 3]);
     assert_eq!(cluster.read_balance(2), "1000000008.02");
 }
 

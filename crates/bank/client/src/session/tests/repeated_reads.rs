@@ -24,7 +24,26 @@ fn encode_sequences(sequences: [u64; 3]) -> &'static [u8] {
 /// Submits a read, a write and a read, and after `disturb` answers them with `sequences`.
 /// Returns which results are outcomes.
 fn list_accepted(sequences: [u64; 3], disturb: impl Fn(&mut Harness, &Request)) -> Vec<bool> {
+    let harness = Harness::connect_session(Limits::default());
+    list_accepted_in(harness, sequences, disturb)
+}
+
+/// Returns a session whose last answer had `sequence`.
+fn connect_at_sequence(sequence: u64) -> Harness {
     let mut harness = Harness::connect_session(Limits::default());
+    harness.submit_operation(0);
+    let request = harness.take_requests().remove(0);
+    let payload = encode_outcomes(&[Outcome::new(ResultCode::Ok, sequence)]);
+    harness.send_replies(&[0, 1, 2], &request, payload.leak());
+    assert_eq!(take_accepted(&mut harness), [true]);
+    harness
+}
+
+fn list_accepted_in(
+    mut harness: Harness,
+    sequences: [u64; 3],
+    disturb: impl Fn(&mut Harness, &Request),
+) -> Vec<bool> {
     let first = submit_reads_around_write(&mut harness);
     disturb(&mut harness, &first);
     let newest = harness.take_requests().pop().unwrap_or(first);
@@ -66,7 +85,42 @@ fn report_no_read_from_a_second_execution_of_its_submission() {
 
 #[test]
 fn report_the_reads_beside_a_write_that_the_caller_repeats() {
-    assert_eq!(list_accepted([807, 791, 807], |_, _| {}), [true; 3]);
+    let disturbances: [fn(&mut Harness, &Request); 2] = [
+        |_, _| {},
+        |harness, _| harness.apply_input(Input::Disconnected(ReplicaIndex(6))),
+    ];
+    for disturb in disturbances {
+        let accepted = list_accepted_in(connect_at_sequence(791), [807, 791, 807], disturb);
+        assert_eq!(accepted, [true; 3]);
+    }
+}
+
+/// One request executes twice and no connection closes. The replies to its first execution are late or
+/// were never sent, and Byzantine replicas confirm the second one.
+#[test]
+fn report_no_read_from_a_second_execution_without_evidence_of_the_first() {
+    let accepted = list_accepted_in(connect_at_sequence(790), [807, 791, 807], |_, _| {});
+    assert_eq!(accepted, [false, true, false]);
+}
+
+#[test]
+fn ignore_a_sequence_from_before_a_view_reset() {
+    let enter_reset = |harness: &mut Harness, _: &Request| harness.view = View(1_000_000_001);
+    let accepted = list_accepted_in(connect_at_sequence(900), [807, 791, 807], enter_reset);
+    assert_eq!(accepted, [false, true, false]);
+}
+
+#[test]
+fn report_a_read_between_two_copies_of_a_write_and_before_a_conflict() {
+    let write = WriteId::generate_unique().build_write(Command::Marker);
+    let read = Operation::GetAccount(AccountId(1));
+    let operations = [write.clone(), read, write];
+    for (result, sequence) in [(ResultCode::Ok, 791), (ResultCode::IdConflict, 5)] {
+        let saved = Outcome::new(ResultCode::Ok, 791);
+        let mut results = [saved.clone(), saved, Outcome::new(result, sequence)].map(Ok);
+        discard_reordered_reads(&operations, &mut results, 0, true);
+        assert!(results.iter().all(Result::is_ok), "{results:?}");
+    }
 }
 
 #[test]

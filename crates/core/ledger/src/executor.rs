@@ -10,6 +10,7 @@
 mod budget;
 mod decide;
 mod decoded_block;
+mod epochs;
 mod expiry;
 mod genesis_time;
 mod plan;
@@ -21,7 +22,8 @@ mod run;
 
 pub use budget::MAX_RECENT_BYTES;
 use heronfield_protocol::{
-    BlockContext, ClusterId, Digest, FormatError, Parameters, RequestHeader, Timestamp,
+    ApprovedProposal, BlockContext, ClusterId, Committee, Digest, FormatError, Parameters,
+    RequestHeader, Timestamp,
 };
 use plan::BlockPlan;
 use recorder::{BlockRecords, Recorder};
@@ -97,6 +99,8 @@ pub struct BlockOutput {
     pub page_jobs: Vec<PageJob>,
     /// Present while a subscription may be live.
     pub feed_block: Option<FeedBlock>,
+    /// The change of replicas that the block has accepted. No further block of its epoch may be executed.
+    pub replica_change: Option<ApprovedProposal>,
 }
 
 /// The state of execution.
@@ -106,6 +110,7 @@ pub struct Executor {
     parameters: Parameters,
     cluster_id: ClusterId,
     genesis_time: Timestamp,
+    committee: Option<Committee>,
     feed_builder: FeedBlockBuilder,
     records: BlockRecords,
 }
@@ -131,6 +136,7 @@ impl Executor {
             parameters,
             cluster_id,
             genesis_time: Timestamp(0),
+            committee: None,
         })
     }
 

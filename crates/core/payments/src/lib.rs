@@ -17,9 +17,9 @@ pub use activity::{ActivityQuery, HistoryRange, Page};
 pub use directory::{BankName, Bic, DirectoryEntry};
 pub use money::{Amount, Currency};
 pub use operation::{
-    AccountAmount, AccountId, Approval, Command, Governance, GovernanceAction, Group, GroupLeg,
-    Hold, HoldPosting, NewKey, Operation, OperationId, Proposal, Reference, TermsDigest, Transfer,
-    Write, WriteKind,
+    AccountAmount, AccountId, Approval, ApprovedProposal, Command, Governance, GovernanceAction,
+    Group, GroupLeg, Hold, HoldPosting, HostAddress, NewKey, NewMember, Operation, OperationId,
+    Proposal, Reference, ReplicaChange, TermsDigest, Transfer, Write, WriteKind,
 };
 pub use outcome::{
     AccountState, Detail, EncodedReceipt, EndedHold, HoldState, Outcome, ResultCode, StoredWrite,

@@ -8,6 +8,7 @@ mod governance;
 mod identifiers;
 mod new_key;
 mod payload;
+mod replica_change;
 mod terms;
 mod write_kind;
 
@@ -16,8 +17,8 @@ pub use command::{
     MAX_HOLD_TIMEOUT_US, Transfer,
 };
 pub use governance::{
-    AccountAmount, Approval, Governance, GovernanceAction, MAX_APPROVALS, Proposal,
-    compute_approval_quorum,
+    AccountAmount, Approval, ApprovedProposal, Governance, GovernanceAction, MAX_APPROVALS,
+    Proposal, compute_approval_quorum,
 };
 pub use identifiers::{
     AccountId, MAX_REFERENCE_BYTES, MAX_V3_REFERENCE_BYTES, OperationId, Reference, ReferenceError,
@@ -25,6 +26,9 @@ pub use identifiers::{
 pub use new_key::NewKey;
 pub use payload::{
     PayloadEncoder, decode_operations, decode_versioned_operations, encode_operations,
+};
+pub use replica_change::{
+    HostAddress, HostAddressError, MAX_CHANGED_MEMBER_COUNT, NewMember, ReplicaChange,
 };
 pub use terms::{Fingerprint, MAX_FINGERPRINTS, TermsDigest};
 pub use write_kind::WriteKind;
@@ -140,6 +144,12 @@ impl<'a> Operation<'a> {
         let is_long = |reference: &Reference| reference.as_str().len() > MAX_V3_REFERENCE_BYTES;
         match self {
             Self::Write(write) if write.command.get_reference().is_some_and(is_long) => {
+                RulesVersion::V4
+            }
+            Self::Write(Write {
+                command: Command::Govern(governance),
+                ..
+            }) if matches!(governance.action, GovernanceAction::ChangeReplicas(_)) => {
                 RulesVersion::V4
             }
             Self::Write(Write {

@@ -169,7 +169,8 @@ impl Restriction {
             | GovernanceAction::AddCurrency(_)
             | GovernanceAction::Fund(_)
             | GovernanceAction::Defund(_)
-            | GovernanceAction::SetDirectoryEntry(_) => None,
+            | GovernanceAction::SetDirectoryEntry(_)
+            | GovernanceAction::ChangeReplicas(_) => None,
         }
     }
 }

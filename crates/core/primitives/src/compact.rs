@@ -23,7 +23,7 @@ pub use list::{BoundedList, ListLengthError};
 pub use output::Output;
 pub use output::SliceOutput;
 
-use crate::{BankId, Digest, PublicKey, Signature, Timestamp};
+use crate::{BankId, Digest, Epoch, PublicKey, ReplicaIndex, Signature, Timestamp};
 
 /// Why bytes are not a compact encoding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -249,4 +249,12 @@ macro_rules! implement_compact_enum {
 
 pub use crate::{implement_compact_enum, implement_compact_newtypes, implement_compact_struct};
 
-implement_compact_newtypes!(BankId, Digest, PublicKey, Signature, Timestamp);
+implement_compact_newtypes!(
+    BankId,
+    Digest,
+    Epoch,
+    ReplicaIndex,
+    PublicKey,
+    Signature,
+    Timestamp
+);

@@ -50,7 +50,7 @@ define_identifier! {
 }
 
 define_identifier! {
-    /// A block's distance from the genesis block.
+    /// A block's position in the chain. It rises by one per block, and jumps at the start of an [`Epoch`].
     Height(u64)
 }
 
@@ -111,7 +111,31 @@ impl View {
     }
 }
 
+impl Epoch {
+    /// The heights and the checkpoint numbers of an epoch start at its number times this, so stored state ranks by
+    /// epoch without a field for it. At 1,000 blocks per second, one epoch would reach the next after 31 years.
+    const STRIDE: u64 = 1_000_000_000_000;
+
+    /// The last epoch whose heights fit in 64 bits.
+    pub const MAX: Self = Self((u64::MAX / Self::STRIDE - 1) as u32);
+
+    /// Returns the following epoch.
+    pub fn get_next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
+
+    /// Returns the height of the epoch's start block, which is also the number of the checkpoint at that block.
+    pub fn get_start_height(self) -> Height {
+        Height(u64::from(self.0).saturating_mul(Self::STRIDE))
+    }
+}
+
 impl Height {
+    /// Returns the epoch that has this height.
+    pub fn get_epoch(self) -> Epoch {
+        Epoch((self.0 / Epoch::STRIDE) as u32)
+    }
+
     /// Returns the height of a child block.
     pub fn get_next(self) -> Self {
         Self(self.0.saturating_add(1))

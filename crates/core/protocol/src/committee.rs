@@ -1,32 +1,124 @@
 //! The replica set and its quorum sizes.
 
+mod succession;
+
+use std::fmt;
 use std::sync::Arc;
 
+use self::succession::Origin;
 use crate::keys::{Message, SignatureClaim};
 use crate::{
-    BlockRef, ClusterId, Digest, Epoch, Height, PublicKey, ReplicaIndex, Signature, Statement, View,
+    BlockRef, ClusterId, Digest, Epoch, GenesisReplica, Height, HostAddress, NewMember, PublicKey,
+    ReplicaIndex, Signature, Statement, View,
 };
 
-/// The consensus keys of the n = 3f+1 replicas of one epoch. Cloning is cheap.
-#[derive(Clone, Debug)]
+/// One replica of a [`Committee`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Member {
+    /// Signs votes.
+    pub consensus_key: PublicKey,
+    /// Authenticates connections.
+    pub tls_key: PublicKey,
+    /// Approves governance actions.
+    pub operator_key: PublicKey,
+    /// The address that governance has set. The genesis file has none.
+    pub address: Option<HostAddress>,
+}
+
+impl Member {
+    /// Returns the consensus key, the TLS key and the operator key.
+    pub fn list_keys(&self) -> [PublicKey; 3] {
+        [self.consensus_key, self.tls_key, self.operator_key]
+    }
+}
+
+impl From<&GenesisReplica> for Member {
+    fn from(replica: &GenesisReplica) -> Self {
+        Self {
+            consensus_key: replica.consensus_key,
+            tls_key: replica.tls_key,
+            operator_key: replica.operator_key,
+            address: None,
+        }
+    }
+}
+
+impl From<&NewMember> for Member {
+    fn from(member: &NewMember) -> Self {
+        Self {
+            consensus_key: member.consensus_key,
+            tls_key: member.tls_key,
+            operator_key: member.operator_key,
+            address: Some(member.address),
+        }
+    }
+}
+
+/// The n = 3f+1 replicas of one epoch, with the chain of proofs from the genesis file. Cloning is cheap.
+#[derive(Clone)]
 pub struct Committee {
     cluster_id: ClusterId,
     epoch: Epoch,
-    keys: Arc<[PublicKey]>,
+    start_block: BlockRef,
+    members: Arc<[Member]>,
+    /// `None` in epoch 0.
+    origin: Option<Arc<Origin>>,
+}
+
+impl fmt::Debug for Committee {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "Committee(epoch={}, replica_count={}, fingerprint={:?})",
+            self.epoch,
+            self.members.len(),
+            self.start_block.digest
+        )
+    }
 }
 
 impl Committee {
-    /// Creates the committee of epoch 0 from the consensus keys in replica order.
+    /// Creates the committee of epoch 0 in which each replica has one of `keys` for all three roles.
     ///
     /// # Panics
-    /// If the number of keys is not 3f+1. [`crate::Genesis::validate_fields`] checks that.
+    /// If the number of keys is not 3f+1.
     pub fn new(cluster_id: ClusterId, keys: Vec<PublicKey>) -> Self {
-        assert_eq!(keys.len() % 3, 1, "replica_count must be 3f+1");
+        let build_member = |key| Member {
+            consensus_key: key,
+            tls_key: key,
+            operator_key: key,
+            address: None,
+        };
+        Self::from_members(cluster_id, keys.into_iter().map(build_member).collect())
+    }
+
+    /// Creates the committee of epoch 0 from its members in replica order.
+    ///
+    /// # Panics
+    /// If the number of members is not 3f+1. [`crate::Genesis::validate_fields`] checks that.
+    pub fn from_members(cluster_id: ClusterId, members: Vec<Member>) -> Self {
+        assert_eq!(members.len() % 3, 1, "replica_count must be 3f+1");
         Self {
             cluster_id,
             epoch: Epoch(0),
-            keys: keys.into(),
+            start_block: BlockRef {
+                view: View(0),
+                height: Height(0),
+                digest: cluster_id.0,
+            },
+            members: members.into(),
+            origin: None,
         }
+    }
+
+    /// Returns the members in replica order.
+    pub fn get_members(&self) -> &[Member] {
+        &self.members
+    }
+
+    /// Returns the keys and the address of `replica`, if it is a member.
+    pub fn get_member(&self, replica: ReplicaIndex) -> Option<&Member> {
+        self.members.get(usize::from(replica))
     }
 
     /// Returns the digest of the genesis file.
@@ -41,17 +133,17 @@ impl Committee {
 
     /// Returns n.
     pub fn get_replica_count(&self) -> usize {
-        self.keys.len()
+        self.members.len()
     }
 
     /// Returns f, the number of faulty replicas that the cluster tolerates.
     pub fn get_fault_limit(&self) -> usize {
-        self.keys.len() / 3
+        self.members.len() / 3
     }
 
     /// Returns n-1 = 3f, the number of peers of one replica.
     pub fn get_peer_count(&self) -> usize {
-        self.keys.len() - 1
+        self.members.len() - 1
     }
 
     /// Returns q = 2f+1. Any two quorums have an honest replica in common.
@@ -86,26 +178,22 @@ impl Committee {
 
     /// Returns every replica index in order.
     pub fn list_replicas(&self) -> impl Iterator<Item = ReplicaIndex> + use<> {
-        (0..).map(ReplicaIndex).take(self.keys.len())
+        (0..).map(ReplicaIndex).take(self.members.len())
     }
 
     /// Returns the leader of `view`.
     pub fn get_leader(&self, view: View) -> ReplicaIndex {
-        view.get_leader(self.keys.len())
+        view.get_leader(self.members.len())
     }
 
     /// Returns the consensus key of `replica`, if it is a member.
     pub fn get_key(&self, replica: ReplicaIndex) -> Option<PublicKey> {
-        self.keys.get(usize::from(replica)).copied()
+        Some(self.get_member(replica)?.consensus_key)
     }
 
-    /// Returns the parent of the epoch's first block: height 0, with the cluster id as its digest.
+    /// Returns the parent of the epoch's first block. Its digest is the epoch's fingerprint.
     pub fn get_start_block(&self) -> BlockRef {
-        BlockRef {
-            view: View(0),
-            height: Height(0),
-            digest: self.cluster_id.0,
-        }
+        self.start_block
     }
 
     /// Returns what a replica signs for `statement`: its kind, the cluster, the epoch and its fields.

@@ -16,11 +16,13 @@ pub struct EpochConfig {
 }
 
 impl EpochConfig {
-    /// Returns the configuration of epoch 0. `committee` is that of `genesis`.
+    /// Returns the configuration of the epoch of `committee`, which is one of the network of `genesis`.
     pub fn from_genesis(genesis: &Genesis, committee: &Committee) -> Self {
         Self {
             committee: committee.clone(),
-            start_timestamp: genesis.timestamp,
+            start_timestamp: committee
+                .get_opening_seal()
+                .map_or(genesis.timestamp, |seal| seal.timestamp),
             rules: RulesVersion::CURRENT,
             parameters: genesis.parameters,
         }

@@ -243,17 +243,21 @@ impl Genesis {
         ClusterId(Digest::compute_encoded("heronfield/genesis", self))
     }
 
-    /// Builds the committee. This hashes the whole content, so a process does it once and passes the result on.
+    /// Builds the committee of epoch 0. This hashes the whole content, so a process does it once and passes the result on.
     pub fn build_committee(&self) -> Committee {
-        let keys = self.replicas.iter().map(|replica| replica.consensus_key);
-        Committee::new(self.compute_cluster_id(), keys.collect())
+        let members = self.replicas.iter().map(Into::into);
+        Committee::from_members(self.compute_cluster_id(), members.collect())
     }
 
-    /// Builds checkpoint 0, which describes the opening state. `committee` is that of this file.
+    /// Builds checkpoint 0, which describes the opening state. `committee` is one of this network.
     pub fn build_checkpoint(&self, committee: &Committee) -> Checkpoint {
         Checkpoint {
             number: 0,
-            block: committee.get_start_block(),
+            block: committee
+                .list_committees()
+                .last()
+                .unwrap_or(committee)
+                .get_start_block(),
             timestamp: self.timestamp,
             state_root: self.state_root,
         }

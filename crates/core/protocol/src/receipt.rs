@@ -9,8 +9,9 @@ use serde::{Deserialize, Serialize};
 use crate::compact::{Compact, FormatError};
 use crate::merkle::{MerklePath, compute_height, hash_leaf};
 use crate::{
-    CertificateError, Committee, DecodeError, EncodedReceipt, Parameters, Record,
-    StableCertificate, StateSummary, SupportedVersion, decode_value, encode_value,
+    CertificateError, Committee, DecodeError, EncodedReceipt, Epoch, EpochProof, EpochProofError,
+    Parameters, Record, StableCertificate, StateSummary, SupportedVersion, decode_value,
+    encode_value,
 };
 
 /// Why a receipt proves nothing.
@@ -19,6 +20,12 @@ pub enum ReceiptError {
     /// A quorum of this cluster did not sign the checkpoint.
     #[error("the receipt's certificate is not valid for this genesis file: {0}")]
     Certificate(#[from] CertificateError),
+    /// The receipt's proofs do not lead to a committee of this cluster.
+    #[error("the receipt's epoch_proofs are not valid for this genesis file: {0}")]
+    EpochProof(#[from] EpochProofError),
+    /// Neither the verifier nor the receipt has the proof of the certificate's committee.
+    #[error("the receipt's certificate is of epoch {0}, which its epoch_proofs do not reach")]
+    UnknownEpoch(Epoch),
     /// The summary is not the certified one.
     #[error("the receipt's summary does not hash to the certified state_root")]
     Summary,
@@ -48,16 +55,25 @@ pub struct Receipt {
     pub summary: StateSummary,
     /// The certificate.
     pub certificate: StableCertificate,
+    /// The proofs that lead from the genesis file to the certificate's epoch. On the wire the SDK adds its own.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub epoch_proofs: Vec<EpochProof>,
 }
 
 impl Receipt {
-    /// Checks the proof against the committee and parameters of a genesis file, and returns the record.
+    /// Checks the proof against the parameters of a genesis file and any committee of its network, and returns the record.
     pub fn verify_proof(
         &self,
         committee: &Committee,
         parameters: &Parameters,
     ) -> Result<Record<'_>, ReceiptError> {
-        self.certificate.verify_signatures(committee)?;
+        let epoch = self.certificate.statement.get_epoch();
+        let newest = committee.follow_proofs(&self.epoch_proofs)?;
+        let signers = newest
+            .find_committee(epoch)
+            .ok_or(ReceiptError::UnknownEpoch(epoch))?;
+        self.certificate.verify_signatures(signers)?;
         let summary = &self.summary;
         if summary.compute_root() != self.certificate.statement.state_root {
             return Err(ReceiptError::Summary);

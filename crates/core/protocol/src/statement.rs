@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::keys::SignatureClaim;
 use crate::{
-    BlockRef, Committee, Digest, ReplicaIndex, Signature, SigningKey, Slot, Timestamp, View,
+    BlockRef, Committee, Digest, Epoch, ReplicaIndex, Signature, SigningKey, Slot, Timestamp, View,
 };
 
 /// Something that a replica signs.
@@ -67,7 +67,7 @@ pub struct Timeout {
 )]
 #[serde(deny_unknown_fields)]
 pub struct Checkpoint {
-    /// Counts checkpoints from 0, the opening state.
+    /// Counts checkpoints from the start height of the epoch. Number 0 is the opening state.
     pub number: u64,
     /// The last executed block.
     pub block: BlockRef,
@@ -75,6 +75,13 @@ pub struct Checkpoint {
     pub timestamp: Timestamp,
     /// The root of the state after that block.
     pub state_root: Digest,
+}
+
+impl Checkpoint {
+    /// Returns the epoch whose committee signs the checkpoint.
+    pub fn get_epoch(&self) -> Epoch {
+        self.block.height.get_epoch()
+    }
 }
 
 impl Statement for Prepare {

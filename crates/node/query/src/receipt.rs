@@ -70,6 +70,7 @@ pub fn build_receipt(
         path,
         summary,
         certificate: certificate.clone(),
+        epoch_proofs: Vec::new(),
     }))
 }
 

@@ -40,6 +40,7 @@ pub fn build_receipt(genesis: &Genesis, reset_number: u32) -> Receipt {
         record,
         path,
         summary,
+        epoch_proofs: Vec::new(),
         certificate: Certificate {
             statement,
             signatures: signatures.collect(),

@@ -110,6 +110,7 @@ impl LedgerState {
                 self.change_balances(&[(terms.account_id, -terms.amount.0)])?;
             }
             GovernanceAction::SetDirectoryEntry(entry) => self.set_directory_entry(entry)?,
+            GovernanceAction::ChangeReplicas(change) => self.change_replicas(&change)?,
         }
         Ok(())
     }

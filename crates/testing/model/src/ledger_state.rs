@@ -9,6 +9,7 @@ use heronfield_protocol::{
 };
 
 use crate::keys::Key;
+use crate::replicas::Replicas;
 
 pub type Verdict<T = ()> = Result<T, ResultCode>;
 
@@ -42,6 +43,7 @@ pub struct LedgerState {
     /// From rules version 3, these leave their banks' lists.
     pub revoked_keys: BTreeSet<PublicKey>,
     pub currencies: BTreeSet<Currency>,
+    pub replicas: Replicas,
     /// The changes of balances by the current write, in order.
     pub changes: Vec<(AccountId, i64)>,
 }

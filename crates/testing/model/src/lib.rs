@@ -11,6 +11,7 @@ mod holds;
 mod keys;
 mod ledger_state;
 mod reads;
+mod replicas;
 mod resets;
 mod terms;
 mod writes;
@@ -110,6 +111,7 @@ impl Model {
         if Some(&context.calendar_time) < self.confirmed_times.last() {
             self.confirmed_times.push(Timestamp(0));
         }
+        self.state.replicas.start_block();
         self.state.expire_holds();
         self.state.expire_keys();
         self.block_keys = self.state.list_usable_keys().collect();

@@ -194,6 +194,7 @@ impl FeedSubject {
                 self.public_key = Some(public_key.to_string());
                 return "revoke_key";
             }
+            GovernanceAction::ChangeReplicas(_) => return "change_replicas",
             GovernanceAction::AddCurrency(currency) => {
                 self.currency = Some(CurrencyCode(currency));
                 return "add_currency";

@@ -11,8 +11,8 @@ mod keys;
 mod transfers;
 
 use heronfield_protocol::{
-    AccountId, BankId, BankName, ClusterId, Command, Detail, Event, Operation, PublicKey,
-    RequestHeader, ResultCode, RuleSwitches, Timestamp, Write,
+    AccountId, BankId, BankName, ClusterId, Command, Committee, Detail, Event, Operation,
+    PublicKey, RequestHeader, ResultCode, RuleSwitches, Timestamp, Write,
 };
 
 use crate::Tables;
@@ -34,6 +34,8 @@ pub(super) struct Decider<'a> {
     pub timestamp: Timestamp,
     pub calendar_time: Timestamp,
     pub cluster_id: &'a ClusterId,
+    /// `None` if no change of replicas can be accepted, as after another in the same block.
+    pub committee: Option<&'a Committee>,
 }
 
 /// The consequences of an accepted command.

@@ -5,10 +5,11 @@ use std::mem::ManuallyDrop;
 
 use heronfield_protocol::record::MAX_RECORD_BYTES;
 use heronfield_protocol::{
-    AccountState, ActivityQuery, Command, Compact, Detail, Event, Outcome, Record, ResultCode,
-    Timestamp, WriteEvent,
+    AccountState, ActivityQuery, ApprovedProposal, Command, Committee, Compact, Detail, Event,
+    Outcome, Record, ResultCode, Timestamp, WriteEvent,
 };
 
+use super::epochs::to_replica_change;
 use super::plan::BlockPlan;
 use super::{BlockOutput, Executor, RequestContent};
 use crate::activity::{
@@ -22,6 +23,9 @@ pub(super) struct Recorder<'a> {
     tables: &'a mut Tables,
     pub index: &'a mut HistoryIndex,
     pub timestamp: Timestamp,
+    /// The committee of the epoch, until a record ends that.
+    pub committee: &'a mut Option<Committee>,
+    replica_change: Option<ApprovedProposal>,
     pub records: &'a mut BlockRecords,
     pub replies: Vec<LedgerReply>,
     page_jobs: Vec<PageJob>,
@@ -68,6 +72,7 @@ impl<'a> Recorder<'a> {
             index,
             feed_builder,
             records,
+            committee,
             ..
         } = executor;
         (records.first_record_index, records.byte_count) = (tables.get_record_count(), 0);
@@ -86,6 +91,8 @@ impl<'a> Recorder<'a> {
             records,
             replies: Vec::with_capacity(plan.block.requests.len()),
             page_jobs: Vec::new(),
+            committee,
+            replica_change: None,
             feed_builder,
         }
     }
@@ -99,6 +106,11 @@ impl<'a> Recorder<'a> {
     pub fn record_event(&mut self, event: Event<'_>) -> Result<u64, ApplyError> {
         let record = self.build_record(event);
         self.tables.apply_record(&record)?;
+        if let Event::Write(write) = &record.event
+            && let Some(change) = to_replica_change(write, record.timestamp)
+        {
+            (*self.committee, self.replica_change) = (None, Some(change));
+        }
         let record_index = self.append_record(&record);
         if let Some((bank_id, id)) = record.get_header().ended_write {
             let hash = self.index.hash_end(bank_id, id);
@@ -235,6 +247,7 @@ impl<'a> Recorder<'a> {
             records: self.records.bytes[..self.records.byte_count].to_vec(),
             replies: self.replies,
             page_jobs: self.page_jobs,
+            replica_change: self.replica_change,
         }
     }
 }

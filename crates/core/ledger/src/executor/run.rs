@@ -328,6 +328,7 @@ impl Runner<'_, '_> {
             timestamp: self.recorder.timestamp,
             calendar_time: self.context.calendar_time,
             cluster_id: self.cluster_id,
+            committee: self.recorder.committee.as_ref(),
         }
     }
 

@@ -15,6 +15,7 @@ mod proposals;
 mod read_costs;
 mod repeats;
 mod replays;
+mod replica_changes;
 mod resets;
 mod transfers;
 mod version_1;

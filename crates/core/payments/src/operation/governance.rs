@@ -11,7 +11,7 @@ use heronfield_primitives::{
     BankId, ClusterId, Digest, MAX_REPLICA_COUNT, PublicKey, Signature, SigningKey, Timestamp,
 };
 
-use super::{AccountId, Command, OperationId, Write};
+use super::{AccountId, Command, OperationId, ReplicaChange, Write};
 use crate::{Amount, Currency, DirectoryEntry};
 
 /// The largest number of approvals in one write, which is the quorum of the largest cluster.
@@ -26,6 +26,7 @@ pub const fn compute_approval_quorum(operator_count: usize) -> usize {
 
 /// What the operators can do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[expect(clippy::large_enum_variant, reason = "a command boxes its action")]
 pub enum GovernanceAction {
     /// Admits a member bank, with the quotas of the genesis parameters.
     AdmitBank {
@@ -70,6 +71,8 @@ pub enum GovernanceAction {
     Defund(AccountAmount),
     /// Replaces a bank's BIC, its settlement account in the currency of that account, or both.
     SetDirectoryEntry(DirectoryEntry),
+    /// Ends the epoch. The block that accepts it is the last that the present replicas execute.
+    ChangeReplicas(ReplicaChange),
 }
 
 implement_compact_enum!(<'a> GovernanceAction {
@@ -83,6 +86,7 @@ implement_compact_enum!(<'a> GovernanceAction {
     7 => Fund(funding),
     8 => Defund(funding),
     9 => SetDirectoryEntry(entry),
+    60 => ChangeReplicas(change),
 });
 
 /// An amount for one account.
@@ -147,12 +151,13 @@ impl Proposal {
         }
     }
 
+    /// Returns the digest that approvals sign.
+    pub fn compute_digest(&self) -> Digest {
+        Digest::hash_bytes(DOMAIN, &self.encode_to_vec())
+    }
+
     fn build_message(&self, cluster_id: ClusterId) -> Message {
-        Message::new(
-            DOMAIN,
-            cluster_id,
-            Digest::hash_bytes(DOMAIN, &self.encode_to_vec()),
-        )
+        Message::new(DOMAIN, cluster_id, self.compute_digest())
     }
 }
 
@@ -160,7 +165,7 @@ impl Proposal {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Approval {
-    /// An operator key of the genesis file.
+    /// The key of a present operator.
     pub public_key: PublicKey,
     /// The signature.
     pub signature: Signature,
@@ -180,3 +185,49 @@ pub struct Governance {
 }
 
 implement_compact_struct!(<'a> Governance { action, expires_at, approvals });
+
+/// A proposal with the approvals that have enacted it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ApprovedProposal {
+    /// The proposal.
+    pub proposal: Proposal,
+    /// Its approvals.
+    pub approvals: BoundedList<Approval, MAX_APPROVALS>,
+}
+
+implement_compact_struct!(<'a> ApprovedProposal { proposal, approvals });
+
+impl ApprovedProposal {
+    /// Returns whether a quorum of `operator_keys` has approved, and nobody else or twice.
+    /// It verifies signatures last, and only as many as there are operators.
+    pub fn is_approved(&self, cluster_id: ClusterId, operator_keys: &[PublicKey]) -> bool {
+        let has_approved = |key: &&PublicKey| {
+            self.approvals
+                .iter()
+                .any(|approval| approval.public_key == **key)
+        };
+        let approver_count = operator_keys.iter().filter(has_approved).count();
+        approver_count == self.approvals.len()
+            && approver_count >= compute_approval_quorum(operator_keys.len())
+            && self
+                .approvals
+                .iter()
+                .all(|approval| self.proposal.verify_approval(cluster_id, approval))
+    }
+}
+
+impl Governance {
+    /// Returns the proposal of the write that has this command, `id` and `created_at`.
+    pub fn to_approved_proposal(&self, id: OperationId, created_at: Timestamp) -> ApprovedProposal {
+        let proposal = Proposal {
+            id,
+            created_at,
+            expires_at: self.expires_at,
+            action: self.action,
+        };
+        ApprovedProposal {
+            proposal,
+            approvals: self.approvals.clone(),
+        }
+    }
+}

@@ -118,6 +118,12 @@ define_result_codes! {
     ClockStepped = 73 "clock_stepped",
     /// A query needs expired records that the replica cannot read now. It may succeed later.
     HistoryUnavailable = 80 "history_unavailable",
+    /// The change of replicas is for another epoch than the present one, or that has already ended.
+    WrongEpoch = 100 "wrong_epoch",
+    /// The next replicas would not be 3f+1, or an index is repeated, out of range or has no member.
+    InvalidCommittee = 101 "invalid_committee",
+    /// More than f replicas would leave, or those that join and f others could form a quorum.
+    UnsafeChange = 102 "unsafe_change",
 }
 
 impl ResultCode {

@@ -96,3 +96,14 @@ impl Compact<'_> for u32 {
         Self::try_from(value).or(FormatError::reject_value("32-bit integer", value))
     }
 }
+
+impl Compact<'_> for u16 {
+    fn encode_into(&self, output: &mut impl Output) {
+        u64::from(*self).encode_into(output);
+    }
+
+    fn decode_from(input: &mut &[u8]) -> Result<Self, FormatError> {
+        let value = u64::decode_from(input)?;
+        Self::try_from(value).or(FormatError::reject_value("16-bit integer", value))
+    }
+}

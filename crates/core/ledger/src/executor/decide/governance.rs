@@ -1,9 +1,8 @@
 //! Actions approved by a quorum of operators.
 
-use heronfield_protocol::operation::compute_approval_quorum;
 use heronfield_protocol::{
-    AccountAmount, Approval, BankId, DirectoryEntry, Governance, GovernanceAction, OperationId,
-    Proposal, PublicKey, ResultCode, Timestamp,
+    AccountAmount, BankId, DirectoryEntry, Governance, GovernanceAction, NewMember, OperationId,
+    Proposal, PublicKey, ReplicaChange, ResultCode, Timestamp,
 };
 
 use super::{Acceptance, Decider, Verdict, require_condition};
@@ -17,14 +16,11 @@ impl<'a> Decider<'a> {
         created_at: Timestamp,
         governance: &Governance,
     ) -> Verdict<Proposal> {
-        let proposal = Proposal {
-            id,
-            created_at,
-            expires_at: governance.expires_at,
-            action: governance.action,
-        };
-        let is_approved = self.is_approved(&proposal, &governance.approvals);
-        require_condition(is_approved, ResultCode::NotApproved).map(|()| proposal)
+        let approved = governance.to_approved_proposal(id, created_at);
+        let keys = self.tables.iterate_valid_keys(self.sender.bank_index);
+        let operator_keys = Vec::from_iter(keys.map(|key| PublicKey(key.public_key)));
+        let is_approved = approved.is_approved(*self.cluster_id, &operator_keys);
+        require_condition(is_approved, ResultCode::NotApproved).map(|()| approved.proposal)
     }
 
     pub(super) fn decide_proposal(&self, proposal: &Proposal) -> Verdict<Acceptance<'static>> {
@@ -83,6 +79,9 @@ impl<'a> Decider<'a> {
                 BankId(account.bank_id)
             }
             GovernanceAction::SetDirectoryEntry(entry) => self.decide_directory_entry(entry)?,
+            GovernanceAction::ChangeReplicas(ref change) => {
+                return self.decide_replica_change(change);
+            }
         };
         let revoked_keys = match (proposal.action, self.tables.find_bank(bank_id)) {
             (GovernanceAction::RevokeKey(public_key), Some((bank_index, _))) => {
@@ -118,26 +117,27 @@ impl<'a> Decider<'a> {
         Ok(entry.bank_id)
     }
 
-    /// Verifies signatures last, and only as many as there are operators.
-    fn is_approved(&self, proposal: &Proposal, approvals: &[Approval]) -> bool {
-        let operator_keys: Vec<_> = self
-            .tables
-            .iterate_valid_keys(self.sender.bank_index)
-            .collect();
-        let has_approved = |key: [u8; 32]| {
-            approvals
+    fn decide_replica_change(&self, change: &ReplicaChange) -> Verdict<Acceptance<'static>> {
+        let committee = self.committee.ok_or(ResultCode::WrongEpoch)?;
+        let next_members = committee.apply_change(change)?;
+        let old_keys = committee.list_used_keys();
+        let keys = change.list_members().flat_map(NewMember::list_keys);
+        for key in keys.filter(|key| !old_keys.contains(key)) {
+            self.check_new_key(key)?;
+        }
+        let is_leaving = |key: &PublicKey| {
+            next_members
                 .iter()
-                .any(|approval| approval.public_key.0 == key)
+                .all(|member| member.operator_key != *key)
         };
-        let approver_count = operator_keys
+        let operator_keys = committee
+            .get_members()
             .iter()
-            .filter(|key| has_approved(key.public_key))
-            .count();
-        approver_count == approvals.len()
-            && approver_count >= compute_approval_quorum(operator_keys.len())
-            && approvals
-                .iter()
-                .all(|approval| proposal.verify_approval(*self.cluster_id, approval))
+            .map(|member| member.operator_key);
+        Ok(Acceptance {
+            revoked_keys: operator_keys.filter(is_leaving).collect(),
+            ..Acceptance::default()
+        })
     }
 
     fn check_member(&self, bank_id: BankId) -> Verdict<()> {

@@ -1,6 +1,6 @@
 //! Applies the operators' actions.
 
-use heronfield_protocol::{AccountAmount, GovernanceAction, PublicKey};
+use heronfield_protocol::{AccountAmount, BankId, GovernanceAction, PublicKey, ReplicaChange};
 
 use crate::tables::rows::{BankRow, KeyRow};
 use crate::{ApplyError, Tables};
@@ -60,6 +60,24 @@ impl Tables {
             GovernanceAction::Fund(funding) => self.apply_funding(funding, 1)?,
             GovernanceAction::Defund(funding) => self.apply_funding(funding, -1)?,
             GovernanceAction::SetDirectoryEntry(entry) => self.update_directory(entry)?,
+            GovernanceAction::ChangeReplicas(change) => self.replace_operator_keys(&change)?,
+        }
+        Ok(())
+    }
+
+    /// The records before this one have marked the keys of the leaving operators as revoked.
+    fn replace_operator_keys(&mut self, change: &ReplicaChange) -> Result<(), ApplyError> {
+        let bank_index = self.locate_bank(BankId::OPERATORS)?;
+        let keys = self
+            .iterate_valid_keys(bank_index)
+            .filter(|key| key.is_revoked != 0);
+        for public_key in Vec::from_iter(keys.map(|key| PublicKey(key.public_key))) {
+            self.limit_key(public_key, KeyRow::ENDED)?;
+        }
+        for member in change.list_members() {
+            if self.find_key(member.operator_key).is_none() {
+                self.insert_key(bank_index, member.operator_key)?;
+            }
         }
         Ok(())
     }

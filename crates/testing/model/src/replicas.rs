@@ -1,0 +1,120 @@
+//! Changes of the replicas.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use heronfield_protocol::ResultCode::{
+    InvalidCommittee, KeyInUse, UnsafeChange, WeakKey, WrongEpoch,
+};
+use heronfield_protocol::{
+    BankId, Epoch, GenesisReplica, MAX_REPLICA_COUNT, PublicKey, ReplicaChange,
+};
+
+use crate::Model;
+use crate::keys::Key;
+use crate::ledger_state::{LedgerState, Verdict, require_condition};
+
+/// The consensus, TLS and operator key of each replica.
+#[derive(Clone, Default)]
+pub struct Replicas {
+    /// `None` without the keys of the genesis file, and for the rest of the block that ends an epoch.
+    epoch: Option<Epoch>,
+    next_epoch: Option<Epoch>,
+    keys: BTreeMap<u16, [PublicKey; 3]>,
+    retired_keys: BTreeSet<PublicKey>,
+}
+
+impl Replicas {
+    pub fn start_block(&mut self) {
+        self.epoch = self.next_epoch;
+    }
+}
+
+impl Model {
+    /// Sets the replicas of the genesis file.
+    pub fn with_replicas(mut self, replicas: &[GenesisReplica]) -> Self {
+        let keys = replicas
+            .iter()
+            .map(|keys| [keys.consensus_key, keys.tls_key, keys.operator_key]);
+        self.state.replicas.keys = (0..).zip(keys).collect();
+        self.state.replicas.next_epoch = Some(Epoch(0));
+        self
+    }
+}
+
+impl LedgerState {
+    pub fn change_replicas(&mut self, change: &ReplicaChange) -> Verdict {
+        let old = self.replicas.clone();
+        require_condition(old.epoch == Some(change.epoch), WrongEpoch)?;
+        let count = usize::from(change.replica_count);
+        let changed = BTreeMap::from_iter(
+            change
+                .list_members()
+                .map(|member| (member.index.0, member.list_keys())),
+        );
+        let mut keys = old.keys.clone();
+        keys.split_off(&change.replica_count);
+        keys.extend(&changed);
+        require_condition(
+            (4..=MAX_REPLICA_COUNT)
+                .step_by(3)
+                .any(|valid_count| valid_count == count)
+                && changed.len() == change.list_members().count()
+                && keys.keys().copied().eq(0..change.replica_count),
+            InvalidCommittee,
+        )?;
+        let mut new_keys = Vec::new();
+        for member in change.list_members() {
+            let old_keys = old.keys.get(&member.index.0);
+            let roles = member.list_keys().into_iter().enumerate();
+            for (_, key) in
+                roles.filter(|&(role, key)| old_keys.is_none_or(|keys| keys[role] != key))
+            {
+                require_condition(!key.has_small_order(), WeakKey)?;
+                let mut used_keys = old
+                    .keys
+                    .values()
+                    .flatten()
+                    .chain(&old.retired_keys)
+                    .chain(&new_keys);
+                require_condition(used_keys.all(|used| *used != key), KeyInUse)?;
+                new_keys.push(key);
+            }
+        }
+        let count_absent = |first: &BTreeMap<u16, [PublicKey; 3]>,
+                            second: &BTreeMap<u16, [PublicKey; 3]>| {
+            first
+                .values()
+                .filter(|one| second.values().all(|other| one[0] != other[0]))
+                .count()
+        };
+        let fault_limit = old.keys.len() / 3;
+        require_condition(
+            count_absent(&old.keys, &keys) <= fault_limit
+                && count_absent(&keys, &old.keys) + fault_limit <= 2 * (count / 3),
+            UnsafeChange,
+        )?;
+        let bank_keys = self
+            .banks
+            .values()
+            .flat_map(|bank| &bank.keys)
+            .map(|key| &key.public_key);
+        require_condition(
+            bank_keys
+                .chain(&self.revoked_keys)
+                .all(|key| !new_keys.contains(key)),
+            KeyInUse,
+        )?;
+        let operator_keys = Vec::from_iter(keys.values().map(|keys| keys[2]));
+        let old_operator_keys = old.keys.values().map(|keys| keys[2]);
+        self.revoked_keys
+            .extend(old_operator_keys.filter(|key| !operator_keys.contains(key)));
+        self.get_bank_mut(BankId::OPERATORS).keys =
+            operator_keys.into_iter().map(Key::new).collect();
+        self.replicas
+            .retired_keys
+            .extend(old.keys.into_values().flatten());
+        (self.replicas.keys, self.replicas.epoch) = (keys, None);
+        self.replicas.next_epoch = Some(change.epoch.get_next());
+        Ok(())
+    }
+}

@@ -17,4 +17,5 @@ pub use ordering_interface::{OrderingAction, OrderingInput};
 pub use ordering_stage::OrderingStage;
 pub use wal_stage::{
     Persisted, RecoveredLog, WalCommand, WalStage, WalStageError, create_voting_record,
+    encode_unused_record,
 };

@@ -96,12 +96,17 @@ pub fn create_voting_record(
     config: WalConfig,
     committee: &Committee,
 ) -> Result<(), WalError> {
-    let first_append = encode_value(&(
+    let first_append = encode_unused_record(committee);
+    Wal::create_log(file_system, directory, config, &first_append).map(drop)
+}
+
+/// Returns the only append of a WAL that [`create_voting_record`] has created.
+pub fn encode_unused_record(committee: &Committee) -> Vec<u8> {
+    encode_value(&(
         APPEND_TAG,
         VotingRecord::new_unused(committee),
         LogEntry::default(),
-    ));
-    Wal::create_log(file_system, directory, config, &first_append).map(drop)
+    ))
 }
 
 fn decode_append(mut bytes: &[u8]) -> Result<(VotingRecord, LogEntry), WalStageError> {

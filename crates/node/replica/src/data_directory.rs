@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use heronfield_consensus_stage::create_voting_record;
+use heronfield_consensus_stage::{create_voting_record, encode_unused_record};
 use heronfield_files::{create_private_directories, restrict_directory, transfer_empty_directory};
 use heronfield_protocol::Committee;
 use heronfield_storage::{
@@ -26,8 +26,12 @@ pub fn initialize_data_directory(
     let (file_system, identity) = (Arc::new(OsFileSystem), build_identity(config, committee));
     verify_required_mounts(config).map_err(DataDirectoryError::from)?;
     prepare_top_directory(config);
-    let directory =
-        DataDirectory::create_for_replica(&*file_system, &config.data_directory, identity)?;
+    let directory = DataDirectory::create_for_replica(
+        &*file_system,
+        &config.data_directory,
+        identity,
+        &encode_unused_record(committee),
+    )?;
 
     create_voting_record(
         file_system,
@@ -38,6 +42,17 @@ pub fn initialize_data_directory(
     .map_err(ReplicaError::WalCreation)?;
     build_volume_markers(config).iter().for_each(record_mount);
     Ok(directory)
+}
+
+/// Fails if [`initialize_data_directory`] would refuse the contents of `path`. Changes nothing.
+pub fn verify_unused_directory(
+    path: &Path,
+    committee: &Committee,
+) -> Result<(), DataDirectoryError> {
+    match path.exists() {
+        true => DataDirectory::verify_unused(&OsFileSystem, path, &encode_unused_record(committee)),
+        false => Ok(()),
+    }
 }
 
 /// Locks the data directory until the result is dropped. It never creates a voting record.

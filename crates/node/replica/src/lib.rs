@@ -36,7 +36,7 @@ mod tuning;
 
 pub use archive_query::{ArchiveQueryError, PeerArchive};
 pub use config::{ArchivePolicy, ConfigError, ReplicaAddress, ReplicaConfig, ReplicaKeys};
-pub use data_directory::{initialize_data_directory, open_data_directory};
+pub use data_directory::{initialize_data_directory, open_data_directory, verify_unused_directory};
 pub use dial_options::list_dial_options;
 pub use error::ReplicaError;
 pub use heap_reserve::HeapReserve;

@@ -17,7 +17,7 @@ use std::path::{Path, PathBuf};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    ChecksummedFile, FileLock, FileSystem, IoError, VolumeMarker, create_directory_durably,
+    ChecksummedFile, FileLock, FileSystem, IoError, VolumeMarker, Wal, create_directory_durably,
     read_checksummed_file, replace_checksummed_file, replace_file, wal,
 };
 
@@ -70,6 +70,11 @@ pub enum DataDirectoryError {
         path.display()
     )]
     NotEmpty { path: PathBuf, entry_name: String },
+    #[error(
+        "cannot initialize data directory {}: its WAL holds a voting record that has been used, or is of another genesis file",
+        path.display()
+    )]
+    UsedWal { path: PathBuf },
     #[error(transparent)]
     Io(#[from] IoError),
 }
@@ -87,14 +92,15 @@ impl DataDirectory {
     /// may repeat both until it calls [`Self::finish_creation`].
     ///
     /// Refuses a directory that has an identity file or a WAL, since creating a WAL there would
-    /// erase a voting record.
+    /// erase a voting record. `first_append` is that of the new WAL.
     pub fn create_for_replica(
         file_system: &dyn FileSystem,
         path: &Path,
         identity: Identity,
+        first_append: &[u8],
     ) -> Result<Self, DataDirectoryError> {
         let directory = Self::lock_directory(file_system, path)?;
-        Self::verify_unused(file_system, path)?;
+        Self::verify_unused(file_system, path, first_append)?;
         replace_file(file_system, &path.join(UNFINISHED_NAME), &[])?;
         directory.write_identity(file_system, identity)?;
         directory.create_subdirectories(file_system)?;
@@ -114,14 +120,19 @@ impl DataDirectory {
         Ok(())
     }
 
-    /// Fails if the existing directory `path` has an identity or a WAL, unless its creation is unfinished.
+    /// Fails if the existing directory `path` has an identity or a WAL, unless its creation is unfinished
+    /// and the WAL holds nothing but `first_append`.
     pub fn verify_unused(
         file_system: &dyn FileSystem,
         path: &Path,
+        first_append: &[u8],
     ) -> Result<(), DataDirectoryError> {
         let entry_names = file_system.list_directory(path)?;
         if entry_names.iter().any(|name| name == UNFINISHED_NAME) {
-            return Ok(());
+            return match Wal::is_unused(file_system, &path.join(WAL_NAME), first_append)? {
+                true => Ok(()),
+                false => Err(DataDirectoryError::UsedWal { path: path.into() }),
+            };
         }
         match entry_names
             .into_iter()
@@ -138,7 +149,7 @@ impl DataDirectory {
     /// Opens the directory `path` of the replica `identity`.
     ///
     /// A directory that is missing, or whose identity file is missing or damaged, is adopted as a
-    /// lost disk. A WAL in it may be another replica's, so [`Wal::open_log`](crate::Wal::open_log) then
+    /// lost disk. A WAL in it may be another replica's, so [`Wal::open_log`] then
     /// reports a loss. The state is kept, because it is verified against a certificate before use.
     pub fn open_for_replica(
         file_system: &dyn FileSystem,

@@ -122,7 +122,8 @@ fn refuse_locked_foreign_or_initialized_data_directory() {
     run_on_both_file_systems(|file_system, root| {
         let open_directory =
             |identity| DataDirectory::open_for_replica(&*file_system, root, identity);
-        let directory = DataDirectory::create_for_replica(&*file_system, root, IDENTITY).unwrap();
+        let directory =
+            DataDirectory::create_for_replica(&*file_system, root, IDENTITY, b"first").unwrap();
         assert!(matches!(
             open_directory(IDENTITY),
             Err(DataDirectoryError::Locked { .. })
@@ -139,7 +140,7 @@ fn refuse_locked_foreign_or_initialized_data_directory() {
                 Err(DataDirectoryError::ForeignIdentity { .. })
             ));
         }
-        let result = DataDirectory::create_for_replica(&*file_system, root, IDENTITY);
+        let result = DataDirectory::create_for_replica(&*file_system, root, IDENTITY, b"first");
         assert!(matches!(result, Err(DataDirectoryError::NotEmpty { .. })));
         assert!(!open_directory(IDENTITY).unwrap().was_adopted());
     });

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use heronfield_byzantine::ByzantineReplica;
-use heronfield_consensus_stage::create_voting_record;
+use heronfield_consensus_stage::{create_voting_record, encode_unused_record};
 use heronfield_protocol::{Now, ReplicaIndex, Timestamp};
 use heronfield_simulated_disk::{DiskSnapshot, SimulatedDisk};
 use heronfield_storage::DataDirectory;
@@ -67,6 +67,7 @@ impl Machine {
             &*disk.mount_file_system(),
             Path::new(DATA_PATH),
             keys.get_identity(index),
+            &encode_unused_record(&keys.committee),
         )
         .expect("the disk has no faults yet");
         create_voting_record(

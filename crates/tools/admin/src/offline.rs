@@ -36,6 +36,12 @@ pub enum OfflineError {
     /// A file that the certificate covers is missing or does not match it.
     #[error("{0} is missing or does not match the certificate")]
     BadFile(PathBuf),
+    /// A replay from genesis needs this expired segment.
+    #[error(
+        "segment {0} has expired and is in no archive; run `archive export` after `backup create`, \
+         or add the replica's archive with --archive"
+    )]
+    UnarchivedSegment(u64),
     /// The checkpoint file has been renamed, because a transfer needed the space of its state.
     #[error(
         "an unfinished state transfer has removed the stored state from {0}, because free space was \

@@ -15,6 +15,8 @@ use crate::{OfflineError, StoredState};
 /// How often a read is attempted while a running replica replaces the files.
 const ATTEMPT_COUNT: usize = 3;
 const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(5);
+/// There is one marker for each volume that has held a backup or a store.
+const DESTINATION_MARKER_PREFIX: &str = "destination-";
 
 /// A data directory or a backup, with the genesis file that authenticates it.
 #[derive(Clone)]
@@ -47,29 +49,38 @@ impl ReplicaFiles {
         self.directory.join("archive")
     }
 
+    /// Returns the directory in which a backup keeps the expired segments that the archive lacked.
+    pub fn get_unarchived_path(&self) -> PathBuf {
+        self.directory.join("unarchived")
+    }
+
     /// Fails if the volume of the archive is not mounted.
     pub fn verify_archive_mount(&self) -> Result<()> {
         let [.., marker] = DataDirectory::build_volume_markers(&self.directory);
         Ok(marker.verify_mount()?)
     }
 
-    /// Fails if `directory`, a backup or a store of this replica, lacks the volume that it had before.
-    /// Otherwise records its present one.
+    /// Fails if `directory`, a backup or a store of this replica, lies below the mount point of an
+    /// earlier one and nothing is mounted there. Otherwise records its present mount point.
     pub fn verify_destination_mount(&self, directory: &Path) -> Result<()> {
-        let directory = PathBuf::from_iter(std::path::absolute(directory)?.components());
-        let digest = Digest::hash_bytes(
-            "heronfield/destination",
-            directory.as_os_str().as_encoded_bytes(),
-        );
-        let name = format!("destination-{}.volume", hex::encode(&digest.0[..8]));
-        let marker = VolumeMarker {
+        let build_marker = |name: &str| VolumeMarker {
             path: self.directory.join(name),
-            directory,
+            directory: directory.to_owned(),
         };
-        marker.verify_mount()?;
-        // A full or read-only data directory must not prevent a backup or pruning.
-        if let Err(error) = marker.record_mount() {
-            tracing::warn!(%error, "cannot record the mount point of the destination");
+        let mount_point = build_marker(DESTINATION_MARKER_PREFIX).find_mount_point();
+        for name in OsFileSystem.list_directory(&self.directory)? {
+            if name.starts_with(DESTINATION_MARKER_PREFIX) && name.ends_with(".volume") {
+                build_marker(&name).verify_mount()?;
+            }
+        }
+        if let Some(mount_point) = mount_point {
+            let bytes = mount_point.as_os_str().as_encoded_bytes();
+            let hash = hex::encode(&Digest::hash_bytes("heronfield/destination", bytes).0[..8]);
+            let marker = build_marker(&format!("{DESTINATION_MARKER_PREFIX}{hash}.volume"));
+            // A full or read-only data directory must not prevent a backup or pruning.
+            if let Err(error) = marker.record_mount() {
+                tracing::warn!(%error, "cannot record the mount point of the destination");
+            }
         }
         Ok(())
     }
@@ -107,8 +118,9 @@ impl ReplicaFiles {
     ) -> Result<T> {
         let file_system: Arc<dyn FileSystem> = Arc::new(OsFileSystem);
         let (state_path, archive_path) = (self.get_state_path(), self.get_archive_path());
+        let unarchived_path = self.get_unarchived_path();
         let archives = Vec::from_iter(
-            [&archive_path]
+            [&archive_path, &unarchived_path]
                 .into_iter()
                 .chain(extra_archives)
                 .map(PathBuf::as_path),

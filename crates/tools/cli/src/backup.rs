@@ -1,4 +1,5 @@
-//! `backup`: a verified copy of one certified checkpoint, in `DIR/state`.
+//! `backup`: a verified copy of one certified checkpoint, in `DIR/state`, and of the expired
+//! segments that the archive still lacks, in `DIR/unarchived`.
 //!
 //! A backup holds no key and no voting record. A restored copy of a voting record would be out of
 //! date, so a restored replica starts without one and takes its fence from its peers.
@@ -90,7 +91,8 @@ fn create_backup(replica: &ReplicaFiles, backup: &ReplicaFiles) -> Result<Checkp
         })?;
     restrict_backup(backup);
     copy_state(replica, |state, report_progress| {
-        state.write_backup(&backup.get_state_path(), report_progress)
+        state.write_backup(&backup.get_state_path(), report_progress)?;
+        state.copy_unarchived_segments(&backup.get_unarchived_path())
     })
 }
 
@@ -99,7 +101,11 @@ pub(crate) fn restrict_backup(backup: &ReplicaFiles) {
     if !backup.directory.join(LOCK_NAME).exists() {
         return;
     }
-    for path in [backup.directory.clone(), backup.get_state_path()] {
+    for path in [
+        backup.directory.clone(),
+        backup.get_state_path(),
+        backup.get_unarchived_path(),
+    ] {
         if path.exists()
             && let Err(error) = restrict_directory(&path)
         {
@@ -110,8 +116,8 @@ pub(crate) fn restrict_backup(backup: &ReplicaFiles) {
 
 /// A backup removes the segments that its checkpoint does not need, which may not be archived yet.
 fn ensure_separate_backup(backup: &ReplicaFiles, replica: &ReplicaFiles) -> Result<()> {
-    let path = backup.get_state_path();
-    if path.exists() {
+    let paths = [backup.get_state_path(), backup.get_unarchived_path()];
+    for path in paths.into_iter().filter(|path| path.exists()) {
         ensure_outside(&path, &replica.get_state_path())?;
         let archive_path = replica.get_archive_path();
         // The backup responds, so it is not inside an archive that does not.

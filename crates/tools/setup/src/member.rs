@@ -9,8 +9,10 @@ use heronfield_console::Output;
 use heronfield_console::TextFormat;
 use heronfield_console::parsers::parse_bank_id;
 use heronfield_protocol::{BankId, Genesis, ReplicaIndex};
-use heronfield_replica::{ReplicaAddress, ReplicaConfig, initialize_data_directory};
-use heronfield_storage::{DataDirectory, OsFileSystem};
+use heronfield_replica::{
+    ReplicaAddress, ReplicaConfig, initialize_data_directory, verify_unused_directory,
+};
+use heronfield_storage::OsFileSystem;
 use serde_json::json;
 
 use super::genesis::refuse_existing_file;
@@ -135,9 +137,7 @@ pub fn run_replica_init(arguments: &ReplicaInitArguments, output: &Output) -> Re
     );
     config.monitoring_address.clone_from(&arguments.monitoring);
     let data_path = directory.join(&config.data_directory);
-    if data_path.exists() {
-        DataDirectory::verify_unused(&OsFileSystem, &data_path)?;
-    }
+    verify_unused_directory(&data_path, &genesis.build_committee())?;
 
     let accounts_path = &arguments.accounts_file;
     let accounts = read_accounts(accounts_path, arguments.accounts_format.to_table_options())?;

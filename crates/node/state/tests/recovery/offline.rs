@@ -134,6 +134,34 @@ fn replay_the_archive_from_genesis_and_name_a_damaged_segment() {
 }
 
 #[test]
+fn replay_a_new_backup_from_genesis_while_expired_segments_await_the_archive() {
+    let mut cluster = Cluster::start_replicas(4);
+    cluster.replicas[1].kill_process();
+    cluster.replicas[1].config.removal_delay = Duration::from_millis(700);
+    cluster.start_replica(1);
+    cluster.run_blocks(300);
+    let archive_paths = [ARCHIVE_PATH, "/unarchived"].map(Path::new);
+    let state = open_state(&cluster, STATE_PATH, &[]);
+    let archived_count = cluster.replicas[1]
+        .list_files(ARCHIVE_PATH, "segment-")
+        .len() as u64;
+    assert!((1..state.get_first_stored_segment()).contains(&archived_count));
+    state.write_backup(Path::new("/backup"), |_, _| {}).unwrap();
+    state.copy_unarchived_segments(archive_paths[1]).unwrap();
+
+    let audit_backup = |archive_paths| {
+        let tables = build_opening_tables(&cluster.genesis.parameters);
+        open_state(&cluster, "/backup", archive_paths).audit_history(Some(tables), SEED, |_, _| {})
+    };
+    assert_eq!(
+        audit_backup(&archive_paths).unwrap().verified_record_count,
+        state.get_summary().record_count
+    );
+    let message = audit_backup(&[]).err().unwrap().to_string();
+    assert!(message.contains("segment 0 has expired and is in no archive"));
+}
+
+#[test]
 fn stop_reading_segment_at_first_wrong_page() {
     const CHUNK_BYTES: usize = 7;
     let mut cluster = Cluster::start_replicas(4);

@@ -20,6 +20,7 @@
 //!   torn tail are zeroed and synced before the next append.
 //! - Payload bytes never lie where a header is read, so no payload can imitate a record.
 
+mod inspection;
 mod invariants;
 mod manifest;
 mod recovery;

@@ -64,12 +64,12 @@ impl StoredState {
                 if let Some(segment) = segment? {
                     inspect_records(indexes.start, &segment.bytes);
                     report.add_records(indexes, &segment.bytes)?;
-                } else if number < self.get_first_stored_segment()
-                    && indexes.end <= report.first_replayed_index
-                {
+                } else if number >= self.get_first_stored_segment() {
+                    return Err(self.report_bad_file(StateFile::Segment(number)));
+                } else if indexes.end <= report.first_replayed_index {
                     report.add_missing_segment(number);
                 } else {
-                    return Err(self.report_bad_file(StateFile::Segment(number)));
+                    return Err(OfflineError::UnarchivedSegment(number));
                 }
             }
         }

@@ -1,5 +1,6 @@
 //! Copies one certified checkpoint.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -43,6 +44,26 @@ impl StoredState {
             StateFile::Image(_) => file == image_file,
             _ => self.is_part_of(self.get_summary(), file),
         })
+    }
+
+    /// Makes the directory `path` hold the intact expired segments that the replica has not yet moved to
+    /// its archive, so that a backup and the archive together hold the whole history.
+    pub fn copy_unarchived_segments(&self, path: &Path) -> Result<(), OfflineError> {
+        let destination = Directory::new(Arc::clone(&self.directory.file_system), path);
+        destination.prepare_directory()?;
+        let mut copied_files = BTreeSet::new();
+        for file in self.directory.list_files()? {
+            if let StateFile::Segment(number) = file
+                && number < self.get_first_stored_segment()
+                && let Some(segment) = self.read_exact_segment(&self.directory, number)?
+            {
+                if self.read_exact_segment(&destination, number)?.is_none() {
+                    destination.replace_file(file, &segment.bytes)?;
+                }
+                copied_files.insert(file);
+            }
+        }
+        remove_unneeded_files(&destination, |file| copied_files.contains(&file))
     }
 
     /// Returns whether `file` is a segment or an image of the state with `summary`.

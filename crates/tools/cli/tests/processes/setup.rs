@@ -3,8 +3,9 @@
 use std::fs;
 use std::path::Path;
 
+use heronfield_protocol::Genesis;
+use heronfield_replica::verify_unused_directory;
 use heronfield_setup::cluster::ClusterDirectory;
-use heronfield_storage::{DataDirectory, OsFileSystem};
 use serde_json::{Value, json};
 
 use crate::support::{TestCluster, list_entries, run_command, wait_until};
@@ -166,9 +167,33 @@ fn refuse_to_repeat_an_unfinished_init_once_the_replica_has_run() {
     let mut cluster = TestCluster::build_cluster(join_members);
     let data_directory = cluster.directory.get_data_directory(0);
     fs::write(data_directory.join("unfinished"), "").unwrap();
-    DataDirectory::verify_unused(&OsFileSystem, &data_directory).unwrap();
+    let genesis = Genesis::read_file(&data_directory.with_file_name("genesis.json")).unwrap();
+    let committee = genesis.build_committee();
+    verify_unused_directory(&data_directory, &committee).unwrap();
     cluster.restart_replicas(0..4);
-    DataDirectory::verify_unused(&OsFileSystem, &data_directory).unwrap_err();
+    verify_unused_directory(&data_directory, &committee).unwrap_err();
+
+    // An earlier release votes without removing the marker.
+    cluster.stop_replica(0);
+    fs::write(data_directory.join("unfinished"), "").unwrap();
+    fs::remove_file(data_directory.with_file_name("replica.toml")).unwrap();
+    let summary = cluster
+        .run_command("genesis show public/genesis.json")
+        .expect_success();
+    let init = format!(
+        "replica init replica-0 --genesis public/genesis.json --fingerprint {} \
+         --addresses a:1,a:2,a:3,a:4 --accounts-file public/accounts.csv",
+        summary["fingerprint"].as_str().unwrap()
+    );
+    let read_wal = || {
+        let paths = list_entries(&data_directory.join("wal"));
+        Vec::from_iter(paths.iter().map(|path| fs::read(path).unwrap()))
+    };
+    let expected_wal = read_wal();
+    cluster
+        .run_command(&init)
+        .expect_failure("holds a voting record");
+    assert!(read_wal() == expected_wal);
 }
 
 #[test]

@@ -83,6 +83,18 @@ fn audit_every_copy_and_every_file_that_a_restore_needs() {
 }
 
 #[test]
+fn audit_a_new_backup_of_a_loaded_replica_from_genesis() {
+    let (cluster, _load) = start_expiring_cluster();
+    for command in [
+        &format!("backup create backup {CONFIG}"),
+        &format!("archive export store {CONFIG}"),
+        "audit backup --genesis genesis.json --archive store --accounts-file accounts.csv",
+    ] {
+        cluster.run_command(command).expect_success();
+    }
+}
+
+#[test]
 fn audit_backup_that_was_interrupted_before_its_cleanup() {
     let cluster = build_backup_and_store();
     let state = cluster.directory.get_root().join("backup/state");

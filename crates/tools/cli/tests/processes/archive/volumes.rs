@@ -101,7 +101,7 @@ fn run_without_the_volume_of_the_archive() {
 fn refuse_a_backup_and_an_export_without_their_volume() {
     let (cluster, _) = start_expiring_cluster();
     for (command, name) in [
-        ("backup create backup", "backup"),
+        ("backup create copy", "copy"),
         ("archive export store", "store"),
     ] {
         let volume = Volume::attach_at(cluster.directory.get_root().join(name));
@@ -111,7 +111,12 @@ fn refuse_a_backup_and_an_export_without_their_volume() {
         let paths = list_entries(&cluster.directory.get_data_directory(0));
         let is_marker = |path: &&PathBuf| path.extension() == Some("volume".as_ref());
         let marker_path = paths.iter().find(is_marker).unwrap();
-        volume.run_unmounted(marker_path, || expect_refusal(&cluster, command));
+        volume.run_unmounted(marker_path, || {
+            for prefix in ["", "replica-0/../", "missing/../"] {
+                expect_refusal(&cluster, &command.replace(name, &format!("{prefix}{name}")));
+            }
+            expect_refusal(&cluster, &format!("{command}/another"));
+        });
         fs::remove_file(marker_path).unwrap();
     }
 }

@@ -1,7 +1,13 @@
-# Two untested fixes of the gateway and of `duplicate_peer`
+# HTTP/2 requests without a token, and `duplicate_peer` for every index
 
-The commits "Pace the reads of connections that have shown no token" and "Announce the process id to peers with a lower index" are in the history.
-Neither was built or tested, so their merge keeps none of their changes.
+## HTTP/2
 
-- HTTP/2 bursts without a token take about 6 MB per connection. The gateway would get its own accept loop, and pace reads until a token is shown.
-- Only peers with a higher index notice a second process with a replica's keys. Each replica would announce its process id to lower indexes every 5 s.
+A burst of requests without a token took about 6 MB per connection, because `h2` reads until the socket is empty and allocates for every request before a handler sees one.
+A limit in the handler therefore comes too late, and a low `max_concurrent_streams` would also limit the bank's own connections.
+
+The gateway has its own accept loop. Until a connection has shown the token, it is read 128 bytes at a time, each only after the requests so far were dispatched and charged to a shared budget.
+`bound_the_memory_of_simultaneous_http2_requests_without_a_token` failed before and passes.
+
+## `duplicate_peer`
+
+A replica dials only higher indexes, so nobody noticed a second process with the keys of the highest index. Each replica now opens a status connection to every lower index each 5 s, whose hello has its process id.

@@ -3,7 +3,6 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::task::{Context, Poll};
 use std::time::Instant;
 
 use axum::body::{Body, Bytes, HttpBody};
@@ -19,6 +18,7 @@ use heronfield_protocol::Digest;
 use tokio::sync::Semaphore;
 use tower::Service;
 
+use super::anonymous::MAX_ANONYMOUS_REQUEST_COUNT;
 use super::body::BodyBudget;
 use super::idle::ConnectionActivity;
 use super::json_shape::ArrayProperties;
@@ -29,8 +29,6 @@ const MIN_TOKEN_LENGTH: usize = 16;
 pub(super) const MAX_HEADER_COUNT: usize = 100;
 /// Includes the path and the query.
 pub(super) const MAX_HEADER_BYTES: usize = 32 << 10;
-/// HTTP/2 keeps about 1.6 kB for each response that is not read, and does not tell when one has been.
-const MAX_ANONYMOUS_REQUEST_COUNT: usize = 16_384;
 const MAX_JSON_BYTES: u32 = 8 << 20;
 const MAX_XML_BYTES: u32 = 32 << 20;
 
@@ -123,7 +121,7 @@ pub(super) struct ConnectionService {
     pub activity: Arc<ConnectionActivity>,
 }
 
-impl<B> Service<Request<B>> for ConnectionService
+impl<B> hyper::service::Service<Request<B>> for ConnectionService
 where
     B: HttpBody<Data = Bytes, Error: Into<BoxError>> + Send + 'static,
 {
@@ -131,25 +129,24 @@ where
     type Error = Infallible;
     type Future = BoxFuture<'static, Result<Response, Infallible>>;
 
-    fn poll_ready(&mut self, _: &mut Context<'_>) -> Poll<Result<(), Infallible>> {
-        Poll::Ready(Ok(()))
-    }
-
-    fn call(&mut self, request: Request<B>) -> Self::Future {
-        let (
-            Self {
-                admission,
-                activity,
-            },
-            request,
-        ) = (self.clone(), request.map(Body::new));
+    fn call(&self, request: Request<B>) -> Self::Future {
+        let Self {
+            admission,
+            activity,
+        } = self.clone();
+        let mut request = request.map(Body::new);
+        let has_token =
+            Token::find_in_headers(request.headers()).as_ref() == Some(&admission.token);
+        if has_token {
+            activity.authentication.record_token();
+        } else if request.version() == Version::HTTP_2 {
+            activity
+                .authentication
+                .charge_anonymous_request(&admission.anonymous_budget);
+            request = strip_request(&request);
+        }
         Box::pin(async move {
             let (started_at, is_write) = (Instant::now(), request.method() == Method::POST);
-            let has_token =
-                Token::find_in_headers(request.headers()).as_ref() == Some(&admission.token);
-            if !has_token && request.version() == Version::HTTP_2 {
-                activity.charge_anonymous_request(&admission.anonymous_budget);
-            }
             let response = match request.uri().path() {
                 super::readiness::PATH => answer_probe(&admission, request).await,
                 _ if !has_token => build_token_problem().into_response(),
@@ -164,6 +161,17 @@ where
             Ok(response)
         })
     }
+}
+
+/// Keeps only what the answer to a request without the token depends on, so that its size is constant.
+fn strip_request(request: &Request) -> Request {
+    let mut stripped = Request::default();
+    *stripped.version_mut() = request.version();
+    if request.uri().path() == super::readiness::PATH {
+        *stripped.uri_mut() = Uri::from_static(super::readiness::PATH);
+        *stripped.method_mut() = request.method().clone();
+    }
+    stripped
 }
 
 /// A connection without the token ends at a fixed age, which would fail a probe that reuses it just then.
@@ -243,7 +251,7 @@ async fn admit_request(
 
 #[cfg(test)]
 mod tests {
-    use std::task::Waker;
+    use std::task::{Context, Poll, Waker};
 
     use super::super::connection_limit::ConnectionLimit;
     use super::*;

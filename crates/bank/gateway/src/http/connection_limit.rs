@@ -37,8 +37,8 @@ impl ConnectionLimit {
         self.max_count - self.permits.available_permits()
     }
 
-    /// Waits until another connection may be open. Returns `None` after [`Self::refuse_connections`].
-    pub async fn acquire_permit(&self) -> Option<OwnedSemaphorePermit> {
+    /// Waits until another connection may be open.
+    pub async fn acquire_permit(&self) -> OwnedSemaphorePermit {
         let connection_count = self.count_connections();
         if connection_count <= self.max_count / 2 {
             self.has_warned.store(false, Ordering::Relaxed);
@@ -50,10 +50,10 @@ impl ConnectionLimit {
                 "further callers wait at the limit on connections; use smaller pools, or raise the limit on open files"
             );
         }
-        self.permits.clone().acquire_owned().await.ok()
-    }
-
-    pub fn refuse_connections(&self) {
-        self.permits.close();
+        self.permits
+            .clone()
+            .acquire_owned()
+            .await
+            .expect("the semaphore is never closed")
     }
 }

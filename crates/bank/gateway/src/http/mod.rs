@@ -5,7 +5,9 @@
 
 mod accounts;
 mod admission;
+mod anonymous;
 mod body;
+mod connection;
 mod connection_limit;
 mod feed;
 mod feed_event;

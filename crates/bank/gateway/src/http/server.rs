@@ -6,15 +6,15 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum_server::Handle;
-use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
+use axum::serve::Listener;
+use axum_server::tls_rustls::RustlsConfig;
 use heronfield_client::Client;
 use tokio::net::TcpSocket;
 use tokio::sync::watch;
 
-use super::admission::{Admission, ConnectionService, MAX_HEADER_BYTES, MAX_HEADER_COUNT};
+use super::admission::Admission;
+use super::connection::ConnectionContext;
 use super::connection_limit::ConnectionLimit;
-use super::idle::{ConnectionActivity, IdleAcceptor, MAX_UNSENT_BYTES};
 use super::metrics::Metrics;
 use super::{Token, build_router};
 
@@ -23,8 +23,6 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// When the ledger pauses, callers open many connections at once. One that overflows the backlog
 /// waits a second for its retransmission.
 const LISTEN_BACKLOG: u32 = 4096;
-/// Lets one HTTP/2 connection carry 20,000 requests per second at a latency of 200 ms.
-const MAX_CONCURRENT_STREAMS: u32 = 4096;
 /// How long a connection may stay idle after a shutdown.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -121,56 +119,40 @@ impl Server {
         let call_timeout = client.get_limits().timeout;
         let min_idle_timeout = call_timeout.saturating_add(call_timeout / 2);
         let (timeout_sender, idle_timeout) = watch::channel(IDLE_TIMEOUT.max(min_idle_timeout));
-        let handle = Handle::new();
-        let mut server = axum_server::from_tcp(self.listener)?
-            .handle(handle.clone())
-            .acceptor(IdleAcceptor(idle_timeout));
-        server
-            .http_builder()
-            .http1()
-            .max_headers(2 * MAX_HEADER_COUNT)
-            .max_buf_size(2 * MAX_HEADER_BYTES);
-        server
-            .http_builder()
-            .http2()
-            .max_header_list_size(2 * MAX_HEADER_BYTES as u32)
-            .max_concurrent_streams(MAX_CONCURRENT_STREAMS)
-            .max_send_buf_size(MAX_UNSENT_BYTES);
+        let mut listener = tokio::net::TcpListener::from_std(self.listener)?;
         let (stop_sender, is_stopping) = watch::channel(false);
         let replica_count = client.get_genesis().replicas.len();
         let connection_limit = Arc::new(ConnectionLimit::new(file_limit, replica_count));
         let metrics = Arc::new(Metrics::new(connection_limit.clone()));
-        tokio::spawn({
-            let connection_limit = connection_limit.clone();
-            async move {
-                shutdown.await;
-                stop_sender.send_replace(true);
-                timeout_sender.send_replace(SHUTDOWN_TIMEOUT.max(min_idle_timeout));
-                handle.graceful_shutdown(None);
-                connection_limit.refuse_connections();
+        let router = build_router(
+            client,
+            can_change_keys,
+            is_stopping.clone(),
+            metrics.clone(),
+        );
+        let context = ConnectionContext {
+            admission: Arc::new(Admission::new(router, token, metrics)),
+            tls_config: self.tls_config,
+            idle_timeout,
+            is_stopping,
+        };
+        let accept_connections = async move {
+            loop {
+                // This retries after an error, such as a lack of descriptors.
+                let (socket, _) = Listener::accept(&mut listener).await;
+                let permit = connection_limit.acquire_permit().await;
+                tokio::spawn(context.clone().serve_socket(socket, permit));
             }
-        });
-        let router = build_router(client, can_change_keys, is_stopping, metrics.clone());
-        let admission = Arc::new(Admission::new(router, token, metrics));
-        // The server accepts no further connection while this waits.
-        let make_service = tower::service_fn(|_: SocketAddr| async {
-            let permit = connection_limit.acquire_permit().await;
-            io::Result::Ok(ConnectionService {
-                admission: admission.clone(),
-                activity: Arc::new(ConnectionActivity::new(permit)),
-            })
-        });
-        match self.tls_config {
-            Some(config) => {
-                // The idle timeout of the socket also ends a handshake.
-                let tls = RustlsAcceptor::new(config).handshake_timeout(Duration::MAX);
-                server
-                    .map(|acceptor| tls.acceptor(acceptor))
-                    .serve(make_service)
-                    .await
-            }
-            None => server.serve(make_service).await,
+        };
+        tokio::select! {
+            () = shutdown => {}
+            _ = accept_connections => {}
         }
+        stop_sender.send_replace(true);
+        timeout_sender.send_replace(SHUTDOWN_TIMEOUT.max(min_idle_timeout));
+        // Each open connection holds a receiver.
+        timeout_sender.closed().await;
+        Ok(())
     }
 }
 

@@ -240,9 +240,7 @@ fn encode_anonymous_requests() -> Vec<u8> {
     )
 }
 
-/// The `h2` crate opens every stream that has arrived before any handler checks a token.
 #[test]
-#[should_panic(expected = "peak_mib=")]
 fn bound_the_memory_of_simultaneous_http2_requests_without_a_token() {
     let cluster = TestCluster::init_cluster("");
     let gateway = RawGateway::start_gateway(&cluster);

@@ -24,6 +24,12 @@ impl IdIndex {
         let entries = self
             .find_current_entries(operations, client.get_remaining_time())
             .await;
+        let Some(entries) = entries else {
+            for answer in answers.iter_mut().filter(|answer| is_expired(answer)) {
+                *answer = Err(client.build_timeout_error());
+            }
+            return;
+        };
         let (mut tombstones, mut redated_answers) = (Vec::new(), Vec::new());
         for ((operation, entry), answer) in operations.iter().zip(&entries).zip(answers) {
             let Some(entry) = entry.as_ref().filter(|_| is_expired(answer)) else {

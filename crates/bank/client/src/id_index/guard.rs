@@ -46,6 +46,16 @@ impl Client {
         REQUEST_LIFETIME.max(self.get_min_retention() / 2)
     }
 
+    /// Returns the error of a call whose queries had no answer in time.
+    pub(super) fn build_timeout_error(&self) -> ClientError {
+        let error = OutcomeUnknown::Timeout {
+            timeout: self.get_limits().timeout,
+            connected_count: self.get_connected_count(),
+            last_refusal: None,
+        };
+        error.into()
+    }
+
     /// Returns whether the answer to one of `operations` may depend on an expired record.
     pub(crate) fn needs_id_index(&self, operations: &[Operation<'_>]) -> bool {
         let min_id_time = Timestamp::read_clock().saturating_sub(self.get_retained_period());
@@ -248,12 +258,7 @@ impl GuardedSubmission {
             .map_or(latest_time, |time| time.min(latest_time));
         let range = self.client.find_range(None, None, None).await;
         let Ok(range) = range else {
-            let error = OutcomeUnknown::Timeout {
-                timeout: self.client.get_limits().timeout,
-                connected_count: self.client.get_connected_count(),
-                last_refusal: None,
-            };
-            return vec![Err(error.into()); self.operation_count];
+            return vec![Err(self.client.build_timeout_error()); self.operation_count];
         };
         loop {
             let search = self.search_index().await;

@@ -6,10 +6,10 @@ use heronfield_id_index::fixtures::{
     build_entry, build_id, build_update, enter_own_process, write_version_1_file,
 };
 use heronfield_mock_cluster::{ARCHIVED_ID, Behavior, MockCluster, OLD_ARCHIVED_ID};
-use heronfield_protocol::Command;
+use heronfield_protocol::{Command, ResultCode};
 
 use super::*;
-use crate::BankConfig;
+use crate::{BankConfig, ClientError, OutcomeUnknown};
 
 /// The type of `cluster.config` belongs to the build of this crate without `cfg(test)`.
 fn load_config(cluster: &MockCluster) -> BankConfig {
@@ -53,7 +53,7 @@ fn find_entry(index: &IdIndex, id: OperationId) -> Option<IndexEntry> {
         id,
         created_at: Timestamp(0),
     };
-    block_on(index.find_current_entries(&[lookup], Duration::MAX)).remove(0)
+    block_on(index.find_current_entries(&[lookup], Duration::MAX))?.remove(0)
 }
 
 #[test]
@@ -344,5 +344,27 @@ fn change_no_setting_of_the_host_process() {
             actual.1 == expected.1,
             "an environment variable has changed"
         );
+    });
+}
+
+#[test]
+fn answer_an_expired_id_with_a_timeout_while_the_index_cannot_be_verified() {
+    check_index(Behavior::NeverReads, |index| {
+        fill_store(&index.store, 25);
+        index.has_expired_records.store(true, Ordering::Relaxed);
+        let lookup = Operation::GetTransfer {
+            id: build_id(4),
+            created_at: Timestamp(0),
+        };
+        let too_old = OutcomeUnknown::Indeterminate(ResultCode::TooOld);
+        let mut answers = [Err(too_old.into())];
+        block_on(index.answer_expired_ids(&index.client, &[lookup], &mut answers));
+        let is_timeout = matches!(
+            answers,
+            [Err(ClientError::OutcomeUnknown(
+                OutcomeUnknown::Timeout { .. }
+            ))]
+        );
+        assert!(is_timeout, "answers={answers:?}");
     });
 }

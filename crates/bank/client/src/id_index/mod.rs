@@ -240,19 +240,28 @@ impl IdIndex {
 
     /// Returns the entries that may serve as answers to `operations`. Unlike those of
     /// [`Self::search_index`], none is of a write that a reset has just dropped.
+    ///
+    /// Returns `None` if the index cannot be compared with the history in time, which says nothing about the ids.
     pub async fn find_current_entries(
         &self,
         operations: &[Operation<'_>],
         timeout: Duration,
-    ) -> Vec<Option<IndexEntry>> {
+    ) -> Option<Vec<Option<IndexEntry>>> {
         let started_at = Instant::now();
-        if !self.has_expired_records.load(Ordering::Relaxed)
-            || run_with_timeout(timeout, self.verify_recently()).await != Some(true)
-        {
-            return vec![None; operations.len()];
+        if !self.has_expired_records.load(Ordering::Relaxed) {
+            return Some(vec![None; operations.len()]);
+        }
+        let verification = self.verifier.refresh_verification(MIN_UPDATE_INTERVAL);
+        match run_with_timeout(timeout, verification).await? {
+            Ok(()) => {}
+            Err(UpdateError::Query(QueryError::Timeout(_))) => return None,
+            Err(error) => {
+                tracing::warn!(%error, "cannot verify the id index");
+                return Some(vec![None; operations.len()]);
+            }
         }
         let timeout = timeout.saturating_sub(started_at.elapsed());
-        self.search_index(operations, timeout).await.entries
+        Some(self.search_index(operations, timeout).await.entries)
     }
 
     /// Looks up the id of each write and look-up among `operations`. After `timeout`, the result is that of

@@ -88,16 +88,32 @@ fn serve_statements_from_three_holders_and_receipts_from_one() {
     assert!(!has_first_segment(&cluster, 0));
 }
 
+/// Prunes the same segments on replicas 1 to 6, and waits until they report that.
+///
+/// Segments can still expire after the load has ended. One pass could thus leave a segment on
+/// replica 1 alone, which then must not stop.
+fn prune_peers_equally(cluster: &mut TestCluster) {
+    let mut pruned_counts = [0; 6];
+    wait_until("the peers have pruned the same segments", || {
+        for (index, count) in (1..).zip(&mut pruned_counts) {
+            let export = format!("archive export store-{index} --prune-above 0");
+            let summary = run_on_replica(cluster, index, &export);
+            *count += summary["pruned_count"].as_u64().unwrap();
+        }
+        pruned_counts == [pruned_counts[0]; 6]
+    });
+    cluster.wait_for_status("the peers have noticed the pruning", |report| {
+        report.replicas[1..].iter().all(|replica| {
+            let archive = replica.archive.as_ref();
+            archive.is_some_and(|archive| archive.stored_segments[0].start == pruned_counts[0])
+        })
+    });
+}
+
 #[test]
 fn report_a_gap_until_a_store_or_a_peer_fills_it() {
     let (mut cluster, expected_statement) = start_idle_cluster();
-    for index in 1..7 {
-        run_on_replica(
-            &cluster,
-            index,
-            &format!("archive export store-{index} --prune-above 0"),
-        );
-    }
+    prune_peers_equally(&mut cluster);
     let root = cluster.directory.get_root().to_owned();
     fs::rename(root.join("replica-0/data/archive"), root.join("lost")).unwrap();
     cluster.wait_for_status("the alarm is raised", |report| {

@@ -11,7 +11,6 @@ mod shared_status;
 mod status_metrics;
 mod timeline;
 
-pub(crate) use duplicate_peers::DuplicatePeers;
 pub(crate) use latency_sampler::LatencySampler;
 pub(crate) use metrics::Metrics;
 pub(crate) use prometheus_client::metrics::histogram::Histogram;

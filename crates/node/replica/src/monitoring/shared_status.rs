@@ -7,6 +7,7 @@ use heronfield_protocol::status::{ArchiveStatus, Phase};
 use heronfield_protocol::{ReplicaIndex, ReplicaStatus};
 use parking_lot::Mutex;
 
+use super::duplicate_peers::DuplicatePeers;
 use super::timeline::{MIN_PAUSE_DURATION, Timeline};
 
 const VERSION: &str = env!("CARGO_PKG_VERSION");
@@ -16,6 +17,7 @@ pub(crate) struct SharedStatus {
     /// Why the configuration file cannot be used.
     config_error: Mutex<Option<String>>,
     archive: Mutex<Option<ArchiveStatus>>,
+    pub duplicate_peers: Mutex<DuplicatePeers>,
     pub is_archive_discarded: bool,
 }
 
@@ -31,6 +33,7 @@ impl SharedStatus {
             published: Mutex::new((Arc::new(status), Timeline::new(Instant::now()))),
             config_error: Mutex::default(),
             archive: Mutex::default(),
+            duplicate_peers: Mutex::default(),
             is_archive_discarded: false,
         }
     }
@@ -47,6 +50,13 @@ impl SharedStatus {
         published.1.record_status(&mut status, Instant::now());
         if let Some(text) = self.config_error.lock().clone() {
             status.alarms.insert("config_invalid".into(), text);
+        }
+        if let Some(text) = self
+            .duplicate_peers
+            .lock()
+            .describe_duplicates(Instant::now())
+        {
+            status.alarms.insert("duplicate_peer".into(), text);
         }
         status.is_ready &= status.progress.phase == Phase::Ready;
         status.version = VERSION.into();

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use heronfield_admission::get_limits;
 use heronfield_protocol::{BankId, PublicKey, SessionId};
 use heronfield_transport::{
-    Admission, Authorizer, ConnectionKind, LinkGate, Peer, RawPublicKey, Refusal,
+    Admission, Authorizer, ConnectionId, ConnectionKind, Connections, LinkGate, Peer, RawPublicKey,
+    Refusal,
 };
 
 use super::router::Router;
@@ -24,6 +25,19 @@ impl Router {
             } => Some(Endpoint::Bank(BankId(bank_id), SessionId(session_id))),
             ConnectionKind::Status => Some(Endpoint::Status),
             ConnectionKind::Archive => find_replica().map(Endpoint::Archive),
+        }
+    }
+
+    /// Records the process id in the hello of `peer`, if it is a replica that has dialled `id`.
+    pub fn record_peer_process(&self, connections: &Connections, id: ConnectionId, peer: &Peer) {
+        if let Some(index) = self.find_replica(&PublicKey(peer.public_key))
+            && (index < self.index) == (peer.hello.kind == ConnectionKind::Consensus)
+            && !self.is_peer_blocked(index)
+            && let Some((process_id, address)) =
+                peer.hello.secret.zip(connections.get_remote_address(id))
+        {
+            let mut peers = self.status.duplicate_peers.lock();
+            peers.record_connection(index, process_id, address, connections.get_time());
         }
     }
 

@@ -1,5 +1,6 @@
 //! A running replica: starts the threads, watches them and stops them.
 
+mod announcer;
 mod archive_loop;
 mod authorizer;
 mod bank_loop;

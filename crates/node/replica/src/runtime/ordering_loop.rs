@@ -24,7 +24,7 @@ use super::router::Router;
 use super::time_slice::shorten_time_slice;
 use super::verifier::submit_job;
 use crate::Endpoint;
-use crate::monitoring::{DuplicatePeers, Histogram, LatencySampler};
+use crate::monitoring::{Histogram, LatencySampler};
 
 /// The longest time between two publications of the status while it changes.
 const STATUS_INTERVAL: Duration = Duration::from_millis(20);
@@ -51,7 +51,6 @@ pub(super) struct OrderingLoop {
     was_ready: bool,
     was_leader: bool,
     latency_sampler: LatencySampler,
-    duplicate_peers: DuplicatePeers,
     busy_polling: BusyPolling,
     iteration_seconds: Histogram,
 }
@@ -73,7 +72,6 @@ impl OrderingLoop {
             was_ready: false,
             was_leader: false,
             latency_sampler: LatencySampler::new(router.metrics.request_seconds.clone()),
-            duplicate_peers: DuplicatePeers::default(),
             busy_polling,
             iteration_seconds: router.metrics.get_stage_histogram("ordering"),
             router,
@@ -145,9 +143,6 @@ impl OrderingLoop {
             let mut status = self.stage.get_status(self.router.read_clocks());
             self.was_leader = status.is_ready && status.is_leader;
             status.request_latency = self.latency_sampler.update_percentiles(now);
-            if let Some(text) = self.duplicate_peers.describe_duplicates(now) {
-                status.alarms.insert("duplicate_peer".into(), text);
-            }
             self.router.status.publish_status(status);
         }
     }
@@ -198,16 +193,7 @@ impl Handler for OrderingLoop {
     }
 
     fn handle_connected(&mut self, connections: &mut Connections, id: ConnectionId, peer: &Peer) {
-        if let Some((process_id, address)) =
-            peer.hello.secret.zip(connections.get_remote_address(id))
-        {
-            self.duplicate_peers.record_connection(
-                get_peer_index(id),
-                process_id,
-                address,
-                connections.get_time(),
-            );
-        }
+        self.router.record_peer_process(connections, id, peer);
         self.links.record_connect(connections, id);
         self.handle_input(OrderingInput::PeerConnected(get_peer_index(id)));
     }

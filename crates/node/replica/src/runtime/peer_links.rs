@@ -36,21 +36,20 @@ pub(super) fn get_peer_index(id: ConnectionId) -> ReplicaIndex {
     ReplicaIndex(id.get_tag() as u16)
 }
 
-impl PeerLinks {
-    pub fn new(
-        kind: ConnectionKind,
-        config: &ReplicaConfig,
-        identity: &Identity,
-        router: &Arc<Router>,
-    ) -> Self {
-        let higher_replicas = config
-            .replicas
-            .iter()
-            .enumerate()
-            .skip(usize::from(config.index) + 1);
-        // Lets a peer distinguish a second process with this key from a reconnection.
-        let process_id = Secret(rand::random());
-        let dial_options = higher_replicas.map(|(index, replica)| DialOptions {
+/// Returns how this process opens a connection of `kind` to each replica, in index order.
+pub(super) fn list_peer_targets(
+    kind: ConnectionKind,
+    config: &ReplicaConfig,
+    identity: &Identity,
+    router: &Arc<Router>,
+) -> Vec<DialOptions> {
+    // Lets a peer distinguish a second process with this key from a reconnection.
+    let process_id = Secret(rand::random());
+    config
+        .replicas
+        .iter()
+        .enumerate()
+        .map(|(index, replica)| DialOptions {
             address: replica.address.clone(),
             identity: identity.clone(),
             remote_key: router.replica_keys[index].0,
@@ -62,7 +61,20 @@ impl PeerLinks {
             limits: get_limits(kind),
             tag: index as u64,
             gate: router.get_link_gate(),
-        });
+        })
+        .collect()
+}
+
+impl PeerLinks {
+    pub fn new(
+        kind: ConnectionKind,
+        config: &ReplicaConfig,
+        identity: &Identity,
+        router: &Arc<Router>,
+    ) -> Self {
+        let dial_options = list_peer_targets(kind, config, identity, router)
+            .into_iter()
+            .skip(usize::from(config.index) + 1);
         let dial_options = BTreeMap::from_iter(
             dial_options.map(|options| (ReplicaIndex(options.tag as u16), options)),
         );

@@ -15,11 +15,12 @@ use heronfield_transport::{
 };
 use parking_lot::RwLock;
 
+use super::announcer::Announcer;
 use super::archive_loop::ArchiveLoop;
 use super::bank_loop::{BankCommand, BankLoop};
 use super::busy_polling::BusyPolling;
 use super::ordering_loop::{OrderingCommand, OrderingLoop};
-use super::peer_links::PeerLinks;
+use super::peer_links::{PeerLinks, list_peer_targets};
 use super::router::{ChargedStateInput, Router};
 use super::status_loop::StatusLoop;
 use super::transfer_loop::{TransferCommand, TransferLoop};
@@ -79,11 +80,12 @@ pub(super) fn start_replica(
         tls_key: keys.tls_key,
     })?;
     let listener = start_listener(config, &identity, file_limit, &router)?;
+    let mut lower_peers = list_peer_targets(ConnectionKind::Status, config, &identity, &router);
+    lower_peers.truncate(config.index.into());
+    let status_loop = StatusLoop::new(router.clone(), Announcer::new(lower_peers));
     let mut replica = Replica {
         event_loops: vec![
-            inputs
-                .status_loop
-                .spawn_thread("status", StatusLoop::new(router.clone()))?,
+            inputs.status_loop.spawn_thread("status", status_loop)?,
             inputs.archive_loop.spawn_thread(
                 "archive",
                 ArchiveLoop::new(

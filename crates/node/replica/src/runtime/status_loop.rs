@@ -8,6 +8,7 @@ use heronfield_admission::PauseSchedule;
 use heronfield_protocol::{PublicKey, encode_value};
 use heronfield_transport::{CloseReason, ConnectionId, Connections, Handler, Peer};
 
+use super::announcer::Announcer;
 use super::filtered_io::FilteredIo;
 use super::router::Router;
 use crate::Endpoint;
@@ -23,16 +24,18 @@ pub(super) struct StatusLoop {
     ids: VecDeque<ConnectionId>,
     pauses: PauseSchedule,
     io: FilteredIo,
+    announcer: Announcer,
 }
 
 impl StatusLoop {
-    pub fn new(router: Arc<Router>) -> Self {
+    pub fn new(router: Arc<Router>, announcer: Announcer) -> Self {
         let io = FilteredIo::new(router.traffic_filter.clone());
         Self {
             router,
             ids: VecDeque::new(),
             pauses: PauseSchedule::default(),
             io,
+            announcer,
         }
     }
 }
@@ -42,7 +45,14 @@ impl Handler for StatusLoop {
 
     fn handle_command(&mut self, _: &mut Connections, (): ()) {}
 
-    fn handle_connected(&mut self, connections: &mut Connections, id: ConnectionId, _: &Peer) {
+    fn handle_connected(&mut self, connections: &mut Connections, id: ConnectionId, peer: &Peer) {
+        if self.announcer.finish_announcement(connections, id) {
+            return;
+        }
+        if peer.hello.secret.is_some() {
+            self.router.record_peer_process(connections, id, peer);
+            return connections.remove_connection(id);
+        }
         if self.ids.len() >= MAX_CONNECTION_COUNT
             && let Some(oldest_id) = self.ids.pop_front()
         {
@@ -74,8 +84,21 @@ impl Handler for StatusLoop {
         self.ids.retain(|other| *other != id);
     }
 
+    fn handle_dial_failed(
+        &mut self,
+        connections: &mut Connections,
+        id: ConnectionId,
+        _: &CloseReason,
+    ) {
+        self.announcer.finish_announcement(connections, id);
+    }
+
     fn finish_iteration(&mut self, connections: &mut Connections) -> Option<Instant> {
         let deadline = self.pauses.resume_connections(connections);
-        self.io.send_due_frames(connections, deadline)
+        let due_at = self
+            .announcer
+            .start_announcements(connections, &self.router);
+        let deadline = deadline.map_or(due_at, |deadline| deadline.min(due_at));
+        self.io.send_due_frames(connections, Some(deadline))
     }
 }

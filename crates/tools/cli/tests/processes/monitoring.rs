@@ -90,6 +90,28 @@ fn report_no_commits_in_a_ring_of_partitions() {
     cluster.wait_for_status("every replica is ready", StatusReport::is_all_ready);
 }
 
+/// Starts a second process with the keys of replica `index`, at an address that no peer dials.
+fn start_copy(cluster: &TestCluster, index: usize) -> BackgroundCommand {
+    let root = cluster.directory.get_root();
+    let mut config =
+        ReplicaConfig::read_file(&cluster.directory.get_replica_config_path(index)).unwrap();
+    (config.data_directory, config.pid_file) = (root.join("copy"), root.join("copy.pid"));
+    (config.listen_address, config.monitoring_address) = ("127.0.0.1:0".into(), None);
+    config.write_file(&root.join("copy.toml")).unwrap();
+    BackgroundCommand::start_program(root, "replica run --config copy.toml")
+}
+
+#[test]
+fn report_a_second_process_with_the_keys_of_the_highest_index() {
+    let mut cluster = TestCluster::start_cluster("");
+    let _copy = start_copy(&cluster, 6);
+    cluster.wait_for_status("every peer raises the alarm", |report| {
+        report.replicas[..6]
+            .iter()
+            .all(|replica| has_alarm(replica, "duplicate_peer", "replica 6, from 127.0.0.1:"))
+    });
+}
+
 #[test]
 fn report_and_block_a_second_process_with_the_keys_of_a_peer() {
     let mut cluster = TestCluster::start_cluster("");
@@ -100,13 +122,7 @@ fn report_and_block_a_second_process_with_the_keys_of_a_peer() {
     let report = cluster.fetch_report();
     assert!(!report.to_string().contains("duplicate_peer"), "{report}");
 
-    let root = cluster.directory.get_root().to_owned();
-    let mut config =
-        ReplicaConfig::read_file(&cluster.directory.get_replica_config_path(0)).unwrap();
-    (config.data_directory, config.pid_file) = (root.join("copy"), root.join("copy.pid"));
-    (config.listen_address, config.monitoring_address) = ("127.0.0.1:0".into(), None);
-    config.write_file(&root.join("copy.toml")).unwrap();
-    let mut copy = BackgroundCommand::start_program(&root, "replica run --config copy.toml");
+    let mut copy = start_copy(&cluster, 0);
     cluster.wait_for_status("every peer raises the alarm", |report| {
         report.replicas[1..]
             .iter()

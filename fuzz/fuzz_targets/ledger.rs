@@ -29,6 +29,7 @@ impl HistoryReader for History {
 
 fn build_tables() -> Tables {
     let banks = [GenesisBank {
+        encryption_key: None,
         bank_id: BankId(1),
         public_key: BANK_KEY,
         bic: None,

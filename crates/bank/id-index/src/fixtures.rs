@@ -30,6 +30,7 @@ pub fn build_entry(record_index: u64) -> IndexEntry {
             result: ResultCode::Ok,
             counterparty_id: None,
             terms_digest: None,
+            details: None,
             command: Command::Marker,
         },
     };

@@ -6,6 +6,7 @@
 //! proportion to the logarithm of the history. Live feeds are cut from each block's records.
 
 mod collector;
+mod details;
 mod feed_block;
 mod index;
 mod job;
@@ -21,7 +22,9 @@ use bytes::Bytes;
 pub use collector::{ActivityCollector, build_activity_index};
 pub use feed_block::FeedBlock;
 pub(crate) use feed_block::{FeedBlockBuilder, FeedPosition};
-use heronfield_protocol::{AccountId, Amount, BankId, Digest, FormatError, Receipt, Record};
+use heronfield_protocol::{
+    AccountId, Amount, BankId, DetailsRef, Digest, FormatError, Receipt, Record,
+};
 pub use index::{Activity, has_activity_index};
 pub use job::PageJob;
 pub(crate) use job::ReadPosition;
@@ -86,6 +89,11 @@ pub trait PageSource: IndexSource + Sync {
     /// Returns the receipt of a record, or `None` if this replica cannot prove it.
     fn build_receipt(&self, _record_index: u64) -> Result<Option<Receipt>, Self::Error> {
         Ok(None)
+    }
+
+    /// Returns the verified details of the record at `record_index`, or `None` if this replica lacks them.
+    fn read_details(&self, _record_index: u64, _details: &DetailsRef) -> Option<Vec<u8>> {
+        None
     }
 
     /// Maps `items` in order. `function` reads from the source, so the calls should overlap.

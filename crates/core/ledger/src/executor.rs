@@ -84,6 +84,17 @@ pub struct RequestContent<'a> {
     pub should_reply: bool,
 }
 
+/// The details of consecutive writes of one block in one segment.
+#[derive(Debug, PartialEq, Eq)]
+pub struct DetailsRun {
+    /// The index of the record of the first.
+    pub first_record_index: u64,
+    /// The offset of `bytes` in the segment's details file.
+    pub offset: u64,
+    /// The details, concatenated.
+    pub bytes: Vec<u8>,
+}
+
 /// The result of one block.
 #[derive(Debug)]
 pub struct BlockOutput {
@@ -93,6 +104,8 @@ pub struct BlockOutput {
     pub record_count: u64,
     /// The encoded records, to be appended to the history.
     pub records: Vec<u8>,
+    /// The details to which `records` refer, to be stored with them.
+    pub details: Vec<DetailsRun>,
     /// The replies that are owed and need no job, in order.
     pub replies: Vec<LedgerReply>,
     /// The queries to be answered off the execution thread.

@@ -17,7 +17,8 @@ pub use activity::{
     Span, Subject, Subscriptions, build_activity_index, has_activity_index, merge_activity_indexes,
 };
 pub use executor::{
-    BlockOutput, ExecutionError, Executor, HistoryReader, MAX_RECENT_BYTES, RequestContent,
+    BlockOutput, DetailsRun, ExecutionError, Executor, HistoryReader, MAX_RECENT_BYTES,
+    RequestContent,
 };
 pub use hash_seed::HashSeed;
 pub use history_index::{CoverageError, HistoryIndex};

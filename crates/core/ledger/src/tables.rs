@@ -1,5 +1,5 @@
 //! The mutable part of the state: accounts, banks, keys, issuance accounts, holds, view resets, the
-//! confirmed time and a few counters.
+//! confirmed time, how banks receive payments, the position of the details and a few counters.
 //!
 //! Invariants:
 //! - After the opening, only applying a record changes a row, so equal histories give equal
@@ -18,6 +18,7 @@ mod lookups;
 mod mirror;
 mod opening;
 mod pages;
+mod payments;
 mod resets;
 pub(crate) mod rows;
 mod table;
@@ -36,12 +37,15 @@ pub use image::{ImageError, ImageImporter, ImageManifest, MAX_CHUNK_HEIGHT, Snap
 use lookups::Lookups;
 pub use mirror::{Mirror, RowChanges};
 pub use opening::{OpeningAccount, OpeningError};
-use rows::{AccountRow, BankRow, ConfirmedTimeRow, HoldRow, IssuanceRow, KeyRow, ResetRow};
+use rows::{
+    AccountRow, BankRow, ConfirmedTimeRow, DetailsPositionRow, HoldRow, IssuanceRow, KeyRow,
+    ReceiverRow, ResetRow,
+};
 use table::{RawTable, Table};
 
 use crate::tag_table::{KeyHash, SparseTable};
 
-const TABLE_COUNT: usize = 7;
+const TABLE_COUNT: usize = 9;
 /// The tables of rules before version 4.
 const BASE_TABLE_COUNT: usize = 5;
 
@@ -77,6 +81,8 @@ pub struct Tables {
     holds: Table<HoldRow>,
     resets: Table<ResetRow>,
     confirmed_time: Table<ConfirmedTimeRow>,
+    receivers: Table<ReceiverRow>,
+    details_position: Table<DetailsPositionRow>,
     lookups: Lookups,
 }
 
@@ -94,6 +100,8 @@ impl Tables {
             holds,
             resets,
             confirmed_time,
+            receivers,
+            details_position,
         ] = raw_tables;
         Self {
             counters,
@@ -104,6 +112,8 @@ impl Tables {
             holds: holds.into(),
             resets: resets.into(),
             confirmed_time: confirmed_time.into(),
+            receivers: receivers.into(),
+            details_position: details_position.into(),
             lookups,
         }
     }
@@ -118,6 +128,8 @@ impl Tables {
             &mut self.holds.raw,
             &mut self.resets.raw,
             &mut self.confirmed_time.raw,
+            &mut self.receivers.raw,
+            &mut self.details_position.raw,
         ]
     }
 

@@ -94,6 +94,18 @@ pub enum ActivityQuery {
     },
     /// Reads the [`ResetList`](crate::ResetList).
     ListResets,
+    /// Reads a [`DetailsPage`](crate::DetailsPage): the details of the records that [`Self::ReadPage`]
+    /// returns for the bank's feed. It may end before `end_index`.
+    ///
+    /// A replica omits what it lacks, so replies differ. The records have the hashes, so one is enough.
+    ReadDetails {
+        /// The index of the first record to consider.
+        start_index: u64,
+        /// The index after the last. It is capped at the position of this read.
+        end_index: u64,
+        /// The replicas that reply.
+        repliers: ReplicaMask,
+    },
 }
 
 implement_compact_enum!(<'a> ActivityQuery {
@@ -104,6 +116,7 @@ implement_compact_enum!(<'a> ActivityQuery {
     4 => OpenStatement { account_id, from, to, max_entry_count },
     5 => ReadWrites { start_index, end_index, max_entry_count },
     10 => ListResets,
+    40 => ReadDetails { start_index, end_index, repliers },
 });
 
 impl ActivityQuery {
@@ -115,6 +128,7 @@ impl ActivityQuery {
             Self::Subscribe { .. }
             | Self::GetReceipt { .. }
             | Self::ReadWrites { .. }
+            | Self::ReadDetails { .. }
             | Self::ListResets => None,
         }
     }

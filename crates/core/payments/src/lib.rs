@@ -5,15 +5,18 @@
 //! messages carry these types, re-exports all of it.
 
 pub mod activity;
+pub mod details;
 pub mod directory;
 pub mod money;
 pub mod operation;
 pub mod outcome;
+pub mod payment;
 pub mod record;
 pub mod reset;
 pub mod rules;
 
 pub use activity::{ActivityQuery, HistoryRange, Page};
+pub use details::{Details, DetailsPage, DetailsRef, EncryptionKey};
 pub use directory::{BankName, Bic, DirectoryEntry};
 pub use money::{Amount, Currency};
 pub use operation::{
@@ -23,6 +26,10 @@ pub use operation::{
 };
 pub use outcome::{
     AccountState, Detail, EncodedReceipt, EndedHold, HoldState, Outcome, ResultCode, StoredWrite,
+};
+pub use payment::{
+    Notice, NoticeKind, Offer, Payment, PaymentEnd, PaymentEndEvent, PaymentKey, PaymentRef,
+    PaymentReturn, PaymentState, ReasonCode, Receiver, ReceivingMode,
 };
 pub use record::{
     ConfirmedTime, Event, Movement, Posting, Record, RecordedWrite, ReleaseReason, RepeatEvent,

@@ -36,7 +36,7 @@ pub use write_kind::WriteKind;
 use heronfield_primitives::Timestamp;
 use heronfield_primitives::compact::{Compact, FormatError, Output, implement_compact_enum};
 
-use crate::{ActivityQuery, BankName, Currency, RulesVersion};
+use crate::{ActivityQuery, BankName, Currency, Details, PaymentKey, RulesVersion};
 
 /// One ordered step.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -98,6 +98,12 @@ pub enum Operation<'a> {
         /// owner that lists no BIC, or one of the same institution.
         owner: Option<BankName>,
     },
+    /// Reads a [`Payment`](crate::Payment) of which the bank is a party. Any other key, and one whose
+    /// id has left the id window, is `unknown_payment`.
+    GetPayment(PaymentKey),
+    /// Reads a member's [`Receiver`](crate::Receiver), or answers `unknown_bank`. The name resolves as
+    /// in [`Self::FindBank`].
+    GetReceiver(BankName),
 }
 
 implement_compact_enum!(<'a> Operation<'a> {
@@ -112,6 +118,8 @@ implement_compact_enum!(<'a> Operation<'a> {
     8 => RequireIndex { end_index, dependent_count },
     9 => CheckTime(time),
     10 => CheckOwner { account_id, owner },
+    40 => GetPayment(key),
+    41 => GetReceiver(name),
 });
 
 impl<'a> Operation<'a> {
@@ -135,6 +143,7 @@ impl<'a> Operation<'a> {
             id,
             created_at,
             terms_digest: None,
+            details: None,
             command,
         })
     }
@@ -143,6 +152,24 @@ impl<'a> Operation<'a> {
     pub fn get_min_rules(&self) -> RulesVersion {
         let is_long = |reference: &Reference| reference.as_str().len() > MAX_V3_REFERENCE_BYTES;
         match self {
+            Self::Write(
+                Write {
+                    details: Some(_), ..
+                }
+                | Write {
+                    command:
+                        Command::OfferPayment(_)
+                        | Command::AnswerPayment { .. }
+                        | Command::ReturnPayment(_)
+                        | Command::SendNotice(_)
+                        | Command::SetEncryptionKey(_)
+                        | Command::SetReceiving(_),
+                    ..
+                },
+            )
+            | Self::GetPayment(_)
+            | Self::GetReceiver(_)
+            | Self::Query(ActivityQuery::ReadDetails { .. }) => RulesVersion::V4,
             Self::Write(write) if write.command.get_reference().is_some_and(is_long) => {
                 RulesVersion::V4
             }
@@ -178,6 +205,14 @@ impl<'a> Operation<'a> {
         }
     }
 
+    /// Sets [`Write::details`]. An operation that is not a write is returned unchanged.
+    pub fn with_details(mut self, details: Option<Details<'a>>) -> Self {
+        if let Self::Write(write) = &mut self {
+            write.details = details;
+        }
+        self
+    }
+
     /// Sets [`Write::terms_digest`]. An operation that is not a write is returned unchanged.
     pub fn with_terms_digest(mut self, terms_digest: Option<TermsDigest>) -> Self {
         if let Self::Write(write) = &mut self {
@@ -196,6 +231,8 @@ pub struct Write<'a> {
     pub created_at: Timestamp,
     /// Terms that `command` does not carry. Two writes with one id and different digests conflict.
     pub terms_digest: Option<TermsDigest>,
+    /// Bytes for the other bank. Only a payment or a notice may have them; any other write is malformed.
+    pub details: Option<Details<'a>>,
     /// The change.
     pub command: Command<'a>,
 }
@@ -208,16 +245,23 @@ impl<'a> Compact<'a> for Write<'a> {
             .convert_created_at(self.created_at)
             .encode_into(output);
         TermsDigest::encode_prefix(self.terms_digest.as_ref(), output);
+        Details::encode_prefix(self.details.as_ref(), output);
         self.command.encode_into(output);
     }
 
     #[inline(always)]
     fn decode_from(input: &mut &'a [u8]) -> Result<Self, FormatError> {
-        Ok(Self {
+        let write = Self {
             id: Compact::decode_from(input)?,
             created_at: Compact::decode_from(input)?,
             terms_digest: TermsDigest::decode_prefix(input)?,
+            details: Details::decode_prefix(input)?,
             command: Compact::decode_from(input)?,
-        })
+        };
+        if write.details.is_some() && !write.command.can_have_details() {
+            let kind = write.command.get_kind();
+            return FormatError::reject_value("kind of a write with details", kind as u64);
+        }
+        Ok(write)
     }
 }

@@ -16,12 +16,12 @@ use heronfield_primitives::{BankId, Digest, Timestamp};
 
 use crate::activity::StatementStart;
 use crate::{
-    AccountId, Amount, Currency, DirectoryEntry, HistoryRange, OperationId, Page, ReleaseReason,
-    ResetList, TermsDigest, Transfer, WriteKind,
+    AccountId, Amount, Currency, DetailsPage, DirectoryEntry, HistoryRange, OperationId, Page,
+    Payment, Receiver, ReleaseReason, ResetList, TermsDigest, Transfer, WriteKind,
 };
 
 /// An upper bound on the encoded size of one outcome, other than that of a query.
-pub const MAX_OUTCOME_BYTES: usize = 202 + crate::operation::MAX_REFERENCE_BYTES;
+pub const MAX_OUTCOME_BYTES: usize = 256 + crate::operation::MAX_REFERENCE_BYTES;
 
 /// The answer to one operation.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -86,6 +86,12 @@ pub enum Detail {
     EndedHold(Box<EndedHold>),
     /// With `clock_stepped`: the [step count](crate::ConfirmedTime::step_count) that a new request must state.
     StepCount(u32),
+    /// The answer to [`Operation::GetPayment`](crate::Operation::GetPayment).
+    Payment(Box<Payment>),
+    /// The answer to [`Operation::GetReceiver`](crate::Operation::GetReceiver).
+    Receiver(Box<Receiver>),
+    /// The answer to [`ActivityQuery::ReadDetails`](crate::ActivityQuery::ReadDetails).
+    Details(Box<DetailsPage>),
 }
 
 /// The tag of [`Detail::Page`].
@@ -106,6 +112,9 @@ implement_compact_enum!(<'a> Detail {
     11 => EndedHold(end),
     12 => StepCount(step_count),
     20 => Resets(list),
+    40 => Payment(payment),
+    41 => Receiver(receiver),
+    42 => Details(page),
 });
 
 /// Above the size of a receipt with the largest record and committee.
@@ -180,6 +189,19 @@ implement_compact_struct!(<'a> HoldState {
     group_digest,
 });
 
+impl HoldState {
+    /// Returns the transfer of the whole amount, without a reference.
+    pub fn build_transfer(&self) -> Transfer<'static> {
+        Transfer {
+            debit_account: self.debit_account,
+            credit_account: self.credit_account,
+            amount: self.amount,
+            currency: Some(self.currency),
+            reference: crate::Reference::default(),
+        }
+    }
+}
+
 /// A hold that is no longer open.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct EndedHold {
@@ -213,7 +235,7 @@ pub struct StoredWrite {
     pub terms_digest: Option<TermsDigest>,
     /// Whether it changed a balance. A rejection, a hold and a marker do not.
     pub has_moved_money: bool,
-    /// Its terms, if it is a plain transfer.
+    /// Its terms, if it is a plain transfer, an offer or a return.
     pub transfer: Option<Transfer<'static>>,
     /// The reserved transfer, if it is the creation of a hold. At most one of the two is set.
     pub held_transfer: Option<Transfer<'static>>,

@@ -21,7 +21,9 @@ use heronfield_primitives::compact::{
 use heronfield_primitives::{BankId, PublicKey, Timestamp};
 
 use crate::reset::ImposedRestriction;
-use crate::{Command, HoldState, OperationId, ResultCode, TermsDigest, Transfer};
+use crate::{
+    Command, DetailsRef, HoldState, OperationId, PaymentEndEvent, ResultCode, TermsDigest, Transfer,
+};
 
 /// An upper bound on the size of one record, with its length prefix.
 pub const MAX_RECORD_BYTES: usize = 8 << 10;
@@ -99,6 +101,8 @@ pub enum Event<'a> {
     ViewReset(u32),
     /// That reset imposes a restriction of the history that it has dropped.
     Restricted(Box<ImposedRestriction>),
+    /// An offer is no longer pending.
+    PaymentEnded(Box<PaymentEndEvent>),
 }
 
 implement_compact_enum!(<'a> Event<'a> {
@@ -117,6 +121,7 @@ implement_compact_enum!(<'a> Event<'a> {
     13 => ConfirmedTimeChanged(confirmed),
     20 => ViewReset(reset_number),
     21 => Restricted(restriction),
+    40 => PaymentEnded(ended),
 });
 
 /// The calendar times on which banks rely, because `CheckTime` has answered `ok`.
@@ -190,6 +195,8 @@ pub struct WriteEvent<'a> {
     pub counterparty_id: Option<BankId>,
     /// The digest of the terms that `command` does not carry.
     pub terms_digest: Option<TermsDigest>,
+    /// The hash and the position of the write's details. A rejected write keeps none.
+    pub details: Option<Box<DetailsRef>>,
     /// The command.
     pub command: Command<'a>,
 }
@@ -203,6 +210,7 @@ impl<'a> Compact<'a> for WriteEvent<'a> {
         self.result.encode_into(output);
         self.counterparty_id.encode_into(output);
         TermsDigest::encode_prefix(self.terms_digest.as_ref(), output);
+        DetailsRef::encode_prefix(self.details.as_deref(), output);
         self.command.encode_into(output);
     }
 
@@ -215,12 +223,22 @@ impl<'a> Compact<'a> for WriteEvent<'a> {
             result: Compact::decode_from(input)?,
             counterparty_id: Compact::decode_from(input)?,
             terms_digest: TermsDigest::decode_prefix(input)?,
+            details: DetailsRef::decode_prefix(input)?,
             command: Compact::decode_from(input)?,
         })
     }
 }
 
 impl WriteEvent<'_> {
+    /// Returns the result that the write's sender gets. For an offer that took effect, it is `offered`.
+    #[inline]
+    pub fn get_outcome_result(&self) -> ResultCode {
+        match (self.result, &self.command) {
+            (ResultCode::Ok, Command::OfferPayment(_)) => ResultCode::Offered,
+            (result, _) => result,
+        }
+    }
+
     /// Returns the `age_us` of a write created at `created_at` and executed at `timestamp`.
     #[inline]
     pub fn compute_age(created_at: Timestamp, timestamp: Timestamp) -> i64 {
@@ -276,8 +294,10 @@ pub struct RecordHeader {
     /// Whether the record is an [`Event::Repeat`].
     pub is_repeat: bool,
     /// For an *end record*, the bank and the id of the write whose pending state it ends. The history
-    /// index finds it by those. An [`Event::HoldReleased`] is one.
+    /// index finds it by those. [`Event::HoldReleased`] and [`Event::PaymentEnded`] are end records.
     pub ended_write: Option<(BankId, OperationId)>,
+    /// Whether the record is an [`Event::PaymentEnded`].
+    pub is_payment_end: bool,
     /// The content of an [`Event::RequestCharged`].
     pub charged_request: Option<DigestPrefix>,
 }
@@ -290,6 +310,7 @@ impl RecordHeader {
         const HOLD_RELEASED_TAG: u8 = 5;
         const REPEAT_TAG: u8 = 7;
         const REQUEST_CHARGED_TAG: u8 = 10;
+        const PAYMENT_ENDED_TAG: u8 = 40;
         let input = &mut encoded;
         decode_record_length(input)?;
         let (_sequence, timestamp) = (u64::decode_from(input)?, Timestamp::decode_from(input)?);
@@ -311,8 +332,9 @@ impl RecordHeader {
             timestamp,
             write,
             is_repeat: tag == REPEAT_TAG,
+            is_payment_end: tag == PAYMENT_ENDED_TAG,
             ended_write: match tag {
-                HOLD_RELEASED_TAG => {
+                HOLD_RELEASED_TAG | PAYMENT_ENDED_TAG => {
                     Some((Compact::decode_from(input)?, Compact::decode_from(input)?))
                 }
                 _ => None,
@@ -345,6 +367,15 @@ impl Record<'_> {
         body_length + 2
     }
 
+    /// Returns the reference to the details that this record adds to its segment's details file.
+    #[inline]
+    pub fn get_details_ref(&self) -> Option<&DetailsRef> {
+        match &self.event {
+            Event::Write(write) => write.details.as_deref(),
+            _ => None,
+        }
+    }
+
     /// Returns the header of the record.
     #[inline(always)]
     pub fn get_header(&self) -> RecordHeader {
@@ -364,7 +395,9 @@ impl Record<'_> {
             timestamp: self.timestamp,
             write,
             is_repeat: matches!(self.event, Event::Repeat(_)),
+            is_payment_end: matches!(self.event, Event::PaymentEnded(_)),
             ended_write: match &self.event {
+                Event::PaymentEnded(ended) => Some((ended.offer.bank_id, ended.offer.hold_id)),
                 Event::HoldReleased { hold, .. } => Some((hold.bank_id, hold.hold_id)),
                 _ => None,
             },

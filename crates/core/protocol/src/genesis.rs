@@ -40,6 +40,10 @@ pub struct GenesisBank {
     pub bank_id: BankId,
     /// The bank's first key, for requests and connections.
     pub public_key: PublicKey,
+    /// The bank's first key for payment details. A bank without one publishes it later.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[borsh(serialize_with = "serialize_encryption_key")]
+    pub encryption_key: Option<crate::EncryptionKey>,
     /// The ISO 9362 code with which the bank starts in the [directory](crate::directory).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub bic: Option<crate::Bic>,
@@ -48,12 +52,24 @@ pub struct GenesisBank {
     pub settlement_accounts: BTreeMap<Currency, AccountId>,
 }
 
+/// An absent key adds no bytes, so the files of earlier releases keep their fingerprints. The tag of a
+/// present one differs from both tags of the option that follows.
+fn serialize_encryption_key(
+    key: &Option<crate::EncryptionKey>,
+    writer: &mut impl io::Write,
+) -> io::Result<()> {
+    key.map_or(Ok(()), |key| {
+        BorshSerialize::serialize(&(2_u8, key.0), writer)
+    })
+}
+
 impl GenesisBank {
-    /// Returns a bank without a BIC or settlement accounts.
+    /// Returns a bank without an encryption key, a BIC or settlement accounts.
     pub fn new(bank_id: BankId, public_key: PublicKey) -> Self {
         Self {
             bank_id,
             public_key,
+            encryption_key: None,
             bic: None,
             settlement_accounts: BTreeMap::new(),
         }

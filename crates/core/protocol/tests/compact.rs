@@ -32,6 +32,7 @@ fn build_record(reference_length: usize) -> Record<'static> {
             result: ResultCode::Ok,
             counterparty_id: Some(BankId(5)),
             terms_digest: None,
+            details: None,
             command: Command::Transfer(build_transfer(reference_length)),
         }),
     }

@@ -267,6 +267,7 @@ fn answer_archive_query(query: ActivityQuery, first_kept_index: u64) -> Outcome 
                         result: ResultCode::Ok,
                         counterparty_id: None,
                         terms_digest: None,
+                        details: None,
                         command: Command::Marker,
                     }),
                 };

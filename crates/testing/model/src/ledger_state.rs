@@ -3,12 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use heronfield_protocol::{
-    AccountId, AccountState, BankId, Bic, ClusterId, Command, Currency, EndedHold, GenesisBank,
-    HoldState, OperationId, Parameters, PublicKey, ReleaseReason, ResultCode, RulesVersion,
-    Timestamp, Write,
+    AccountId, AccountState, BankId, Bic, ClusterId, Command, Currency, EncryptionKey, EndedHold,
+    GenesisBank, HoldState, OperationId, Parameters, PaymentKey, PublicKey, ReceivingMode,
+    ReleaseReason, ResultCode, RulesVersion, Timestamp, Write,
 };
 
 use crate::keys::Key;
+use crate::payments::OfferState;
 use crate::replicas::Replicas;
 
 pub type Verdict<T = ()> = Result<T, ResultCode>;
@@ -25,6 +26,8 @@ pub struct Bank {
     pub is_suspended: bool,
     pub account_quota: usize,
     pub hold_quota: usize,
+    pub receiving_mode: ReceivingMode,
+    pub encryption_key: Option<EncryptionKey>,
     pub bic: Option<Bic>,
     pub settlement_accounts: BTreeMap<Currency, AccountId>,
 }
@@ -40,6 +43,9 @@ pub struct LedgerState {
     pub holds: BTreeMap<(BankId, OperationId), HoldState>,
     /// The holds whose release is in the retained history. Record indexes are not modelled.
     pub ended_holds: BTreeMap<(BankId, OperationId), EndedHold>,
+    pub offers: BTreeMap<PaymentKey, OfferState>,
+    /// The index of the oldest record whose id is known.
+    pub id_window_start: u64,
     /// From rules version 3, these leave their banks' lists.
     pub revoked_keys: BTreeSet<PublicKey>,
     pub currencies: BTreeSet<Currency>,
@@ -62,6 +68,7 @@ impl LedgerState {
         state.add_bank(BankId::OPERATORS, operator_keys);
         for founder in banks {
             let bank = state.add_bank(founder.bank_id, &[founder.public_key]);
+            bank.encryption_key = founder.encryption_key;
             (bank.bic, bank.settlement_accounts) =
                 (founder.bic, founder.settlement_accounts.clone());
         }
@@ -96,6 +103,27 @@ impl LedgerState {
         write: &Write<'_>,
     ) -> Verdict {
         match write.command {
+            Command::Transfer(ref transfer) if write.details.is_some() => {
+                self.execute_detailed_transfer(bank_id, transfer)
+            }
+            Command::OfferPayment(ref offer) => {
+                let key = PaymentKey {
+                    debit_bank_id: bank_id,
+                    id: write.id,
+                };
+                self.offer_payment(key, offer)
+            }
+            Command::AnswerPayment { key, refusal } => self.answer_payment(bank_id, key, refusal),
+            Command::ReturnPayment(ref link) => self.return_payment(bank_id, write.id, link),
+            Command::SendNotice(ref notice) => self.check_notice(bank_id, notice),
+            Command::SetEncryptionKey(key) => {
+                self.get_bank_mut(bank_id).encryption_key = Some(key);
+                require_condition(key.0 != [0; 32], ResultCode::WeakKey)
+            }
+            Command::SetReceiving(mode) => {
+                self.get_bank_mut(bank_id).receiving_mode = mode;
+                Ok(())
+            }
             Command::Transfer(ref transfer) => self.execute_transfer(bank_id, transfer),
             Command::OpenAccount {
                 account_id,
@@ -117,10 +145,17 @@ impl LedgerState {
                         .holds
                         .values()
                         .any(|hold| hold.credit_account == account_id);
+                let has_incoming_offer = self
+                    .offers
+                    .values()
+                    .any(|offer| offer.is_pending() && offer.transfer.credit_account == account_id);
                 let account = self.get_open_account_mut(bank_id, account_id)?;
                 account.is_closed = true;
                 require_condition(
-                    account.balance.0 == 0 && account.held.0 == 0 && !has_incoming_hold,
+                    account.balance.0 == 0
+                        && account.held.0 == 0
+                        && !has_incoming_hold
+                        && !has_incoming_offer,
                     ResultCode::AccountNotEmpty,
                 )
             }

@@ -10,6 +10,7 @@ mod governance;
 mod holds;
 mod keys;
 mod ledger_state;
+mod payments;
 mod reads;
 mod replicas;
 mod resets;
@@ -113,6 +114,7 @@ impl Model {
         }
         self.state.replicas.start_block();
         self.state.expire_holds();
+        self.state.expire_offers();
         self.state.expire_keys();
         self.block_keys = self.state.list_usable_keys().collect();
     }
@@ -207,6 +209,7 @@ impl Model {
             operation,
             Operation::Write(_)
                 | Operation::GetTransfer { .. }
+                | Operation::GetPayment(_)
                 | Operation::Query(_)
                 | Operation::CheckOwner { .. }
         );
@@ -256,14 +259,22 @@ impl Model {
                 .state
                 .check_stated_owner(account_id, owner)
                 .map(|()| Detail::None),
+            Operation::GetPayment(key) => return self.check_payment_lookup(bank_id, key, actual),
             Operation::FindBank {
                 name: BankName::Account(id),
                 ..
-            } if self.state.rules >= RulesVersion::V4
-                && self.state.get_own_account(bank_id, id).is_err() =>
+            }
+            | Operation::GetReceiver(BankName::Account(id))
+                if self.state.rules >= RulesVersion::V4
+                    && self.state.get_own_account(bank_id, id).is_err() =>
             {
                 Err(ResultCode::UnknownBank)
             }
+            Operation::GetReceiver(name) => self
+                .state
+                .find_receiver(name)
+                .map(Box::new)
+                .map(Detail::Receiver),
             Operation::GetPosition(currency) => self
                 .state
                 .sum_position(bank_id, currency)

@@ -17,6 +17,8 @@ pub struct Terms {
     reference: String,
     timeout_us: u64,
     pub digest: Option<TermsDigest>,
+    /// An offer has the encoding of its transfer.
+    pub is_offer: bool,
 }
 
 impl Terms {
@@ -25,6 +27,10 @@ impl Terms {
         if let Command::PostHoldInCurrency(posting) = &command {
             command = posting.to_recorded_command();
         }
+        let is_offer = matches!(command, Command::OfferPayment(_));
+        if let Command::OfferPayment(offer) = command {
+            command = Command::Transfer(offer.transfer);
+        }
         let take_text = |reference: &mut Reference<'_>| take(reference).as_str().to_owned();
         let mut strip_transfer = |transfer: &mut Transfer<'_>| {
             (debit_account, currency) = (Some(transfer.debit_account), transfer.currency.take());
@@ -32,6 +38,7 @@ impl Terms {
         };
         let (reference, timeout_us) = match &mut command {
             Command::Transfer(transfer) => (strip_transfer(transfer), 0),
+            Command::ReturnPayment(link) => (strip_transfer(&mut link.transfer), 0),
             Command::CreateHold(hold) => (
                 strip_transfer(&mut hold.transfer),
                 take(&mut hold.timeout_us),
@@ -49,6 +56,7 @@ impl Terms {
         };
         Self {
             encoding,
+            is_offer,
             debit_account,
             currency,
             reference,
@@ -78,6 +86,7 @@ impl Terms {
             || self.timeout_us != other.timeout_us
             || is_contradiction(format_digest(self), format_digest(other));
         self.encoding == other.encoding
+            && (other.is_offer || !self.is_offer)
             && !is_contradiction(self.currency, other.currency)
             && (rules == RulesVersion::V1 || !has_other_details)
     }

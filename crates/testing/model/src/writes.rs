@@ -2,7 +2,7 @@
 
 use heronfield_protocol::record::RecordHeader;
 use heronfield_protocol::{
-    BankId, Command, Compact, Detail, Event, OperationId, Outcome, Record, RequestHeader,
+    BankId, Command, Compact, Detail, Event, OperationId, Outcome, Payment, Record, RequestHeader,
     ResultCode, RulesVersion, Timestamp, Write, WriteKind,
 };
 
@@ -19,6 +19,8 @@ pub struct FirstWrite {
     pub result: ResultCode,
     pub sequence: u64,
     pub has_moved_money: bool,
+    /// The payment as the write has left it.
+    pub payment: Option<Box<Payment>>,
     /// The highest `created_at` that got a definite answer. The horizon must reach it before the id
     /// may be forgotten.
     max_created_at: Timestamp,
@@ -35,9 +37,13 @@ impl Model {
                 Record::decode_exact(record).map(|record| record.event)
             {
                 self.state.ended_holds.retain(|_, end| end.hold != *hold);
+            } else if let Some((debit_bank_id, id)) = header.ended_write {
+                self.state
+                    .forget_offer(heronfield_protocol::PaymentKey { debit_bank_id, id });
             }
         }
         self.first_retained_index = records.len() as u64;
+        self.state.id_window_start = self.first_retained_index;
     }
 
     /// Notes that the record of `id` with `created_at` has left the retention.
@@ -145,18 +151,28 @@ impl Model {
     fn execute_first_write(&mut self, header: &RequestHeader, write: &Write<'_>) -> Outcome {
         let (bank_id, mut terms) = (header.bank_id, Terms::new(write));
         terms.infer_currency(|id| Some(self.state.get_own_account(bank_id, id).ok()?.currency));
-        let result = self
-            .execute_command(header, write)
-            .err()
-            .unwrap_or(ResultCode::Ok);
-        let has_moved_money = !self.state.changes.is_empty();
+        let mut kind = write.command.get_kind();
+        let result = match self.execute_command(header, write) {
+            Ok(()) if self.state.is_automatic_offer(&write.command) => {
+                (kind, terms.is_offer) = (WriteKind::Transfer, false);
+                ResultCode::Ok
+            }
+            Ok(()) if kind == WriteKind::OfferPayment => ResultCode::Offered,
+            verdict => verdict.err().unwrap_or(ResultCode::Ok),
+        };
+        // The movement of an accepted offer belongs to the offer.
+        let has_moved_money = !self.state.changes.is_empty() && kind != WriteKind::AnswerPayment;
         self.movements
             .append_changes(self.state.now, self.state.changes.drain(..));
         if result.is_recorded() {
             self.sequence += 1;
             let first = FirstWrite {
                 terms,
-                kind: write.command.get_kind(),
+                kind,
+                payment: self
+                    .state
+                    .describe_payment(bank_id, write, result)
+                    .map(Box::new),
                 created_at: write.created_at,
                 result,
                 sequence: self.sequence,
@@ -172,8 +188,11 @@ impl Model {
         let bank_id = header.bank_id;
         check_sender(header, write)?;
         // A transfer changes nothing before its last check, and is too frequent to copy the state for.
-        if let Command::Transfer(transfer) = &write.command {
+        if let (Command::Transfer(transfer), None) = (&write.command, &write.details) {
             return self.state.execute_transfer(bank_id, transfer);
+        }
+        if let Command::AnswerPayment { key, refusal } = write.command {
+            return self.state.answer_payment(bank_id, key, refusal);
         }
         let mut state = self.state.clone();
         state.execute_command(self.cluster_id, bank_id, write)?;

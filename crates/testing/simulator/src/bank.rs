@@ -8,8 +8,8 @@ use heronfield_client::session::Completion;
 use heronfield_client::{ClientError, Limits, Session};
 use heronfield_protocol::outcome::Detail;
 use heronfield_protocol::{
-    AccountId, Amount, BankId, Command, Now, Operation, OperationId, Outcome, Reference, SessionId,
-    Timestamp, Transfer,
+    AccountId, Amount, BankId, Command, Details, Now, Operation, OperationId, Outcome, Reference,
+    SessionId, Timestamp, Transfer,
 };
 use heronfield_workload::Random;
 use heronfield_workload::redating::{Attempt, RedatingTraffic};
@@ -61,6 +61,15 @@ pub fn build_operation(call: CallOperation) -> Operation<'static> {
     }
 }
 
+/// Returns the details of the transfer `id`.
+fn build_details(id: u128) -> Details<'static> {
+    let bytes = id.to_le_bytes().into_iter().cycle();
+    Details::new(Vec::from_iter(
+        bytes.take(200 + (id >> 8) as u32 as usize % 285),
+    ))
+    .expect("the length is within the limits")
+}
+
 /// Returns a new id that was created at the simulated time `now`.
 pub fn draw_id(now: Duration, random: &mut Random) -> u128 {
     random.draw_id(read_bank_clocks(now).wall)
@@ -68,6 +77,7 @@ pub fn draw_id(now: Duration, random: &mut Random) -> u128 {
 
 pub struct Bank {
     index: usize,
+    has_details: bool,
     /// The token of a submission is the index of its call, with its date.
     pub session: Session<(usize, Attempt)>,
     pub calls: Vec<Call>,
@@ -94,6 +104,7 @@ impl Bank {
         let (cluster, key) = ((&keys.genesis).into(), keys.bank_keys[index].clone());
         Self {
             index,
+            has_details: settings.has_details,
             session: Session::new(cluster, get_bank_id(index), SESSION_ID, key, limits),
             calls: Vec::new(),
             pending_call_count: 0,
@@ -123,7 +134,11 @@ impl Bank {
 
     fn submit_attempt(&mut self, attempt: Attempt, now: Duration) {
         let (call_index, operation) = (self.calls.len(), attempt.call);
-        let operations = attempt.build_operations(build_operation(operation));
+        let details = match operation {
+            CallOperation::Transfer { id, .. } if self.has_details => Some(build_details(id)),
+            _ => None,
+        };
+        let operations = attempt.build_operations(build_operation(operation).with_details(details));
         if self
             .session
             .submit_operations(&operations, (call_index, attempt), now)

@@ -46,6 +46,9 @@ pub struct Settings {
     pub has_settlement_bank: bool,
     /// Whether the honest banks resend transfers under later dates.
     pub has_redated_resends: bool,
+    /// Whether the honest banks' transfers have 200 to 484 bytes of details: 342 on average, as in
+    /// `bench --profile payments`.
+    pub has_details: bool,
     /// The number of accounts of each bank.
     pub accounts_per_bank: u64,
     /// The mean time between two submissions of one bank.
@@ -106,6 +109,7 @@ impl Settings {
             has_full_blocks: false,
             has_settlement_bank: true,
             has_redated_resends: false,
+            has_details: false,
             accounts_per_bank: 4,
             call_interval: Duration::from_millis(60),
             max_calls_per_submission: 12,

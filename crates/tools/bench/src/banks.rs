@@ -13,6 +13,7 @@ use heronfield_setup::cluster::ClusterDirectory;
 use smallvec::SmallVec;
 
 use super::call::{Answer, Arrival, Call, CompletedArrival};
+use super::details::DetailsSource;
 
 /// Open files beyond the connections: pollers, timers and output files.
 const SPARE_FILE_COUNT: usize = 256;
@@ -53,16 +54,18 @@ impl RunClock {
 pub(super) struct Banks {
     clients: Vec<Client>,
     reference: Reference<'static>,
+    details: Option<DetailsSource>,
 }
 
 impl Banks {
-    /// Connects every bank to every replica that is up. Transfers carry `reference`.
+    /// Connects every bank to every replica that is up. Transfers carry `reference` and `details`.
     pub(super) fn connect_all(
         directory: &ClusterDirectory,
         bank_ids: &[u32],
         thread_count: usize,
         limits: Limits,
         reference: Reference<'static>,
+        details: Option<DetailsSource>,
     ) -> Result<Self> {
         let genesis = Genesis::read_file(&directory.get_genesis_path())?;
         let replica_count = genesis.replicas.len();
@@ -82,6 +85,7 @@ impl Banks {
                 .map(connect_bank)
                 .collect::<Result<_, _>>()?,
             reference,
+            details,
         };
         banks.wait_until_connected(replica_count)?;
         Ok(banks)
@@ -139,7 +143,11 @@ impl Banks {
         clock: RunClock,
         sender: &Sender<CompletedArrival>,
     ) {
-        let build_operation = |call: &Call| call.build_operation(clock.start_time, &self.reference);
+        let build_operation = |call: &Call| {
+            let details = self.details.as_ref().zip(call.get_transfer());
+            call.build_operation(clock.start_time, &self.reference)
+                .with_details(details.map(|(source, transfer)| source.get_details(transfer.id)))
+        };
         let operations: SmallVec<[Operation<'_>; 1]> =
             arrival.calls.iter().map(build_operation).collect();
         let (sender, invoke_us) = (sender.clone(), clock.read_offset_us());

@@ -12,6 +12,7 @@ mod banks;
 mod call;
 mod commit_gap;
 mod cpu_usage;
+mod details;
 mod feeds;
 mod history;
 mod latency;
@@ -205,8 +206,11 @@ fn connect_banks(
     let thread_count = options
         .client_threads
         .map_or(get_core_count().div_ceil(3), NonZeroUsize::get);
-    let has_reference =
-        options.trace.is_none() && matches!(options.profile, Profile::MonthEnd | Profile::National);
+    let profile = options.trace.is_none().then_some(options.profile);
+    let has_reference = matches!(
+        profile,
+        Some(Profile::MonthEnd | Profile::National | Profile::Payments)
+    );
     let reference = Reference::new(if has_reference {
         MONTH_END_REFERENCE
     } else {
@@ -222,6 +226,7 @@ fn connect_banks(
         thread_count.min(table.get_bank_ids().len()),
         limits,
         reference,
+        (profile == Some(Profile::Payments)).then(details::DetailsSource::generate_random),
     )
 }
 

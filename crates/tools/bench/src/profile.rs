@@ -50,6 +50,8 @@ pub enum Profile {
     Bulk,
     /// A varying rate with bursts, two dominant banks, a few hot accounts, and repeats of old ids
     National,
+    /// `month-end`, with 200 to 500 bytes of details per transfer
+    Payments,
 }
 
 impl fmt::Display for Profile {
@@ -80,7 +82,9 @@ impl Profile {
     fn get_bank_weight(self, rank: usize) -> f64 {
         match self {
             Self::National if rank <= 2 => NATIONAL_LARGEST_BANK_WEIGHTS[rank - 1],
-            Self::MonthEnd | Self::National => (rank as f64).powf(-MONTH_END_BANK_EXPONENT),
+            Self::MonthEnd | Self::National | Self::Payments => {
+                (rank as f64).powf(-MONTH_END_BANK_EXPONENT)
+            }
             Self::Uniform | Self::Bulk => 1.0,
         }
     }
@@ -88,7 +92,7 @@ impl Profile {
     /// Returns the mean count of arrivals per transfer.
     fn get_arrivals_per_transfer(self) -> f64 {
         match self {
-            Self::MonthEnd => 1.16,
+            Self::MonthEnd | Self::Payments => 1.16,
             Self::Uniform | Self::National => 1.0,
             Self::Bulk => 1.0 / BULK_GROUP_SIZE as f64,
         }
@@ -288,7 +292,7 @@ impl Iterator for ProfileStream<'_> {
         }
         let bank_index = self.population.banks.sample(&mut self.rng);
         let (bank_index, calls) = match self.population.profile {
-            Profile::MonthEnd => {
+            Profile::MonthEnd | Profile::Payments => {
                 let (bank_index, call) = self.generate_month_end_call(bank_index);
                 (bank_index, smallvec![call])
             }

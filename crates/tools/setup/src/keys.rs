@@ -145,6 +145,7 @@ pub fn generate_bank_keys(directory: &Path, bank_id: BankId) -> Result<GenesisBa
     Ok(GenesisBank {
         bank_id,
         public_key,
+        encryption_key: None,
         bic: None,
         settlement_accounts: BTreeMap::new(),
     })

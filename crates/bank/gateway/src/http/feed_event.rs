@@ -215,13 +215,18 @@ fn describe_write(write: &WriteEvent, timestamp: Timestamp) -> Option<(FeedEvent
             ),
             _ => (FeedEventType::BankChanged, Content::None),
         },
-        Command::AddKey(_) | Command::RetireKey { .. } => {
-            (FeedEventType::BankChanged, Content::None)
-        }
+        Command::AddKey(_)
+        | Command::RetireKey { .. }
+        | Command::SetEncryptionKey(_)
+        | Command::SetReceiving(_) => (FeedEventType::BankChanged, Content::None),
         Command::Transfer(_)
         | Command::TransferGroup(_)
         | Command::PostHold { .. }
         | Command::PostHoldInCurrency(_)
+        | Command::OfferPayment(_)
+        | Command::AnswerPayment { .. }
+        | Command::ReturnPayment(_)
+        | Command::SendNotice(_)
         | Command::Marker
         | Command::CancelId
         | Command::Tombstone

@@ -89,6 +89,12 @@ impl FeedSubject {
             | Command::PostHold { .. }
             | Command::PostHoldInCurrency(_)
             | Command::VoidHold(_)
+            | Command::OfferPayment(_)
+            | Command::AnswerPayment { .. }
+            | Command::ReturnPayment(_)
+            | Command::SendNotice(_)
+            | Command::SetEncryptionKey(_)
+            | Command::SetReceiving(_)
             | Command::Marker
             | Command::CancelId
             | Command::Tombstone => {}

@@ -1,10 +1,12 @@
 //! An ordered query whose reply is still to be built from the history.
 
-use heronfield_protocol::activity::{HistoryRange, StatementStart};
+use heronfield_protocol::activity::{HistoryRange, MAX_PAGE_ENTRIES, StatementStart};
 use heronfield_protocol::{
-    AccountState, Amount, BankId, Compact, Detail, Outcome, Record, ResultCode, Timestamp,
+    AccountState, Amount, BankId, Compact, Detail, Outcome, Record, ReplicaIndex, ReplicaMask,
+    ResultCode, Timestamp,
 };
 
+use super::details::build_details_page;
 use super::pager::Pager;
 use super::{Absence, PageError, PageSource, Subject};
 use crate::reply_address::{LedgerReply, ReplyAddress};
@@ -37,6 +39,8 @@ enum Task {
         statement_entry_count: Option<u32>,
     },
     ReadPage(Pager),
+    /// With the replicas that reply.
+    ReadDetails(Pager, ReplicaMask),
     OpenStatement(Box<StatementTask>),
     GetReceipt {
         record_index: u64,
@@ -117,18 +121,33 @@ impl PageJob {
         record_indexes: std::ops::Range<u64>,
         max_entry_count: u32,
     ) -> Self {
-        let record_indexes = record_indexes.start.min(position.record_count)
-            ..record_indexes.end.min(position.record_count);
-        let pager = Pager::new(
-            subject,
-            record_indexes,
-            max_entry_count,
-            position.segment_record_count,
-        );
         Self {
             address,
             position,
-            task: Task::ReadPage(pager),
+            task: Task::ReadPage(position.build_pager(subject, record_indexes, max_entry_count)),
+        }
+    }
+
+    pub(crate) fn build_details_job(
+        address: ReplyAddress,
+        position: ReadPosition,
+        record_indexes: std::ops::Range<u64>,
+        repliers: ReplicaMask,
+    ) -> Self {
+        let subject = Subject::Bank(address.bank_id);
+        let pager = position.build_pager(subject, record_indexes, MAX_PAGE_ENTRIES);
+        Self {
+            address,
+            position,
+            task: Task::ReadDetails(pager, repliers),
+        }
+    }
+
+    /// Returns whether `replica` is to run the job.
+    pub fn is_for_replica(&self, replica: ReplicaIndex) -> bool {
+        match self.task {
+            Task::ReadDetails(_, repliers) => repliers.contains_replica(replica),
+            _ => true,
         }
     }
 
@@ -248,6 +267,11 @@ impl PageJob {
             }
             Task::OpenStatement(ref mut task) => task.run_step(source),
             Task::GetReceipt { record_index } => self.build_receipt(source, record_index).map(Some),
+            Task::ReadDetails(ref mut pager, _) => {
+                pager.run_step(source)?;
+                let build_page = || Box::new(build_details_page(source, &pager.page));
+                Ok(pager.is_complete().then(build_page).map(Detail::Details))
+            }
             Task::ReadPage(ref mut pager) => {
                 pager.run_step(source)?;
                 Ok(pager
@@ -259,6 +283,22 @@ impl PageJob {
 }
 
 impl ReadPosition {
+    fn build_pager(
+        &self,
+        subject: Subject,
+        record_indexes: std::ops::Range<u64>,
+        max_entry_count: u32,
+    ) -> Pager {
+        let record_indexes =
+            record_indexes.start.min(self.record_count)..record_indexes.end.min(self.record_count);
+        Pager::new(
+            subject,
+            record_indexes,
+            max_entry_count,
+            self.segment_record_count,
+        )
+    }
+
     fn find_range<S: PageSource>(
         &self,
         source: &S,

@@ -53,7 +53,7 @@ const PRICE_DOUBLING_COUNT: u64 = 8;
 /// Bounds the history reads and signature checks that one operator causes in a block.
 const MAX_OPERATOR_OPERATIONS: usize = 4;
 
-/// The cost of a query, of the proof of a new key or of a wrongly stated owner, in old reads.
+/// The cost of a query, of a notice, of the proof of a new key or of a wrongly stated owner, in old reads.
 const QUERY_READ_COUNT: u64 = 25;
 
 /// A later record in the page of the bank's previous hit costs this fraction of a recent read.
@@ -161,9 +161,10 @@ impl ReadBudgets {
     #[inline]
     fn is_lookup(&self, operation: &Operation<'_>) -> bool {
         match operation {
-            Operation::GetTransfer { .. } | Operation::Query(_) | Operation::CheckOwner { .. } => {
-                true
-            }
+            Operation::GetTransfer { .. }
+            | Operation::GetPayment(_)
+            | Operation::Query(_)
+            | Operation::CheckOwner { .. } => true,
             Operation::GetHold(_) => self.rules.reports_hold_ends,
             _ => false,
         }
@@ -270,7 +271,9 @@ impl ReadBudgets {
     #[inline]
     pub fn costs_query(&self, tables: &Tables, operation: &Operation<'_>) -> bool {
         match *operation {
-            Operation::Write(ref write) => matches!(write.command, Command::AddKey(_)),
+            Operation::Write(ref write) => {
+                matches!(write.command, Command::AddKey(_) | Command::SendNotice(_))
+            }
             Operation::Query(ref query) => self.is_charged(query),
             Operation::CheckOwner { account_id, owner } => tables.is_wrong_owner(account_id, owner),
             _ => false,

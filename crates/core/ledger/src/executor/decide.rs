@@ -8,6 +8,7 @@ mod governance;
 mod groups;
 mod holds;
 mod keys;
+mod payments;
 mod transfers;
 
 use heronfield_protocol::{
@@ -46,6 +47,8 @@ pub(super) struct Acceptance<'a> {
     pub revoked_keys: Vec<PublicKey>,
     /// The events that follow the record of the write.
     pub effects: Vec<Event<'a>>,
+    /// The result of a command that fails and still has `effects`.
+    pub rejection: Option<ResultCode>,
 }
 
 impl From<BankId> for Acceptance<'_> {
@@ -100,7 +103,7 @@ impl<'a> Decider<'a> {
     }
 
     /// Decides a write with an unused id. Fills in a currency that a transfer leaves out, and
-    /// gives a posting its recorded form.
+    /// gives a posting or an offer its recorded form.
     pub fn decide_write<'text>(&self, write: &mut Write<'text>) -> Verdict<Acceptance<'text>> {
         self.check_write(
             write.created_at,
@@ -108,6 +111,9 @@ impl<'a> Decider<'a> {
         )?;
         let (id, created_at) = (write.id, write.created_at);
         Ok(match &mut write.command {
+            Command::Transfer(transfer) if write.details.is_some() => {
+                self.decide_detailed_transfer(transfer)?.into()
+            }
             Command::Transfer(transfer) => {
                 let parties = self.find_parties(transfer);
                 self.decide_transfer(transfer, parties)?.into()
@@ -143,7 +149,22 @@ impl<'a> Decider<'a> {
             }
             Command::VoidHold(hold_id) => self.decide_voiding(*hold_id)?.into(),
             Command::TransferGroup(group) => self.decide_group(id, group)?.into(),
-            Command::Marker | Command::Tombstone => ().into(),
+            Command::OfferPayment(offer) => {
+                let credit_bank_id = offer.credit_bank_id;
+                if self.decide_offer(id, offer)? {
+                    write.command = Command::Transfer(offer.transfer.clone());
+                }
+                credit_bank_id.into()
+            }
+            Command::AnswerPayment { key, refusal } => self.decide_answer(*key, *refusal)?,
+            Command::ReturnPayment(payment_return) => {
+                self.decide_return(id, payment_return)?.into()
+            }
+            Command::SendNotice(notice) => self.decide_notice(notice)?.into(),
+            Command::SetEncryptionKey(key) => {
+                require_condition(key.0 != [0; 32], ResultCode::WeakKey)?.into()
+            }
+            Command::Marker | Command::Tombstone | Command::SetReceiving(_) => ().into(),
             Command::CancelId => return Err(ResultCode::Cancelled),
             Command::AddKey(new_key) => {
                 self.decide_new_key(new_key)?;
@@ -178,20 +199,21 @@ impl<'a> Decider<'a> {
                 Detail::None
             }
             Operation::FindBank { name, currency } => {
-                if let BankName::Account(account_id) = name
-                    && self.rules.hides_account_owners
-                {
-                    self.find_own_account(account_id)
-                        .or(Err(ResultCode::UnknownBank))?;
-                }
+                self.check_visible_name(name)?;
                 let entry = self.tables.find_directory_entry(name, currency);
                 Detail::Bank(Box::new(entry.ok_or(ResultCode::UnknownBank)?))
+            }
+            Operation::GetReceiver(name) => {
+                self.check_visible_name(name)?;
+                let receiver = self.tables.find_receiver(name);
+                Detail::Receiver(Box::new(receiver.ok_or(ResultCode::UnknownBank)?))
             }
             Operation::CheckTime(time) => (self.calendar_time >= time)
                 .then_some(Detail::None)
                 .ok_or(ResultCode::Throttled)?,
             Operation::Write(_)
             | Operation::GetHold(_)
+            | Operation::GetPayment(_)
             | Operation::GetTransfer { .. }
             | Operation::RequireWrite { .. }
             | Operation::RequireIndex { .. }
@@ -199,6 +221,16 @@ impl<'a> Decider<'a> {
                 unreachable!("these need the history")
             }
         })
+    }
+
+    /// Fails if `name` is the owner of another bank's account.
+    fn check_visible_name(&self, name: BankName) -> Verdict<()> {
+        match name {
+            BankName::Account(account_id) if self.rules.hides_account_owners => self
+                .find_own_account(account_id)
+                .map_or(Err(ResultCode::UnknownBank), |_| Ok(())),
+            _ => Ok(()),
+        }
     }
 
     fn get_own_bank(&self) -> &'a BankRow {

@@ -6,8 +6,9 @@ use std::ops::Range;
 
 use heronfield_prefetch::PREFETCH_BURST_SIZE;
 use heronfield_protocol::operation::decode_versioned_operations;
+use heronfield_protocol::record::RecordHeader;
 use heronfield_protocol::{
-    AccountId, BankId, BlockContext, Command, Operation, OperationId, ResultCode,
+    AccountId, BankId, BlockContext, Command, Operation, OperationId, ResultCode, Write,
 };
 
 use super::RequestContent;
@@ -50,7 +51,7 @@ pub(super) enum Step {
     Throttled,
 }
 
-/// A record that may have the id of an operation, or may end the hold that it names.
+/// A record that may have the id of an operation, or may end the hold or offer that it names.
 pub(super) struct Candidate {
     pub operation_index: usize,
     pub is_end: bool,
@@ -120,16 +121,16 @@ impl<'a> DecodedBlock<'a> {
                 )
                 .map_or(Err(ResultCode::Malformed), |()| Ok(bank_index))
             });
-        let (mut may_cost_queries, mut has_hold_id) = (false, false);
+        let (mut may_cost_queries, mut has_end_key) = (false, false);
         self.steps
             .extend(self.operations[start..].iter().map(|operation| {
                 may_cost_queries |= may_cost_query(operation);
-                has_hold_id |= get_hold_id(operation).is_some();
-                get_id(operation).map_or(Step::NoId, |id| {
-                    Step::Absent(index.hash_id(header.bank_id, id), ProbeEnd::default())
+                has_end_key |= get_end_key(header.bank_id, operation).is_some();
+                get_id(header.bank_id, operation).map_or(Step::NoId, |(bank_id, id)| {
+                    Step::Absent(index.hash_id(bank_id, id), ProbeEnd::default())
                 })
             }));
-        if has_hold_id && context.rules.get_switches().reports_hold_ends {
+        if has_end_key && context.rules.get_switches().reports_hold_ends {
             self.probe_ends(tables, index, header.bank_id, start);
         }
         self.requests.push(RequestPlan {
@@ -140,14 +141,15 @@ impl<'a> DecodedBlock<'a> {
         });
     }
 
-    /// Collects the end candidates of the holds that the operations from `start` name, unless they are open.
+    /// Collects the end candidates of the holds and offers that the operations from `start` name, unless they are open.
     fn probe_ends(&mut self, tables: &Tables, index: &HistoryIndex, bank_id: BankId, start: usize) {
         for (operation_index, operation) in self.operations.iter().enumerate().skip(start) {
-            if let Some(hold_id) = get_hold_id(operation)
-                && tables.find_hold(bank_id, hold_id).is_none()
+            if let Some(key) = get_end_key(bank_id, operation)
+                && !tables.has_hold_row(key.bank_id, key.id, key.is_offer)
             {
                 let retained_indexes = tables.get_first_retained_index()..tables.get_record_count();
-                let record_indexes = index.list_end_candidates(bank_id, hold_id, retained_indexes);
+                let record_indexes =
+                    index.list_end_candidates(key.bank_id, key.id, retained_indexes);
                 self.candidates
                     .extend(record_indexes.into_iter().map(|record_index| Candidate {
                         operation_index,
@@ -198,26 +200,60 @@ fn get_accounts(operation: &Operation<'_>) -> Option<[AccountId; 2]> {
 #[inline]
 fn may_cost_query(operation: &Operation<'_>) -> bool {
     match operation {
-        Operation::Write(write) => matches!(write.command, Command::AddKey(_)),
+        Operation::Write(write) => {
+            matches!(write.command, Command::AddKey(_) | Command::SendNotice(_))
+        }
         _ => matches!(operation, Operation::CheckOwner { .. }),
     }
 }
 
-/// Returns the sender's hold that `operation` reads, posts or voids.
-#[inline]
-pub(super) fn get_hold_id(operation: &Operation<'_>) -> Option<OperationId> {
-    match operation {
-        Operation::Write(write) => write.command.get_hold_id(),
-        Operation::GetHold(hold_id) => Some(*hold_id),
-        _ => None,
+/// Names the end record of a hold or an offer.
+#[derive(Clone, Copy)]
+pub(super) struct EndKey {
+    bank_id: BankId,
+    id: OperationId,
+    is_offer: bool,
+}
+
+impl EndKey {
+    pub fn matches_header(self, header: RecordHeader) -> bool {
+        (header.ended_write, header.is_payment_end)
+            == (Some((self.bank_id, self.id)), self.is_offer)
     }
 }
 
+/// Returns the hold or the offer that `operation` of `sender_id` reads or ends.
 #[inline]
-pub(super) fn get_id(operation: &Operation<'_>) -> Option<OperationId> {
+pub(super) fn get_end_key(sender_id: BankId, operation: &Operation<'_>) -> Option<EndKey> {
+    let (bank_id, id, is_offer) = match operation {
+        Operation::GetPayment(key)
+        | Operation::Write(Write {
+            command: Command::AnswerPayment { key, .. },
+            ..
+        }) => (key.debit_bank_id, key.id, true),
+        Operation::Write(write) => (sender_id, write.command.get_hold_id()?, false),
+        Operation::GetHold(hold_id) => (sender_id, *hold_id, false),
+        _ => return None,
+    };
+    Some(EndKey {
+        bank_id,
+        id,
+        is_offer,
+    })
+}
+
+/// Returns the id that `operation` of `sender_id` uses or looks up, after the bank that has it.
+#[inline]
+pub(super) fn get_id(
+    sender_id: BankId,
+    operation: &Operation<'_>,
+) -> Option<(BankId, OperationId)> {
     match operation {
-        Operation::Write(write) => Some(write.id),
-        Operation::GetTransfer { id, .. } | Operation::RequireWrite { id, .. } => Some(*id),
+        Operation::Write(write) => Some((sender_id, write.id)),
+        Operation::GetTransfer { id, .. } | Operation::RequireWrite { id, .. } => {
+            Some((sender_id, *id))
+        }
+        Operation::GetPayment(key) => Some((key.debit_bank_id, key.id)),
         _ => None,
     }
 }

@@ -1,28 +1,25 @@
 //! The events that block time and the growth of the history cause, without any request.
 
-use heronfield_protocol::{BankId, BlockContext, Event, Parameters, ReleaseReason};
+use heronfield_protocol::{BankId, BlockContext, Event, Parameters};
 
 use super::proposals::copy_proposals;
 use super::recorder::Recorder;
 use crate::ApplyError;
 use crate::history_index::MAX_RETAINED_RECORD_COUNT;
 
-/// The most holds that one block releases, which bounds its work when many expire together.
+/// The most holds and offers that one block releases, which bounds its work when many expire together.
 const MAX_HOLD_EXPIRIES: usize = 4096;
 
-/// Records the end of the holds and retired keys whose time has passed.
+/// Records the end of the holds, offers and retired keys whose time has passed.
 pub(super) fn expire_holds_and_keys(recorder: &mut Recorder<'_>) -> Result<(), ApplyError> {
     while let Some(public_key) = recorder.get_tables().find_expired_key(recorder.timestamp) {
         recorder.record_event(Event::KeyExpired(public_key))?;
     }
     for _ in 0..MAX_HOLD_EXPIRIES {
-        let Some(hold) = recorder.get_tables().find_expired_hold(recorder.timestamp) else {
+        let Some(event) = recorder.get_tables().find_due_expiry(recorder.timestamp) else {
             break;
         };
-        recorder.record_event(Event::HoldReleased {
-            hold: Box::new(hold),
-            reason: ReleaseReason::Expired,
-        })?;
+        recorder.record_event(event)?;
     }
     Ok(())
 }

@@ -7,7 +7,7 @@ use heronfield_protocol::record::RecordHeader;
 use heronfield_protocol::{BankId, BlockContext, Operation};
 
 use super::budget::ReadBudgets;
-use super::decoded_block::{Candidate, DecodedBlock, Step, get_hold_id, get_id};
+use super::decoded_block::{Candidate, DecodedBlock, Step, get_end_key, get_id};
 use super::repeats::needs_record;
 use super::{ExecutionError, Executor, HistoryReader, RequestContent};
 use crate::Tables;
@@ -18,7 +18,7 @@ pub(super) struct BlockPlan<'a> {
     pub block: DecodedBlock<'a>,
     /// The records that the steps refer to.
     pub found_records: Vec<u8>,
-    /// By operation index: the index and the offset in `found_records` of the end record of its hold.
+    /// By operation index: the index and the offset in `found_records` of the end record of its hold or offer.
     pub found_ends: BTreeMap<usize, (u64, usize)>,
     pub budgets: ReadBudgets,
 }
@@ -121,16 +121,20 @@ impl<'a> BlockPlan<'a> {
                     if candidate.is_end {
                         let bank_id = request.content.header.bank_id;
                         // A repeated write is answered from its own record.
-                        if matches!(step, Step::Absent(..) | Step::NoId)
+                        let needs_end = match *step {
+                            Step::Found { .. } => matches!(operation, Operation::GetPayment(_)),
+                            Step::Throttled => false,
+                            Step::Absent(..) | Step::NoId => true,
+                        };
+                        if needs_end
                             && !self.found_ends.contains_key(&index)
-                            && read_header(
+                            && let Some(key) = get_end_key(bank_id, operation)
+                            && key.matches_header(read_header(
                                 summaries,
                                 reader,
                                 record_index,
                                 &mut self.found_records,
-                            )?
-                            .ended_write
-                                == get_hold_id(operation).map(|hold_id| (bank_id, hold_id))
+                            )?)
                         {
                             self.found_ends.insert(index, (record_index, offset));
                             self.budgets
@@ -141,8 +145,7 @@ impl<'a> BlockPlan<'a> {
                         && let Some((bank_id, id, created_at)) =
                             read_header(summaries, reader, record_index, &mut self.found_records)?
                                 .write
-                        && (bank_id, Some(id))
-                            == (request.content.header.bank_id, get_id(operation))
+                        && Some((bank_id, id)) == get_id(request.content.header.bank_id, operation)
                     {
                         *step = Step::Found {
                             record_index,

@@ -5,13 +5,13 @@ use std::mem::ManuallyDrop;
 
 use heronfield_protocol::record::MAX_RECORD_BYTES;
 use heronfield_protocol::{
-    AccountState, ActivityQuery, ApprovedProposal, Command, Committee, Compact, Detail, Event,
-    Outcome, Record, ResultCode, Timestamp, WriteEvent,
+    AccountState, ActivityQuery, ApprovedProposal, Command, Committee, Compact, Detail, Details,
+    DetailsRef, Event, Outcome, Record, ResultCode, Timestamp, WriteEvent,
 };
 
 use super::epochs::to_replica_change;
 use super::plan::BlockPlan;
-use super::{BlockOutput, Executor, RequestContent};
+use super::{BlockOutput, DetailsRun, Executor, RequestContent};
 use crate::activity::{
     FeedBlockBuilder, FeedPosition, PageJob, ReadPosition, Subject, Subscription,
 };
@@ -28,6 +28,7 @@ pub(super) struct Recorder<'a> {
     replica_change: Option<ApprovedProposal>,
     pub records: &'a mut BlockRecords,
     pub replies: Vec<LedgerReply>,
+    details: Vec<DetailsRun>,
     page_jobs: Vec<PageJob>,
     feed_builder: &'a mut FeedBlockBuilder,
     start: FeedPosition,
@@ -90,6 +91,7 @@ impl<'a> Recorder<'a> {
             timestamp,
             records,
             replies: Vec::with_capacity(plan.block.requests.len()),
+            details: Vec::new(),
             page_jobs: Vec::new(),
             committee,
             replica_change: None,
@@ -117,6 +119,25 @@ impl<'a> Recorder<'a> {
             self.index.insert_id(hash, record_index);
         }
         Ok(record_index)
+    }
+
+    /// Adds the details of the next record to the output, and returns what that record holds of them.
+    pub fn add_details(&mut self, details: &Details<'_>) -> DetailsRef {
+        let segment_size = self
+            .index
+            .get_finished_summaries()
+            .get_segment_record_count();
+        let offset = self.tables.get_next_details_offset(segment_size);
+        if offset == 0 || self.details.is_empty() {
+            self.details.push(DetailsRun {
+                first_record_index: self.tables.get_record_count(),
+                offset: offset.into(),
+                bytes: Vec::new(),
+            });
+        }
+        let run = self.details.last_mut().expect("a run was added above");
+        run.bytes.extend_from_slice(details.as_bytes());
+        DetailsRef::new(details, offset)
     }
 
     /// Like [`Self::record_event`] for an accepted transfer that borrows its text, with confirmed `hints`.
@@ -212,6 +233,11 @@ impl<'a> Recorder<'a> {
                 start_index..end_index,
                 max_entry_count.max(1),
             ),
+            ActivityQuery::ReadDetails {
+                start_index,
+                end_index,
+                repliers,
+            } => PageJob::build_details_job(address, position, start_index..end_index, repliers),
             ActivityQuery::GetReceipt { record_index } => {
                 PageJob::build_receipt_job(address, position, record_index)
             }
@@ -245,6 +271,7 @@ impl<'a> Recorder<'a> {
             first_record_index: self.records.first_record_index,
             record_count: self.records.offsets.len() as u64,
             records: self.records.bytes[..self.records.byte_count].to_vec(),
+            details: self.details,
             replies: self.replies,
             page_jobs: self.page_jobs,
             replica_change: self.replica_change,

@@ -3,6 +3,7 @@
 mod confirmed_time;
 mod hold_ends;
 mod ids;
+mod payments;
 
 use std::collections::BTreeMap;
 use std::mem::ManuallyDrop;
@@ -119,7 +120,7 @@ impl Runner<'_, '_> {
         Ok(())
     }
 
-    /// Records nearly every transfer that has an unused id and no digest and succeeds, and returns
+    /// Records nearly every transfer that has an unused id and no digest, no details and succeeds, and returns
     /// its sequence number. For any other operation it changes nothing.
     ///
     /// It applies the same rules as [`Self::run_write`], but no value has to leave the registers.
@@ -135,7 +136,9 @@ impl Runner<'_, '_> {
         ) else {
             return Ok(None);
         };
-        let (Command::Transfer(transfer), None) = (&write.command, &write.terms_digest) else {
+        let (Command::Transfer(transfer), None, None) =
+            (&write.command, &write.terms_digest, &write.details)
+        else {
             return Ok(None);
         };
         let (Some(slot), false) = (
@@ -164,6 +167,7 @@ impl Runner<'_, '_> {
             result: ResultCode::Ok,
             counterparty_id: Some(counterparty_id),
             terms_digest: None,
+            details: None,
             command: Command::Transfer(ManuallyDrop::into_inner(transfer)),
         };
         let record_index = self.recorder.record_transfer(event, hints)?;
@@ -307,6 +311,7 @@ impl Runner<'_, '_> {
             _ if matches!(self.steps[operation_index], Step::Throttled) => {
                 Err(ResultCode::Throttled)
             }
+            Operation::GetPayment(key) => self.look_up_payment(sender, key, operation_index),
             read => self.build_decider(sender).answer_read(&read),
         };
         Ok(match answer {

@@ -46,6 +46,7 @@ fn keep_one_entry_for_all_repeats_of_an_id() {
         result: ResultCode::Ok,
         counterparty_id: None,
         terms_digest: None,
+        details: None,
         command: Command::Marker,
     };
     let first = RecordedWrite {

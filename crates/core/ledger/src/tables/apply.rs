@@ -9,8 +9,8 @@ use std::mem::offset_of;
 
 use heronfield_prefetch::PREFETCH_BURST_SIZE;
 use heronfield_protocol::{
-    AccountId, BankId, Command, Compact, Currency, Event, FormatError, OperationId, PublicKey,
-    Record, ResultCode, Timestamp, Transfer, WriteEvent,
+    AccountId, BankId, Command, Compact, Currency, Event, FormatError, Hold, OperationId,
+    PaymentEnd, PublicKey, Record, ResultCode, Timestamp, Transfer, WriteEvent,
 };
 
 use super::rows::{AccountRow, BankRow, IssuanceRow, KeyRow};
@@ -102,6 +102,7 @@ impl Tables {
     ) -> Result<(), ApplyError> {
         if let Event::Write(write) = &record.event
             && let (ResultCode::Ok, Command::Transfer(transfer)) = (write.result, &write.command)
+            && write.details.is_none()
             && self.find_hinted_accounts(transfer, hints).is_some()
         {
             return self.apply_located_transfer(record, transfer, hints);
@@ -151,7 +152,16 @@ impl Tables {
             Event::Write(ref write) if write.result == ResultCode::Ok => self.apply_write(write),
             Event::Write(_) | Event::Repeat(_) | Event::RequestCharged(_) => Ok(()),
             Event::Posting(ref posting) => self.apply_transfer(&posting.transfer),
-            Event::HoldReleased { ref hold, .. } => self.remove_hold(hold.bank_id, hold.hold_id),
+            Event::HoldReleased { ref hold, .. } => {
+                self.remove_hold(hold.bank_id, hold.hold_id, false)
+            }
+            Event::PaymentEnded(ref ended) => {
+                self.remove_hold(ended.offer.bank_id, ended.offer.hold_id, true)?;
+                match ended.end {
+                    PaymentEnd::Settled => self.apply_transfer(&ended.offer.build_transfer()),
+                    _ => Ok(()),
+                }
+            }
             Event::KeyExpired(public_key) => self.limit_key(public_key, KeyRow::ENDED),
             Event::KeyRevoked(public_key) => self.mark_key_revoked(public_key),
             Event::ViewReset(reset_number) => {
@@ -198,8 +208,31 @@ impl Tables {
 
     #[inline]
     fn apply_write(&mut self, write: &WriteEvent<'_>) -> Result<(), ApplyError> {
+        if let Some(details) = &write.details {
+            self.advance_details_position(details);
+        }
         match write.command {
             Command::Transfer(ref transfer) => self.apply_transfer(transfer),
+            Command::ReturnPayment(ref payment_return) => {
+                self.apply_transfer(&payment_return.transfer)
+            }
+            Command::OfferPayment(ref offer) => {
+                let hold = Hold {
+                    transfer: offer.transfer.to_borrowed(),
+                    timeout_us: offer.timeout_us,
+                    group_digest: None,
+                };
+                self.insert_hold(write.bank_id, write.id, &hold, true)
+            }
+            Command::SetEncryptionKey(key) => {
+                self.get_receiver_mut(self.locate_bank(write.bank_id)?)
+                    .encryption_key = key.0;
+                Ok(())
+            }
+            Command::SetReceiving(mode) => {
+                self.get_receiver_mut(self.locate_bank(write.bank_id)?).mode = mode as u8;
+                Ok(())
+            }
             Command::OpenAccount {
                 account_id,
                 currency,
@@ -224,13 +257,16 @@ impl Tables {
                 self.get_account_mut(account_id)?.is_closed = true.into();
                 Ok(())
             }
-            Command::CreateHold(ref hold) => self.insert_hold(write.bank_id, write.id, hold),
+            Command::CreateHold(ref hold) => self.insert_hold(write.bank_id, write.id, hold, false),
             // The records that follow hold the effects.
             Command::PostHold { .. }
             | Command::PostHoldInCurrency(_)
             | Command::VoidHold(_)
+            | Command::AnswerPayment { .. }
             | Command::TransferGroup(_) => Ok(()),
-            Command::Marker | Command::CancelId | Command::Tombstone => Ok(()),
+            Command::Marker | Command::CancelId | Command::Tombstone | Command::SendNotice(_) => {
+                Ok(())
+            }
             Command::AddKey(ref new_key) => {
                 self.insert_key(self.locate_bank(write.bank_id)?, new_key.public_key)
             }

@@ -2,23 +2,29 @@
 
 use heronfield_protocol::{AccountId, BankId, BankName, Bic, Currency, DirectoryEntry, ResultCode};
 
+use super::rows::BankRow;
 use super::{ApplyError, Tables};
 
 impl Tables {
+    /// Returns the row of the member that has `name`, with its index.
+    pub(crate) fn find_member(&self, name: BankName) -> Option<(u32, &BankRow)> {
+        let bank_id = match name {
+            BankName::Id(bank_id) => bank_id,
+            BankName::Account(account_id) => BankId(self.find_account(account_id)?.1.bank_id),
+            BankName::Bic(bic) => self.resolve_bic(bic)?,
+        };
+        self.find_bank(bank_id)
+            .filter(|_| bank_id != BankId::OPERATORS)
+    }
+
     /// Returns the entry of the member that has `name`.
     pub(crate) fn find_directory_entry(
         &self,
         name: BankName,
         currency: Currency,
     ) -> Option<DirectoryEntry> {
-        let bank_id = match name {
-            BankName::Id(bank_id) => bank_id,
-            BankName::Account(account_id) => BankId(self.find_account(account_id)?.1.bank_id),
-            BankName::Bic(bic) => self.resolve_bic(bic)?,
-        };
-        let (_, bank) = self
-            .find_bank(bank_id)
-            .filter(|_| bank_id != BankId::OPERATORS)?;
+        let (_, bank) = self.find_member(name)?;
+        let bank_id = BankId(bank.bank_id);
         Some(DirectoryEntry {
             bank_id,
             bic: Bic::from_bytes(bank.bic),

@@ -1,10 +1,11 @@
-//! The table of open holds.
+//! The table of open holds and pending offers.
 //!
 //! A released hold's row is zeroed, and a new hold takes the lowest free row, so the layout is a
 //! function of the history.
 
 use heronfield_protocol::{
-    AccountId, Amount, BankId, Digest, Hold, HoldState, OperationId, Timestamp,
+    AccountId, Amount, BankId, Digest, Event, Hold, HoldState, OperationId, PaymentEnd,
+    PaymentEndEvent, ReleaseReason, Timestamp,
 };
 
 use super::rows::HoldRow;
@@ -16,13 +17,35 @@ impl Tables {
         Some(self.describe_hold(row_index))
     }
 
-    /// Returns the hold that expires first, if it has expired at `timestamp`.
-    pub(crate) fn find_expired_hold(&self, timestamp: Timestamp) -> Option<HoldState> {
-        let &(expires_at, row_index) = self.lookups.hold_expiries.first()?;
-        (expires_at <= timestamp).then(|| self.describe_hold(row_index))
+    pub(crate) fn has_hold_row(&self, bank_id: BankId, id: OperationId, is_offer: bool) -> bool {
+        match is_offer {
+            true => self.lookups.offer_indexes.contains_key(&(bank_id, id)),
+            false => self.lookups.hold_indexes.contains_key(&(bank_id, id)),
+        }
     }
 
-    /// Returns whether an open hold is to credit `account_id`.
+    /// Returns the event that ends the hold or offer that expires first, if it has expired at `timestamp`.
+    pub(crate) fn find_due_expiry(&self, timestamp: Timestamp) -> Option<Event<'static>> {
+        let &(expires_at, row_index) = self.lookups.hold_expiries.first()?;
+        (expires_at <= timestamp).then(|| match self.holds.get_row(row_index).is_offer {
+            0 => Event::HoldReleased {
+                hold: Box::new(self.describe_hold(row_index)),
+                reason: ReleaseReason::Expired,
+            },
+            _ => Event::PaymentEnded(Box::new(self.build_expiry(row_index))),
+        })
+    }
+
+    /// Returns the end that the offer at `row_index` has unless it is answered.
+    pub(super) fn build_expiry(&self, row_index: u32) -> PaymentEndEvent {
+        PaymentEndEvent {
+            offer: self.describe_hold(row_index),
+            offer_record_index: self.holds.get_row(row_index).offer_record_index,
+            end: PaymentEnd::Expired,
+        }
+    }
+
+    /// Returns whether an open hold or a pending offer is to credit `account_id`.
     pub(crate) fn has_incoming_hold(&self, account_id: AccountId) -> bool {
         self.find_account(account_id).is_some_and(|(index, _)| {
             self.lookups
@@ -56,9 +79,14 @@ impl Tables {
         bank_id: BankId,
         hold_id: OperationId,
         hold: &Hold<'_>,
+        is_offer: bool,
     ) -> Result<(), ApplyError> {
         let (account_id, amount) = (hold.transfer.debit_account, hold.transfer.amount.0);
-        if self.lookups.hold_indexes.contains_key(&(bank_id, hold_id)) {
+        if self
+            .lookups
+            .get_hold_indexes_mut(is_offer)
+            .contains_key(&(bank_id, hold_id))
+        {
             return Err(ApplyError::Hold(bank_id, hold_id));
         }
         let row = HoldRow {
@@ -72,6 +100,12 @@ impl Tables {
                 self.locate_account(hold.transfer.credit_account)?,
             ],
             has_group_digest: hold.group_digest.is_some().into(),
+            is_offer: is_offer.into(),
+            offer_record_index: if is_offer {
+                self.counters.record_count - 1
+            } else {
+                0
+            },
             ..HoldRow::default()
         };
         let debit = self.accounts.get_row_mut(row.account_indexes[0]);
@@ -80,7 +114,9 @@ impl Tables {
             .checked_add(amount)
             .filter(|_| amount > 0)
             .ok_or(ApplyError::Amount(account_id, amount))?;
-        self.banks.get_row_mut(debit.bank_index).hold_count += 1;
+        if !is_offer {
+            self.banks.get_row_mut(debit.bank_index).hold_count += 1;
+        }
         let row_index = self
             .lookups
             .free_hold_indexes
@@ -95,10 +131,11 @@ impl Tables {
         &mut self,
         bank_id: BankId,
         hold_id: OperationId,
+        is_offer: bool,
     ) -> Result<(), ApplyError> {
         let row_index = self
             .lookups
-            .hold_indexes
+            .get_hold_indexes_mut(is_offer)
             .remove(&(bank_id, hold_id))
             .ok_or(ApplyError::Hold(bank_id, hold_id))?;
         let row = std::mem::take(self.holds.get_row_mut(row_index));
@@ -111,7 +148,10 @@ impl Tables {
         self.lookups.free_hold_indexes.insert(row_index);
         let debit = self.accounts.get_row_mut(row.account_indexes[0]);
         debit.held -= row.amount;
-        self.banks.get_row_mut(debit.bank_index).hold_count -= 1;
+        match is_offer {
+            true => *self.lookups.offer_counts.entry(bank_id).or_default() -= 1,
+            false => self.banks.get_row_mut(debit.bank_index).hold_count -= 1,
+        }
         Ok(())
     }
 }

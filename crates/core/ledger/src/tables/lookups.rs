@@ -24,6 +24,10 @@ pub(crate) struct Lookups {
     /// The keys that are being retired.
     pub key_expiries: BTreeSet<(Timestamp, PublicKey)>,
     pub hold_indexes: BTreeMap<(BankId, OperationId), u32>,
+    /// The rows of the holds table that are offers. They are in every other look-up of holds too.
+    pub offer_indexes: BTreeMap<(BankId, OperationId), u32>,
+    /// The number of each paying bank's entries in `offer_indexes`.
+    pub offer_counts: BTreeMap<BankId, u32>,
     pub hold_expiries: BTreeSet<(Timestamp, u32)>,
     /// The row indexes of the credit account and of the hold.
     pub hold_credits: BTreeSet<(u32, u32)>,
@@ -51,6 +55,8 @@ impl Lookups {
             settlement_accounts: BTreeMap::new(),
             key_expiries: BTreeSet::new(),
             hold_indexes: BTreeMap::new(),
+            offer_indexes: BTreeMap::new(),
+            offer_counts: BTreeMap::new(),
             hold_expiries: BTreeSet::new(),
             hold_credits: BTreeSet::new(),
             free_hold_indexes: BTreeSet::new(),
@@ -117,12 +123,26 @@ impl Lookups {
         }
     }
 
+    pub fn get_hold_indexes_mut(
+        &mut self,
+        is_offer: bool,
+    ) -> &mut BTreeMap<(BankId, OperationId), u32> {
+        match is_offer {
+            true => &mut self.offer_indexes,
+            false => &mut self.hold_indexes,
+        }
+    }
+
     pub fn add_hold(&mut self, row_index: u32, row: &HoldRow) {
         if row.amount == 0 {
             self.free_hold_indexes.insert(row_index);
         } else {
-            self.hold_indexes
-                .insert((BankId(row.bank_id), OperationId(row.hold_id)), row_index);
+            let key = (BankId(row.bank_id), OperationId(row.hold_id));
+            self.get_hold_indexes_mut(row.is_offer != 0)
+                .insert(key, row_index);
+            if row.is_offer != 0 {
+                *self.offer_counts.entry(key.0).or_default() += 1;
+            }
             self.hold_expiries
                 .insert((Timestamp(row.expires_at), row_index));
             self.hold_credits

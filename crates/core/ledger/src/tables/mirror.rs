@@ -61,6 +61,8 @@ impl Tables {
             &self.holds.raw,
             &self.resets.raw,
             &self.confirmed_time.raw,
+            &self.receivers.raw,
+            &self.details_position.raw,
         ];
         fold_samples(tables, sample_number)
     }

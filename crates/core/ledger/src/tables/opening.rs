@@ -70,6 +70,9 @@ impl Tables {
             );
             let bank_index = tables.insert_bank(row)?;
             tables.insert_key(bank_index, bank.public_key)?;
+            if let Some(key) = bank.encryption_key {
+                tables.get_receiver_mut(bank_index).encryption_key = key.0;
+            }
         }
         for account in accounts {
             tables.insert_opening_account(account)?;

@@ -125,7 +125,7 @@ impl KeyRow {
     }
 }
 
-/// An open hold, or all zeros.
+/// An open hold, a pending offer, or all zeros.
 #[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C)]
 pub(crate) struct HoldRow {
@@ -137,7 +137,10 @@ pub(crate) struct HoldRow {
     /// The indexes of the rows of the debit and the credit account.
     pub account_indexes: [u32; 2],
     pub has_group_digest: u32,
-    pub reserved: [u64; 6],
+    pub is_offer: u64,
+    /// For an offer, the index of its record.
+    pub offer_record_index: u64,
+    pub reserved: [u64; 4],
 }
 
 /// The issuance account of one currency. Its balance is minus the sum of all other balances.
@@ -166,4 +169,26 @@ pub(crate) struct ConfirmedTimeRow {
     pub max_time: u64,
     pub step_count: u32,
     pub reserved: [u8; 12],
+}
+
+/// How a bank receives payments. The row has the index of the bank's row, and is all zeros by default.
+#[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+pub(crate) struct ReceiverRow {
+    /// Zeros if the bank has published no key.
+    pub encryption_key: [u8; 32],
+    /// The tag of a [`ReceivingMode`](heronfield_protocol::ReceivingMode).
+    pub mode: u8,
+    pub reserved: [u8; 31],
+}
+
+/// Where the records with details are. The table has one row from the first such record on.
+#[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+pub(crate) struct DetailsPositionRow {
+    pub first_record_index: u64,
+    pub last_record_index: u64,
+    /// The length of the details file of the last record's segment.
+    pub end_offset: u64,
+    pub reserved: u64,
 }

@@ -237,6 +237,7 @@ impl TestLedger {
             id: self.generate_id(),
             created_at: self.now,
             terms_digest: None,
+            details: None,
             command,
         }
     }

@@ -77,6 +77,7 @@ impl Workload {
                     id,
                     created_at,
                     terms_digest: self.choose_digest(),
+                    details: None,
                     command: self.generate_command(bank_id, id),
                 };
                 self.writes[bank_id as usize].push(write.clone());

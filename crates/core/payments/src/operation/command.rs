@@ -6,7 +6,10 @@ use heronfield_primitives::compact::{
 use heronfield_primitives::{Digest, PublicKey};
 
 use super::{AccountId, Governance, NewKey, OperationId, Reference};
-use crate::{Amount, Currency};
+use crate::{
+    Amount, Currency, EncryptionKey, Notice, Offer, PaymentKey, PaymentReturn, ReasonCode,
+    ReceivingMode,
+};
 
 /// The largest number of legs in a [`Group`].
 pub const MAX_GROUP_LEGS: usize = 16;
@@ -77,6 +80,24 @@ pub enum Command<'a> {
     /// Like [`Self::PostHold`], but `currency_mismatch` unless the hold has the given currency. It is
     /// recorded, and compared with an earlier write, as that `PostHold`.
     PostHoldInCurrency(Box<HoldPosting<'a>>),
+    /// Pays a bank as its [`ReceivingMode`] says. For one that answers, it reserves the funds and is
+    /// `offered`. For an automatic one, it is executed and recorded as a [`Self::Transfer`].
+    OfferPayment(Box<Offer<'a>>),
+    /// Ends a pending offer to this bank.
+    AnswerPayment {
+        /// The offer.
+        key: PaymentKey,
+        /// Why the bank refuses it, or `None` to accept it.
+        refusal: Option<ReasonCode>,
+    },
+    /// Returns a payment that is within the id window.
+    ReturnPayment(Box<PaymentReturn<'a>>),
+    /// Recalls a payment, or refuses a recall. It costs one query of the read budget.
+    SendNotice(Box<Notice>),
+    /// Replaces the key to which other banks encrypt details.
+    SetEncryptionKey(EncryptionKey),
+    /// Selects what happens to later offers to this bank.
+    SetReceiving(ReceivingMode),
 }
 
 implement_compact_enum!(<'a> Command<'a> {
@@ -95,9 +116,31 @@ implement_compact_enum!(<'a> Command<'a> {
     12 => CancelId,
     13 => Tombstone,
     14 => PostHoldInCurrency(posting),
+    40 => OfferPayment(offer),
+    41 => AnswerPayment { key, refusal },
+    42 => ReturnPayment(payment_return),
+    43 => SendNotice(notice),
+    44 => SetEncryptionKey(key),
+    45 => SetReceiving(mode),
 });
 
-impl Command<'_> {
+impl<'a> Command<'a> {
+    /// Returns the transfer of a payment: a plain transfer, an offer or a return.
+    #[inline]
+    pub fn get_payment_transfer(&self) -> Option<&Transfer<'a>> {
+        match self {
+            Self::Transfer(transfer) => Some(transfer),
+            Self::OfferPayment(offer) => Some(&offer.transfer),
+            Self::ReturnPayment(payment_return) => Some(&payment_return.transfer),
+            _ => None,
+        }
+    }
+
+    /// Returns whether a write with this command may have [details](super::Write::details).
+    pub fn can_have_details(&self) -> bool {
+        self.get_payment_transfer().is_some() || matches!(self, Self::SendNotice(_))
+    }
+
     /// Returns the hold that this command posts or voids. The holds of a group do not count.
     #[inline]
     pub fn get_hold_id(&self) -> Option<OperationId> {

@@ -147,6 +147,7 @@ impl Proposal {
             id: self.id,
             created_at: self.created_at,
             terms_digest: None,
+            details: None,
             command: Command::Govern(Box::new(governance)),
         }
     }

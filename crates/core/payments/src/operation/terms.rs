@@ -112,7 +112,8 @@ impl Command<'_> {
     /// Returns whether `other` repeats this command, rather than conflicting with it.
     ///
     /// Everything is a term, except the expiry and the approvals of a proposal, and a currency that
-    /// only one of the commands names.
+    /// only one of the commands names. Of an offer, only the transfer is. An offer repeats a transfer,
+    /// as which it may have been recorded. A transfer never repeats an offer, which may not have settled.
     pub fn has_same_terms(&self, other: &Command<'_>) -> bool {
         self.has_same_core_terms(other)
             && self.get_reference() == other.get_reference()
@@ -125,6 +126,17 @@ impl Command<'_> {
         match (self, other) {
             (Command::Transfer(first), Command::Transfer(second)) => {
                 is_same_movement(first, second)
+            }
+            (Command::Transfer(first), Command::OfferPayment(second)) => {
+                is_same_movement(first, &second.transfer)
+            }
+            (Command::OfferPayment(first), Command::OfferPayment(second)) => {
+                is_same_movement(&first.transfer, &second.transfer)
+            }
+            (Command::ReturnPayment(first), Command::ReturnPayment(second)) => {
+                is_same_movement(&first.transfer, &second.transfer)
+                    && (first.original, first.attempt, first.reason)
+                        == (second.original, second.attempt, second.reason)
             }
             (CreateHold(first), CreateHold(second)) => {
                 is_same_movement(&first.transfer, &second.transfer)
@@ -152,12 +164,11 @@ impl Command<'_> {
 
     pub(super) fn get_reference(&self) -> Option<&Reference<'_>> {
         match self {
-            Self::Transfer(transfer) => Some(&transfer.reference),
             Self::CreateHold(hold) => Some(&hold.transfer.reference),
             Self::PostHold { reference, .. } => Some(reference),
             Self::PostHoldInCurrency(posting) => Some(&posting.reference),
             Self::TransferGroup(group) => Some(&group.reference),
-            _ => None,
+            _ => Some(&self.get_payment_transfer()?.reference),
         }
     }
 

@@ -50,4 +50,10 @@ define_write_kinds! {
     Marker = 11 "marker",
     CancelId = 12 "cancel_id",
     Tombstone = 13 "tombstone",
+    OfferPayment = 40 "offer_payment",
+    AnswerPayment = 41 "answer_payment",
+    ReturnPayment = 42 "return_payment",
+    SendNotice = 43 "send_notice",
+    SetEncryptionKey = 44 "set_encryption_key",
+    SetReceiving = 45 "set_receiving",
 }

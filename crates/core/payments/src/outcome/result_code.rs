@@ -93,6 +93,24 @@ define_result_codes! {
     HoldVoided = 29 "hold_voided",
     /// The timeout of the hold has passed, and it moved no money.
     HoldExpired = 30 "hold_expired",
+    /// The funds of an offer are reserved, and the credited bank decides. Look the payment up for its state.
+    Offered = 85 "offered",
+    /// The transfer has details, and the credited bank takes those only in offers.
+    AnswerRequired = 86 "answer_required",
+    /// The credited bank takes no offers now.
+    ReceiverOffline = 87 "receiver_offline",
+    /// Within the id window, the bank is not a party of such a payment in the role that the operation needs.
+    UnknownPayment = 88 "unknown_payment",
+    /// The offer was accepted earlier, so money has moved.
+    AlreadySettled = 89 "already_settled",
+    /// The offer was refused earlier, and moved no money.
+    AlreadyRefused = 90 "already_refused",
+    /// The timeout of the offer has passed, and it moved no money.
+    PaymentExpired = 91 "payment_expired",
+    /// The payment has left the id window, so an earlier return of it cannot be excluded.
+    BeyondIdWindow = 92 "beyond_id_window",
+    /// The write that was looked up is a rejected return to this bank. The next attempt may have settled.
+    ReturnRejected = 93 "return_rejected",
 
     /// The id belongs to an earlier write with other terms. That write stands; this one is ignored.
     IdConflict = 64 "id_conflict",

@@ -4,7 +4,8 @@ use heronfield_primitives::BankId;
 
 use super::{Event, Record};
 use crate::{
-    AccountId, Amount, Command, Currency, GovernanceAction, OperationId, ResultCode, Transfer,
+    AccountId, Amount, Command, Currency, GovernanceAction, OperationId, PaymentEnd, ResultCode,
+    Transfer,
 };
 
 /// One movement of money, whichever command caused it: an entry of a statement.
@@ -24,7 +25,7 @@ pub struct Movement<'a> {
     pub amount: Amount,
     /// The currency of both accounts.
     pub currency: Currency,
-    /// Text from the sender of the write.
+    /// Text from the sender of the write. That of an accepted offer is in the record of the offer.
     pub reference: &'a str,
 }
 
@@ -67,12 +68,29 @@ impl Record<'_> {
                 let bank_ids = [posting.debit_bank_id, posting.credit_bank_id];
                 return Movement::from_transfer(posting.id, bank_ids, &posting.transfer);
             }
+            Event::PaymentEnded(ended) if ended.end == PaymentEnd::Settled => {
+                let offer = &ended.offer;
+                return Some(Movement {
+                    id: offer.hold_id,
+                    debit_account: Some(offer.debit_account),
+                    debit_bank_id: offer.bank_id,
+                    credit_account: Some(offer.credit_account),
+                    credit_bank_id: offer.credit_bank_id,
+                    amount: offer.amount,
+                    currency: offer.currency,
+                    reference: "",
+                });
+            }
             _ => return None,
         };
         let (sender_id, counterparty_id) = (write.bank_id, write.counterparty_id?);
         let (funding, is_credit) = match &write.command {
             Command::Transfer(transfer) => {
                 return Movement::from_transfer(write.id, [sender_id, counterparty_id], transfer);
+            }
+            Command::ReturnPayment(payment_return) => {
+                let bank_ids = [sender_id, counterparty_id];
+                return Movement::from_transfer(write.id, bank_ids, &payment_return.transfer);
             }
             Command::Govern(governance) => match governance.action {
                 GovernanceAction::Fund(funding) => (funding, true),
@@ -102,18 +120,24 @@ impl Record<'_> {
     }
 
     /// Returns the banks whose feeds hold this record, each once. A rejection, a marker, a
-    /// tombstone or a repeat is in none.
+    /// tombstone, an answer to an offer or a repeat is in none.
     #[inline]
     pub fn list_parties(&self) -> impl Iterator<Item = BankId> + use<> {
         let (first, second) = match &self.event {
             Event::Write(write)
                 if write.result == ResultCode::Ok
-                    && !matches!(write.command, Command::Marker | Command::Tombstone) =>
+                    && !matches!(
+                        write.command,
+                        Command::Marker | Command::Tombstone | Command::AnswerPayment { .. }
+                    ) =>
             {
                 (Some(write.bank_id), write.counterparty_id)
             }
             Event::Posting(posting) => (Some(posting.debit_bank_id), Some(posting.credit_bank_id)),
             Event::HoldReleased { hold, .. } => (Some(hold.bank_id), Some(hold.credit_bank_id)),
+            Event::PaymentEnded(ended) => {
+                (Some(ended.offer.bank_id), Some(ended.offer.credit_bank_id))
+            }
             Event::Restricted(imposed) => (Some(imposed.bank_id), None),
             _ => (None, None),
         };

@@ -6,7 +6,7 @@ use heronfield_primitives::Timestamp;
 use heronfield_primitives::compact::implement_compact_struct;
 
 use super::{Event, Record, WriteEvent};
-use crate::{Command, Detail, GovernanceAction, Outcome, ResultCode, StoredWrite, Write};
+use crate::{Command, Detail, GovernanceAction, Outcome, ResultCode, StoredWrite, Transfer, Write};
 
 /// A write with the position of its record.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -75,7 +75,7 @@ impl RecordedWrite<'_> {
         {
             return Outcome::new(ResultCode::IdConflict, self.sequence);
         }
-        let mut outcome = Outcome::new(self.write.result, self.sequence);
+        let mut outcome = Outcome::new(self.write.get_outcome_result(), self.sequence);
         let first_created_at = self.get_created_at();
         if repeat.created_at != first_created_at
             || digests.is_some_and(|(first, second)| first != second)
@@ -88,9 +88,14 @@ impl RecordedWrite<'_> {
     /// Returns the outcome of a look-up that follows the write at `sequence`.
     pub fn answer_lookup(&self, sequence: u64) -> Outcome {
         let (transfer, held_transfer) = match &self.write.command {
-            Command::Transfer(transfer) => (Some(transfer.clone().into_owned()), None),
             Command::CreateHold(hold) => (None, Some(hold.transfer.clone().into_owned())),
-            _ => (None, None),
+            command => (
+                command
+                    .get_payment_transfer()
+                    .cloned()
+                    .map(Transfer::into_owned),
+                None,
+            ),
         };
         let stored_write = StoredWrite {
             record_index: self.record_index,
@@ -104,7 +109,7 @@ impl RecordedWrite<'_> {
             held_transfer,
         };
         Outcome {
-            result: self.write.result,
+            result: self.write.get_outcome_result(),
             sequence,
             detail: Detail::StoredWrite(Box::new(stored_write)),
         }
@@ -112,7 +117,10 @@ impl RecordedWrite<'_> {
 
     fn has_moved_money(&self) -> bool {
         let is_payment = match &self.write.command {
-            Command::Transfer(_) | Command::PostHold { .. } | Command::TransferGroup(_) => true,
+            Command::Transfer(_)
+            | Command::ReturnPayment(_)
+            | Command::PostHold { .. }
+            | Command::TransferGroup(_) => true,
             Command::Govern(governance) => matches!(
                 governance.action,
                 GovernanceAction::Fund(_) | GovernanceAction::Defund(_)

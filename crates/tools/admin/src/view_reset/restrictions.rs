@@ -52,6 +52,7 @@ impl RestrictingWrite {
             id: event.id,
             created_at: event.get_created_at(record.timestamp),
             terms_digest: None,
+            details: None,
             command: event.command,
         };
         Self::from_write(event.bank_id, &write, record.timestamp)
@@ -86,6 +87,7 @@ impl RestrictingWrite {
             id: OperationId::default(),
             created_at: timestamp,
             terms_digest: None,
+            details: None,
             command,
         };
         Self::from_write(imposed.bank_id, &write, timestamp)

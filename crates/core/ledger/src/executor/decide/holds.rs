@@ -48,11 +48,9 @@ impl Decider<'_> {
             ResultCode::CurrencyMismatch,
         )?;
         let transfer = Transfer {
-            debit_account: hold.debit_account,
-            credit_account: hold.credit_account,
             amount: amount.unwrap_or(hold.amount),
-            currency: Some(hold.currency),
             reference: reference.clone(),
+            ..hold.build_transfer()
         };
         require_condition(transfer.amount <= hold.amount, ResultCode::InvalidAmount)?;
         let (debit, credit) = self.check_parties(&transfer, self.find_parties(&transfer))?;

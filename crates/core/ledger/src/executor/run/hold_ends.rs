@@ -1,8 +1,8 @@
 //! Finds how a hold ended: in the tables, in the records of this block, or in the retained history.
 
 use heronfield_protocol::{
-    Compact, Detail, EndedHold, Event, OperationId, Outcome, Record, ReleaseReason, ResultCode,
-    Timestamp,
+    BankId, Compact, Detail, EndedHold, Event, OperationId, Outcome, Record, ReleaseReason,
+    ResultCode, Timestamp,
 };
 
 use super::Runner;
@@ -68,11 +68,23 @@ impl Runner<'_, '_> {
             }
             _ => None,
         };
+        self.find_end_record(bank_id, hold_id, operation_index, match_record)
+    }
+
+    /// Returns the newest end record of a write that `match_record` accepts, from this block or the plan.
+    pub(super) fn find_end_record<T>(
+        &self,
+        bank_id: BankId,
+        id: OperationId,
+        operation_index: usize,
+        match_record: impl Fn(u64, Record<'_>) -> Option<T>,
+    ) -> Option<T> {
         let records = &*self.recorder.records;
-        let block_indexes = records.first_record_index..tables.get_record_count();
+        let block_indexes =
+            records.first_record_index..self.recorder.get_tables().get_record_count();
         self.recorder
             .index
-            .list_end_candidates(bank_id, hold_id, block_indexes)
+            .list_end_candidates(bank_id, id, block_indexes)
             .into_iter()
             .find_map(|index| match_record(index, records.get_record(index)))
             .or_else(|| {

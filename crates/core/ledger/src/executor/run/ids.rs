@@ -1,7 +1,8 @@
 //! The operations that name an id: writes and look-ups.
 
 use heronfield_protocol::{
-    Command, Compact, Event, OperationId, Outcome, Record, ResultCode, Timestamp, Write, WriteEvent,
+    BankId, Command, Compact, Event, OperationId, Outcome, Record, ResultCode, Timestamp, Write,
+    WriteEvent,
 };
 
 use super::Runner;
@@ -21,7 +22,13 @@ impl Runner<'_, '_> {
     ) -> Result<Outcome, ApplyError> {
         let step = self.steps[operation_index];
         let rules = self.context.rules.get_switches();
-        let verdict = match find_record(self.recorder, self.found_records, sender, write.id, step) {
+        let verdict = match find_record(
+            self.recorder,
+            self.found_records,
+            sender.header.bank_id,
+            write.id,
+            step,
+        ) {
             Ok(Some(record)) => {
                 let mut verdict = self.check_not_expired(&record, operation_index);
                 let created_at = write.created_at;
@@ -54,8 +61,8 @@ impl Runner<'_, '_> {
     ) -> Result<Outcome, ApplyError> {
         let (bank_id, id) = (sender.header.bank_id, write.id);
         let decider = self.build_decider(sender);
-        let (result, acceptance) = match decider.decide_write(&mut write) {
-            Ok(acceptance) => (ResultCode::Ok, acceptance),
+        let (mut result, acceptance) = match decider.decide_write(&mut write) {
+            Ok(acceptance) => (acceptance.rejection.unwrap_or(ResultCode::Ok), acceptance),
             Err(result @ ResultCode::UnknownHold) if decider.rules.reports_hold_ends => {
                 let hold_id = write.command.get_hold_id();
                 let end = hold_id.and_then(|id| self.find_hold_end(sender, id, operation_index));
@@ -64,21 +71,29 @@ impl Runner<'_, '_> {
                     Default::default(),
                 )
             }
+            Err(ResultCode::UnknownPayment) => (
+                self.explain_unknown_payment(sender, &write.command, operation_index),
+                Default::default(),
+            ),
             Err(result) => (result, Default::default()),
         };
         if result.is_recorded() {
             for public_key in acceptance.revoked_keys {
                 self.recorder.record_event(Event::KeyRevoked(public_key))?;
             }
-            let record_index = self.recorder.record_event(Event::Write(WriteEvent {
+            let details = write.details.filter(|_| result == ResultCode::Ok);
+            let event = WriteEvent {
                 bank_id,
                 id,
                 age_us: WriteEvent::compute_age(write.created_at, self.recorder.timestamp),
                 result,
                 counterparty_id: acceptance.counterparty_id,
                 terms_digest: write.terms_digest,
+                details: details.map(|details| Box::new(self.recorder.add_details(&details))),
                 command: write.command,
-            }))?;
+            };
+            result = event.get_outcome_result();
+            let record_index = self.recorder.record_event(Event::Write(event))?;
             let hash = self.recorder.index.hash_id(bank_id, id);
             self.recorder.index.insert_id(hash, record_index);
             for effect in acceptance.effects {
@@ -96,7 +111,13 @@ impl Runner<'_, '_> {
         operation_index: usize,
     ) -> Outcome {
         let step = self.steps[operation_index];
-        match find_record(self.recorder, self.found_records, sender, id, step) {
+        match find_record(
+            self.recorder,
+            self.found_records,
+            sender.header.bank_id,
+            id,
+            step,
+        ) {
             Ok(Some(record)) => match self.check_not_expired(&record, operation_index) {
                 Ok(()) => record
                     .first
@@ -119,7 +140,13 @@ impl Runner<'_, '_> {
         operation_index: usize,
     ) -> ResultCode {
         let step = self.steps[operation_index];
-        match find_record(self.recorder, self.found_records, sender, id, step) {
+        match find_record(
+            self.recorder,
+            self.found_records,
+            sender.header.bank_id,
+            id,
+            step,
+        ) {
             Ok(Some(_)) => ResultCode::Ok,
             Ok(None) => ResultCode::NotFound,
             Err(result) => result,
@@ -159,14 +186,13 @@ impl Runner<'_, '_> {
 }
 
 /// Returns the newest retained record of `id`, from the plan's `found_records` or from this block.
-fn find_record<'a>(
+pub(super) fn find_record<'a>(
     recorder: &'a Recorder<'_>,
     found_records: &'a [u8],
-    sender: Sender<'_>,
+    bank_id: BankId,
     id: OperationId,
     step: Step,
 ) -> Result<Option<IdRecord<'a>>, ResultCode> {
-    let bank_id = sender.header.bank_id;
     match step {
         Step::Absent(hash, _) => {
             let records = &*recorder.records;

@@ -32,8 +32,8 @@ fn build_action(epoch: u32, replica_count: u16, members: &[NewMember]) -> Govern
     })
 }
 
-fn start_ledger_and_model() -> (TestLedger, Model) {
-    let (mut ledger, (operator_keys, banks)) = (build_ledger(), list_genesis_members());
+fn start_ledger_and_model(mut ledger: TestLedger) -> (TestLedger, Model) {
+    let (operator_keys, banks) = list_genesis_members();
     let replicas =
         Vec::from_iter(
             (0..)
@@ -62,7 +62,7 @@ fn start_ledger_and_model() -> (TestLedger, Model) {
 
 #[test]
 fn accept_one_valid_change_per_epoch_and_replace_the_operator_key() {
-    let (mut ledger, mut model) = start_ledger_and_model();
+    let (mut ledger, mut model) = start_ledger_and_model(TestLedger::default());
     let member = build_member(3, 100);
     let cases = [
         (build_action(1, 4, &[member]), WrongEpoch),
@@ -109,17 +109,19 @@ fn accept_one_valid_change_per_epoch_and_replace_the_operator_key() {
         // The approvals include that of the operator who has just left.
         (GovernanceAction::AddCurrency(Currency::EUR), NotApproved),
     ];
-    let operations =
-        cases.map(|(action, _)| Operation::Write(approve_proposal(&ledger.build_proposal(action))));
-    let request = ledger.build_request(0, &operations);
-    model.start_block(ledger.now);
-    let outcomes = ledger
-        .execute_block(std::slice::from_ref(&request))
-        .remove(0);
-    assert_eq!(list_results(&outcomes), cases.map(|(_, expected)| expected));
-    model
-        .check_request(&request.header, &request.payload, &outcomes)
-        .unwrap();
+    for (action, expected) in cases {
+        let write = approve_proposal(&ledger.build_proposal(action));
+        let request = ledger.build_request(0, &[Operation::Write(write)]);
+        model.start_block(ledger.now);
+        let outcomes = ledger
+            .execute_block(std::slice::from_ref(&request))
+            .remove(0);
+        assert_eq!(list_results(&outcomes), [expected], "{action:?}");
+        model
+            .check_request(&request.header, &request.payload, &outcomes)
+            .unwrap();
+        ledger.now.0 += 1_000_000;
+    }
     let mut expected_keys = list_genesis_members().0;
     expected_keys[3] = member.operator_key;
     assert_eq!(
@@ -130,7 +132,7 @@ fn accept_one_valid_change_per_epoch_and_replace_the_operator_key() {
 
 #[test]
 fn report_only_the_first_change_of_a_block_and_find_it_after_expiry() {
-    let (mut ledger, mut model) = start_ledger_and_model();
+    let (mut ledger, mut model) = start_ledger_and_model(build_ledger());
     let proposals = [0, 0, 1].map(|epoch| ledger.build_proposal(build_action(epoch, 4, &[])));
     let request = ledger.build_request(
         0,

@@ -1,14 +1,13 @@
 //! The settings in the genesis file, and their defaults.
 
+use std::io;
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 
 /// Settings that affect replicated state, and so must be equal on all replicas.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Parameters {
     /// A checkpoint follows the first block that completes this many operations since the last.
@@ -48,6 +47,27 @@ pub struct Parameters {
     pub account_quota: u32,
     /// How many open holds a bank may have, until governance changes it.
     pub hold_quota: u32,
+    /// The least number of records between two base images. With 0 it follows from the retention and the accounts.
+    #[serde(
+        default,
+        skip_serializing_if = "is_zero",
+        with = "heronfield_primitives::json_integer"
+    )]
+    #[borsh(serialize_with = "serialize_optional::<0>")]
+    pub image_record_count: u64,
+}
+
+fn is_zero(value: &u64) -> bool {
+    *value == 0
+}
+
+/// Writes nothing for 0, so that a genesis file without the parameter keeps its fingerprint. The tag
+/// differs from the replica count, which follows the parameters.
+fn serialize_optional<const TAG: u32>(value: &u64, writer: &mut impl io::Write) -> io::Result<()> {
+    match value {
+        0 => Ok(()),
+        _ => BorshSerialize::serialize(&(u32::MAX - TAG, value), writer),
+    }
 }
 
 impl Default for Parameters {
@@ -66,6 +86,7 @@ impl Default for Parameters {
             read_budget_us: 500_000,
             account_quota: 10_000,
             hold_quota: 10_000,
+            image_record_count: 0,
         }
     }
 }

@@ -30,9 +30,11 @@ pub use heronfield_state_files::StateError;
 pub use internal::InternalMessage;
 pub use message::{MAX_TRANSFER_MESSAGE_BYTES, TransferMessage, TransferRequest};
 pub use opening::{
-    OpeningState, OpeningWriteError, OpeningWriter, compute_opening_root, share_state_directory,
+    OpeningState, OpeningWriteError, OpeningWriter, PREFILL_INTERVAL_US, PrefillSize,
+    compute_opening_root, share_state_directory,
 };
 pub use replies::{FeedInput, FeedStage};
 pub use stage::{
     BankKeys, StageId, StateAction, StateInput, StateStage, route_command, route_peer_message,
 };
+pub use stages::compute_image_interval;

@@ -19,6 +19,7 @@ use heronfield_state_files::image::NewImage;
 use heronfield_storage::{FileSystem, IoError};
 
 use self::indexes::OpeningIndexer;
+pub use self::prefill::TRANSFER_INTERVAL_US as PREFILL_INTERVAL_US;
 use self::prefill::{GeneratedBlock, TRANSFER_INTERVAL_US, TransferGenerator};
 
 /// The transfers that a prefill writes at once.
@@ -54,12 +55,27 @@ pub struct OpeningState {
 
 /// Writes an opening state, optionally with history from executing transfers.
 pub struct OpeningWriter {
+    parameters: Parameters,
     geometry: Geometry,
     directory: Directory,
     history: Arc<HistoryStore>,
     writer: HistoryWriter,
     executor: Executor,
     first_segment: u64,
+    /// The base image, if it precedes the last records.
+    image: Option<ImageRef>,
+    indexer: OpeningIndexer,
+    /// The time of the last generated block.
+    timestamp: Timestamp,
+}
+
+/// How much history a prefill adds.
+#[derive(Clone, Copy, Debug)]
+pub enum PrefillSize {
+    /// About this many bytes.
+    Bytes(u64),
+    /// This many records, and those of the last expiry.
+    Records(u64),
 }
 
 impl OpeningWriter {
@@ -76,6 +92,7 @@ impl OpeningWriter {
         let history = Arc::new(HistoryStore::new(geometry, directory.clone()));
         let store = Arc::clone(&history);
         Ok(Self {
+            parameters: *parameters,
             geometry,
             writer: HistoryWriter::open_history(
                 geometry,
@@ -85,6 +102,9 @@ impl OpeningWriter {
                 &[],
                 0,
             )?,
+            indexer: OpeningIndexer::new(geometry, Arc::clone(&history), directory.clone()),
+            image: None,
+            timestamp: Timestamp(0),
             directory,
             history,
             executor: create_executor(tables, parameters, 0),
@@ -92,20 +112,23 @@ impl OpeningWriter {
         })
     }
 
-    /// Sizes the id index for a prefill of `history_bytes`, which then never has to grow it.
-    pub fn reserve_history(mut self, parameters: &Parameters, history_bytes: u64) -> Self {
-        let record_count = history_bytes.min(parameters.retention_bytes) / TYPICAL_RECORD_BYTES;
-        self.executor = create_executor(self.executor.into_parts().0, parameters, record_count);
+    /// Sizes the id index for prefills of `history_bytes` and `record_count`, which then never have to grow it.
+    pub fn reserve_history(mut self, history_bytes: u64, record_count: u64) -> Self {
+        let byte_count =
+            history_bytes.saturating_add(record_count.saturating_mul(TYPICAL_RECORD_BYTES));
+        let record_count = byte_count.min(self.parameters.retention_bytes) / TYPICAL_RECORD_BYTES;
+        self.executor =
+            create_executor(self.executor.into_parts().0, &self.parameters, record_count);
         self
     }
 
-    /// Executes random transfers, dated up to `end`, until about `history_bytes` are recorded.
+    /// Executes random transfers, dated up to `end`, until the history has grown by `size`.
     ///
     /// `end` must not be later than the genesis timestamp. Segments that expire meanwhile are
-    /// deleted. `report_progress` gets the bytes so far. Equal arguments give an equal state.
+    /// deleted. `report_progress` gets the growth so far, in the unit of `size`. Equal arguments give an equal state.
     pub fn prefill_history(
         &mut self,
-        history_bytes: u64,
+        size: PrefillSize,
         end: Timestamp,
         seed: u64,
         mut report_progress: impl FnMut(u64),
@@ -114,29 +137,29 @@ impl OpeningWriter {
         let mut generator = generator.ok_or(OpeningWriteError::NoAccount)?;
         let (mut blocks, mut records) = (Vec::new(), Vec::new());
         let (mut generated_count, mut executed_count, mut executed_bytes) = (0, 0, 0);
-        let mut timestamp = Timestamp(0);
-        let mut indexer = OpeningIndexer::new(
-            self.geometry,
-            Arc::clone(&self.history),
-            self.directory.clone(),
-        );
+        let first_index = self.executor.get_tables().get_record_count();
+        let mut record_count = 0;
         // Each pass generates one batch, executes the previous one and writes the one before that.
         loop {
             let record_size =
                 (executed_bytes as f64 + MAX_RECORD_SIZE) / (executed_count + 1) as f64;
-            let total_count = (history_bytes as f64 / record_size) as u64;
+            let total_count = match size {
+                PrefillSize::Bytes(byte_count) => (byte_count as f64 / record_size) as u64,
+                // Expiry adds records too.
+                PrefillSize::Records(count) => count.saturating_sub(record_count - executed_count),
+            };
             let remaining_count = total_count.saturating_sub(generated_count);
             let batch_count = remaining_count.min(BATCH_TRANSFER_COUNT);
             if batch_count == 0 && blocks.is_empty() && records.is_empty() {
-                return Ok(indexer.finish_indexes()?);
+                return Ok(());
             }
             let offsets = (0..batch_count).step_by(MAX_BLOCK_OPERATIONS);
             let generate_block = |offset: u64| {
                 let age_us = (remaining_count - offset) * TRANSFER_INTERVAL_US + MIN_AGE_US;
                 // A transfer dated like an expired one is `too_old`, and would add no record.
-                timestamp = Timestamp(end.0.saturating_sub(age_us).max(timestamp.0 + 1));
+                self.timestamp = Timestamp(end.0.saturating_sub(age_us).max(self.timestamp.0 + 1));
                 let count = (batch_count - offset).min(MAX_BLOCK_OPERATIONS as u64);
-                generator.generate_block(timestamp, count)
+                generator.generate_block(self.timestamp, count)
             };
             let (next_records, (next_blocks, write_result)) = rayon::join(
                 || execute_blocks(&mut self.executor, &self.history, &blocks),
@@ -146,7 +169,7 @@ impl OpeningWriter {
                         || {
                             let (write_result, index_result) = rayon::join(
                                 || write_records(&mut self.writer, &self.history, &records),
-                                || indexer.index_records(&records),
+                                || self.indexer.index_records(&records),
                             );
                             write_result.and(index_result)
                         },
@@ -159,13 +182,32 @@ impl OpeningWriter {
             generated_count += batch_count;
             executed_bytes += records.iter().map(|bytes| bytes.len() as u64).sum::<u64>();
             self.remove_expired_segments()?;
-            report_progress(executed_bytes.min(history_bytes));
+            record_count = self.executor.get_tables().get_record_count() - first_index;
+            report_progress(match size {
+                PrefillSize::Bytes(byte_count) => executed_bytes.min(byte_count),
+                PrefillSize::Records(count) => record_count.min(count),
+            });
         }
+    }
+
+    /// Writes the base image now, so that a start must replay the records of later prefills.
+    pub fn write_image(mut self) -> Result<Self, OpeningWriteError> {
+        let (mut tables, index) = self.executor.into_parts();
+        tables.compute_root_in_parallel(rayon::current_num_threads());
+        let image =
+            NewImage::capture_snapshot(|height| tables.take_snapshot(height), self.geometry);
+        self.image = Some(image.write_file(&self.directory)?.image);
+        self.executor = Executor::new(tables, index, self.parameters, ClusterId::default())
+            .expect("the index has every retained record");
+        Ok(self)
     }
 
     fn remove_expired_segments(&mut self) -> Result<(), IoError> {
         let first_retained_index = self.executor.get_tables().get_first_retained_index();
-        let end_index = first_retained_index.min(self.writer.get_record_count());
+        let image_index = self.image.map_or(u64::MAX, |image| image.record_count);
+        let end_index = first_retained_index
+            .min(self.writer.get_record_count())
+            .min(image_index);
         while self.first_segment < self.geometry.get_segment_number(end_index) {
             self.directory
                 .remove_file(StateFile::Segment(self.first_segment))?;
@@ -176,14 +218,16 @@ impl OpeningWriter {
         Ok(())
     }
 
-    /// Writes the base image and the checkpoint file, and syncs everything.
-    pub fn finish_state(self) -> Result<OpeningState, OpeningWriteError> {
+    /// Writes the base image unless there is one, and the checkpoint file, and syncs everything.
+    pub fn finish_state(mut self) -> Result<OpeningState, OpeningWriteError> {
+        if self.image.is_none() {
+            self = self.write_image()?;
+        }
+        self.indexer.finish_indexes()?;
         let (mut tables, _) = self.executor.into_parts();
         let mut summary = summarize_tables(&mut tables);
+        summary.images = self.image.map_or(summary.images, |image| [image; 2]);
         self.writer.fill_summary(&mut summary);
-        let image =
-            NewImage::capture_snapshot(|height| tables.take_snapshot(height), self.geometry);
-        image.write_file(&self.directory)?;
         let state = ClaimedState {
             certificate: None,
             summary,
@@ -248,7 +292,7 @@ pub fn compute_opening_root(tables: &mut Tables) -> Digest {
 fn summarize_tables(tables: &mut Tables) -> StateSummary {
     let image = ImageRef {
         record_count: tables.get_record_count(),
-        tables_root: tables.compute_root(),
+        tables_root: tables.compute_root_in_parallel(rayon::current_num_threads()),
     };
     StateSummary {
         tables_root: image.tables_root,

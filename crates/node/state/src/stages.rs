@@ -7,7 +7,7 @@ mod queries;
 mod recovery;
 mod server;
 
-pub use checkpoint::CheckpointStage;
+pub use checkpoint::{CheckpointStage, compute_image_interval};
 pub use execution::ExecutionStage;
 pub use history::HistoryStage;
 pub use recovery::RecoveryStage;

@@ -104,7 +104,13 @@ pub fn run_bench(
         options.seed,
     )?);
     let workload = build_workload(options, &table, end_us)?;
-    let accounts = BankAccounts::group_accounts(&table);
+    let account_count = table.get_account_count();
+    let used_accounts = (account_count > options.sample_count)
+        .then(|| workload.mark_used_accounts(account_count, end_us))
+        .flatten();
+    let accounts = BankAccounts::group_accounts(&table, |index| {
+        index < options.sample_count || used_accounts.as_ref().is_none_or(|is_used| is_used[index])
+    });
     let history = options.history.as_deref().map(|path| {
         HistoryWriter::create_file(path)
             .with_context(|| format!("cannot create {}", path.display()))

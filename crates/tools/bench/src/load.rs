@@ -13,9 +13,9 @@ use hashbrown::HashSet;
 use heronfield_console::progress::start_spinner;
 use smallvec::smallvec;
 
-use super::accounts::AccountTable;
+use super::accounts::{AccountReference, AccountTable};
 use super::banks::{Banks, RunClock};
-use super::call::{Answer, Arrival, CompletedArrival};
+use super::call::{Answer, Arrival, Call, CompletedArrival};
 use super::profile::{Population, ProfileStream, StreamSettings};
 use super::recorder::Recorder;
 use super::resender::Resender;
@@ -50,6 +50,44 @@ impl Workload {
             path: path.to_owned(),
             streams: TraceStreams::start_reader(reader, stream_count, end_us)?,
         })
+    }
+
+    /// Returns, by account index, whether a transfer before `end_us` will name the account. A profile is
+    /// generated in advance for that. Returns `None` for a trace, and for a load with more transfers than accounts.
+    pub(super) fn mark_used_accounts(
+        &self,
+        account_count: usize,
+        end_us: u64,
+    ) -> Option<Vec<bool>> {
+        let Self::Profile {
+            population,
+            streams,
+        } = self
+        else {
+            return None;
+        };
+        let rate: f64 = streams.iter().map(|settings| settings.rate).sum();
+        if rate * end_us as f64 / 1e6 > account_count as f64 {
+            return None;
+        }
+        let _spinner = start_spinner("Finding the accounts of the load");
+        let marks = Vec::from_iter((0..account_count).map(|_| AtomicBool::new(false)));
+        let mark_stream = |settings| {
+            let arrivals = ProfileStream::new(population, settings);
+            for arrival in arrivals.take_while(|arrival| arrival.scheduled_us < end_us) {
+                let transfers = arrival.calls.iter().filter_map(Call::get_transfer);
+                transfers
+                    .flat_map(|transfer| [transfer.debit, transfer.credit])
+                    .filter_map(AccountReference::get_index)
+                    .for_each(|index| marks[index].store(true, Relaxed));
+            }
+        };
+        thread::scope(|scope| {
+            for &settings in streams {
+                scope.spawn(move || mark_stream(settings));
+            }
+        });
+        Some(marks.into_iter().map(AtomicBool::into_inner).collect())
     }
 
     /// Returns the accounts that other processes credit, or the error that ended a trace early.

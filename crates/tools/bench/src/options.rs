@@ -13,6 +13,8 @@ use super::Profile;
 
 const DEFAULT_RATE: NonZeroU64 = NonZeroU64::new(25_000).unwrap();
 const DEFAULT_PROFILE_DURATION: Duration = Duration::from_secs(10);
+/// Every account of a default test network.
+const DEFAULT_SAMPLE_COUNT: usize = 2_000_000;
 /// The limit on outstanding calls, which bounds memory under overload.
 const HELD_CALLS_PER_TIMEOUT_MINUTE: f64 = 3e6;
 
@@ -55,6 +57,9 @@ pub struct LoadOptions {
     /// A call counts as never answered after this time
     #[arg(long, value_name = "SECONDS", default_value = "20", value_parser = parse_seconds)]
     pub call_timeout: Duration,
+    /// Verify this many random accounts, besides all that the profile's transfers name
+    #[arg(long = "sample-accounts", value_name = "COUNT", default_value_t = DEFAULT_SAMPLE_COUNT)]
+    pub sample_count: usize,
     /// Network threads of the SDK [default: one per three cores]
     #[arg(long, value_name = "N")]
     pub client_threads: Option<NonZeroUsize>,
@@ -75,6 +80,7 @@ impl Default for LoadOptions {
             has_feeds: false,
             start_at: None,
             call_timeout: Duration::from_secs(20),
+            sample_count: DEFAULT_SAMPLE_COUNT,
             client_threads: None,
         }
     }

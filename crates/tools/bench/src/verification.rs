@@ -17,15 +17,21 @@ const READS_PER_SUBMISSION: usize = 1000;
 /// The time between two banks' warm-up reads.
 const WARM_UP_SPACING: Duration = Duration::from_micros(100);
 
-/// The selected banks' accounts, by bank index.
+/// The verified accounts of the selected banks, by bank index. Each bank has at least one.
 pub(super) struct BankAccounts(Vec<Vec<AccountReference>>);
 
 impl BankAccounts {
-    pub(super) fn group_accounts(table: &AccountTable) -> Self {
+    /// Selects the accounts whose index passes `is_verified`.
+    pub(super) fn group_accounts(
+        table: &AccountTable,
+        is_verified: impl Fn(usize) -> bool,
+    ) -> Self {
         let mut accounts = vec![Vec::new(); table.get_bank_ids().len()];
-        table
-            .iterate_selected_accounts()
-            .for_each(|(account, bank_index)| accounts[bank_index].push(account));
+        for (account, bank_index) in table.iterate_selected_accounts() {
+            if accounts[bank_index].is_empty() || account.get_index().is_some_and(&is_verified) {
+                accounts[bank_index].push(account);
+            }
+        }
         Self(accounts)
     }
 

@@ -9,7 +9,9 @@ use heronfield_console::Output;
 use heronfield_console::json_file::create_json_file;
 use heronfield_console::parsers::parse_bank_id;
 use heronfield_files::{Access, create_private_directories};
-use heronfield_protocol::{BankId, Bic, GenesisBank, GenesisReplica, PublicKey, SigningKey};
+use heronfield_protocol::{
+    BankId, Bic, Digest, GenesisBank, GenesisReplica, PublicKey, SigningKey,
+};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -66,7 +68,7 @@ impl KeysCommand {
                 )?;
                 (
                     run,
-                    Descriptor::Replica(generate_replica_keys(&directory)?),
+                    Descriptor::Replica(generate_replica_keys(&directory, None)?),
                     directory,
                 )
             }
@@ -76,7 +78,7 @@ impl KeysCommand {
                 bic,
             } => {
                 let run = start_key_run(&directory, &[BANK_KEY_NAME])?;
-                let bank = generate_bank_keys(&directory, bank_id)?;
+                let bank = generate_bank_keys(&directory, bank_id, None)?;
                 (
                     run,
                     Descriptor::Bank(GenesisBank { bic, ..bank }),
@@ -131,17 +133,23 @@ pub enum Descriptor {
 }
 
 /// Writes a new consensus, TLS and operator key into `directory`. Keeps an existing key.
-pub fn generate_replica_keys(directory: &Path) -> Result<GenesisReplica> {
+///
+/// The keys are random, or in a test network derived from `seed` and the name of `directory`.
+pub fn generate_replica_keys(directory: &Path, seed: Option<Digest>) -> Result<GenesisReplica> {
     Ok(GenesisReplica {
-        consensus_key: generate_key(directory, CONSENSUS_KEY_NAME)?,
-        tls_key: generate_key(directory, TLS_KEY_NAME)?,
-        operator_key: generate_key(directory, OPERATOR_KEY_NAME)?,
+        consensus_key: generate_key(directory, CONSENSUS_KEY_NAME, seed)?,
+        tls_key: generate_key(directory, TLS_KEY_NAME, seed)?,
+        operator_key: generate_key(directory, OPERATOR_KEY_NAME, seed)?,
     })
 }
 
-/// Writes a new bank key into `directory`. Keeps an existing key.
-pub fn generate_bank_keys(directory: &Path, bank_id: BankId) -> Result<GenesisBank> {
-    let public_key = generate_key(directory, BANK_KEY_NAME)?;
+/// Writes a new bank key into `directory`. Keeps an existing key. See [`generate_replica_keys`] for `seed`.
+pub fn generate_bank_keys(
+    directory: &Path,
+    bank_id: BankId,
+    seed: Option<Digest>,
+) -> Result<GenesisBank> {
+    let public_key = generate_key(directory, BANK_KEY_NAME, seed)?;
     Ok(GenesisBank {
         bank_id,
         public_key,
@@ -151,14 +159,18 @@ pub fn generate_bank_keys(directory: &Path, bank_id: BankId) -> Result<GenesisBa
     })
 }
 
-fn generate_key(directory: &Path, file_name: &str) -> Result<PublicKey> {
+fn generate_key(directory: &Path, file_name: &str, seed: Option<Digest>) -> Result<PublicKey> {
     create_private_directories(directory)
         .with_context(|| format!("cannot create directory {}", directory.display()))?;
     let path = directory.join(file_name);
     if path.exists() {
         return Ok(SigningKey::read_file(&path)?.get_public_key());
     }
-    let key = SigningKey::generate_random();
+    let key = seed.map_or_else(SigningKey::generate_random, |seed| {
+        let member_name = directory.file_name().unwrap_or_default().as_encoded_bytes();
+        let inputs = (seed, member_name, file_name);
+        SigningKey::from_seed(Digest::compute_encoded("heronfield/test-key", &inputs).0)
+    });
     key.write_file(&path)?;
     Ok(key.get_public_key())
 }

@@ -23,5 +23,5 @@ pub use member::{
     BankInitArguments, ReplicaInitArguments, run_bank_init, run_replica_init, write_bank_config,
     write_replica_configs,
 };
-pub use opening_state::{build_opening_tables, write_opening_state};
+pub use opening_state::{Prefill, build_opening_tables, write_opening_state};
 pub use overrides::{apply_overrides, parse_override};

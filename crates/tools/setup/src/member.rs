@@ -20,7 +20,7 @@ use super::genesis_entry::{
     read_bank_descriptor, verify_bank_entry, verify_replica_entry, verify_settlement_accounts,
 };
 use super::keys::{BANK_KEY_NAME, OPERATOR_KEY_NAME};
-use super::opening_state::{OpeningState, write_opening_state};
+use super::opening_state::{OpeningState, Prefill, write_opening_state};
 use crate::accounts_file::{OpeningAccount, read_accounts};
 
 const GENESIS_NAME: &str = "genesis.json";
@@ -171,7 +171,7 @@ fn build_verified_state(
     accounts: Vec<OpeningAccount>,
     accounts_path: &Path,
 ) -> Result<OpeningState> {
-    let opening_state = write_opening_state(directory, genesis, accounts, 0)?;
+    let opening_state = write_opening_state(directory, genesis, accounts, Prefill::default())?;
     ensure!(
         opening_state.root == genesis.state_root,
         "{} gives state root {}, but the genesis file has {}: it was assembled from other accounts",

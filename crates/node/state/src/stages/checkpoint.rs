@@ -109,7 +109,10 @@ impl CheckpointStage {
 }
 
 /// Returns the least number of records between two base images. It is part of the protocol.
-fn compute_image_interval(parameters: &Parameters, account_count: u64) -> u64 {
+pub fn compute_image_interval(parameters: &Parameters, account_count: u64) -> u64 {
+    if parameters.image_record_count > 0 {
+        return parameters.image_record_count;
+    }
     let base_interval = parameters.retention_bytes / (2 * ASSUMED_RECORD_BYTES);
     let base_interval = base_interval.clamp(1, MAX_BASE_IMAGE_INTERVAL);
     base_interval.max(account_count * MIN_RECORDS_PER_ACCOUNT)

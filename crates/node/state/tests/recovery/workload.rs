@@ -8,7 +8,7 @@ use heronfield_pipeline::CommittedBlock;
 use heronfield_protocol::operation::encode_operations;
 use heronfield_protocol::*;
 use heronfield_simulated_disk::SimulatedDisk;
-use heronfield_state::OpeningWriter;
+use heronfield_state::{OpeningWriter, PrefillSize};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
@@ -69,7 +69,7 @@ pub fn write_opening_state(
     .unwrap();
     if history_bytes > 0 {
         writer
-            .prefill_history(history_bytes, GENESIS_TIME, 1, drop)
+            .prefill_history(PrefillSize::Bytes(history_bytes), GENESIS_TIME, 1, drop)
             .unwrap();
     }
     let build_replica = |index| GenesisReplica {

@@ -55,6 +55,30 @@ fn verify_every_profile_in_turn_under_one_seed() {
 }
 
 #[test]
+fn verify_each_account_of_the_load_beyond_the_sample() {
+    let cluster = TestCluster::start_cluster("");
+    let rate = ACCOUNT_COUNT / 4;
+    let options = format!("--profile uniform --rate {rate} --duration 1 --sample-accounts 1");
+    let report = cluster
+        .run_command(&format!(
+            "bench --cluster . {options} --history history.csv"
+        ))
+        .expect_success();
+    let history = cluster.read_file("history.csv");
+    let list_accounts = |operation: &str| {
+        let rows = history.lines().map(|line| Vec::from_iter(line.split(',')));
+        let cells = rows
+            .filter(|row| row[3] == operation)
+            .flat_map(|row| [row[5], row[6]]);
+        BTreeSet::from_iter(cells.filter(|cell| !cell.is_empty()))
+    };
+    assert_eq!(list_accounts("get_account"), list_accounts("transfer"));
+    let used_count = list_accounts("transfer").len() as u64;
+    let verified_count = report["verified_account_count"].as_u64().unwrap();
+    assert!(used_count > 0 && (used_count..ACCOUNT_COUNT).contains(&verified_count));
+}
+
+#[test]
 fn report_every_applied_transfer_in_a_feed() {
     let cluster = TestCluster::start_cluster("");
     let report = cluster

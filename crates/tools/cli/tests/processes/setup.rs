@@ -448,3 +448,38 @@ fn query_a_peer_at_its_new_address_for_the_status_page() {
         });
     }
 }
+
+#[test]
+fn write_equal_networks_from_one_seed_and_audit_the_records_after_their_image() {
+    let directory = tempfile::tempdir().unwrap();
+    let root = directory.path();
+    let init_network = |name: &str, seed: &str| {
+        let options = "--replicas 4 --banks 3 --accounts 50 --history-size 100kB --retention 200kB \
+             --parameter image_record_count=9000 --records-until-image 1000 \
+             --replica-setting wal.segment_size=65536";
+        run_command(
+            root,
+            &format!("cluster init {name} --network-seed {seed} {options}"),
+        )
+        .expect_success();
+        ["genesis.json", "accounts.csv", "bank-2/bank.key"]
+            .map(|file| fs::read(root.join(name).join(file)).unwrap())
+    };
+    let files = init_network("first", "a");
+    assert!(files == init_network("second", "a"));
+    let other_files = init_network("third", "b");
+    assert!(
+        files
+            .iter()
+            .zip(&other_files)
+            .all(|(file, other)| file != other)
+    );
+
+    let report = run_command(root, "audit --config first/replica-0/replica.toml").expect_success();
+    let [image_index, record_count] =
+        ["first_replayed_index", "record_count"].map(|name| report[name].as_u64().unwrap());
+    assert!(
+        image_index > 0 && (8000..9000).contains(&(record_count - image_index)),
+        "{report}"
+    );
+}

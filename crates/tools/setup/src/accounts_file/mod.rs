@@ -12,7 +12,7 @@ use std::io::{Read, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use heronfield_console::progress::start_byte_progress;
+use heronfield_console::progress::{start_byte_progress, start_item_progress};
 use heronfield_files::{Access, OutputFile};
 use heronfield_formats::table::{Cell, Column, TableError, TableOptions, TableReader};
 pub use heronfield_ledger::OpeningAccount;
@@ -57,6 +57,7 @@ pub fn read_accounts(path: &Path, options: TableOptions) -> Result<Vec<OpeningAc
 
 /// Writes `accounts` to `path` in the canonical form.
 pub fn write_accounts(path: &Path, accounts: &[OpeningAccount]) -> Result<()> {
+    let progress = start_item_progress("Writing accounts", accounts.len() as u64);
     let write_file = || {
         let mut file = OutputFile::start_file(path, Access::Private)?;
         writeln!(file, "account_id,bank_id,currency,balance,credit_limit")?;
@@ -64,6 +65,7 @@ pub fn write_accounts(path: &Path, accounts: &[OpeningAccount]) -> Result<()> {
             .chunks(WRITE_BATCH_ROW_COUNT)
             .try_for_each(|batch| {
                 let text: String = batch.par_iter().fold(String::new, append_row).collect();
+                progress.inc(batch.len() as u64);
                 file.write_all(text.as_bytes())
             })?;
         file.commit_replacement()

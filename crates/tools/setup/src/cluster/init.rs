@@ -10,7 +10,7 @@ use heronfield_console::TextFormat;
 use heronfield_console::progress::start_spinner;
 use heronfield_files::{defer_syncs, sync_file_system};
 use heronfield_protocol::genesis::MAX_REPLICA_COUNT;
-use heronfield_protocol::{BankId, Genesis, Parameters, ReplicaIndex, Timestamp};
+use heronfield_protocol::{BankId, Digest, Genesis, Parameters, ReplicaIndex, Timestamp};
 use heronfield_replica::{ArchivePolicy, ReplicaConfig, initialize_data_directory};
 use heronfield_storage::OsFileSystem;
 use rayon::prelude::*;
@@ -20,15 +20,16 @@ use super::topology::{Topology, TopologyOptions};
 use crate::accounts_file::{OpeningAccount, generate_accounts, read_accounts, write_accounts};
 use crate::unfinished_run::UnfinishedRun;
 use crate::{
-    ParameterOptions, apply_overrides, assemble_genesis, generate_bank_keys, generate_replica_keys,
-    parse_override, write_bank_config, write_opening_state, write_replica_configs,
+    ParameterOptions, Prefill, apply_overrides, assemble_genesis, generate_bank_keys,
+    generate_replica_keys, parse_override, write_bank_config, write_opening_state,
+    write_replica_configs,
 };
 
 const DEFAULT_BANK_COUNT: u32 = 1800;
 const MAX_BANK_COUNT: u32 = 100_000;
 /// A bank's files take five syncs. With more banks, one sync of the whole file system is faster.
 const MAX_SEPARATELY_SYNCED_BANK_COUNT: u32 = 100;
-const MAX_ACCOUNT_COUNT: u64 = 200_000_000;
+const MAX_ACCOUNT_COUNT: u64 = 1_000_000_000;
 /// Four segments of records of about 100 bytes.
 const RETENTION_BYTES_PER_SEGMENT_RECORD: u64 = 400;
 const MIN_SEGMENT_RECORD_COUNT: u64 = 256;
@@ -59,6 +60,12 @@ pub struct InitOptions {
     /// Prefill this much history, such as 4GB, by executing transfers
     #[arg(long, value_name = "SIZE")]
     pub history_size: Option<ByteSize>,
+    /// Prefill further records after the base image, until the next image is COUNT records away: the slowest state to load
+    #[arg(long, value_name = "COUNT")]
+    pub records_until_image: Option<u64>,
+    /// Derive every private key and prefilled transfer from TEXT, so that equal commands write equal networks on several machines
+    #[arg(long, value_name = "TEXT")]
+    pub network_seed: Option<String>,
     /// Keep this much history whatever its age, and discard the rest [default: 60GB and one hour, then archive]
     #[arg(long, value_name = "SIZE")]
     pub retention: Option<ByteSize>,
@@ -175,12 +182,16 @@ fn write_cluster(directory: &ClusterDirectory, options: &InitOptions) -> Result<
         .collect::<Result<_>>()?;
     let (accounts, bank_count) = options.load_accounts()?;
 
+    let seed = options
+        .network_seed
+        .as_ref()
+        .map(|text| Digest::hash_bytes("heronfield/network-seed", text.as_bytes()));
     let spinner = start_spinner("Generating keys");
-    let replicas =
-        replica_indexes.map(|index| generate_replica_keys(&directory.get_replica_directory(index)));
+    let replicas = replica_indexes
+        .map(|index| generate_replica_keys(&directory.get_replica_directory(index), seed));
     let write_bank = |bank_id| {
         let bank_directory = directory.get_bank_directory(bank_id);
-        let bank = generate_bank_keys(&bank_directory, BankId(bank_id))?;
+        let bank = generate_bank_keys(&bank_directory, BankId(bank_id), seed)?;
         write_bank_config(
             &bank_directory,
             bank.bank_id,
@@ -206,17 +217,23 @@ fn write_cluster(directory: &ClusterDirectory, options: &InitOptions) -> Result<
     genesis.timestamp = options.genesis_time;
     drop(spinner);
 
-    let history_bytes = options.history_size.map_or(0, |size| size.as_u64());
-    let opening_state =
-        write_opening_state(directory.get_root(), &genesis, accounts, history_bytes)?;
+    let prefill = Prefill {
+        history_bytes: options.history_size.map_or(0, |size| size.as_u64()),
+        records_until_image: options.records_until_image,
+        seed: seed.map_or_else(rand::random, |seed| {
+            let digest = Digest::compute_encoded("heronfield/prefill-seed", &seed);
+            u64::from_le_bytes(digest.0.as_chunks().0[0])
+        }),
+    };
+    let opening_state = write_opening_state(directory.get_root(), &genesis, accounts, prefill)?;
     let genesis = Genesis {
         state_root: opening_state.root,
         ..genesis
     };
     let committee = genesis.build_committee();
 
-    let _spinner = start_spinner("Writing the replicas' files");
     write_accounts(&directory.get_accounts_path(), &opening_state.accounts)?;
+    let _spinner = start_spinner("Writing the replicas' files");
     configs
         .par_iter()
         .enumerate()

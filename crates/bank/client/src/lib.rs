@@ -52,7 +52,8 @@ pub use config::{BankConfig, ConfigError, CsvSettings, ReplicaEndpoint};
 pub use error::{CallResult, ClientError, NotSent, OutcomeUnknown, get_result_code};
 pub use pool::ClientPool;
 pub use query::{
-    Feed, Lineage, PageReader, QueryError, Statement, StatementEntry, get_record_index,
+    Feed, Lineage, ListPage, PageReader, PolledPage, QueryError, Statement, StatementEntry,
+    get_record_index,
 };
 pub use session::{Limits, Session};
 pub use write_id::{MissingCreatedAt, WriteId, generate_undated_id};

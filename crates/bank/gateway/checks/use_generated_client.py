@@ -8,7 +8,8 @@ from pathlib import Path
 from uuid import uuid4
 
 from gateway_client import AuthenticatedClient, models
-from gateway_client.api.accounts import get_account
+from gateway_client.api.accounts import get_account, list_accounts
+from gateway_client.api.feed import read_feed_page
 from gateway_client.api.governance import submit_proposal
 from gateway_client.api.transfers import (
     create_transfer,
@@ -36,11 +37,20 @@ def read_balance() -> Decimal:
     return Decimal(account.balance)
 
 
+accounts = list_accounts.sync(client=client)
+assert isinstance(accounts, models.AccountList), accounts
+assert accounts.accounts[0].account_id == "1", accounts
+
+start = read_feed_page.sync(client=client)
+assert isinstance(start, models.FeedPage), start
 opening_balance = read_balance()
 transfer = build_transfer("1.25")
 result = create_transfer.sync(client=client, body=transfer)
 assert isinstance(result, models.WriteResult), result
 assert result.status == models.WriteStatus.APPLIED, result
+
+page = read_feed_page.sync(client=client, cursor=start.next_cursor, wait=5)
+assert isinstance(page, models.FeedPage) and page.events[0].id == transfer.id, page
 
 record = get_transfer.sync(transfer.id, client=client)
 assert isinstance(record, models.RecordedWrite) and record.write == result, record

@@ -14,6 +14,7 @@ mod directory;
 mod holds;
 mod image;
 mod keys;
+mod listing;
 mod lookups;
 mod mirror;
 mod opening;

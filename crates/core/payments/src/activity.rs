@@ -14,7 +14,7 @@ use heronfield_primitives::compact::{
 use heronfield_primitives::{ReplicaMask, Timestamp};
 
 use crate::record::MAX_RECORD_BYTES;
-use crate::{AccountId, AccountState, Amount, Record};
+use crate::{AccountId, AccountState, Amount, ListQuery, Record};
 
 /// The most entries in a page that is read. A page of a subscription is limited only in bytes.
 pub const MAX_PAGE_ENTRIES: u32 = 4000;
@@ -106,6 +106,8 @@ pub enum ActivityQuery {
         /// The replicas that reply.
         repliers: ReplicaMask,
     },
+    /// Reads a [`Listing`](crate::Listing).
+    List(ListQuery),
 }
 
 implement_compact_enum!(<'a> ActivityQuery {
@@ -117,6 +119,7 @@ implement_compact_enum!(<'a> ActivityQuery {
     5 => ReadWrites { start_index, end_index, max_entry_count },
     10 => ListResets,
     40 => ReadDetails { start_index, end_index, repliers },
+    11 => List(query),
 });
 
 impl ActivityQuery {
@@ -129,6 +132,7 @@ impl ActivityQuery {
             | Self::GetReceipt { .. }
             | Self::ReadWrites { .. }
             | Self::ReadDetails { .. }
+            | Self::List(_)
             | Self::ListResets => None,
         }
     }

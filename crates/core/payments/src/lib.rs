@@ -7,6 +7,7 @@
 pub mod activity;
 pub mod details;
 pub mod directory;
+pub mod listing;
 pub mod money;
 pub mod operation;
 pub mod outcome;
@@ -18,6 +19,7 @@ pub mod rules;
 pub use activity::{ActivityQuery, HistoryRange, Page};
 pub use details::{Details, DetailsPage, DetailsRef, EncryptionKey};
 pub use directory::{BankName, Bic, DirectoryEntry};
+pub use listing::{KeyState, ListQuery, Listing};
 pub use money::{Amount, Currency};
 pub use operation::{
     AccountAmount, AccountId, Approval, ApprovedProposal, Command, Governance, GovernanceAction,

@@ -200,7 +200,8 @@ impl<'a> Operation<'a> {
                 name: BankName::Account(_),
                 ..
             } => RulesVersion::V3,
-            Self::Query(ActivityQuery::ListResets) | Self::CheckOwner { .. } => RulesVersion::V4,
+            Self::Query(ActivityQuery::ListResets | ActivityQuery::List(_))
+            | Self::CheckOwner { .. } => RulesVersion::V4,
             _ => RulesVersion::V1,
         }
     }

@@ -16,8 +16,8 @@ use heronfield_primitives::{BankId, Digest, Timestamp};
 
 use crate::activity::StatementStart;
 use crate::{
-    AccountId, Amount, Currency, DetailsPage, DirectoryEntry, HistoryRange, OperationId, Page,
-    Payment, Receiver, ReleaseReason, ResetList, TermsDigest, Transfer, WriteKind,
+    AccountId, Amount, Currency, DetailsPage, DirectoryEntry, HistoryRange, Listing, OperationId,
+    Page, Payment, Receiver, ReleaseReason, ResetList, TermsDigest, Transfer, WriteKind,
 };
 
 /// An upper bound on the encoded size of one outcome, other than that of a query.
@@ -73,6 +73,8 @@ pub enum Detail {
     Bank(Box<DirectoryEntry>),
     /// The answer to [`ActivityQuery::ListResets`](crate::ActivityQuery::ListResets).
     Resets(Box<ResetList>),
+    /// The answer to [`ActivityQuery::List`](crate::ActivityQuery::List).
+    Listing(Box<Listing>),
     /// The write has the id and the terms of an earlier one, but another `created_at` or other
     /// fingerprints. The result and the sequence are those of the earlier write, and nothing took
     /// effect again.
@@ -112,6 +114,7 @@ implement_compact_enum!(<'a> Detail {
     11 => EndedHold(end),
     12 => StepCount(step_count),
     20 => Resets(list),
+    21 => Listing(listing),
     40 => Payment(payment),
     41 => Receiver(receiver),
     42 => Details(page),

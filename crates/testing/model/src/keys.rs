@@ -24,7 +24,7 @@ impl Key {
         }
     }
 
-    fn is_usable(&self, now: Timestamp) -> bool {
+    pub fn is_usable(&self, now: Timestamp) -> bool {
         !self.is_ended && self.expires_at.is_none_or(|time| now < time)
     }
 }

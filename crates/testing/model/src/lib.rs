@@ -10,6 +10,7 @@ mod governance;
 mod holds;
 mod keys;
 mod ledger_state;
+mod listing;
 mod payments;
 mod reads;
 mod replicas;

@@ -160,6 +160,9 @@ impl Model {
                 require_equal(&reset_numbers.collect(), &self.reset_numbers)
             }
             (ActivityQuery::ListResets, ..) => Err("a list of resets".into()),
+            (ActivityQuery::List(query), _, detail) => {
+                self.state.check_listing(bank_id, query, detail)
+            }
             (ActivityQuery::FindRange { .. }, _, Detail::Range(range)) => {
                 require_equal(&range.account, &account)
             }

@@ -5,6 +5,8 @@
 //! history. Both kinds of page need f+1 matching replies, so f replicas can neither forge nor hide
 //! an entry.
 
+mod polling;
+
 use std::pin::pin;
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
@@ -12,6 +14,7 @@ use std::time::{Duration, Instant};
 use futures_util::future::{Either, select};
 use heronfield_protocol::{ActivityQuery, Compact, Detail, Page, ReplicaMask, ResultCode};
 
+pub use self::polling::PolledPage;
 use super::channel::{QueryEvent, QueryReceiver};
 use super::cursor::{Lineage, get_record_index};
 use super::page_reader::PageReader;

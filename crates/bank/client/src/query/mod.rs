@@ -8,6 +8,7 @@ mod channel;
 mod cursor;
 mod feed;
 mod limiter;
+mod listing;
 mod page_reader;
 mod page_window;
 mod receipt;
@@ -26,8 +27,9 @@ use heronfield_protocol::{AccountId, ActivityQuery, Detail, ResultCode, Timestam
 
 use self::channel::{QueryEvent, QueryReceiver};
 pub use self::cursor::{Lineage, get_record_index};
-pub use self::feed::Feed;
+pub use self::feed::{Feed, PolledPage};
 pub(crate) use self::limiter::QueryLimiter;
+pub use self::listing::ListPage;
 pub use self::page_reader::PageReader;
 pub(crate) use self::renewal::RenewalTimer;
 pub use self::statement::{Statement, StatementEntry};

@@ -25,12 +25,14 @@ pub(super) struct Account {
     is_debit_blocked: bool,
     is_credit_blocked: bool,
     is_closed: bool,
-    /// The position of the last write before this read.
-    sequence: u64,
+    /// The position of the last write before this read. Absent in a list.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    sequence: Option<u64>,
 }
 
 impl Account {
-    fn new(state: AccountState, sequence: u64) -> Self {
+    pub(super) fn new(state: AccountState, sequence: Option<u64>) -> Self {
         let format_amount = |amount| Decimal::from_amount(amount, state.currency);
         Self {
             account_id: AccountNumber(state.account_id),
@@ -60,7 +62,7 @@ pub(super) async fn get_account(
         .execute_operation(Operation::GetAccount(account_id))
         .await?;
     match outcome.detail {
-        Detail::Account(state) => Ok(Json(Account::new(state, outcome.sequence))),
+        Detail::Account(state) => Ok(Json(Account::new(state, Some(outcome.sequence)))),
         _ => Err(Problem::from_failed_read(
             outcome.result,
             format_args!("account {account_id}"),

@@ -11,6 +11,7 @@ mod connection;
 mod connection_limit;
 mod feed;
 mod feed_event;
+mod feed_pages;
 mod feed_subject;
 mod governance;
 mod groups;
@@ -18,6 +19,7 @@ mod holds;
 mod idle;
 mod iso20022;
 mod json_shape;
+mod lists;
 mod membership;
 mod metrics;
 mod problem;
@@ -102,11 +104,11 @@ fn list_routes() -> OpenApiRouter<Arc<Gateway>> {
         .routes(routes!(transfers::create_transfer_batch))
         .routes(routes!(transfers::get_transfer))
         .routes(routes!(groups::create_group))
-        .routes(routes!(holds::create_hold))
+        .routes(routes!(holds::create_hold, lists::list_holds))
         .routes(routes!(holds::get_hold))
         .routes(routes!(holds::post_hold))
         .routes(routes!(holds::void_hold))
-        .routes(routes!(accounts::open_account))
+        .routes(routes!(accounts::open_account, lists::list_accounts))
         .routes(routes!(accounts::get_account))
         .routes(routes!(accounts::set_account_blocks))
         .routes(routes!(accounts::close_account))
@@ -117,10 +119,12 @@ fn list_routes() -> OpenApiRouter<Arc<Gateway>> {
         .routes(routes!(statements::export_camt053_statement))
         .routes(routes!(statements::get_receipt))
         .routes(routes!(membership::find_bank))
+        .routes(routes!(lists::list_keys))
         .routes(routes!(membership::add_key))
         .routes(routes!(membership::retire_key))
         .routes(routes!(governance::submit_proposal))
         .routes(routes!(feed::follow_feed))
+        .routes(routes!(feed_pages::read_feed_page))
         .routes(routes!(iso20022::submit_iso20022))
         .routes(routes!(readiness::get_readiness))
         .routes(routes!(metrics::get_metrics))

@@ -179,6 +179,18 @@ impl<'a> Recorder<'a> {
         record_index
     }
 
+    /// Answers a query that reads only the tables.
+    fn reply_to_query(&mut self, request: &RequestContent<'_>, detail: Detail) {
+        if request.should_reply {
+            let outcome = Outcome {
+                detail,
+                ..Outcome::new(ResultCode::Ok, self.tables.get_sequence())
+            };
+            self.replies
+                .push(ReplyAddress::new(request).build_single_reply(outcome));
+        }
+    }
+
     /// Starts an authorized `query` at the current position. `account` is the one that it names.
     pub fn start_query(
         &mut self,
@@ -242,14 +254,12 @@ impl<'a> Recorder<'a> {
                 PageJob::build_receipt_job(address, position, record_index)
             }
             ActivityQuery::ListResets => {
-                let outcome = Outcome {
-                    detail: Detail::Resets(Box::new(self.tables.list_resets())),
-                    ..Outcome::new(ResultCode::Ok, position.sequence)
-                };
-                let reply = request
-                    .should_reply
-                    .then(|| address.build_single_reply(outcome));
-                return self.replies.extend(reply);
+                let list = self.tables.list_resets();
+                return self.reply_to_query(request, Detail::Resets(Box::new(list)));
+            }
+            ActivityQuery::List(query) => {
+                let listing = self.tables.list_entries(bank_id, query, self.timestamp);
+                return self.reply_to_query(request, Detail::Listing(Box::new(listing)));
             }
             ActivityQuery::Subscribe {
                 interval_us,

@@ -56,7 +56,7 @@ impl Tables {
         })
     }
 
-    fn describe_hold(&self, row_index: u32) -> HoldState {
+    pub(super) fn describe_hold(&self, row_index: u32) -> HoldState {
         let row = self.holds.get_row(row_index);
         let [debit, credit] = row
             .account_indexes

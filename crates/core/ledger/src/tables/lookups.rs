@@ -34,6 +34,8 @@ pub(crate) struct Lookups {
     pub free_hold_indexes: BTreeSet<u32>,
     /// By the index of the bank's row: the indexes of its key rows, ascending.
     pub bank_key_indexes: Vec<Vec<u32>>,
+    /// By the index of the bank's row: the indexes of its account rows, ascending.
+    pub bank_account_indexes: Vec<Vec<u32>>,
     /// Lets a transfer skip the rows of both banks while it is zero.
     pub suspended_bank_count: u32,
     /// The index in `positions` of each bank's row index and currency.
@@ -61,6 +63,7 @@ impl Lookups {
             hold_credits: BTreeSet::new(),
             free_hold_indexes: BTreeSet::new(),
             bank_key_indexes: Vec::new(),
+            bank_account_indexes: Vec::new(),
             suspended_bank_count: 0,
             position_indexes: seed.build_map(),
             positions: Vec::new(),
@@ -87,6 +90,7 @@ impl Lookups {
         let (hash, _) = self.locate_account(AccountId(row.account_id));
         let shard_index = hash.get_shard_index(self.account_shards.len());
         self.account_shards[shard_index].insert_value(hash, row_index, |_| true);
+        self.bank_account_indexes[row.bank_index as usize].push(row_index);
         if row.is_settlement != 0 {
             let key = (BankId(row.bank_id), row.get_currency());
             self.settlement_accounts
@@ -106,6 +110,7 @@ impl Lookups {
         self.bic_owners
             .extend(Bic::from_bytes(row.bic).map(|bic| (bic, BankId(row.bank_id))));
         self.bank_key_indexes.push(Vec::new());
+        self.bank_account_indexes.push(Vec::new());
         self.suspended_bank_count += u32::from(row.is_suspended != 0);
     }
 

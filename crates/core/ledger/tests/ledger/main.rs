@@ -8,6 +8,7 @@ mod governance;
 mod harness;
 mod holds;
 mod images;
+mod listings;
 mod live_feeds;
 mod owners;
 mod properties;

@@ -25,6 +25,9 @@ pub enum AccountCommand {
         #[command(flatten)]
         connection: ConnectionOptions,
     },
+    /// List the bank's accounts in the order of opening, closed ones included
+    #[command(after_help = "Example:\n  heronfield account list --config bank.toml")]
+    List(ConnectionOptions),
     /// Show the sum of the bank's balances in a currency
     #[command(after_help = "Example:\n  heronfield account position EUR --config bank.toml")]
     Position {
@@ -83,10 +86,11 @@ impl AccountCommand {
             Self::Get {
                 account_id,
                 connection,
-            } => print_account(
-                connection.open_connection()?.require_account(account_id)?,
-                output,
-            ),
+            } => {
+                let account = connection.open_connection()?.require_account(account_id)?;
+                output.print_fields(&describe_account(&account))
+            }
+            Self::List(connection) => super::lists::print_accounts(&connection, output),
             Self::Position {
                 currency,
                 connection,
@@ -134,9 +138,9 @@ impl AccountWrite {
     }
 }
 
-fn print_account(account: AccountState, output: &Output) -> Result<()> {
+pub(super) fn describe_account(account: &AccountState) -> serde_json::Value {
     let currency = account.currency;
-    output.print_fields(&json!({
+    json!({
         "account_id": account.account_id,
         "currency": currency,
         "balance": account.balance.format_decimal(currency),
@@ -145,7 +149,7 @@ fn print_account(account: AccountState, output: &Output) -> Result<()> {
         "is_debit_blocked": account.is_debit_blocked,
         "is_credit_blocked": account.is_credit_blocked,
         "is_closed": account.is_closed,
-    }))
+    })
 }
 
 fn print_position(

@@ -10,8 +10,8 @@ use heronfield_console::{Output, TextFormat};
 use heronfield_formats::time::format_time;
 use heronfield_protocol::time::convert_to_microseconds;
 use heronfield_protocol::{
-    Amount, Command, Currency, Detail, Hold, HoldPosting, Operation, OperationId, Reference,
-    Timestamp,
+    Amount, Command, Currency, Detail, Hold, HoldPosting, HoldState, Operation, OperationId,
+    Reference, Timestamp,
 };
 use serde_json::json;
 
@@ -51,6 +51,9 @@ pub enum HoldCommand {
         #[command(flatten)]
         connection: ConnectionOptions,
     },
+    /// List the open holds that the bank has created
+    #[command(after_help = "Example:\n  heronfield hold list --config bank.toml")]
+    List(ConnectionOptions),
     /// Transfer all or part of a hold, and release the rest
     #[command(
         after_help = "Example:\n  heronfield hold post 01a2b3c4-d5e6-7f80-9a1b-2c3d4e5f6071 --amount 80 --config bank.toml"
@@ -138,11 +141,24 @@ impl HoldCommand {
                 };
                 options.execute_after_reads(build_command, output)
             }
+            Self::List(connection) => super::lists::print_holds(&connection, output),
             Self::Void { hold_id, options } => {
                 options.execute_command(Command::VoidHold(hold_id), output)
             }
         }
     }
+}
+
+pub(super) fn describe_hold(hold: &HoldState) -> serde_json::Value {
+    json!({
+        "hold_id": hold.hold_id,
+        "debit_account": hold.debit_account,
+        "credit_account": hold.credit_account,
+        "amount": hold.amount.format_decimal(hold.currency),
+        "currency": hold.currency,
+        "expires_at": format_time(hold.expires_at).to_string(),
+        "group_digest": hold.group_digest,
+    })
 }
 
 fn print_hold(connection: &BankConnection, hold_id: OperationId, output: &Output) -> Result<()> {
@@ -152,15 +168,7 @@ fn print_hold(connection: &BankConnection, hold_id: OperationId, output: &Output
         Detail::EndedHold(end) => (end.hold, Some(*end)),
         _ => bail!("hold {hold_id}: {}", outcome.result),
     };
-    let mut fields = json!({
-        "hold_id": hold_id,
-        "debit_account": hold.debit_account,
-        "credit_account": hold.credit_account,
-        "amount": hold.amount.format_decimal(hold.currency),
-        "currency": hold.currency,
-        "expires_at": format_time(hold.expires_at).to_string(),
-        "group_digest": hold.group_digest,
-    });
+    let mut fields = describe_hold(&hold);
     if let Some(end) = end {
         fields["result"] = json!(outcome.result);
         fields["ended_at"] = format_time(end.ended_at).to_string().into();

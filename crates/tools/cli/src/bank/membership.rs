@@ -40,6 +40,9 @@ pub enum BankCommand {
         #[command(flatten)]
         connection: ConnectionOptions,
     },
+    /// List the bank's valid keys
+    #[command(after_help = "Example:\n  heronfield bank list-keys --config bank.toml")]
+    ListKeys(ConnectionOptions),
     /// Add a key to the bank, the first step of a rotation
     #[command(after_help = "Example:\n  heronfield bank add-key new/bank.key --config bank.toml")]
     AddKey {
@@ -96,6 +99,7 @@ impl BankCommand {
                     "settlement_account": entry.settlement_account,
                 }))
             }
+            Self::ListKeys(connection) => super::lists::print_keys(&connection, output),
             Self::AddKey { key_file, options } => {
                 let new_key = prove_key(&key_file, &options.connection.config)?;
                 options.execute_command(Command::AddKey(new_key.into()), output)

@@ -5,6 +5,7 @@ mod connection;
 mod feed;
 mod group;
 mod hold;
+mod lists;
 mod lookup;
 mod membership;
 mod receipt;

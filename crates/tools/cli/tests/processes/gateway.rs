@@ -3,6 +3,7 @@
 mod contract;
 mod event_source;
 mod large_integers;
+mod lists;
 mod monitoring;
 mod postings;
 mod proposals;

@@ -19,7 +19,7 @@ pub const ACCOUNT_COUNT: u64 = 200;
 /// The balance of a generated account, in minor units.
 pub const OPENING_BALANCE: i64 = 100_000_000_000;
 /// Small sizes, so that seconds of load pass many checkpoints, segments and WAL truncations.
-const SMALL_SIZES: &str = "--parameter checkpoint_operation_count=256 --parameter segment_record_count=4096 \
+pub const SMALL_SIZES: &str = "--parameter checkpoint_operation_count=256 --parameter segment_record_count=4096 \
     --replica-setting wal.segment_size=1048576 --replica-setting bank_thread_count=1";
 const CORES_PER_CLUSTER: usize = 6;
 const PRINTED_LOG_LINE_COUNT: usize = 25;

@@ -9,7 +9,9 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-pub use cluster::{ACCOUNT_COUNT, BANK_COUNT, ClusterPermit, OPENING_BALANCE, TestCluster};
+pub use cluster::{
+    ACCOUNT_COUNT, BANK_COUNT, ClusterPermit, OPENING_BALANCE, SMALL_SIZES, TestCluster,
+};
 pub use command::{BackgroundCommand, CommandResult, PROGRAM, run_command};
 pub use load::Load;
 pub use payments::{CSV_HEADER, IsoPayment};

@@ -1,0 +1,62 @@
+//! The lists of a bank's accounts, open holds and keys.
+
+use heronfield_primitives::compact::{
+    BoundedList, implement_compact_enum, implement_compact_struct,
+};
+use heronfield_primitives::{PublicKey, Timestamp};
+
+use crate::{AccountState, HoldState, OperationId};
+
+/// The number of entries in a full [`Listing`]. A shorter one is the last of its list.
+pub const MAX_LISTING_LENGTH: usize = 500;
+
+/// Which entries [`ActivityQuery::List`](crate::ActivityQuery::List) reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ListQuery {
+    /// The bank's accounts in the order of opening, closed ones included. An account keeps its offset.
+    Accounts {
+        /// The number of accounts to skip.
+        offset: u32,
+    },
+    /// The open holds that the bank has created, in the order of their ids.
+    Holds {
+        /// The last id of the previous page.
+        after: Option<OperationId>,
+    },
+    /// The bank's valid keys.
+    Keys,
+}
+
+implement_compact_enum!(<'a> ListQuery {
+    0 => Accounts { offset },
+    1 => Holds { after },
+    2 => Keys,
+});
+
+/// One page of the answer to a [`ListQuery`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Listing {
+    /// The answer to [`ListQuery::Accounts`].
+    Accounts(BoundedList<AccountState, MAX_LISTING_LENGTH>),
+    /// The answer to [`ListQuery::Holds`].
+    Holds(BoundedList<HoldState, MAX_LISTING_LENGTH>),
+    /// The answer to [`ListQuery::Keys`].
+    Keys(BoundedList<KeyState, MAX_LISTING_LENGTH>),
+}
+
+implement_compact_enum!(<'a> Listing {
+    0 => Accounts(accounts),
+    1 => Holds(holds),
+    2 => Keys(keys),
+});
+
+/// A key that signs a bank's requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct KeyState {
+    /// The key.
+    pub public_key: PublicKey,
+    /// The first block time at which it is invalid, if it is being retired.
+    pub expires_at: Option<Timestamp>,
+}
+
+implement_compact_struct!(<'a> KeyState { public_key, expires_at });

@@ -1,0 +1,64 @@
+//! The lists of a bank's accounts, open holds and keys.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use heronfield_protocol::listing::MAX_LISTING_LENGTH;
+use heronfield_protocol::{BankId, Detail, ListQuery, Listing};
+
+use crate::ledger_state::LedgerState;
+use crate::require_equal;
+
+impl LedgerState {
+    /// The order of accounts and of keys is not modelled.
+    pub fn check_listing(
+        &self,
+        bank_id: BankId,
+        query: ListQuery,
+        actual: &Detail,
+    ) -> Result<(), String> {
+        let Detail::Listing(listing) = actual else {
+            return Err("a listing".into());
+        };
+        match (query, &**listing) {
+            (ListQuery::Accounts { offset }, Listing::Accounts(accounts)) => {
+                let owners = self.accounts.values().map(|&(owner_id, _)| owner_id);
+                let account_count = owners.filter(|&owner_id| owner_id == bank_id).count();
+                let expected_count = account_count
+                    .saturating_sub(offset as usize)
+                    .min(MAX_LISTING_LENGTH);
+                let account_ids =
+                    BTreeSet::from_iter(accounts.iter().map(|account| account.account_id));
+                require_equal(&[accounts.len(), account_ids.len()], &[expected_count; 2])?;
+                accounts.iter().try_for_each(|account| {
+                    require_equal(
+                        &Ok(*account),
+                        &self.get_own_account(bank_id, account.account_id),
+                    )
+                })
+            }
+            (ListQuery::Holds { after }, Listing::Holds(holds)) => {
+                let expected = self
+                    .holds
+                    .values()
+                    .filter(|hold| hold.bank_id == bank_id && Some(hold.hold_id) > after);
+                require_equal(
+                    &Vec::from_iter(holds.iter()),
+                    &expected.take(MAX_LISTING_LENGTH).collect(),
+                )
+            }
+            (ListQuery::Keys, Listing::Keys(keys)) => {
+                let expected = self.banks[&bank_id]
+                    .keys
+                    .iter()
+                    .filter(|key| key.is_usable(self.now));
+                require_equal(
+                    &BTreeMap::from_iter(keys.iter().map(|key| (key.public_key, key.expires_at))),
+                    &expected
+                        .map(|key| (key.public_key, key.expires_at))
+                        .collect(),
+                )
+            }
+            _ => Err(format!("the listing of {query:?}")),
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! `account list`, `hold list` and `bank list-keys`.
+
+use anyhow::{Context, Result};
+use heronfield_client::{ListPage, QueryError};
+use heronfield_console::progress::start_spinner;
+use heronfield_console::{Output, format_table};
+use heronfield_formats::time::format_time;
+use serde_json::{Value, json};
+
+use super::ConnectionOptions;
+use super::account::describe_account;
+use super::hold::describe_hold;
+
+pub(super) fn print_accounts(connection: &ConnectionOptions, output: &Output) -> Result<()> {
+    let client = connection.open_connection()?.client;
+    let accounts = read_pages(|offset| client.list_accounts(offset.unwrap_or(0)))?;
+    let columns = [
+        "account_id",
+        "currency",
+        "balance",
+        "held",
+        "credit_limit",
+        "is_debit_blocked",
+        "is_credit_blocked",
+        "is_closed",
+    ];
+    print_list("accounts", &accounts, describe_account, columns, output)
+}
+
+pub(super) fn print_holds(connection: &ConnectionOptions, output: &Output) -> Result<()> {
+    let client = connection.open_connection()?.client;
+    let holds = read_pages(|after| client.list_holds(after))?;
+    let columns = [
+        "hold_id",
+        "debit_account",
+        "credit_account",
+        "amount",
+        "currency",
+        "expires_at",
+    ];
+    print_list("holds", &holds, describe_hold, columns, output)
+}
+
+pub(super) fn print_keys(connection: &ConnectionOptions, output: &Output) -> Result<()> {
+    let client = connection.open_connection()?.client;
+    let keys = pollster::block_on(client.list_keys()).context("cannot read the list")?;
+    let describe_key = |key: &heronfield_protocol::KeyState| {
+        json!({
+            "public_key": key.public_key,
+            "valid_until": key.expires_at.map(|time| format_time(time).to_string()),
+        })
+    };
+    print_list(
+        "keys",
+        &keys,
+        describe_key,
+        ["public_key", "valid_until"],
+        output,
+    )
+}
+
+fn read_pages<T, Position, F: Future<Output = Result<ListPage<T, Position>, QueryError>>>(
+    read_page: impl Fn(Option<Position>) -> F,
+) -> Result<Vec<T>> {
+    let spinner = start_spinner("Reading the list");
+    let (mut entries, mut position) = (Vec::new(), None);
+    loop {
+        let page = pollster::block_on(read_page(position)).context("cannot read the list")?;
+        entries.extend(page.entries);
+        spinner.set_message(format!("Read {} entries", entries.len()));
+        position = page.next;
+        if position.is_none() {
+            return Ok(entries);
+        }
+    }
+}
+
+/// Serializes the entries one at a time, because a tree of JSON values is twenty times their size.
+struct JsonList<'a, T>(&'a [T], fn(&T) -> Value);
+
+impl<T> serde::Serialize for JsonList<'_, T> {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.0.iter().map(self.1))
+    }
+}
+
+fn print_list<T, const N: usize>(
+    name: &str,
+    entries: &[T],
+    describe: fn(&T) -> Value,
+    columns: [&str; N],
+    output: &Output,
+) -> Result<()> {
+    let format_row = |fields: Value| {
+        columns.map(|column| match &fields[column] {
+            Value::String(text) => text.clone(),
+            Value::Null => "-".into(),
+            value => value.to_string(),
+        })
+    };
+    let header = columns.map(|column| {
+        column
+            .trim_start_matches("is_")
+            .replace('_', " ")
+            .to_uppercase()
+    });
+    let rows = entries
+        .iter()
+        .filter(|_| !output.is_json())
+        .map(describe)
+        .map(format_row);
+    let table = format_table(header.each_ref().map(String::as_str), rows);
+    output.print_result(
+        &std::collections::BTreeMap::from([(name, JsonList(entries, describe))]),
+        table,
+    )
+}

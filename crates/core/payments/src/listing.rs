@@ -1,7 +1,7 @@
 //! The lists of a bank's accounts, open holds and keys.
 
 use heronfield_primitives::compact::{
-    BoundedList, implement_compact_enum, implement_compact_struct,
+    Compact, FormatError, Output, decode_length, implement_compact_enum, implement_compact_struct,
 };
 use heronfield_primitives::{PublicKey, Timestamp};
 
@@ -37,11 +37,11 @@ implement_compact_enum!(<'a> ListQuery {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Listing {
     /// The answer to [`ListQuery::Accounts`].
-    Accounts(BoundedList<AccountState, MAX_LISTING_LENGTH>),
+    Accounts(ListEntries<AccountState>),
     /// The answer to [`ListQuery::Holds`].
-    Holds(BoundedList<HoldState, MAX_LISTING_LENGTH>),
+    Holds(ListEntries<HoldState>),
     /// The answer to [`ListQuery::Keys`].
-    Keys(BoundedList<KeyState, MAX_LISTING_LENGTH>),
+    Keys(ListEntries<KeyState>),
 }
 
 implement_compact_enum!(<'a> Listing {
@@ -49,6 +49,38 @@ implement_compact_enum!(<'a> Listing {
     1 => Holds(holds),
     2 => Keys(keys),
 });
+
+/// Up to [`MAX_LISTING_LENGTH`] entries, or none.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ListEntries<T>(Vec<T>);
+
+impl<T> ListEntries<T> {
+    /// Takes the first [`MAX_LISTING_LENGTH`] of `entries`.
+    pub fn collect_page(entries: impl Iterator<Item = T>) -> Self {
+        Self(entries.take(MAX_LISTING_LENGTH).collect())
+    }
+}
+
+impl<T> std::ops::Deref for ListEntries<T> {
+    type Target = [T];
+
+    fn deref(&self) -> &[T] {
+        &self.0
+    }
+}
+
+impl<'a, T: Compact<'a>> Compact<'a> for ListEntries<T> {
+    fn encode_into(&self, output: &mut impl Output) {
+        (self.len() as u64).encode_into(output);
+        self.iter().for_each(|entry| entry.encode_into(output));
+    }
+
+    fn decode_from(input: &mut &'a [u8]) -> Result<Self, FormatError> {
+        let length = decode_length(input, "listing length", MAX_LISTING_LENGTH)?;
+        let entries = (0..length).map(|_| T::decode_from(input));
+        entries.collect::<Result<_, _>>().map(Self)
+    }
+}
 
 /// A key that signs a bank's requests.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

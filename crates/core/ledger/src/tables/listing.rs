@@ -2,19 +2,12 @@
 
 use std::ops::Bound;
 
-use heronfield_protocol::compact::BoundedList;
-use heronfield_protocol::listing::MAX_LISTING_LENGTH;
+use heronfield_protocol::listing::ListEntries;
 use heronfield_protocol::{
     BankId, KeyState, ListQuery, Listing, OperationId, PublicKey, Timestamp,
 };
 
 use super::Tables;
-
-fn collect_page<T>(entries: impl Iterator<Item = T>) -> BoundedList<T, MAX_LISTING_LENGTH> {
-    Vec::from_iter(entries.take(MAX_LISTING_LENGTH))
-        .try_into()
-        .unwrap_or_else(|_| unreachable!("the length is at most MAX_LISTING_LENGTH"))
-}
 
 impl Tables {
     /// Answers `query` of the admitted bank `bank_id` at the block time `timestamp`.
@@ -29,7 +22,7 @@ impl Tables {
             ListQuery::Accounts { offset } => {
                 let row_indexes = self.lookups.bank_account_indexes[bank_index as usize].iter();
                 let row_indexes = row_indexes.skip(offset as usize);
-                Listing::Accounts(collect_page(
+                Listing::Accounts(ListEntries::collect_page(
                     row_indexes.map(|&index| self.accounts.get_row(index).build_state()),
                 ))
             }
@@ -38,13 +31,13 @@ impl Tables {
                     Bound::Excluded((bank_id, id))
                 });
                 let entries = self.lookups.hold_indexes.range((start, Bound::Unbounded));
-                Listing::Holds(collect_page(
+                Listing::Holds(ListEntries::collect_page(
                     entries
                         .take_while(|((owner_id, _), _)| *owner_id == bank_id)
                         .map(|(_, &row_index)| self.describe_hold(row_index)),
                 ))
             }
-            ListQuery::Keys => Listing::Keys(collect_page(
+            ListQuery::Keys => Listing::Keys(ListEntries::collect_page(
                 self.iterate_valid_keys(bank_index)
                     .filter(|key| timestamp.0 < key.expires_at)
                     .map(|key| KeyState {

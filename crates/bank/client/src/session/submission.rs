@@ -1,6 +1,8 @@
 //! What the operations of one submission require of their request and of its reply.
 
-use heronfield_protocol::operation::{decode_operations, encode_operations};
+use std::cell::RefCell;
+
+use heronfield_protocol::operation::PayloadEncoder;
 use heronfield_protocol::{Compact, Operation};
 
 /// An operation that a session can batch.
@@ -22,16 +24,26 @@ impl<'a> Batchable<'a> for Operation<'a> {
             !matches!(operation, Operation::Query(_))
                 && operation.get_dependent_count() < submission.len() - index
         };
-        // One operation that does not decode makes its whole request `malformed`.
-        let payload = encode_operations(submission);
-        submission.iter().enumerate().all(is_contained)
-            && decode_operations(&payload, submission.len(), &mut Vec::new()).is_ok()
+        submission.iter().enumerate().all(is_contained) && submission.iter().all(is_decodable)
     }
 
     fn has_ordered_reads(submission: &[Self]) -> bool {
         let is_write = |operation: &Self| matches!(operation, Operation::Write(_));
         submission.iter().any(is_write) && submission.iter().any(is_read)
     }
+}
+
+/// One operation that does not decode makes its whole request `malformed`.
+fn is_decodable(operation: &Operation<'_>) -> bool {
+    thread_local! {
+        static ENCODER: RefCell<PayloadEncoder> = RefCell::default();
+    }
+    ENCODER.with_borrow_mut(|encoder| {
+        encoder.clear_operations();
+        operation.encode_into(encoder);
+        let mut bytes = encoder.as_bytes();
+        Operation::decode_from(&mut bytes).is_ok() && bytes.is_empty()
+    })
 }
 
 pub(super) fn is_read(operation: &Operation<'_>) -> bool {

@@ -43,6 +43,12 @@ impl PayloadEncoder {
         has_room
     }
 
+    /// Removes all operations and keeps the allocation.
+    pub fn clear_operations(&mut self) {
+        self.bytes.clear();
+        self.previous_created_at = Timestamp::default();
+    }
+
     /// Returns the payload so far.
     pub fn as_bytes(&self) -> &[u8] {
         &self.bytes

@@ -256,6 +256,8 @@ impl NetworkThread {
 impl Handler for NetworkThread {
     type Command = Command;
 
+    const DEFERS_COMMANDS: bool = true;
+
     fn handle_command(&mut self, connections: &mut Connections, command: Command) {
         match command {
             Command::Open {

@@ -101,6 +101,10 @@ impl<H: Handler> Driver<H> {
         if input_interval.is_zero() || has_unread_input || Instant::now() >= input_due_at {
             return true;
         }
+        if H::DEFERS_COMMANDS && self.connections.flush_queue.is_empty() {
+            std::thread::sleep(input_due_at.saturating_duration_since(Instant::now()));
+            return true;
+        }
         let has_work =
             !self.connections.flush_queue.is_empty() || self.mailbox.wait_for_message(input_due_at);
         self.connections.now = Instant::now();

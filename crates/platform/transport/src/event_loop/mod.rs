@@ -28,6 +28,9 @@ pub trait Handler: Send + 'static {
     /// What other threads send through a [`LoopHandle`].
     type Command: Send + 'static;
 
+    /// Whether commands also wait for [`Self::get_input_interval`], which saves a wake-up for each.
+    const DEFERS_COMMANDS: bool = false;
+
     /// Runs once on the loop's thread, before any other method.
     fn handle_start(&mut self) {}
 
@@ -66,8 +69,8 @@ pub trait Handler: Send + 'static {
     /// Returns the shortest time between two iterations that read input.
     ///
     /// Like a network card's interrupt moderation, it trades up to that much latency under load for
-    /// fewer wake-ups and larger batches. Commands are handled at once, and so is input after a
-    /// quiet period or beyond the size of one read.
+    /// fewer wake-ups and larger batches. Input after a quiet period or beyond the size of one read is
+    /// handled at once, and so are commands, unless [`Self::DEFERS_COMMANDS`] is set.
     /// The deadline of `finish_iteration` may be late by the same interval.
     fn get_input_interval(&self) -> Duration {
         Duration::ZERO

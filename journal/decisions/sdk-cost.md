@@ -1,0 +1,29 @@
+# The SDK's cost per request
+
+## Problem
+
+At 70,000 transfers/s of `month-end`, the SDK and the generator take 5.3 cores of a quiet 32-core EPYC guest, for about 31,000 requests/s. The goal was half of that.
+
+A profile on a busy host is flat: 46% kernel, of which 18 points are context switches; 7% Ed25519; 6% allocation; the rest is spread over cache misses on 12,600 connections.
+The generator's own threads are 17%.
+
+## Tried
+
+Cores of SDK and generator, three alternating runs of 6 s each, 500,000 accounts, 20 ms round trips.
+
+| Change | Cores | p99 ms |
+|---|---|---|
+| None, 11 network threads | 5.34, 5.30, 5.35 | 69, 59, 54 |
+| A: validate a submission without allocating | 5.32, 5.19, 5.17 | 56, 52, 54 |
+| A and B: new calls wait for the input interval (0.4 ms) instead of waking the thread | 4.78, 4.55, 4.73 | 55, 53, 54 |
+| 4 network threads | 4.14, 4.11, 4.06 | 79, 78, 76 |
+| A, B and 4 threads | 3.85, 3.59, 3.69 | 75, 76, 69 |
+
+A and B are shipped. B applies only to a thread with 32 or more clients, so a bank with one session gains only A, which is within the noise of one run.
+
+Fewer threads are rejected: they add over 20 ms to the p99, probably because each is then busy for most of the time.
+
+## Not reached
+
+The gain is 12%, not 50%. What remains is per message: one send, f+2 receives and one signature for each request of 2.3 transfers.
+Only fewer requests or fewer replies would change that, and both cost latency. Skipping the timers for replies that complete no quorum was not built: those functions are 4% of the profile, mostly cache misses that counting the reply would take over.

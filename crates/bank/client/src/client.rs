@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 
 use crate::id_index::IdIndex;
 use crate::network_thread::{Command, SharedSession};
+use crate::payments::{Encryption, Keyring};
 use crate::query::{QueryCommand, QueryLimiter, RenewalTimer};
 use crate::session::Batchable;
 use crate::write_id::record_backdated_ids;
@@ -52,6 +53,7 @@ struct ClientState {
     subscription_timer: Mutex<RenewalTimer>,
     query_limiter: QueryLimiter,
     known_cursor: Mutex<Option<u64>>,
+    encryption: Encryption,
 }
 
 impl Drop for ClientState {
@@ -70,8 +72,14 @@ impl Client {
         config: &BankConfig,
         limits: Limits,
         replicas: Vec<DialOptions>,
+        keyring: Keyring,
     ) -> Self {
         let state = Arc::new(ClientState {
+            encryption: Encryption::new(
+                pool.get_committee().get_cluster_id(),
+                config.bank_id,
+                keyring,
+            ),
             pool,
             client_index,
             shared,
@@ -285,6 +293,10 @@ impl Client {
 
     pub(crate) fn get_subscription_timer(&self) -> &Mutex<RenewalTimer> {
         &self.state.subscription_timer
+    }
+
+    pub(crate) fn get_encryption(&self) -> &Encryption {
+        &self.state.encryption
     }
 
     pub(crate) fn get_query_limiter(&self) -> &QueryLimiter {

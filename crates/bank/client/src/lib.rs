@@ -29,6 +29,7 @@
 //! the client keeps an [index of the bank's ids](id_index) on disk.
 //!
 //! [`Client::open_statement`], [`Client::open_feed`] and [`Client::get_receipt`] read the history.
+//! [`payments`] carries a customer's payment with its details, and the receiver's answer, return and recall.
 //! [`ClientPool`] shares network threads among many banks. [`Session`] is the same logic without
 //! I/O, for simulation or another runtime.
 
@@ -41,6 +42,7 @@ mod error;
 pub mod id_index;
 mod in_order;
 mod network_thread;
+pub mod payments;
 mod pool;
 mod query;
 pub mod session;

@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 
 use crate::id_index::list_default_directories;
 use crate::network_thread::{Command, NetworkThread, SharedSession};
+use crate::payments::Keyring;
 use crate::query::QueryTable;
 use crate::session::ClusterParameters;
 use crate::{BankConfig, Client, ConfigError, Limits, Session};
@@ -83,6 +84,7 @@ impl ClientPool {
         );
         let session_id = SessionId(rand::random());
         let replicas = self.build_dial_options(config, &key, session_id)?;
+        let keyring = Keyring::new(&config.key_file, config.bank_id, &key);
         let session = Box::new(Session::new(
             self.0.cluster.clone(),
             config.bank_id,
@@ -115,7 +117,15 @@ impl ClientPool {
                 replicas: replicas.clone(),
             },
         );
-        let client = Client::new(self.clone(), client_index, shared, config, limits, replicas);
+        let client = Client::new(
+            self.clone(),
+            client_index,
+            shared,
+            config,
+            limits,
+            replicas,
+            keyring,
+        );
         let (directories, policy_client) =
             (list_default_directories(&config.key_file), client.clone());
         Ok(client.with_id_index(directories, move || policy_client.is_archive_discarded()))

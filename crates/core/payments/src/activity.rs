@@ -103,6 +103,8 @@ pub enum ActivityQuery {
         start_index: u64,
         /// The index after the last. It is capped at the position of this read.
         end_index: u64,
+        /// Whether the settlement of an offer counts as having the offer's details.
+        includes_ends: bool,
         /// The replicas that reply.
         repliers: ReplicaMask,
     },
@@ -118,8 +120,8 @@ implement_compact_enum!(<'a> ActivityQuery {
     4 => OpenStatement { account_id, from, to, max_entry_count },
     5 => ReadWrites { start_index, end_index, max_entry_count },
     10 => ListResets,
-    40 => ReadDetails { start_index, end_index, repliers },
     11 => List(query),
+    40 => ReadDetails { start_index, end_index, includes_ends, repliers },
 });
 
 impl ActivityQuery {

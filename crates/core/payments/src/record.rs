@@ -376,6 +376,15 @@ impl Record<'_> {
         }
     }
 
+    /// Returns the details of this record's write or of the offer that it settles, after the index of
+    /// the record that has added them. `record_index` is that of this record.
+    pub fn locate_details(&self, record_index: u64) -> Option<(u64, DetailsRef)> {
+        match &self.event {
+            Event::PaymentEnded(ended) => Some((ended.offer_record_index, ended.details?)),
+            _ => Some((record_index, *self.get_details_ref()?)),
+        }
+    }
+
     /// Returns the header of the record.
     #[inline(always)]
     pub fn get_header(&self) -> RecordHeader {

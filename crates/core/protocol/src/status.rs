@@ -145,6 +145,23 @@ impl ArchiveStatus {
     }
 }
 
+/// The segments whose payment details a replica may lack. Each list has its newest
+/// [`ArchiveStatus::MAX_RANGE_COUNT`] ranges, of which the oldest is extended over any others.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+pub struct DetailsStatus {
+    /// The segments in which details are known to be missing or damaged.
+    pub missing_segments: Vec<Range<u64>>,
+    /// Those, and the segments whose details the running process has neither verified nor written.
+    pub unverified_segments: Vec<Range<u64>>,
+}
+
+impl DetailsStatus {
+    /// Returns whether the replica has the details of every segment that it keeps.
+    pub fn is_complete(&self) -> bool {
+        self.unverified_segments.is_empty()
+    }
+}
+
 /// Two percentiles of a duration.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
@@ -183,6 +200,8 @@ pub struct ReplicaStatus {
     pub pool_bytes: u64,
     /// Its archive, once that has been listed.
     pub archive: Option<ArchiveStatus>,
+    /// Its payment details, while its state is loaded.
+    pub details: Option<DetailsStatus>,
     /// Whether it is configured to keep no archive.
     pub is_archive_discarded: bool,
     /// Its wall clock minus the median of all replicas.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use heronfield_archive::ArchiveReader;
 use heronfield_ledger::{Absence, Activity, IndexSource, PageSource, Span, Subject};
-use heronfield_protocol::{Digest, Receipt};
+use heronfield_protocol::{DetailsRef, Digest, Receipt};
 use heronfield_state_files::history::{ReadError, SegmentIndex};
 use heronfield_state_files::read_pool::ReadPool;
 
@@ -122,6 +122,13 @@ impl PageSource for HistorySource {
 
     fn build_receipt(&self, record_index: u64) -> Result<Option<Receipt>, ReadError> {
         build_receipt(self, record_index)
+    }
+
+    fn read_details(&self, record_index: u64, details: &DetailsRef) -> Option<Vec<u8>> {
+        self.context
+            .store
+            .details
+            .read_details(record_index, details)
     }
 
     fn map_all<T: Sync, R: Send>(&self, items: &[T], function: impl Fn(&T) -> R + Sync) -> Vec<R> {

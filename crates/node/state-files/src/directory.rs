@@ -6,6 +6,7 @@
 //! | `checkpoint.expired` | The same for a state that an unfinished transfer has removed |
 //! | `segment-roots` | The 32-byte root of every sealed segment since genesis |
 //! | `segment-N.v1` | The records of segment N, one after the other |
+//! | `details-N.v1` | The payment details to which those records refer |
 //! | `index-N.v1` | Derived from segment N, for statements; rebuilt when needed |
 //! | `index-N.lL.v1` | Derived from the indexes of the Nth span of 16^L segments |
 //! | `image-N.v1` | The chunks of the tables after N records |
@@ -47,6 +48,8 @@ pub enum StateFile {
     Segment(u64),
     /// In the archive: a segment that left the state before it was complete and verified.
     PartialSegment(u64),
+    /// The payment details of a segment, by its number.
+    Details(u64),
     /// The derived index of one or more sealed segments.
     Index(Span),
     /// A base image, by its record count.
@@ -63,6 +66,7 @@ impl StateFile {
             Self::SegmentRoots => "segment-roots".into(),
             Self::Segment(number) => format!("segment-{number:010}.v{FORMAT_VERSION}"),
             Self::PartialSegment(number) => Self::Segment(number).get_name() + ".partial",
+            Self::Details(number) => format!("details-{number:010}.v{FORMAT_VERSION}"),
             Self::Index(Span { level: 0, number }) => {
                 format!("index-{number:010}.v{FORMAT_VERSION}")
             }
@@ -75,7 +79,7 @@ impl StateFile {
     }
 
     /// Returns whether a state that starts at `first_segment`, and whose older image has `first_image`
-    /// records, has left this file behind.
+    /// records, has left this file behind. Details follow their segment later.
     pub fn is_before(self, first_segment: u64, first_image: u64) -> bool {
         match self {
             Self::Segment(number) => number < first_segment,
@@ -94,6 +98,7 @@ impl StateFile {
             Self::SegmentRoots,
             Self::Segment(number),
             Self::PartialSegment(number),
+            Self::Details(number),
             Self::Image(number),
             Self::PartialImage(number),
         ]

@@ -5,6 +5,7 @@
 
 pub mod bulk_io;
 pub mod certified;
+pub mod details;
 pub mod directory;
 mod error;
 pub mod history;

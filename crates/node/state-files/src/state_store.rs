@@ -7,6 +7,7 @@ use heronfield_protocol::merkle::{MerkleTree, compute_root};
 use parking_lot::RwLock;
 
 use crate::certified::CertifiedState;
+use crate::details::DetailsStore;
 use crate::directory::Directory;
 use crate::history::{Geometry, HistoryStore, SegmentTarget};
 use crate::index_file::IndexFiles;
@@ -21,6 +22,8 @@ pub struct StateStore {
     pub directory: Directory,
     /// The retained records.
     pub history: Arc<HistoryStore>,
+    /// The payment details of retained and archived segments.
+    pub details: DetailsStore,
     /// The indexes of retained and archived segments.
     pub index_files: IndexFiles,
     /// The newest certified state whose sealed roots are in `history`.
@@ -35,6 +38,7 @@ impl StateStore {
         let history = Arc::new(HistoryStore::new(geometry, directory.clone()));
         Self {
             geometry,
+            details: DetailsStore::new(geometry, directory.clone(), archive.clone()),
             index_files: IndexFiles::new(
                 geometry,
                 Arc::clone(&history),

@@ -39,6 +39,7 @@ pub struct ExecutionContext {
     pub opening: Checkpoint,
     pub geometry: Geometry,
     pub history: Arc<HistoryStore>,
+    pub store: Arc<StateStore>,
     /// For the records that a block needs.
     pub block_read_pool: ReadPool,
 }
@@ -102,6 +103,7 @@ pub fn build_stages(
             opening,
             geometry,
             history: Arc::clone(&store.history),
+            store: Arc::clone(store),
             block_read_pool: ReadPool::new("block_read", config.is_parallel),
         })),
         Box::new(stages::CheckpointStage::new(CheckpointContext {
@@ -131,6 +133,7 @@ pub fn build_stages(
             config.index_bytes_per_second,
             served_bytes,
         )),
+        Box::new(crate::details::DetailsStage::new(Arc::clone(&recovery))),
     ]
 }
 

@@ -27,6 +27,8 @@ pub enum StateCounter {
     Repaired,
     /// An absent or damaged segment of the archive was fetched from peers.
     ArchiveRefilled,
+    /// Absent or damaged details of a segment were fetched from peers.
+    DetailsRefilled,
     /// The replica's own state root differed from a stable certificate.
     Diverged,
 }
@@ -44,6 +46,7 @@ impl StateCounter {
         Self::SynchronizedInMemory,
         Self::Repaired,
         Self::ArchiveRefilled,
+        Self::DetailsRefilled,
         Self::Diverged,
     ];
 
@@ -60,6 +63,7 @@ impl StateCounter {
             Self::SynchronizedInMemory => "synchronized_in_memory",
             Self::Repaired => "repaired",
             Self::ArchiveRefilled => "archive_refilled",
+            Self::DetailsRefilled => "details_refilled",
             Self::Diverged => "diverged",
         }
     }

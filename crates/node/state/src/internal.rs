@@ -55,6 +55,9 @@ pub enum Message {
     Queries(View, Vec<PageJob>),
     /// Execution ─► query: a generation has opened or closed, which cancels all queries.
     SetLoaded(bool),
+    /// Execution ─► details: a generation has opened, or has its first details. The details of these
+    /// segments are to be verified.
+    CheckDetails(std::ops::Range<u64>),
 }
 
 impl Message {

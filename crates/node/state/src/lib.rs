@@ -15,6 +15,7 @@ mod block_reader;
 mod config;
 mod context;
 mod counter;
+mod details;
 mod internal;
 mod message;
 mod opening;

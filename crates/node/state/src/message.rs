@@ -1,11 +1,11 @@
 //! The state-transfer protocol.
 //!
-//! Every request but the first and the last names content that is the same on all honest replicas, whatever
+//! Every request but `Checkpoint` and `StoredSegments` names content that is the same on all honest replicas, whatever
 //! checkpoint they are at, so any peer can answer and an answer outlives a change of target. Each
 //! answer is verified against a hash from an earlier one:
 //!
 //! ```text
-//! certificate ─► summary ─┬─► segment roots ─► page hashes ─► records
+//! certificate ─► summary ─┬─► segment roots ─► page hashes ─► records ─► details
 //!                         └─► image manifest ─► image chunks
 //! ```
 
@@ -76,6 +76,15 @@ pub enum TransferRequest {
     },
     /// The ranges of segment numbers that the peer claims to store. The answer is only a hint.
     StoredSegments,
+    /// A part of a details file, unverified. The sender's records have the hashes.
+    Details {
+        /// The segment.
+        number: u64,
+        /// The offset of the part.
+        offset: u32,
+        /// Its length, at most [`MAX_SPAN_BYTES`](heronfield_state_files::details::MAX_SPAN_BYTES).
+        length: u32,
+    },
 }
 
 impl TransferRequest {

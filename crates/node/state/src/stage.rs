@@ -9,9 +9,10 @@ use std::time::Duration;
 
 use heronfield_pipeline::{StateCommand, StateEvent};
 use heronfield_protocol::bank_message::AddressedMessage;
-use heronfield_protocol::status::ArchiveStatus;
+use heronfield_protocol::status::{ArchiveStatus, DetailsStatus};
 use heronfield_protocol::{BankId, Now, PublicKey, ReplicaIndex};
 
+use crate::details::is_details_request;
 use crate::internal::InternalMessage;
 use crate::message::TransferMessage;
 use crate::{FeedInput, StateCounter, StateError};
@@ -33,11 +34,13 @@ pub enum StageId {
     Query,
     /// Builds the indexes that those queries use.
     Index,
+    /// Verifies, refills and archives the payment details.
+    Details,
 }
 
 impl StageId {
     /// Every stage, in the order of [`crate::build_stages`] and of `stage_id as usize`.
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::Execution,
         Self::Checkpoint,
         Self::History,
@@ -45,6 +48,7 @@ impl StageId {
         Self::Server,
         Self::Query,
         Self::Index,
+        Self::Details,
     ];
 
     /// Returns a name for threads and metrics.
@@ -57,6 +61,7 @@ impl StageId {
             Self::Server => "state_server",
             Self::Query => "query",
             Self::Index => "index",
+            Self::Details => "details",
         }
     }
 }
@@ -110,6 +115,8 @@ pub enum StateAction {
     BankKeys(Vec<BankKeys>),
     /// Publish this in the replica's status. `None` withdraws it.
     Archive(Option<ArchiveStatus>),
+    /// Publish this in the replica's status. `None` withdraws it.
+    Details(Option<DetailsStatus>),
     /// Increment a counter.
     Count(StateCounter),
 }
@@ -149,6 +156,9 @@ pub fn route_peer_message(sender: ReplicaIndex, frame: &[u8]) -> Option<(StageId
     let message = heronfield_protocol::decode_value(frame).ok()?;
     let stage_id = match message {
         TransferMessage::Request { .. } => StageId::Server,
+        TransferMessage::Response { request_id, .. } if is_details_request(request_id) => {
+            StageId::Details
+        }
         TransferMessage::Response { .. } => StageId::Recovery,
     };
     Some((stage_id, StateInput::Peer { sender, message }))

@@ -81,7 +81,9 @@ impl LedgerState {
                 .get(&key)
                 .map_or(0, |earlier| earlier.retained_end_count),
             state: PaymentState::Pending {
-                expires_at: Timestamp(self.now.0 + offer.timeout_us),
+                expires_at: Timestamp(self.now.0 + offer.timeout_us)
+                    .min(offer.deadline.unwrap_or(Timestamp(u64::MAX)))
+                    .max(self.now),
             },
         };
         let earlier = self.offers.insert(key, state);

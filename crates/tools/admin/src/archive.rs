@@ -1,9 +1,10 @@
 //! Copies expired history segments to a store, and back from a store or the peers.
 //!
-//! A store is a directory or an S3 prefix with one object per segment, a `cluster-id` object and
+//! A store is a directory or an S3 prefix with one object per segment, one for its payment details if it has any, a `cluster-id` object and
 //! a `store-id-N` object per replica that exports to it.
 //! No source is trusted: every segment that is read is verified against the replica's certified state.
 
+mod details;
 mod export;
 mod overlap;
 mod s3;
@@ -19,12 +20,13 @@ use anyhow::{Context, Result, ensure};
 use heronfield_storage::{FileSystem, OsFileSystem, is_media_error};
 use serde::Serialize;
 
+use self::details::fetch_details;
 use self::export::update_inventory;
 pub use self::export::{ExportOptions, export_segments};
 pub use self::overlap::ensure_outside;
 use self::store::{DirectoryStore, read_prefix};
 pub use self::store::{Store, StoreLocation, restrict_store};
-use crate::{ReplicaFiles, StoredState, format_segment_name};
+use crate::{ReplicaFiles, StoredState, format_segment_name, parse_details_name};
 
 const CLUSTER_ID_NAME: &str = "cluster-id";
 /// About three typical segments. A larger one is read twice.
@@ -138,6 +140,13 @@ pub fn fetch_segments(
         }
     }
     local_numbers.extend(archive.list_segments()?);
+    let mut details_numbers = BTreeSet::new();
+    if let Some(store) = store {
+        store.list_names(&mut |name| {
+            details_numbers
+                .extend(parse_details_name(name).filter(|number| numbers.contains(number)))
+        })?;
+    }
     let numbers = numbers.filter(|number| !local_numbers.contains(number));
     let progress = start_progress("Fetching segments", numbers.clone().count() as u64);
     let mut summary = Summary::default();
@@ -146,13 +155,9 @@ pub fn fetch_segments(
             (Err(error), Some(store)) => summary.record_error(number, error, store)?,
             (Err(error), None) => return Err(error),
             (Ok(Some(contents)), _) => {
-                let free_bytes = OsFileSystem.get_free_space(&archive.0)?;
-                if free_bytes < low_disk_bytes.saturating_add(contents.len() as u64) {
-                    summary.store_error = Some(anyhow::anyhow!(
-                        "stopped before segment {number}: {} has {free_bytes} bytes free, and the replica \
-                         needs state.low_disk_bytes={low_disk_bytes}; add space or raise --from-segment",
-                        archive.0.display()
-                    ));
+                summary.store_error =
+                    check_free_space(&archive, number, contents.len(), low_disk_bytes)?;
+                if summary.store_error.is_some() {
                     break;
                 }
                 // The next fetch would skip a file that has failed its read-back.
@@ -164,17 +169,55 @@ pub fn fetch_segments(
             (Ok(None), _) => summary.failed_segments.push(number),
         }
     }
+    if let Some(store) = store.filter(|_| !details_numbers.is_empty()) {
+        let progress = start_progress("Fetching payment details", details_numbers.len() as u64);
+        for number in progress.wrap_iter(details_numbers.into_iter().rev()) {
+            if summary.store_error.is_some() {
+                break;
+            }
+            let Some(records) = read_intact_segment(&state, &archive, number)? else {
+                continue;
+            };
+            match check_free_space(&archive, number, 0, low_disk_bytes)? {
+                None => fetch_details(&state, &archive, store, number, &records)
+                    .or_else(|error| summary.record_error(number, error, store))?,
+                shortage => summary.store_error = shortage,
+            }
+        }
+    }
     // A running replica may have expired more segments, and an export may have pruned them.
     update_inventory(files, files.read_archive_state()?.count_expired_segments())?;
     Ok(summary)
 }
 
+/// Returns why a fetch stops before segment `number`, if `byte_count` more bytes would leave too little space.
+fn check_free_space(
+    archive: &DirectoryStore,
+    number: u64,
+    byte_count: usize,
+    low_disk_bytes: u64,
+) -> Result<Option<anyhow::Error>> {
+    let free_bytes = OsFileSystem.get_free_space(&archive.0)?;
+    Ok(
+        (free_bytes < low_disk_bytes.saturating_add(byte_count as u64)).then(|| {
+            anyhow::anyhow!(
+                "stopped before segment {number}: {} has {free_bytes} bytes free, and the replica \
+             needs state.low_disk_bytes={low_disk_bytes}; add space or raise --from-segment",
+                archive.0.display()
+            )
+        }),
+    )
+}
+
 /// Writes segment `number` and reads the copy back.
 fn write_segment(destination: &dyn Store, number: u64, contents: &[u8]) -> Result<()> {
-    let name = format_segment_name(number);
-    destination.write_object(&name, contents)?;
+    write_verified_object(destination, &format_segment_name(number), contents)
+}
+
+fn write_verified_object(destination: &dyn Store, name: &str, contents: &[u8]) -> Result<()> {
+    destination.write_object(name, contents)?;
     ensure!(
-        destination.compare_object(&name, contents)? == Some(true),
+        destination.compare_object(name, contents)? == Some(true),
         "the copy of {name} differs when it is read back"
     );
     Ok(())

@@ -7,6 +7,7 @@ pub mod view_reset;
 
 pub use offline::{
     AuditReport, MissingFiles, OfflineError, SplitState, StateInventory, StoredState,
-    format_index_name, format_segment_name, parse_segment_name, withdraw_checkpoint,
+    format_details_name, format_index_name, format_segment_name, parse_details_name,
+    parse_segment_name, withdraw_checkpoint,
 };
 pub use replica_files::ReplicaFiles;

@@ -5,6 +5,7 @@
 
 mod audit;
 mod backup;
+mod details;
 mod inventory;
 mod restore_space;
 mod segment_stream;
@@ -48,6 +49,12 @@ pub enum OfflineError {
          short; repeat the command when the replica is ready, or use another replica or a backup"
     )]
     RemovedState(PathBuf),
+    /// The copy is complete but for this many payment details, which the source lacks.
+    #[error(
+        "the backup lacks {0} payment details, which the replica has yet to refill; repeat the command once \
+         `archive status` succeeds, or use another replica"
+    )]
+    MissingDetails(usize),
     /// The destination holds a state that this one does not continue.
     #[error(
         "{0} already holds a newer state or one of another cluster, or records that a view reset may have dropped"
@@ -284,6 +291,19 @@ pub fn withdraw_checkpoint(file_system: &dyn FileSystem, state_path: &Path) -> R
 /// Returns the file name of segment `number`, in a state directory or an archive.
 pub fn format_segment_name(number: u64) -> String {
     StateFile::Segment(number).get_name()
+}
+
+/// Returns the name of the file with the payment details of segment `number`.
+pub fn format_details_name(number: u64) -> String {
+    StateFile::Details(number).get_name()
+}
+
+/// Returns the number of the segment whose payment details are in the file `name`.
+pub fn parse_details_name(name: &str) -> Option<u64> {
+    match StateFile::parse_name(name)? {
+        StateFile::Details(number) => Some(number),
+        _ => None,
+    }
 }
 
 /// Returns the name of the derived index file that may lie beside segment `number`.

@@ -91,8 +91,11 @@ fn create_backup(replica: &ReplicaFiles, backup: &ReplicaFiles) -> Result<Checkp
         })?;
     restrict_backup(backup);
     copy_state(replica, |state, report_progress| {
-        state.write_backup(&backup.get_state_path(), report_progress)?;
-        state.copy_unarchived_segments(&backup.get_unarchived_path())
+        let result = state.write_backup(&backup.get_state_path(), report_progress);
+        if matches!(result, Ok(()) | Err(OfflineError::MissingDetails(_))) {
+            state.copy_unarchived_segments(&backup.get_unarchived_path())?;
+        }
+        result
     })
 }
 

@@ -105,6 +105,12 @@ fn compare_directory_entry(entry: &GenesisBank, descriptor: &GenesisBank) -> Res
         format_bic(entry),
         format_bic(descriptor)
     );
+    ensure!(
+        entry.encryption_key == descriptor.encryption_key,
+        "the genesis file gives this bank the encryption_key {}, but its {DESCRIPTOR_NAME} has {}",
+        json!(entry.encryption_key),
+        json!(descriptor.encryption_key)
+    );
     for (currency, account_id) in &descriptor.settlement_accounts {
         ensure!(
             entry.settlement_accounts.get(currency) == Some(account_id),

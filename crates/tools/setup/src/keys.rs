@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
+use heronfield_client::payments::Keyring;
 use heronfield_console::Output;
 use heronfield_console::json_file::create_json_file;
 use heronfield_console::parsers::parse_bank_id;
@@ -143,17 +144,19 @@ pub fn generate_replica_keys(directory: &Path, seed: Option<Digest>) -> Result<G
     })
 }
 
-/// Writes a new bank key into `directory`. Keeps an existing key. See [`generate_replica_keys`] for `seed`.
+/// Writes a new signing key and encryption key into `directory`. Keeps an existing key. See [`generate_replica_keys`] for `seed`.
 pub fn generate_bank_keys(
     directory: &Path,
     bank_id: BankId,
     seed: Option<Digest>,
 ) -> Result<GenesisBank> {
     let public_key = generate_key(directory, BANK_KEY_NAME, seed)?;
+    let key_path = directory.join(BANK_KEY_NAME);
+    let keyring = Keyring::new(&key_path, bank_id, &SigningKey::read_file(&key_path)?);
     Ok(GenesisBank {
         bank_id,
         public_key,
-        encryption_key: None,
+        encryption_key: Some(keyring.save_first_key()?),
         bic: None,
         settlement_accounts: BTreeMap::new(),
     })

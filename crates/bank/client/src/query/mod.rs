@@ -6,6 +6,7 @@
 
 mod channel;
 mod cursor;
+mod details;
 mod feed;
 mod limiter;
 mod listing;

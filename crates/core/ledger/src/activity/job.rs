@@ -39,8 +39,11 @@ enum Task {
         statement_entry_count: Option<u32>,
     },
     ReadPage(Pager),
-    /// With the replicas that reply.
-    ReadDetails(Pager, ReplicaMask),
+    ReadDetails {
+        pager: Pager,
+        includes_ends: bool,
+        repliers: ReplicaMask,
+    },
     OpenStatement(Box<StatementTask>),
     GetReceipt {
         record_index: u64,
@@ -132,6 +135,7 @@ impl PageJob {
         address: ReplyAddress,
         position: ReadPosition,
         record_indexes: std::ops::Range<u64>,
+        includes_ends: bool,
         repliers: ReplicaMask,
     ) -> Self {
         let subject = Subject::Bank(address.bank_id);
@@ -139,14 +143,18 @@ impl PageJob {
         Self {
             address,
             position,
-            task: Task::ReadDetails(pager, repliers),
+            task: Task::ReadDetails {
+                pager,
+                includes_ends,
+                repliers,
+            },
         }
     }
 
     /// Returns whether `replica` is to run the job.
     pub fn is_for_replica(&self, replica: ReplicaIndex) -> bool {
         match self.task {
-            Task::ReadDetails(_, repliers) => repliers.contains_replica(replica),
+            Task::ReadDetails { repliers, .. } => repliers.contains_replica(replica),
             _ => true,
         }
     }
@@ -267,9 +275,14 @@ impl PageJob {
             }
             Task::OpenStatement(ref mut task) => task.run_step(source),
             Task::GetReceipt { record_index } => self.build_receipt(source, record_index).map(Some),
-            Task::ReadDetails(ref mut pager, _) => {
+            Task::ReadDetails {
+                ref mut pager,
+                includes_ends,
+                ..
+            } => {
                 pager.run_step(source)?;
-                let build_page = || Box::new(build_details_page(source, &pager.page));
+                let build_page =
+                    || Box::new(build_details_page(source, &pager.page, includes_ends));
                 Ok(pager.is_complete().then(build_page).map(Detail::Details))
             }
             Task::ReadPage(ref mut pager) => {

@@ -248,8 +248,15 @@ impl<'a> Recorder<'a> {
             ActivityQuery::ReadDetails {
                 start_index,
                 end_index,
+                includes_ends,
                 repliers,
-            } => PageJob::build_details_job(address, position, start_index..end_index, repliers),
+            } => PageJob::build_details_job(
+                address,
+                position,
+                start_index..end_index,
+                includes_ends,
+                repliers,
+            ),
             ActivityQuery::GetReceipt { record_index } => {
                 PageJob::build_receipt_job(address, position, record_index)
             }

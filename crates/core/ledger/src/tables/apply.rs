@@ -9,8 +9,8 @@ use std::mem::offset_of;
 
 use heronfield_prefetch::PREFETCH_BURST_SIZE;
 use heronfield_protocol::{
-    AccountId, BankId, Command, Compact, Currency, Event, FormatError, Hold, OperationId,
-    PaymentEnd, PublicKey, Record, ResultCode, Timestamp, Transfer, WriteEvent,
+    AccountId, BankId, Command, Compact, Currency, Event, FormatError, OperationId, PaymentEnd,
+    PublicKey, Record, ResultCode, Timestamp, Transfer, WriteEvent,
 };
 
 use super::rows::{AccountRow, BankRow, IssuanceRow, KeyRow};
@@ -216,14 +216,7 @@ impl Tables {
             Command::ReturnPayment(ref payment_return) => {
                 self.apply_transfer(&payment_return.transfer)
             }
-            Command::OfferPayment(ref offer) => {
-                let hold = Hold {
-                    transfer: offer.transfer.to_borrowed(),
-                    timeout_us: offer.timeout_us,
-                    group_digest: None,
-                };
-                self.insert_hold(write.bank_id, write.id, &hold, true)
-            }
+            Command::OfferPayment(ref offer) => self.insert_offer(write, offer),
             Command::SetEncryptionKey(key) => {
                 self.get_receiver_mut(self.locate_bank(write.bank_id)?)
                     .encryption_key = key.0;
@@ -257,7 +250,9 @@ impl Tables {
                 self.get_account_mut(account_id)?.is_closed = true.into();
                 Ok(())
             }
-            Command::CreateHold(ref hold) => self.insert_hold(write.bank_id, write.id, hold, false),
+            Command::CreateHold(ref hold) => {
+                self.insert_hold(write.bank_id, write.id, hold, Default::default())
+            }
             // The records that follow hold the effects.
             Command::PostHold { .. }
             | Command::PostHoldInCurrency(_)

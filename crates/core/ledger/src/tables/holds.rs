@@ -5,7 +5,7 @@
 
 use heronfield_protocol::{
     AccountId, Amount, BankId, Digest, Event, Hold, HoldState, OperationId, PaymentEnd,
-    PaymentEndEvent, ReleaseReason, Timestamp,
+    ReleaseReason, Timestamp,
 };
 
 use super::rows::HoldRow;
@@ -32,17 +32,10 @@ impl Tables {
                 hold: Box::new(self.describe_hold(row_index)),
                 reason: ReleaseReason::Expired,
             },
-            _ => Event::PaymentEnded(Box::new(self.build_expiry(row_index))),
+            _ => Event::PaymentEnded(Box::new(
+                self.describe_offer(row_index).with_end(PaymentEnd::Expired),
+            )),
         })
-    }
-
-    /// Returns the end that the offer at `row_index` has unless it is answered.
-    pub(super) fn build_expiry(&self, row_index: u32) -> PaymentEndEvent {
-        PaymentEndEvent {
-            offer: self.describe_hold(row_index),
-            offer_record_index: self.holds.get_row(row_index).offer_record_index,
-            end: PaymentEnd::Expired,
-        }
     }
 
     /// Returns whether an open hold or a pending offer is to credit `account_id`.
@@ -74,13 +67,15 @@ impl Tables {
         }
     }
 
+    /// Takes the fields that `hold` lacks from `template`.
     pub(super) fn insert_hold(
         &mut self,
         bank_id: BankId,
         hold_id: OperationId,
         hold: &Hold<'_>,
-        is_offer: bool,
+        template: HoldRow,
     ) -> Result<(), ApplyError> {
+        let is_offer = template.is_offer != 0;
         let (account_id, amount) = (hold.transfer.debit_account, hold.transfer.amount.0);
         if self
             .lookups
@@ -91,7 +86,9 @@ impl Tables {
         }
         let row = HoldRow {
             hold_id: hold_id.0,
-            group_digest: hold.group_digest.unwrap_or_default().0,
+            group_digest: hold
+                .group_digest
+                .map_or(template.group_digest, |digest| digest.0),
             amount,
             expires_at: self.counters.timestamp.0.saturating_add(hold.timeout_us),
             bank_id: bank_id.0,
@@ -100,13 +97,7 @@ impl Tables {
                 self.locate_account(hold.transfer.credit_account)?,
             ],
             has_group_digest: hold.group_digest.is_some().into(),
-            is_offer: is_offer.into(),
-            offer_record_index: if is_offer {
-                self.counters.record_count - 1
-            } else {
-                0
-            },
-            ..HoldRow::default()
+            ..template
         };
         let debit = self.accounts.get_row_mut(row.account_indexes[0]);
         debit.held = debit

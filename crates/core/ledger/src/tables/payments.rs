@@ -3,12 +3,12 @@
 use std::ops::Range;
 
 use heronfield_protocol::{
-    BankId, BankName, DetailsRef, EncryptionKey, PaymentEndEvent, PaymentKey, Receiver,
-    ReceivingMode,
+    BankId, BankName, DetailsRef, Digest, EncryptionKey, Hold, Offer, PaymentEnd, PaymentEndEvent,
+    PaymentKey, Receiver, ReceivingMode, TermsDigest, WriteEvent,
 };
 
-use super::Tables;
-use super::rows::{DetailsPositionRow, ReceiverRow};
+use super::rows::{DetailsPositionRow, HoldRow, ReceiverRow};
+use super::{ApplyError, Tables};
 
 impl Tables {
     /// Returns the indexes from the first record with details to the last.
@@ -73,13 +73,58 @@ impl Tables {
         self.receivers.get_row_mut(bank_index)
     }
 
-    /// Returns an offer whose end has no record yet, as the end that it has unless it is answered.
+    /// Returns an offer whose end has no record yet, as the event that would settle it.
     pub(crate) fn find_offer(&self, key: PaymentKey) -> Option<PaymentEndEvent> {
         let row_index = self
             .lookups
             .offer_indexes
             .get(&(key.debit_bank_id, key.id))?;
-        Some(self.build_expiry(*row_index))
+        Some(self.describe_offer(*row_index))
+    }
+
+    /// Returns the event that would settle the offer at `row_index`.
+    pub(super) fn describe_offer(&self, row_index: u32) -> PaymentEndEvent {
+        let row = self.holds.get_row(row_index);
+        PaymentEndEvent {
+            offer: self.describe_hold(row_index),
+            offer_record_index: row.offer_record_index,
+            end: PaymentEnd::Settled,
+            details: (row.details_length > 0).then_some(DetailsRef {
+                digest: Digest(row.group_digest),
+                offset: row.details_offset,
+                length: row.details_length,
+            }),
+            terms_digest: (row.has_terms_digest != 0)
+                .then(|| TermsDigest::from_bytes(row.terms_digest)),
+        }
+    }
+
+    /// Reserves the funds of `offer`, the command of the `write` that is being applied.
+    pub(super) fn insert_offer(
+        &mut self,
+        write: &WriteEvent<'_>,
+        offer: &Offer<'_>,
+    ) -> Result<(), ApplyError> {
+        let mut template = HoldRow {
+            is_offer: true.into(),
+            has_terms_digest: write.terms_digest.is_some().into(),
+            terms_digest: write
+                .terms_digest
+                .as_ref()
+                .map_or([0; 8], TermsDigest::to_bytes),
+            offer_record_index: self.counters.record_count - 1,
+            ..HoldRow::default()
+        };
+        if let Some(details) = &write.details {
+            template.group_digest = details.digest.0;
+            (template.details_offset, template.details_length) = (details.offset, details.length);
+        }
+        let hold = Hold {
+            transfer: offer.transfer.to_borrowed(),
+            timeout_us: offer.timeout_us,
+            group_digest: None,
+        };
+        self.insert_hold(write.bank_id, write.id, &hold, template)
     }
 
     /// Returns the number of offers in the table: those of `bank_id`, and all.

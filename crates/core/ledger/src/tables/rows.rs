@@ -130,6 +130,7 @@ impl KeyRow {
 #[repr(C)]
 pub(crate) struct HoldRow {
     pub hold_id: [u8; 16],
+    /// For an offer, the digest of its details.
     pub group_digest: [u8; 32],
     pub amount: i64,
     pub expires_at: u64,
@@ -137,10 +138,15 @@ pub(crate) struct HoldRow {
     /// The indexes of the rows of the debit and the credit account.
     pub account_indexes: [u32; 2],
     pub has_group_digest: u32,
-    pub is_offer: u64,
-    /// For an offer, the index of its record.
+    pub is_offer: u32,
+    /// This and the next four fields are those of an offer's record.
+    pub has_terms_digest: u32,
+    pub terms_digest: [u8; 8],
     pub offer_record_index: u64,
-    pub reserved: [u64; 4],
+    pub details_offset: u32,
+    /// 0 without details.
+    pub details_length: u32,
+    pub reserved: [u64; 2],
 }
 
 /// The issuance account of one currency. Its balance is minus the sum of all other balances.

@@ -34,10 +34,20 @@ impl TermsDigest {
     /// Hashes `fields`, each with its length. Pass an empty string for an absent field.
     pub fn hash_fields(fields: &[&str]) -> Self {
         let digest = Digest::compute_encoded("heronfield/terms", &fields);
+        Self::from_bytes(digest.0.as_chunks().0[0])
+    }
+
+    /// Returns the digest `value`, without fingerprints.
+    pub fn from_bytes(value: [u8; 8]) -> Self {
         Self(Box::new(DigestContent {
-            value: digest.0.as_chunks().0[0],
+            value,
             fingerprints: None,
         }))
+    }
+
+    /// Returns the digest without its fingerprints.
+    pub fn to_bytes(&self) -> [u8; 8] {
+        self.0.value
     }
 
     /// Replaces the fingerprints.

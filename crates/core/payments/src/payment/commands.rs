@@ -2,8 +2,8 @@
 
 use std::ops::RangeInclusive;
 
-use heronfield_primitives::BankId;
 use heronfield_primitives::compact::{Compact, implement_compact_enum, implement_compact_struct};
+use heronfield_primitives::{BankId, Timestamp};
 
 use super::{PaymentRef, ReasonCode};
 use crate::{OperationId, Transfer};
@@ -28,9 +28,11 @@ pub struct Offer<'a> {
     pub credit_bank_id: BankId,
     /// The block time that the bank has for its answer, within [`OFFER_TIMEOUTS_US`].
     pub timeout_us: u64,
+    /// If given, the offer expires at this block time at the latest. Its record has the shortened timeout.
+    pub deadline: Option<Timestamp>,
 }
 
-implement_compact_struct!(<'a> Offer<'a> { transfer, credit_bank_id, timeout_us });
+implement_compact_struct!(<'a> Offer<'a> { transfer, credit_bank_id, timeout_us, deadline });
 
 /// A transfer back to the bank that has sent a payment.
 ///

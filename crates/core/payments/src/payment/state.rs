@@ -6,7 +6,7 @@ use heronfield_primitives::compact::{
 use heronfield_primitives::{BankId, Timestamp};
 
 use super::{PaymentKey, PaymentRef, ReasonCode};
-use crate::{Command, DetailsRef, HoldState, RecordedWrite, ResultCode, Transfer};
+use crate::{Command, DetailsRef, HoldState, RecordedWrite, ResultCode, TermsDigest, Transfer};
 
 /// How an offer has ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,19 +37,34 @@ impl PaymentEnd {
 }
 
 /// The one record that ends an offer and releases its funds. If it settles, it is the movement.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PaymentEndEvent {
     /// The reservation, whose `hold_id` is the id of the payment.
     pub offer: HoldState,
-    /// The index of the offer's record, which has the reference and the details.
+    /// The index of the offer's record, which has the reference.
     pub offer_record_index: u64,
     /// How it has ended.
     pub end: PaymentEnd,
+    /// If it has settled: the offer's details, which lie in the segment of `offer_record_index`.
+    pub details: Option<DetailsRef>,
+    /// If it has settled: the offer's digest, without fingerprints.
+    pub terms_digest: Option<TermsDigest>,
 }
 
-implement_compact_struct!(<'a> PaymentEndEvent { offer, offer_record_index, end });
+implement_compact_struct!(<'a> PaymentEndEvent { offer, offer_record_index, end, details, terms_digest });
 
 impl PaymentEndEvent {
+    /// Returns this event with `end`, and without the fields that only a statement entry needs.
+    pub fn with_end(self, end: PaymentEnd) -> Self {
+        let is_settled = end == PaymentEnd::Settled;
+        Self {
+            end,
+            details: self.details.filter(|_| is_settled),
+            terms_digest: self.terms_digest.filter(|_| is_settled),
+            ..self
+        }
+    }
+
     /// Returns the payment that has ended.
     pub fn get_payment_ref(&self) -> PaymentRef {
         PaymentRef {

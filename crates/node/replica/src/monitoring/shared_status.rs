@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use heronfield_protocol::status::DetailsStatus;
 use heronfield_protocol::status::{ArchiveStatus, Phase};
 use heronfield_protocol::{ReplicaIndex, ReplicaStatus};
 use parking_lot::Mutex;
@@ -17,6 +18,7 @@ pub(crate) struct SharedStatus {
     /// Why the configuration file cannot be used.
     config_error: Mutex<Option<String>>,
     archive: Mutex<Option<ArchiveStatus>>,
+    details: Mutex<Option<DetailsStatus>>,
     pub duplicate_peers: Mutex<DuplicatePeers>,
     pub is_archive_discarded: bool,
 }
@@ -33,6 +35,7 @@ impl SharedStatus {
             published: Mutex::new((Arc::new(status), Timeline::new(Instant::now()))),
             config_error: Mutex::default(),
             archive: Mutex::default(),
+            details: Mutex::default(),
             duplicate_peers: Mutex::default(),
             is_archive_discarded: false,
         }
@@ -61,6 +64,7 @@ impl SharedStatus {
         status.is_ready &= status.progress.phase == Phase::Ready;
         status.version = VERSION.into();
         status.archive = self.archive.lock().clone();
+        status.details = self.details.lock().clone();
         status.is_archive_discarded = self.is_archive_discarded;
         published.0 = Arc::new(status);
     }
@@ -74,6 +78,11 @@ impl SharedStatus {
     pub fn get_steady_duration(&self) -> Duration {
         let published = self.published.lock();
         published.1.get_steady_duration(Instant::now())
+    }
+
+    /// Sets the `details` of later publications.
+    pub fn set_details(&self, details: Option<DetailsStatus>) {
+        *self.details.lock() = details;
     }
 
     /// Sets the `archive` of later publications.

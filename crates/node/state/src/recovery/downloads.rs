@@ -275,8 +275,10 @@ impl Downloads {
     ) -> Result<bool, IoError> {
         const MESSAGE: &str = "a request is cancelled with its download";
         Ok(match request {
-            TransferRequest::Checkpoint | TransferRequest::StoredSegments => {
-                unreachable!("polls bypass the fetcher")
+            TransferRequest::Checkpoint
+            | TransferRequest::StoredSegments
+            | TransferRequest::Details { .. } => {
+                unreachable!("polls and details bypass the fetcher")
             }
             TransferRequest::SegmentRoots { group, .. } => self
                 .roots

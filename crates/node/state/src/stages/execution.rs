@@ -70,6 +70,10 @@ impl ExecutionStage {
 
     fn resume_execution(&mut self, mut state: LoadedState, actions: &mut Vec<StateAction>) {
         let (tables, index) = state.execution.take().expect("execution is first");
+        let details = &self.context.store.details;
+        let unverified_numbers =
+            details.start_generation(tables.get_record_count(), tables.get_details_indexes());
+        actions.push(Message::CheckDetails(unverified_numbers).address_to(StageId::Details));
         let checkpoint = state.certified.checkpoint;
         let cluster_id = self.context.committee.get_cluster_id();
         let execution = self.loaded.insert(Execution {
@@ -200,8 +204,17 @@ impl Execution {
                 .push_recent(output.first_record_index, records.clone());
             self.interval.records.push(records);
         }
-        if committed.replier.is_some() && !output.page_jobs.is_empty() {
-            actions.push(Message::Queries(block.view, output.page_jobs).address_to(StageId::Query));
+        if context.store.details.push_runs(output.details) {
+            actions.push(Message::CheckDetails(0..0).address_to(StageId::Details));
+        }
+        let mut page_jobs = output.page_jobs;
+        page_jobs.retain(|job| {
+            committed
+                .replier
+                .is_some_and(|index| job.is_for_replica(index))
+        });
+        if !page_jobs.is_empty() {
+            actions.push(Message::Queries(block.view, page_jobs).address_to(StageId::Query));
         }
         self.advance_interval(context, committed, actions);
         self.report_height(actions);
@@ -300,6 +313,6 @@ impl StateStage for ExecutionStage {
 
 /// Tells the stages that read the history whether the state is loaded.
 fn report_loaded(is_loaded: bool, actions: &mut Vec<StateAction>) {
-    let stage_ids = [StageId::Query, StageId::Index];
+    let stage_ids = [StageId::Query, StageId::Index, StageId::Details];
     actions.extend(stage_ids.map(|stage_id| Message::SetLoaded(is_loaded).address_to(stage_id)));
 }

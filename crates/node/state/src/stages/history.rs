@@ -1,4 +1,4 @@
-//! Appends and syncs the history, completes each checkpoint and compares it with its certificate.
+//! Appends and syncs the history and its payment details, completes each checkpoint and compares it with its certificate.
 //!
 //! One sync covers all the batches that were queued before it. A checkpoint is offered for signing
 //! only after that sync. A backlog may be synced after each segment that it fills, so that a replica
@@ -146,6 +146,10 @@ impl HistoryStage {
             return Ok(());
         };
         loaded.writer.sync_records()?;
+        self.context
+            .store
+            .details
+            .sync_details(loaded.writer.get_record_count())?;
         let cache_bytes = self.context.history_cache_bytes;
         self.context
             .store
@@ -219,6 +223,10 @@ impl HistoryStage {
                 certificate: Some(certificate),
                 summary,
             });
+            self.context
+                .store
+                .details
+                .record_match(summary.record_count);
             self.context.store.set_certified(Arc::clone(&certified));
             actions.push(StateAction::Event(StateEvent::Matched(checkpoint)));
             actions.push(Message::Matched(certified).address_to(StageId::Recovery));

@@ -11,6 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use heronfield_archive::ArchiveReader;
 use heronfield_protocol::{Digest, Now, ReplicaIndex, encode_value};
+use heronfield_state_files::details::MAX_SPAN_BYTES;
 use heronfield_state_files::directory::StateFile;
 use heronfield_state_files::history::ReadError;
 use heronfield_state_files::pacer::Pacer;
@@ -113,6 +114,19 @@ impl ServerStage {
                 return Ok(status
                     .as_ref()
                     .map(|status| encode_value(&status.stored_segments).into()));
+            }
+            TransferRequest::Details {
+                number,
+                offset,
+                length,
+            } => {
+                let range = offset.into()..u64::from(offset) + MAX_SPAN_BYTES.min(length.into());
+                let mut parts = context
+                    .store
+                    .details
+                    .list_files(number)
+                    .filter_map(|file| file.read_range(range.clone()).ok());
+                return Ok(parts.find(|bytes| !bytes.is_empty()).map(Bytes::from));
             }
             TransferRequest::SegmentRoots {
                 sealed_count,

@@ -186,6 +186,7 @@ impl Cluster {
             StateAction::Count(counter) => *replica.counters.entry(counter).or_default() += 1,
             StateAction::BankKeys(banks) => assert!(banks.iter().any(|bank| bank.keys.len() == 1)),
             StateAction::Archive(status) => replica.archive = status,
+            StateAction::Details(status) => replica.details = status,
             StateAction::Publish(..) => {}
             StateAction::Replies(_) if replica.may_diverge => {}
             StateAction::Replies(replies) => {
@@ -199,7 +200,7 @@ impl Cluster {
                     let outcomes = outcome::decode_outcomes(&reply.payload, 1).unwrap_or_default();
                     // Receipts depend on the newest certificate, and missing history on the archive.
                     if outcomes.iter().any(|outcome| {
-                        matches!(outcome.detail, Detail::Receipt(_))
+                        matches!(outcome.detail, Detail::Receipt(_) | Detail::Details(_))
                             || matches!(
                                 outcome.result,
                                 ResultCode::TooOld | ResultCode::HistoryUnavailable

@@ -3,6 +3,7 @@
 mod archive;
 mod cluster;
 mod damage;
+mod details;
 mod dropped_state;
 mod indexes;
 mod latency;

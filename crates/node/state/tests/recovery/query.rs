@@ -9,7 +9,7 @@ use crate::cluster::Cluster;
 use crate::workload::{ARCHIVE_PATH, STATE_PATH, build_parameters};
 
 /// Orders `query`, and returns each replica's outcome. [`Cluster`] checks that pages are equal.
-fn run_query(cluster: &mut Cluster, query: ActivityQuery) -> Vec<Outcome> {
+pub fn run_query(cluster: &mut Cluster, query: ActivityQuery) -> Vec<Outcome> {
     let digest = cluster.chain.append_block_with(Some(query));
     cluster.run_until(|cluster| {
         cluster

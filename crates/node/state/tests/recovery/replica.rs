@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use bytes::Bytes;
-use heronfield_protocol::status::ArchiveStatus;
+use heronfield_protocol::status::{ArchiveStatus, DetailsStatus};
 use heronfield_protocol::{Digest, Genesis, Now, ReplicaIndex};
 use heronfield_simulated_disk::SimulatedDisk;
 use heronfield_state::*;
@@ -69,6 +69,7 @@ pub struct Replica {
     pub durable_number: Option<u64>,
     pub alarms: BTreeMap<&'static str, String>,
     pub archive: Option<ArchiveStatus>,
+    pub details: Option<DetailsStatus>,
     pub counters: BTreeMap<StateCounter, u64>,
     /// The traffic of loading and repairing the state, without that of refilling the archive.
     pub received_bytes: usize,
@@ -107,6 +108,7 @@ impl Replica {
             durable_number: None,
             alarms: BTreeMap::new(),
             archive: None,
+            details: None,
             counters: BTreeMap::new(),
             received_bytes: 0,
             replies: BTreeMap::new(),
@@ -135,7 +137,7 @@ impl Replica {
         (self.received_bytes, self.error) = (0, None);
         self.counters.clear();
         self.alarms.clear();
-        self.archive = None;
+        (self.archive, self.details) = (None, None);
     }
 
     pub fn lose_power(&mut self) {

@@ -93,6 +93,8 @@ pub struct Chain {
     pub blocks: Vec<CommittedBlock>,
     pub operations_per_block: usize,
     pub reference_lengths: Range<usize>,
+    /// Whether two thirds of the new transfers have details.
+    pub has_details: bool,
     /// The view of the next blocks, and the route of their requests.
     pub view: View,
     pub route: Route,
@@ -108,6 +110,7 @@ impl Chain {
             blocks: Vec::new(),
             operations_per_block: 7,
             reference_lengths: 0..20,
+            has_details: false,
             view: View(0),
             route: Route::BROADCAST,
             committee: genesis.build_committee(),
@@ -205,10 +208,14 @@ impl Chain {
             )
             .unwrap(),
         };
-        Operation::build_write(
-            OperationId(random.random()),
-            timestamp,
-            Command::Transfer(transfer),
-        )
+        let id = OperationId(random.random());
+        let has_details = self.has_details && !id.0[1].is_multiple_of(3);
+        let details = has_details.then(|| Details::new(build_details(id)).unwrap());
+        Operation::build_write(id, timestamp, Command::Transfer(transfer)).with_details(details)
     }
+}
+
+/// Returns the details of the transfer `id`: up to 2 KiB.
+pub fn build_details(id: OperationId) -> Vec<u8> {
+    id.0.repeat(1 + usize::from(id.0[0] / 2))
 }

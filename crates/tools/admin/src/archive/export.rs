@@ -12,6 +12,7 @@ use heronfield_archive::ArchiveInventory;
 use heronfield_protocol::ReplicaIndex;
 use heronfield_storage::{FileSystem, OsFileSystem};
 
+use super::details::export_details;
 use super::overlap::ensure_separate_storage;
 use super::store::{DirectoryStore, Store, StoreLocation, compute_version};
 use super::store_identity::StoreIdentity;
@@ -20,7 +21,7 @@ use super::{
     CLUSTER_ID_NAME, StartProgress, Summary, lock_archive, read_intact_segment, write_segment,
 };
 use crate::replica_files::ReplicaFiles;
-use crate::{StoredState, format_index_name, format_segment_name};
+use crate::{StoredState, format_details_name, format_index_name, format_segment_name};
 
 /// After this much reading of listed objects an export records its progress. With `is_repeated` it also
 /// leaves the rest to the next pass, so that a large store delays no upload and no pruning.
@@ -174,7 +175,7 @@ struct Export<'a> {
 }
 
 impl Export<'_> {
-    /// Gives the store an intact and durable copy of its own of segment `number`. Returns false, and
+    /// Gives the store an intact and durable copy of its own of segment `number` and its details. Returns false, and
     /// reports the segment, if there is no source or the copy fails.
     fn copy_segment(&mut self, number: u64) -> Result<bool> {
         self.try_copy_segment(number).or_else(|error| {
@@ -192,8 +193,9 @@ impl Export<'_> {
             None => None,
         };
         let contents = match stored_contents {
-            Some(_) if !self.store.is_link(&name, &self.archive.0.join(&name))? => {
+            Some(contents) if !self.store.is_link(&name, &self.archive.0.join(&name))? => {
                 self.store.sync_object(&name)?;
+                export_details(&self.state, &self.archive, self.store, number, &contents)?;
                 version.inspect(|&version| self.verified.add_segment(number, version));
                 return Ok(true);
             }
@@ -204,6 +206,7 @@ impl Export<'_> {
             Some(contents) => {
                 write_segment(self.store, number, contents)?;
                 self.summary.copied_count += 1;
+                export_details(&self.state, &self.archive, self.store, number, contents)?;
             }
             None => self.summary.failed_segments.push(number),
         }
@@ -216,6 +219,8 @@ impl Export<'_> {
         record_pruned_segments(&mut self.inventory, self.files, &[number])?;
         self.archive.remove_object(&format_segment_name(number))?;
         self.archive.remove_object(&format_index_name(number))?;
+        DirectoryStore(self.files.get_state_path()).remove_object(&format_details_name(number))?;
+        self.archive.remove_object(&format_details_name(number))?;
         self.summary.pruned_count += 1;
         Ok(())
     }
@@ -289,7 +294,7 @@ fn claim_store(store: &dyn Store, files: &ReplicaFiles) -> Result<()> {
     Ok(())
 }
 
-/// Returns the lowest number from which the segments `numbers` fit in `size_limit`. One that
+/// Returns the lowest number from which the segments `numbers` and their details fit in `size_limit`. One that
 /// `archive` lacks will be refilled, and counts as `mean_segment_bytes`.
 fn find_first_kept_segment(
     archive: &Path,
@@ -306,6 +311,8 @@ fn find_first_kept_segment(
                 .with_context(|| format!("cannot read {}", path.display()))?
                 .len(),
         };
+        let details = archive.join(format_details_name(number)).metadata();
+        kept_bytes += details.map_or(0, |metadata| metadata.len());
         if kept_bytes > size_limit {
             return Ok(number + 1);
         }

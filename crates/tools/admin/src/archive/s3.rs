@@ -143,10 +143,15 @@ impl Store for S3Store {
     }
 
     fn list_versions(&self) -> Result<BTreeMap<u64, u64>> {
-        let mut versions = BTreeMap::new();
+        let (mut versions, mut details_versions) = (BTreeMap::new(), BTreeMap::new());
         self.list_objects(&mut |name, version| {
             versions.extend(parse_segment_name(name).map(|number| (number, version)));
+            details_versions
+                .extend(crate::parse_details_name(name).map(|number| (number, version)));
         })?;
+        for (number, version) in &mut versions {
+            *version ^= details_versions.get(number).unwrap_or(&0);
+        }
         Ok(versions)
     }
 

@@ -16,14 +16,15 @@ use super::overlap::{ensure_outside, get_file_id};
 use super::s3::S3Store;
 use super::store_identity::STORE_ID_PREFIX;
 use crate::replica_files::ReplicaFiles;
-use crate::{format_segment_name, parse_segment_name};
+use crate::{format_details_name, format_segment_name, parse_details_name, parse_segment_name};
 
 /// A flat collection of named objects.
 pub trait Store {
     /// Calls `visit_name` with the name of each object.
     fn list_names(&self, visit_name: &mut dyn FnMut(&str)) -> Result<()>;
 
-    /// Returns the segments with a hash of their metadata, which changes when the object does.
+    /// Returns the segments with a hash of their metadata, which changes when the object or that of
+    /// its payment details does.
     fn list_versions(&self) -> Result<BTreeMap<u64, u64>>;
 
     /// Starts reading the object `name`, or returns `None` if there is none.
@@ -136,7 +137,12 @@ impl StoreLocation {
 /// Makes an existing store private. If `directory` also holds something else, only its segments
 /// become private.
 pub fn restrict_store(directory: &Path) {
-    let is_segment = |name: &str| parse_segment_name(name.trim_end_matches(".tmp")).is_some();
+    let is_segment = |name: &str| {
+        let name = name.trim_end_matches(".tmp");
+        parse_segment_name(name)
+            .or(parse_details_name(name))
+            .is_some()
+    };
     let restrict_entries = || {
         let is_dedicated = OsFileSystem.list_directory(directory)?.iter().all(|name| {
             [super::CLUSTER_ID_NAME, "lost+found"].contains(&name.trim_end_matches(".tmp"))
@@ -176,10 +182,13 @@ impl Store for DirectoryStore {
     fn list_versions(&self) -> Result<BTreeMap<u64, u64>> {
         let read_version = |number| {
             // The read of a file without metadata reports the cause.
-            let metadata = self.0.join(format_segment_name(number)).metadata().ok();
-            let fields =
-                metadata.map(|file| (file.ino(), file.len(), file.ctime(), file.ctime_nsec()));
-            (number, compute_version(&format!("{fields:?}")))
+            let [version, details_version] =
+                [format_segment_name, format_details_name].map(|format_name| {
+                    let file = self.0.join(format_name(number)).metadata().ok()?;
+                    let fields = Some((file.ino(), file.len(), file.ctime(), file.ctime_nsec()));
+                    Some(compute_version(&format!("{fields:?}")))
+                });
+            (number, version.unwrap_or(0) ^ details_version.unwrap_or(0))
         };
         Ok(self
             .list_segments()?

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use heronfield_protocol::merkle::compute_root;
 use heronfield_protocol::{StateSummary, Statement};
 use heronfield_state_files::certified::{CertifiedState, read_certified_state};
+use heronfield_state_files::details::DetailsFile;
 use heronfield_state_files::directory::{Directory, StateFile};
 use heronfield_state_files::history::Segment;
 use heronfield_state_files::image::{PartialImage, open_image};
@@ -19,7 +20,7 @@ impl StoredState {
     ///
     /// Over an earlier backup, only what has changed is written. The checkpoint file is replaced
     /// last, so an interrupted run leaves the earlier backup usable. `report_progress` gets the
-    /// segments done and their total.
+    /// segments done and their total. After [`OfflineError::MissingDetails`] the backup is usable.
     pub fn write_backup(
         &self,
         path: &Path,
@@ -39,11 +40,15 @@ impl StoredState {
             let mut states = earlier.iter().chain([&self.certified]);
             states.any(|state| self.is_part_of(&state.summary, file))
         })?;
-        let image_file = self.copy_checkpoint(&destination, report_progress)?;
+        let (image_file, missing_count) = self.copy_checkpoint(&destination, report_progress)?;
         remove_unneeded_files(&destination, |file| match file {
             StateFile::Image(_) => file == image_file,
             _ => self.is_part_of(self.get_summary(), file),
-        })
+        })?;
+        match missing_count {
+            0 => Ok(()),
+            _ => Err(OfflineError::MissingDetails(missing_count)),
+        }
     }
 
     /// Makes the directory `path` hold the intact expired segments that the replica has not yet moved to
@@ -61,15 +66,22 @@ impl StoredState {
                     destination.replace_file(file, &segment.bytes)?;
                 }
                 copied_files.insert(file);
+            } else if let StateFile::Details(number) = file
+                && number < self.get_first_stored_segment()
+            {
+                let [source, copy] = [&self.directory, &destination]
+                    .map(|directory| DetailsFile { directory, number });
+                copy.replace_with_copy(source)?;
+                copied_files.insert(file);
             }
         }
         remove_unneeded_files(&destination, |file| copied_files.contains(&file))
     }
 
-    /// Returns whether `file` is a segment or an image of the state with `summary`.
+    /// Returns whether `file` is a segment, its details or an image of the state with `summary`.
     fn is_part_of(&self, summary: &StateSummary, file: StateFile) -> bool {
         match file {
-            StateFile::Segment(number) => {
+            StateFile::Segment(number) | StateFile::Details(number) => {
                 list_stored_segments(self.geometry, summary).contains(&number)
             }
             StateFile::Image(count) => summary
@@ -93,8 +105,14 @@ impl StoredState {
         let destination = open_directory(path);
         self.prepare_destination(&destination)?;
         self.release_space(&destination, archive_path.map(open_directory).as_ref())?;
-        self.copy_checkpoint(&destination, report_progress)
-            .map(drop)
+        let (_, missing_count) = self.copy_checkpoint(&destination, report_progress)?;
+        if missing_count > 0 {
+            tracing::warn!(
+                missing_count,
+                "the backup lacks payment details; the replica will ask its peers"
+            );
+        }
+        Ok(())
     }
 
     /// Returns the state that `destination` holds, which this one must continue.
@@ -111,21 +129,23 @@ impl StoredState {
         }
     }
 
-    /// Returns the name of the image that it has copied.
+    /// Returns the name of the image that it has copied, and the number of payment details that are missing.
     fn copy_checkpoint(
         &self,
         destination: &Directory,
         mut report_progress: impl FnMut(u64, u64),
-    ) -> Result<StateFile, OfflineError> {
+    ) -> Result<(StateFile, usize), OfflineError> {
+        let mut missing_count = 0;
         let image_file = self.copy_image(destination)?;
         let numbers = self.get_first_stored_segment()..self.get_segment_count();
         for number in numbers.clone() {
-            self.copy_segment(number, destination)?;
+            let segment = self.copy_segment(number, destination)?;
+            missing_count += self.copy_details(number, &segment.bytes, destination)?;
             report_progress(number + 1 - numbers.start, numbers.end - numbers.start);
         }
         destination.sync_entries()?;
         self.write_checkpoint(destination)?;
-        Ok(image_file)
+        Ok((image_file, missing_count))
     }
 
     /// Empty blocks advance the checkpoint without a record, and a view reset may drop records, so
@@ -183,19 +203,20 @@ impl StoredState {
         Err(self.report_bad_file(StateFile::Image(images[0].record_count)))
     }
 
-    fn copy_segment(&self, number: u64, destination: &Directory) -> Result<(), OfflineError> {
+    fn copy_segment(&self, number: u64, destination: &Directory) -> Result<Segment, OfflineError> {
         let file = StateFile::Segment(number);
         match self
             .read_exact_segment(destination, number)?
-            .and(destination.open_file(file)?)
+            .zip(destination.open_file(file)?)
         {
             // A killed replica or another program may have left it unsynced.
-            Some(intact_file) => intact_file.sync_data()?,
+            Some((segment, intact_file)) => Ok(intact_file.sync_data().map(|()| segment)?),
             None => {
-                _ = destination.replace_file(file, &self.read_required_segment(number)?.bytes)?
+                let segment = self.read_required_segment(number)?;
+                destination.replace_file(file, &segment.bytes)?;
+                Ok(segment)
             }
         }
-        Ok(())
     }
 
     fn read_required_segment(&self, number: u64) -> Result<Segment, OfflineError> {
@@ -204,7 +225,7 @@ impl StoredState {
     }
 }
 
-/// Removes the segments and images in `directory` for which `is_needed` returns false.
+/// Removes the segments, details and images in `directory` for which `is_needed` returns false.
 fn remove_unneeded_files(
     directory: &Directory,
     is_needed: impl Fn(StateFile) -> bool,
@@ -212,7 +233,10 @@ fn remove_unneeded_files(
     for file in directory.list_files()? {
         if matches!(
             file,
-            StateFile::Segment(_) | StateFile::Image(_) | StateFile::PartialImage(_)
+            StateFile::Segment(_)
+                | StateFile::Details(_)
+                | StateFile::Image(_)
+                | StateFile::PartialImage(_)
         ) && !is_needed(file)
         {
             directory.remove_file(file)?;

@@ -1,4 +1,4 @@
-//! `archive status`: whether the running replica's archive is verified and has no gap.
+//! `archive status`: whether the running replica's archive and payment details are verified and have no gap.
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -8,7 +8,7 @@ use clap::Args;
 use heronfield_console::Output;
 use heronfield_console::parsers::parse_seconds;
 use heronfield_console::progress::start_item_progress;
-use heronfield_protocol::status::ArchiveStatus;
+use heronfield_protocol::status::{ArchiveStatus, DetailsStatus};
 use heronfield_replica::{ArchivePolicy, ReplicaConfig};
 
 use crate::status::{ClusterMonitor, StatusReport};
@@ -26,10 +26,20 @@ pub struct StatusArguments {
 
 pub fn run_status(arguments: &StatusArguments, output: &Output) -> Result<()> {
     let config = ReplicaConfig::read_file(&arguments.config)?;
-    if config.archive == ArchivePolicy::Discard {
-        return output.print_result(&ArchiveStatus::default(), "The replica keeps no archive.");
-    }
     let index = usize::from(config.index);
+    if config.archive == ArchivePolicy::Discard {
+        output.print_result(&ArchiveStatus::default(), "The replica keeps no archive.")?;
+        let is_complete = |report: &StatusReport| {
+            report.replicas[index]
+                .details
+                .as_ref()
+                .is_none_or(DetailsStatus::is_complete)
+        };
+        return check_details(
+            &ClusterMonitor::open_replica(&config)?.poll_until(arguments.wait, is_complete)?,
+            index,
+        );
+    }
     let (progress, mut max_pending_count) = (
         start_item_progress("Verifying and refilling segments", 0),
         0,
@@ -42,7 +52,7 @@ pub fn run_status(arguments: &StatusArguments, output: &Output) -> Result<()> {
                 max_pending_count = pending_count.max(max_pending_count);
                 progress.set_length(max_pending_count);
                 progress.set_position(max_pending_count - pending_count);
-                status.is_complete()
+                status.is_complete() && report.replicas[index].has_all_details()
             })
     };
     let report = ClusterMonitor::open_replica(&config)?.poll_until(arguments.wait, is_complete)?;
@@ -69,6 +79,17 @@ pub fn run_status(arguments: &StatusArguments, output: &Output) -> Result<()> {
         status.is_complete(),
         "replica {index} has not verified its whole archive since it started (unverified_count={}); pass --wait",
         status.unverified_count
+    );
+    check_details(&report, index)
+}
+
+fn check_details(report: &StatusReport, index: usize) -> Result<()> {
+    let details = report.replicas[index].details.clone().unwrap_or_default();
+    ensure!(
+        details.is_complete(),
+        "replica {index} has not verified or refilled all payment details (missing_segments={:?}, unverified_segments={:?}); pass --wait",
+        details.missing_segments,
+        details.unverified_segments
     );
     Ok(())
 }

@@ -1,5 +1,6 @@
 //! `replica can-stop`: whether the other replicas keep a quorum and the history without this one.
 
+use std::ops::Range;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -71,7 +72,7 @@ pub fn run_can_stop(arguments: &CanStopArguments, output: &Output) -> Result<()>
     )?;
     if let Some(number) = verdict.endangered_segment {
         bail!(
-            "replica {index} must keep running: too few other replicas hold archived segment {number}{gap_text}; {}",
+            "replica {index} must keep running: too few other replicas hold archived segment {number} or its payment details{gap_text}; {}",
             report.summarize_readiness()
         );
     }
@@ -97,7 +98,8 @@ fn compute_verdict(
     let ready_replicas = Vec::from_iter(others.filter(|replica| replica.is_ready()));
     let healthy_count = find_largest_clique(&ready_replicas, quorum_size).unwrap_or(0);
     let required_count = quorum_size + spare_count;
-    let endangered_segment = find_endangered_segment(committee, report, own_index, spare_count);
+    let endangered_segment = find_endangered_segment(committee, report, own_index, spare_count)
+        .or_else(|| find_endangered_details(committee, report, own_index, spare_count));
     let has_gap = |replica: &&ReplicaReport| {
         replica
             .archive
@@ -201,6 +203,43 @@ fn find_endangered_segment(
                 archive.has_segment(number)
             }) && (has_unlisted_peer || archives.iter().any(|archive| archive.is_missing(number)))
                 && holders.count() < required_count
+        })
+}
+
+/// Returns a segment whose payment details this replica has, another one is refilling, and fewer than f+1 of
+/// the others have verified.
+fn find_endangered_details(
+    committee: &Committee,
+    report: &StatusReport,
+    own_index: usize,
+    spare_count: usize,
+) -> Option<u64> {
+    let own_status = report.replicas[own_index].details.as_ref()?;
+    let others = report
+        .replicas
+        .iter()
+        .filter(|replica| replica.index != own_index);
+    let statuses = Vec::from_iter(others.filter_map(|replica| replica.details.as_ref()));
+    let has_number =
+        |ranges: &[Range<u64>], number| ranges.iter().any(|range| range.contains(&number));
+    // The holders change only at the bounds of a range.
+    let ranges = statuses.iter().chain([&own_status]).flat_map(|status| {
+        status
+            .unverified_segments
+            .iter()
+            .chain(&status.missing_segments)
+    });
+    ranges
+        .flat_map(|range| [range.start, range.end])
+        .find(|&number| {
+            let holders = statuses
+                .iter()
+                .filter(|status| !has_number(&status.unverified_segments, number));
+            !has_number(&own_status.missing_segments, number)
+                && statuses
+                    .iter()
+                    .any(|status| has_number(&status.missing_segments, number))
+                && holders.count() < committee.get_weak_quorum_size() + spare_count
         })
 }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 
 use heronfield_protocol::statement::Equivocation;
+use heronfield_protocol::status::DetailsStatus;
 use heronfield_protocol::status::{ArchiveStatus, PeerStatus, Phase, RecoveryProgress};
 use heronfield_protocol::{Committee, Digest, ReplicaIndex, ReplicaStatus, encode_value};
 use serde::Serialize;
@@ -51,6 +52,8 @@ pub struct ReplicaReport {
     pub recovery: Option<RecoveryProgress>,
     /// The segments that it holds and lacks.
     pub archive: Option<ArchiveStatus>,
+    /// The segments whose payment details it may lack, while its state is loaded.
+    pub details: Option<DetailsStatus>,
     /// Whether it is configured to keep no archive.
     pub is_archive_discarded: bool,
     /// Its view of the other replicas.
@@ -147,6 +150,7 @@ impl ReplicaReport {
             recovery: Some(status.progress),
             evidence: evidence.collect(),
             archive: status.archive.map(clamp_segment_ranges),
+            details: status.details,
             is_archive_discarded: status.is_archive_discarded,
             peers: status.peers,
             alarms: status.alarms,
@@ -167,6 +171,13 @@ impl ReplicaReport {
     /// Returns whether the replica votes and answers banks.
     pub fn is_ready(&self) -> bool {
         self.state == ReplicaState::Ready
+    }
+
+    /// Returns whether the replica is known to have the payment details of every segment that it keeps.
+    pub fn has_all_details(&self) -> bool {
+        self.details
+            .as_ref()
+            .is_some_and(DetailsStatus::is_complete)
     }
 
     /// Returns `archive` if the replica is ready or lacks only commits. Any other replica may describe a checkpoint that

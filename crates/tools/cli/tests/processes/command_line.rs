@@ -132,7 +132,7 @@ fn write_private_keys_and_injected_delays() {
     let key_files =
         files.filter(|path| path.extension().is_some_and(|extension| extension == "key"));
     let key_modes = Vec::from_iter(key_files.map(|path| path.metadata().unwrap().mode() & 0o777));
-    assert_eq!(key_modes, [0o600; 7 * 3 + 4]);
+    assert_eq!(key_modes, [0o600; 7 * 3 + 4 * 2]);
 
     let expected = (format!("localhost:{}", cluster.base_port + 1), 10_000);
     let peer = ReplicaConfig::read_file(&cluster.directory.get_replica_config_path(0))

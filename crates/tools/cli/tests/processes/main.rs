@@ -19,6 +19,7 @@ mod genesis_time;
 mod lifecycle;
 mod membership;
 mod monitoring;
+mod payments;
 mod permissions;
 mod reachability;
 mod runtime;

@@ -4,8 +4,8 @@ use heronfield_protocol::payment::{
     MAX_BANK_OFFERS, MAX_OFFERS, OFFER_TIMEOUTS_US, RESERVED_BANK_OFFERS,
 };
 use heronfield_protocol::{
-    BankId, BankName, Event, Notice, Offer, OperationId, PaymentEnd, PaymentEndEvent, PaymentKey,
-    PaymentReturn, ReasonCode, ReceivingMode, ResultCode, Transfer,
+    BankId, BankName, Event, Notice, Offer, OperationId, PaymentEnd, PaymentKey, PaymentReturn,
+    ReasonCode, ReceivingMode, ResultCode, Transfer,
 };
 
 use super::transfers::check_overflow;
@@ -42,6 +42,11 @@ impl Decider<'_> {
             ReceivingMode::Offline => return Err(ResultCode::ReceiverOffline),
             ReceivingMode::Answer => {}
         }
+        if let Some(deadline) = offer.deadline.take() {
+            offer.timeout_us = offer
+                .timeout_us
+                .min(deadline.0.saturating_sub(self.timestamp.0));
+        }
         require_condition(
             debit.held.checked_add(amount).is_some(),
             ResultCode::BalanceOverflow,
@@ -68,16 +73,16 @@ impl Decider<'_> {
         key: PaymentKey,
         refusal: Option<ReasonCode>,
     ) -> Verdict<Acceptance<'static>> {
-        let expiry = self
+        let pending = self
             .tables
             .find_offer(key)
-            .filter(|expiry| expiry.offer.credit_bank_id == self.sender.header.bank_id)
+            .filter(|pending| pending.offer.credit_bank_id == self.sender.header.bank_id)
             .ok_or(ResultCode::UnknownPayment)?;
         require_condition(
-            self.timestamp < expiry.offer.expires_at,
+            self.timestamp < pending.offer.expires_at,
             ResultCode::PaymentExpired,
         )?;
-        let transfer = expiry.offer.build_transfer();
+        let transfer = pending.offer.build_transfer();
         let rejection = refusal.is_none().then(|| {
             self.check_parties(&transfer, self.find_parties(&transfer))
                 .and_then(|(debit, credit)| check_overflow(debit, credit, transfer.amount.0))
@@ -90,11 +95,7 @@ impl Decider<'_> {
             .unwrap_or(PaymentEnd::Settled);
         Ok(Acceptance {
             rejection,
-            ..vec![Event::PaymentEnded(Box::new(PaymentEndEvent {
-                end,
-                ..expiry
-            }))]
-            .into()
+            ..vec![Event::PaymentEnded(Box::new(pending.with_end(end)))].into()
         })
     }
 

@@ -1,0 +1,178 @@
+//! A customer's payment between two banks: its encrypted details, the receiver's answer, its return and
+//! its recall. Every call is safe to repeat. `docs/payments.md` describes the life of a payment.
+//!
+//! ```no_run
+//! use heronfield_client::payments::NewPayment;
+//! use heronfield_client::{Client, WriteId};
+//! use heronfield_protocol::{BankId, PaymentKey, Transfer};
+//!
+//! # async fn run_example(payer: Client, payee: Client, transfer: Transfer<'_>) -> Result<(), Box<dyn std::error::Error>> {
+//! let write_id = WriteId::generate_unique();
+//! let payment = NewPayment::new(write_id, transfer, BankId(2)).with_details(b"for the payee's bank");
+//! payer.send_payment(payment).await?;
+//!
+//! let key = PaymentKey { debit_bank_id: payer.get_bank_id(), id: write_id.id };
+//! let details = payee.get_payment_details(&payee.get_payment(key).await?).await?;
+//! let state = payee.accept_payment(key).await?;
+//! # Ok(())
+//! # }
+//! ```
+
+mod details;
+mod encryption;
+mod error;
+mod keyring;
+mod keys;
+mod lookup;
+mod returns;
+
+use std::time::Duration;
+
+pub(crate) use encryption::Encryption;
+pub use encryption::MAX_PLAINTEXT_BYTES;
+pub use error::PaymentError;
+use heronfield_protocol::payment::DEFAULT_OFFER_TIMEOUT_US;
+use heronfield_protocol::{
+    BankId, Command, Digest, Offer, Operation, Outcome, PaymentKey, PaymentState, ReasonCode,
+    ReceivingMode, ResultCode, TermsDigest, Timestamp, Transfer,
+};
+pub use keyring::Keyring;
+pub use returns::{ReturnOptions, ReturnOutcome};
+
+use self::encryption::Binding;
+use crate::{Client, WriteId};
+
+/// A payment to send.
+#[derive(Clone, Debug)]
+pub struct NewPayment<'a> {
+    /// Its identity, which every retry must repeat.
+    pub write_id: WriteId,
+    /// The accounts and the amount. The replicas' operators can read the reference.
+    pub transfer: Transfer<'a>,
+    /// The bank of the credit account.
+    pub credit_bank_id: BankId,
+    /// Up to [`MAX_PLAINTEXT_BYTES`] that only the two banks can read.
+    pub details: Option<&'a [u8]>,
+    /// What a retry must repeat beyond `transfer`. By default it is a hash of `details`.
+    pub terms_digest: Option<TermsDigest>,
+    /// The time for the answer of a bank that gives one: 1 to 60 s.
+    pub timeout: Duration,
+    /// The block time at which that ends at the latest.
+    pub deadline: Option<Timestamp>,
+}
+
+impl<'a> NewPayment<'a> {
+    /// Returns a payment without details, whose timeout is 20 s.
+    pub fn new(write_id: WriteId, transfer: Transfer<'a>, credit_bank_id: BankId) -> Self {
+        Self {
+            write_id,
+            transfer,
+            credit_bank_id,
+            details: None,
+            terms_digest: None,
+            timeout: Duration::from_micros(DEFAULT_OFFER_TIMEOUT_US),
+            deadline: None,
+        }
+    }
+
+    /// Sets [`Self::details`].
+    pub fn with_details(self, details: &'a [u8]) -> Self {
+        Self {
+            details: Some(details),
+            ..self
+        }
+    }
+}
+
+impl Client {
+    /// Encrypts the details of `payment`, and returns the write that sends it.
+    pub async fn prepare_payment(
+        &self,
+        payment: NewPayment<'_>,
+    ) -> Result<Operation<'static>, PaymentError> {
+        let NewPayment {
+            write_id,
+            credit_bank_id,
+            ..
+        } = payment;
+        let binding = Binding::new(self.get_bank_id(), write_id.id, Some(&payment.transfer));
+        let details = self
+            .seal_details(credit_bank_id, binding, payment.details)
+            .await?;
+        let terms_digest = payment.terms_digest.or_else(|| {
+            let bytes = [&write_id.id.0, payment.details?].concat();
+            let digest = Digest::hash_bytes("heronfield/details-terms", &bytes);
+            Some(TermsDigest::from_bytes(digest.0.as_chunks().0[0]))
+        });
+        let offer = Offer {
+            transfer: payment.transfer.into_owned(),
+            credit_bank_id,
+            timeout_us: payment.timeout.as_micros().try_into().unwrap_or(u64::MAX),
+            deadline: payment.deadline,
+        };
+        let write = write_id.build_write(Command::OfferPayment(Box::new(offer)));
+        Ok(write.with_terms_digest(terms_digest).with_details(details))
+    }
+
+    /// Sends `payment`. The result is `ok` if it has settled at once, `offered` if the credited bank
+    /// answers, in which case [`Self::get_payment`] has its state, or else a rejection.
+    pub async fn send_payment(&self, payment: NewPayment<'_>) -> Result<Outcome, PaymentError> {
+        let client = self.with_shared_timeout();
+        let write = client.prepare_payment(payment).await?;
+        Ok(client.execute_operation(write).await?)
+    }
+
+    /// Accepts an offer to this bank, and returns its final state. That is not `Settled` if the offer
+    /// had ended otherwise, or if an account was blocked or a bank suspended meanwhile.
+    pub async fn accept_payment(&self, key: PaymentKey) -> Result<PaymentState, PaymentError> {
+        self.answer_payment(key, None).await
+    }
+
+    /// Refuses an offer to this bank, and returns its final state. That is `Settled` if it had been
+    /// accepted or needed no answer; only a return then takes the money back.
+    pub async fn reject_payment(
+        &self,
+        key: PaymentKey,
+        reason: ReasonCode,
+    ) -> Result<PaymentState, PaymentError> {
+        self.answer_payment(key, Some(reason)).await
+    }
+
+    async fn answer_payment(
+        &self,
+        key: PaymentKey,
+        refusal: Option<ReasonCode>,
+    ) -> Result<PaymentState, PaymentError> {
+        let client = self.with_shared_timeout();
+        loop {
+            let answer =
+                WriteId::generate_unique().build_write(Command::AnswerPayment { key, refusal });
+            return Ok(match client.execute_operation(answer).await?.result {
+                ResultCode::Ok => refusal.map_or(PaymentState::Settled, PaymentState::Refused),
+                ResultCode::AlreadySettled => PaymentState::Settled,
+                ResultCode::PaymentExpired => PaymentState::Expired,
+                ResultCode::AlreadyRefused | ResultCode::UnknownPayment => {
+                    match client.get_incoming_payment(key).await?.state {
+                        // The offer was executed after the answer.
+                        PaymentState::Pending { .. } => continue,
+                        state => state,
+                    }
+                }
+                result => PaymentState::Rejected(result),
+            });
+        }
+    }
+
+    /// Selects what happens to later offers to this bank. Pending ones can still be answered.
+    pub async fn set_receiving_mode(&self, mode: ReceivingMode) -> Result<(), PaymentError> {
+        self.execute_setting(Command::SetReceiving(mode)).await
+    }
+
+    async fn execute_setting(&self, command: Command<'_>) -> Result<(), PaymentError> {
+        let write = WriteId::generate_unique().build_write(command);
+        match self.execute_operation(write).await?.result {
+            ResultCode::Ok => Ok(()),
+            result => Err(PaymentError::Rejected(result)),
+        }
+    }
+}

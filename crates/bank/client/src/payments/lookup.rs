@@ -1,0 +1,113 @@
+//! Finds a payment and its state: in the ledger's state by its key, or in the history by its record.
+
+use heronfield_protocol::activity::MAX_PAGE_ENTRIES;
+use heronfield_protocol::{
+    Detail, Event, Operation, Outcome, Payment, PaymentKey, PaymentState, Record, ResultCode,
+};
+
+use super::PaymentError;
+use crate::Client;
+
+/// What the ledger knows of a key.
+pub(super) enum Lookup {
+    Found(Box<Payment>),
+    /// The id is used, but not by a payment that this bank may read.
+    Hidden,
+    Absent,
+}
+
+impl Client {
+    /// Returns a payment that this bank has sent or received within the id window, with its current state.
+    pub async fn get_payment(&self, key: PaymentKey) -> Result<Payment, PaymentError> {
+        match self.look_up_payment(key).await? {
+            Lookup::Found(payment) => Ok(*payment),
+            Lookup::Hidden | Lookup::Absent => Err(PaymentError::UnknownPayment(key)),
+        }
+    }
+
+    /// Like [`Self::get_payment`], for a payment that credits this bank.
+    pub(super) async fn get_incoming_payment(
+        &self,
+        key: PaymentKey,
+    ) -> Result<Payment, PaymentError> {
+        let payment = self.get_payment(key).await?;
+        match payment.credit_bank_id == Some(self.get_bank_id()) {
+            true => Ok(payment),
+            false => Err(PaymentError::WrongParty("credited")),
+        }
+    }
+
+    pub(super) async fn look_up_payment(&self, key: PaymentKey) -> Result<Lookup, PaymentError> {
+        let outcome = self.execute_operation(Operation::GetPayment(key)).await?;
+        Ok(match (outcome.result, outcome.detail) {
+            (_, Detail::Payment(payment)) => Lookup::Found(payment),
+            (ResultCode::ReturnRejected, _) => Lookup::Hidden,
+            _ => Lookup::Absent,
+        })
+    }
+
+    /// Returns the payment of this bank whose write or end is the record at `record_index`, however old
+    /// it is. A write that the ledger has rejected is not found.
+    pub async fn get_payment_at(&self, mut record_index: u64) -> Result<Payment, PaymentError> {
+        let mut payment = loop {
+            let page = self
+                .read_page(None, record_index..record_index.saturating_add(1), 1)
+                .await?;
+            let record = page.entries.iterate_records().next().map(|entry| entry.1);
+            match record {
+                Some(Record {
+                    event: Event::PaymentEnded(ended),
+                    ..
+                }) => record_index = ended.offer_record_index,
+                record => {
+                    let write = record.and_then(|record| record.into_recorded_write(record_index));
+                    break write
+                        .and_then(|write| write.to_payment())
+                        .ok_or(PaymentError::UnknownRecord(record_index))?;
+                }
+            }
+        };
+        if matches!(payment.state, PaymentState::Pending { .. }) {
+            match self
+                .execute_operation(Operation::GetPayment(payment.key))
+                .await
+            {
+                Ok(Outcome {
+                    detail: Detail::Payment(current),
+                    ..
+                }) if current.record_index == record_index => return Ok(*current),
+                Err(error)
+                    if error
+                        .get_result_code()
+                        .is_none_or(|result| result == ResultCode::Throttled) =>
+                {
+                    return Err(error.into());
+                }
+                _ => self.find_end_in_history(&mut payment).await?,
+            }
+        }
+        Ok(payment)
+    }
+
+    /// Reads the bank's feed from the offer to its end, which follows within its timeout or little more.
+    async fn find_end_in_history(&self, payment: &mut Payment) -> Result<(), PaymentError> {
+        let end_index = self.find_range(None, None, None).await?.record_count;
+        let mut start_index = payment.record_index + 1;
+        while start_index < end_index {
+            let page = self
+                .read_page(None, start_index..end_index, MAX_PAGE_ENTRIES)
+                .await?;
+            for (record_index, record) in page.entries.iterate_records() {
+                if let Event::PaymentEnded(ended) = record.event
+                    && ended.offer_record_index == payment.record_index
+                {
+                    (payment.state, payment.end_record_index) =
+                        (ended.end.into(), Some(record_index));
+                    return Ok(());
+                }
+            }
+            start_index = page.end_index;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,179 @@
+//! Compares the details of one segment with its certified records, and writes those that were missing.
+
+use std::ops::Range;
+
+use heronfield_archive::ArchiveReader;
+use heronfield_ledger::Absence;
+use heronfield_state_files::StateStore;
+use heronfield_state_files::details::{DetailsFile, DetailsSpan};
+use heronfield_state_files::directory::StateFile;
+use heronfield_storage::IoError;
+
+use super::fetcher::Fetcher;
+use crate::context::RecoveryContext;
+
+/// The records of one step.
+const STEP_RECORD_COUNT: u64 = 1024;
+
+/// Returns whether segment `number` has left the state and the state directory.
+pub fn is_expired(store: &StateStore, number: u64) -> bool {
+    let first_index = store
+        .get_certified()
+        .map_or(0, |state| state.summary.get_first_stored_index());
+    number < store.geometry.get_segment_number(first_index)
+        && store.history.get_segment(number).is_none()
+}
+
+/// What a check has found.
+pub enum Verdict {
+    /// The replica has the details, or keeps neither them nor the segment.
+    Complete { is_refilled: bool },
+    /// Some are missing, and cannot be fetched now.
+    Incomplete,
+    /// The records cannot be read now.
+    Unknown,
+}
+
+pub struct SegmentCheck {
+    pub number: u64,
+    unread_indexes: Range<u64>,
+    /// Whether the details belong in the archive, as of the start of the check.
+    is_expired: bool,
+    pub has_gap: bool,
+    lacks_records: bool,
+    is_refilled: bool,
+}
+
+impl SegmentCheck {
+    pub fn new(store: &StateStore, number: u64) -> Self {
+        let record_count = store
+            .get_certified()
+            .map_or(0, |state| state.summary.record_count);
+        let start_index = number * store.geometry.get_segment_size();
+        Self {
+            number,
+            unread_indexes: start_index
+                ..record_count.min(start_index + store.geometry.get_segment_size()),
+            is_expired: is_expired(store, number),
+            has_gap: false,
+            lacks_records: false,
+            is_refilled: false,
+        }
+    }
+
+    pub fn has_unread_records(&self) -> bool {
+        !self.unread_indexes.is_empty()
+    }
+
+    /// Returns the file in which the details belong, and the other one in which they may be.
+    fn get_files<'a>(
+        &self,
+        context: &'a RecoveryContext,
+    ) -> (DetailsFile<'a>, Option<DetailsFile<'a>>) {
+        let mut files = context.store.details.list_files(self.number);
+        match (
+            files.next().expect("there is a state directory"),
+            files.next(),
+        ) {
+            (state_file, Some(archive_file)) if self.is_expired => (archive_file, Some(state_file)),
+            files => files,
+        }
+    }
+
+    /// Verifies the details of the next records, and gives `fetcher` those that no local file has.
+    /// Returns the number of bytes that this reads or fetches.
+    pub fn verify_next_records(
+        &mut self,
+        context: &RecoveryContext,
+        archive: &ArchiveReader,
+        fetcher: &mut Fetcher,
+    ) -> Result<usize, IoError> {
+        let start = self.unread_indexes.start;
+        self.unread_indexes.start = self.unread_indexes.end.min(start + STEP_RECORD_COUNT);
+        let indexes = start..self.unread_indexes.start;
+        let records = context.store.history.read_records(indexes.clone()).ok();
+        let Some(records) = records.or_else(|| archive.read_records(indexes)) else {
+            (self.lacks_records, self.unread_indexes) = (true, 0..0);
+            return Ok(0);
+        };
+        let (mut byte_count, (file, other_file)) = (records.len(), self.get_files(context));
+        for mut span in DetailsSpan::list_spans(&records) {
+            let range = span.get_byte_range();
+            byte_count += (range.end - range.start) as usize;
+            match file.read_range(range) {
+                // Another write to these sectors may be unreadable too.
+                Err(error) if error.is_damage() => {
+                    let _lock = (!self.is_expired).then(|| context.store.details.lock_writes());
+                    file.replace_with_copy(file)?;
+                }
+                bytes => drop(span.take_intact_runs(&bytes?)),
+            }
+            if let Some(other_file) = other_file {
+                other_file.take_intact_details(&mut span, |runs| self.write_runs(context, runs))?;
+            }
+            if span.is_empty() {
+                continue;
+            }
+            // A full volume would stop the replica.
+            let directory = file.directory;
+            match directory.file_system.get_free_space(&directory.path)?
+                > context.config.low_disk_bytes / 2
+            {
+                true => fetcher.add_span(span),
+                false => self.has_gap = true,
+            }
+        }
+        Ok(byte_count)
+    }
+
+    pub fn write_fetched_runs(
+        &mut self,
+        context: &RecoveryContext,
+        runs: &[(u64, &[u8])],
+    ) -> Result<(), IoError> {
+        self.is_refilled |= !runs.is_empty();
+        self.write_runs(context, runs)
+    }
+
+    fn write_runs(&self, context: &RecoveryContext, runs: &[(u64, &[u8])]) -> Result<(), IoError> {
+        // The archive may hang, and the history stage must not wait for it.
+        let _lock = (!self.is_expired).then(|| context.store.details.lock_writes());
+        self.get_files(context).0.write_runs(runs)
+    }
+
+    /// With `needs_sync`, it makes the file durable, which a killed process may not have done.
+    pub fn finish_check(
+        &self,
+        context: &RecoveryContext,
+        needs_sync: bool,
+    ) -> Result<Verdict, IoError> {
+        let ((file, other_file), store) = (self.get_files(context), &context.store);
+        let is_dropped = is_expired(store, self.number)
+            && matches!(
+                context.archive.classify_absence(self.number),
+                Absence::Discarded | Absence::Pruned
+            );
+        if is_dropped && (self.lacks_records || self.has_gap) {
+            return Ok(Verdict::Complete { is_refilled: false });
+        }
+        // If the segment has expired meanwhile, its details may be in both files.
+        if self.lacks_records || (needs_sync && self.is_expired != is_expired(store, self.number)) {
+            return Ok(Verdict::Unknown);
+        }
+        let state_file = other_file.filter(|_| self.is_expired);
+        let name = StateFile::Details(self.number);
+        if needs_sync
+            || state_file.is_some_and(|file| matches!(file.directory.open_file(name), Ok(Some(_))))
+        {
+            file.sync_file()?;
+            file.directory.sync_entries()?;
+            state_file.map_or(Ok(()), |file| file.directory.remove_file(name))?;
+        }
+        Ok(match self.has_gap {
+            true => Verdict::Incomplete,
+            false => Verdict::Complete {
+                is_refilled: self.is_refilled,
+            },
+        })
+    }
+}

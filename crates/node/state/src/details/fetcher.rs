@@ -1,0 +1,184 @@
+//! Asks the peers for missing details, each peer at most once per span. One honest holder suffices.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use heronfield_protocol::ReplicaIndex;
+use heronfield_state_files::details::DetailsSpan;
+
+use crate::context::RecoveryContext;
+use crate::{StateAction, TransferMessage, TransferRequest};
+
+/// The top byte of the request ids, by which answers are routed.
+const REQUEST_ID_PREFIX: u64 = 0x20;
+const MAX_REQUESTS_IN_FLIGHT: usize = 8;
+/// A peer has this many request timeouts for a span, so that a link of 4 Mbit/s suffices.
+const TIMEOUT_FACTOR: u32 = 8;
+
+/// Returns whether the details stage has sent the request `request_id`.
+pub fn is_details_request(request_id: u64) -> bool {
+    request_id >> 56 == REQUEST_ID_PREFIX
+}
+
+struct Task {
+    span: DetailsSpan,
+    asked_peers: Vec<ReplicaIndex>,
+}
+
+struct Request {
+    task: Task,
+    peer: ReplicaIndex,
+    sent_at: Duration,
+}
+
+/// See the module documentation.
+pub struct Fetcher {
+    /// What each peer's last answer has cost: its delay, or `timeout` if it was incomplete, or twice that
+    /// if there was none.
+    peer_costs: BTreeMap<ReplicaIndex, Duration>,
+    timeout: Duration,
+    tasks: VecDeque<Task>,
+    /// By request id, and so by age.
+    requests: BTreeMap<u64, Request>,
+    next_request_id: u64,
+}
+
+impl Fetcher {
+    pub fn new(context: &RecoveryContext) -> Self {
+        let peers = context.list_peers().into_iter();
+        Self {
+            peer_costs: peers.map(|peer| (peer, Duration::from_millis(1))).collect(),
+            timeout: context.config.request_timeout * TIMEOUT_FACTOR,
+            tasks: VecDeque::new(),
+            requests: BTreeMap::new(),
+            next_request_id: REQUEST_ID_PREFIX << 56,
+        }
+    }
+
+    pub fn add_span(&mut self, span: DetailsSpan) {
+        self.tasks.push_back(Task {
+            span,
+            asked_peers: Vec::new(),
+        });
+    }
+
+    pub fn cancel_all(&mut self) {
+        self.tasks.clear();
+        self.requests.clear();
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.tasks.is_empty() && self.requests.is_empty()
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.tasks.len() + self.requests.len() < MAX_REQUESTS_IN_FLIGHT
+    }
+
+    /// Returns when [`Self::send_requests`] is due.
+    pub fn get_deadline(&self) -> Option<Duration> {
+        if !self.tasks.is_empty() && self.requests.len() < MAX_REQUESTS_IN_FLIGHT {
+            return Some(Duration::ZERO);
+        }
+        Some(self.requests.first_key_value()?.1.sent_at + self.timeout)
+    }
+
+    /// Asks for the spans of segment `number` that wait or are overdue. Returns whether it has given
+    /// one up, because it has asked every peer.
+    pub fn send_requests(
+        &mut self,
+        number: u64,
+        now: Duration,
+        actions: &mut Vec<StateAction>,
+    ) -> bool {
+        let timeout = self.timeout;
+        for (_, request) in self
+            .requests
+            .extract_if(.., |_, request| request.sent_at + timeout <= now)
+        {
+            self.peer_costs.insert(request.peer, 2 * timeout);
+            self.tasks.push_back(request.task);
+        }
+        let mut has_given_up = false;
+        while self.requests.len() < MAX_REQUESTS_IN_FLIGHT
+            && let Some(mut task) = self.tasks.pop_front()
+        {
+            let Some(peer) = self.select_peer(&task) else {
+                has_given_up = true;
+                continue;
+            };
+            task.asked_peers.push(peer);
+            let (range, request_id) = (task.span.get_byte_range(), self.next_request_id);
+            let request = TransferRequest::Details {
+                number,
+                offset: range.start as u32,
+                length: (range.end - range.start) as u32,
+            };
+            let message = TransferMessage::Request {
+                request_id,
+                request,
+            };
+            actions.push(StateAction::Peer {
+                receiver: peer,
+                message,
+            });
+            self.requests.insert(
+                request_id,
+                Request {
+                    task,
+                    peer,
+                    sent_at: now,
+                },
+            );
+            self.next_request_id += 1;
+        }
+        has_given_up
+    }
+
+    /// Returns the peer that is expected to answer first, of those that `task` has not asked.
+    fn select_peer(&self, task: &Task) -> Option<ReplicaIndex> {
+        let peers = self
+            .peer_costs
+            .iter()
+            .filter(|(peer, _)| !task.asked_peers.contains(peer));
+        let best = peers.min_by_key(|&(&peer, &cost)| {
+            let requests = self
+                .requests
+                .values()
+                .filter(|request| request.peer == peer);
+            cost * (requests.count() as u32 + 1)
+        });
+        best.map(|(&peer, _)| peer)
+    }
+
+    /// Returns the verified details in the answer `payload`, as runs after their offsets. The rest of its
+    /// span waits for another peer.
+    pub fn take_answer<'a>(
+        &mut self,
+        sender: ReplicaIndex,
+        request_id: u64,
+        payload: &'a [u8],
+        now: Duration,
+    ) -> Vec<(u64, &'a [u8])> {
+        let mut answered = self
+            .requests
+            .extract_if(request_id..=request_id, |_, request| request.peer == sender);
+        let Some((
+            _,
+            Request {
+                mut task, sent_at, ..
+            },
+        )) = answered.next()
+        else {
+            return Vec::new();
+        };
+        let runs = task.span.take_intact_runs(payload);
+        if task.span.is_empty() {
+            self.peer_costs.insert(sender, now - sent_at);
+        } else {
+            self.peer_costs.insert(sender, self.timeout);
+            self.tasks.push_back(task);
+        }
+        runs
+    }
+}

@@ -1,0 +1,73 @@
+//! Copies the payment details to which verified records refer.
+
+use heronfield_state_files::details::{DetailsFile, DetailsSpan};
+use heronfield_state_files::directory::Directory;
+use heronfield_storage::IoError;
+
+use super::StoredState;
+
+impl StoredState {
+    /// Passes the details of `span` that this replica has intact to `write_runs`, and removes them from it.
+    fn collect_span(
+        &self,
+        number: u64,
+        span: &mut DetailsSpan,
+        mut write_runs: impl FnMut(&[(u64, &[u8])]) -> Result<(), IoError>,
+    ) -> Result<(), IoError> {
+        let mut directories = [&self.directory].into_iter().chain(&self.archives);
+        directories.try_for_each(|directory| {
+            DetailsFile { directory, number }.take_intact_details(span, &mut write_runs)
+        })
+    }
+
+    /// Durably adds the details of `records`, the verified segment `number`, that `destination` lacks.
+    /// Returns how many are intact in neither.
+    pub(super) fn copy_details(
+        &self,
+        number: u64,
+        records: &[u8],
+        destination: &Directory,
+    ) -> Result<usize, IoError> {
+        let file = DetailsFile {
+            directory: destination,
+            number,
+        };
+        let mut missing_count = 0;
+        for mut span in DetailsSpan::list_spans(records) {
+            file.take_intact_details(&mut span, |_| Ok(()))?;
+            self.collect_span(number, &mut span, |runs| file.write_runs(runs))?;
+            missing_count += span.count_details();
+        }
+        file.sync_file().map(|()| missing_count)
+    }
+
+    /// Completes `contents`, an untrusted copy of the details file of `records`, the verified segment
+    /// `number`, from this replica's files. Returns how many details it lacked, and how many it still does.
+    pub fn complete_details(
+        &self,
+        number: u64,
+        records: &[u8],
+        contents: &mut Vec<u8>,
+    ) -> Result<(usize, usize), IoError> {
+        let spans = DetailsSpan::list_spans(records);
+        contents.resize(
+            spans
+                .last()
+                .map_or(0, |span| span.get_byte_range().end as usize),
+            0,
+        );
+        let (mut initial_count, mut missing_count) = (0, 0);
+        for mut span in spans {
+            span.take_intact_runs(&contents[span.get_byte_range().start as usize..]);
+            initial_count += span.count_details();
+            self.collect_span(number, &mut span, |runs| {
+                for &(offset, bytes) in runs {
+                    contents[offset as usize..][..bytes.len()].copy_from_slice(bytes);
+                }
+                Ok(())
+            })?;
+            missing_count += span.count_details();
+        }
+        Ok((initial_count, missing_count))
+    }
+}

@@ -7,8 +7,9 @@ use std::ops::Range;
 use heronfield_formats::text::Quoted;
 
 use super::IsoError;
+use super::details::encoding::{Encoder, OpenElement};
 use super::schema::{Content, is_message_part};
-use super::xml_reader::{Token, XmlReader};
+use super::xml_reader::{StartTag, Token, XmlReader};
 
 const MAX_BLOCK_BYTES: usize = 1 << 20;
 
@@ -23,6 +24,10 @@ pub(super) struct Block {
     leaves: Vec<(Range<usize>, Range<usize>)>,
     /// The path of the element that is being read.
     path: String,
+    /// The whole block, as details carry it.
+    pub(super) encoder: Encoder,
+    /// The namespace of the innermost open element of `encoder`.
+    namespace: String,
 }
 
 impl Block {
@@ -74,6 +79,8 @@ impl Block {
         self.violation = None;
         self.text.clear();
         self.leaves.clear();
+        self.encoder.bytes.clear();
+        self.namespace.clone_from(&reader.tag.namespace);
         self.read_element(reader, content, namespace)
     }
 
@@ -119,6 +126,7 @@ impl Block {
         self.push_leaf("/@Ccy", tag.currency.as_deref().unwrap_or_default());
         let (is_nil, first_leaf_index) = (tag.is_nil, self.leaves.len());
         let (mut has_children, mut seen_children) = (false, 0);
+        let (mut encoding, parent_namespace) = self.encode_start_tag(tag);
         loop {
             let is_child = reader.read_token()? == Token::Start;
             has_children |= is_child;
@@ -134,7 +142,8 @@ impl Block {
                 }
             }
             self.push_leaf("", text);
-            if self.text.len() + self.path.len() > MAX_BLOCK_BYTES {
+            self.encoder.push_content(&mut encoding, text, is_child);
+            if (self.text.len() + self.path.len()).max(self.encoder.bytes.len()) > MAX_BLOCK_BYTES {
                 let name = &self.name;
                 return Err(
                     reader.create_error(format_args!("{name} exceeds {MAX_BLOCK_BYTES} bytes"))
@@ -150,10 +159,32 @@ impl Block {
             self.read_element(reader, child, namespace.filter(|_| !is_informational))?;
             self.path.truncate(parent_length);
         }
+        if let Some(namespace) = parent_namespace {
+            self.namespace = namespace;
+        }
         if is_nil && self.leaves.len() > first_leaf_index {
             self.record_violation("has a value and the attribute nil");
         }
         Ok(())
+    }
+
+    /// Also returns the namespace of the parent, if `tag` is in another.
+    fn encode_start_tag(&mut self, tag: &StartTag) -> (OpenElement, Option<String>) {
+        let parent_namespace = (tag.namespace != self.namespace)
+            .then(|| std::mem::replace(&mut self.namespace, tag.namespace.clone()));
+        let namespace = parent_namespace
+            .as_ref()
+            .map(|_| ("@xmlns", &*tag.namespace));
+        let currency = tag.currency.as_deref().map(|code| ("@Ccy", code));
+        let others = tag
+            .attributes
+            .iter()
+            .map(|(name, value)| (&**name, &**value));
+        let attributes = namespace.into_iter().chain(currency).chain(others);
+        (
+            self.encoder.open_element(&tag.name, attributes),
+            parent_namespace,
+        )
     }
 
     /// Returns the content of the child `name`. `seen_children` has one bit per child of `parent`.

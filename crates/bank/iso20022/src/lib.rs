@@ -8,12 +8,15 @@
 mod block;
 mod conditions;
 mod decision;
+mod details;
 mod directory;
 mod document;
 mod earlier_releases;
+mod element;
 mod envelope;
 mod fields;
 mod fingerprints;
+mod grammar;
 mod incoming;
 mod origin;
 mod party;
@@ -34,6 +37,7 @@ mod tests;
 mod xml_reader;
 mod xml_writer;
 
+pub use details::{DetailsError, DetailsSummary, EncodedDetails, PartySummary, PaymentDetails};
 pub use document::{Document, Instruction, Transaction, read_document};
 use heronfield_client::Client;
 pub use heronfield_formats::time_zone::{BusinessTimeZone, TimeZoneError};
@@ -48,6 +52,8 @@ pub use terms::OriginalTerms;
 const NAMESPACE_PREFIX: &str = "urn:iso:std:iso:20022:tech:xsd:";
 /// The proprietary scheme name that marks a ledger account number or a member id.
 const SCHEME_NAME: &str = "HERONFIELD";
+/// The code with which ISO 20022 messages fill a required element that has no value.
+const NOT_PROVIDED: &str = "NOTPROVIDED";
 
 /// Returns the time zone of the bank that `client` acts for.
 pub fn get_time_zone(client: &Client) -> Result<BusinessTimeZone, TimeZoneError> {
@@ -57,9 +63,8 @@ pub fn get_time_zone(client: &Client) -> Result<BusinessTimeZone, TimeZoneError>
     )
 }
 
-/// Returns whether `text` is the code with which ISO 20022 messages fill a required element that has no value.
 fn is_not_provided(text: &str) -> bool {
-    text.eq_ignore_ascii_case("NOTPROVIDED")
+    text.eq_ignore_ascii_case(NOT_PROVIDED)
 }
 
 /// Why a document was refused. None of its transactions was sent.

@@ -17,7 +17,9 @@ use super::origin::Origin;
 use super::party::{PAYEE_ELEMENTS, PAYER_ELEMENTS, find_foreign_member_id};
 use super::schema::PAYMENT_MESSAGE;
 use super::terms::{join_reference, list_digest_fields, truncate_reference};
-use super::{BusinessTimeZone, Document, Instruction, IsoError, Party, Transaction};
+use super::{
+    BusinessTimeZone, Document, EncodedDetails, Instruction, IsoError, Party, Transaction,
+};
 
 /// Each transaction searches `GrpHdr`, so an unbounded one would make reading quadratic.
 const MAX_HEADER_VALUE_COUNT: usize = 500;
@@ -36,6 +38,8 @@ pub struct Payment {
     /// The digest of the end-to-end id, the parties, their accounts and the remittance information,
     /// with the fingerprint of each element that a pacs.028 can state.
     pub terms_digest: TermsDigest,
+    /// The whole transaction, for the credited bank.
+    pub details: EncodedDetails,
     pub(super) origin: Origin,
     pub(super) debtor_agent_fingerprint: Option<Fingerprint>,
     pub(super) conditions: Box<[Condition]>,
@@ -90,12 +94,13 @@ pub(super) fn read_payments(
         created_at: Some(header.require_element("CreDtTm", header.find_creation_time("CreDtTm")?)?),
     });
     let conditions = read_message_conditions(&reader.list_headers(), header, message_name)?;
+    let prefix = EncodedDetails::encode_prefix(message_name, &header_block);
     let first_index = document.transactions.len();
     let mut block = Block::default();
     while reader.read_block(PAYMENT_MESSAGE, &mut block)? {
         if block.name == "CdtTrfTxInf" {
             let fields = document.start_transaction(Fields::new(&block, time_zone), 0)?;
-            let transaction = parse_payment(fields, header, &message, conditions.clone())?;
+            let transaction = parse_payment(fields, header, &message, &prefix, conditions.clone())?;
             document.transactions.push(transaction);
         } else if let Some(violation) = block.violation {
             return Err(IsoError::Inconsistent(violation));
@@ -119,6 +124,7 @@ fn parse_payment(
     fields: Fields,
     header: Fields,
     message: &Arc<MessageIdentity>,
+    details_prefix: &Arc<[u8]>,
     mut conditions: Vec<Condition>,
 ) -> Result<Transaction, IsoError> {
     let references = References {
@@ -156,6 +162,7 @@ fn parse_payment(
             &references,
             origin,
         )),
+        details: EncodedDetails::new(details_prefix, fields.block),
         origin,
         debtor_agent_fingerprint: hash_debtor_agent(fields.block),
         payer,

@@ -55,6 +55,8 @@ pub(super) struct StartTag {
     pub(super) is_nil: bool,
     /// The name of any other attribute that is not neutral.
     pub(super) unknown_attribute: Option<String>,
+    /// The local name, after `@`, and the value of each such attribute.
+    pub(super) attributes: Vec<(String, String)>,
     /// The attributes that state a term of an application header, as its name and value.
     pub(super) header_attributes: Vec<(String, String)>,
 }
@@ -152,6 +154,7 @@ impl StartTag {
         }
         (self.currency, self.is_nil, self.unknown_attribute) = (None, false, None);
         self.header_attributes.clear();
+        self.attributes.clear();
         for attribute in tag.attributes() {
             let attribute = attribute.map_err(|error| format!("{error} in {}", Quoted(tag)))?;
             let value = attribute.normalized_value(XmlVersion::Implicit1_0)?;
@@ -163,6 +166,8 @@ impl StartTag {
                 (_, local_name) if NEUTRAL_ATTRIBUTES.contains(&local_name) => {}
                 (name, local_name) => {
                     self.unknown_attribute = Some(name.to_owned());
+                    self.attributes
+                        .push((format!("@{local_name}"), value.to_string()));
                     let term = find_header_term(local_name, value.trim());
                     self.header_attributes
                         .extend(term.map(|term| (term.into(), value.trim().into())));

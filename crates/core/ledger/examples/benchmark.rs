@@ -38,6 +38,9 @@ struct Options {
     no_reference: bool,
     #[arg(long, default_value_t = 60_000_000_000)]
     retention_bytes: u64,
+    /// Hold a snapshot of the mirror during execution, as the writer of a base image does.
+    #[arg(long)]
+    snapshot: bool,
     /// Threads of each root.
     #[arg(long, default_value_t = 1)]
     root_thread_count: usize,
@@ -308,7 +311,11 @@ fn main() {
     let mut mirror = tables.split_mirror();
     mirror.compute_root(1);
     let mut executor = Executor::new(tables, index, parameters, ClusterId::default()).unwrap();
+    let snapshot = options
+        .snapshot
+        .then(|| mirror.take_snapshot(MAX_CHUNK_HEIGHT));
     let history = measure_execution(&options, &mut executor, &mut mirror);
+    drop(snapshot);
     let (tables, index) = executor.into_parts();
     let retained_count = tables.get_record_count() - tables.get_first_retained_index();
     println!(

@@ -8,6 +8,7 @@ mod activity;
 mod executor;
 mod hash_seed;
 mod history_index;
+pub mod parallel;
 mod reply_address;
 mod tables;
 mod tag_table;
@@ -25,6 +26,6 @@ pub use history_index::{CoverageError, HistoryIndex};
 pub use reply_address::LedgerReply;
 pub use tables::rows::AccountRow;
 pub use tables::{
-    ApplyError, CurrencyTotals, ImageError, ImageImporter, ImageManifest, MAX_CHUNK_HEIGHT, Mirror,
-    OpeningAccount, OpeningError, RowChanges, Snapshot, Tables,
+    ApplyError, ChunkSlot, CurrencyTotals, ImageError, ImageImporter, ImageManifest,
+    MAX_CHUNK_HEIGHT, Mirror, OpeningAccount, OpeningError, RowChanges, Snapshot, Tables,
 };

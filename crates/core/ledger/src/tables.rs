@@ -7,6 +7,7 @@
 //! - In each currency, the balances and the issuance account sum to zero.
 //! - The root is the hash of the counters and of each table's size and Merkle root.
 
+mod account_index;
 mod apply;
 mod change_log;
 mod confirmed_time;
@@ -18,9 +19,10 @@ mod listing;
 mod lookups;
 mod mirror;
 mod opening;
-mod pages;
 mod payments;
+mod replay;
 mod resets;
+mod row_memory;
 pub(crate) mod rows;
 mod table;
 mod table_tree;
@@ -34,7 +36,7 @@ use heronfield_prefetch::{PREFETCH_BURST_SIZE, prefetch_line};
 use heronfield_protocol::{
     AccountId, AccountState, BankId, Currency, Digest, Timestamp, Transfer, encode_value,
 };
-pub use image::{ImageError, ImageImporter, ImageManifest, MAX_CHUNK_HEIGHT, Snapshot};
+pub use image::{ChunkSlot, ImageError, ImageImporter, ImageManifest, MAX_CHUNK_HEIGHT, Snapshot};
 use lookups::Lookups;
 pub use mirror::{Mirror, RowChanges};
 pub use opening::{OpeningAccount, OpeningError};
@@ -85,6 +87,8 @@ pub struct Tables {
     receivers: Table<ReceiverRow>,
     details_position: Table<DetailsPositionRow>,
     lookups: Lookups,
+    /// Whether [`Self::replay_records`] is applying changes of balances out of order.
+    is_reordering: bool,
 }
 
 impl Tables {
@@ -116,6 +120,7 @@ impl Tables {
             receivers: receivers.into(),
             details_position: details_position.into(),
             lookups,
+            is_reordering: false,
         }
     }
 
@@ -134,9 +139,9 @@ impl Tables {
         ]
     }
 
-    /// Returns an independent copy. It shares the rows copy-on-write and has no Merkle tree.
+    /// Returns an independent copy. It has no Merkle tree.
     pub fn fork_tables(&mut self) -> Self {
-        let raw_tables = self.get_raw_tables().map(RawTable::fork_table);
+        let raw_tables = self.get_raw_tables().map(|table| table.fork_table());
         Self::assemble_tables(self.counters, raw_tables, self.lookups.clone())
     }
 

@@ -165,7 +165,7 @@ where
     }
 
     /// Empties the shard and sizes it for `entry_count` entries and `spare_count` further ones.
-    fn reset_capacity(&mut self, entry_count: usize, spare_count: usize) {
+    pub fn reset_capacity(&mut self, entry_count: usize, spare_count: usize) {
         let capacity = entry_count * 1000 / usize::from(self.initial_fill) + spare_count + 1;
         let reserve_count = (capacity * MAX_LOAD.saturating_sub(MAX_FAST_LOAD) / MAX_FAST_LOAD)
             .min(self.max_reserve_count as usize);

@@ -69,10 +69,11 @@ fn reload_peers(config: &ReplicaConfig, replica: &Replica) -> Result<(), String>
 }
 
 /// Limits the threads that verify and hash state in parallel to a share of the cores, at a lower
-/// priority. They are still faster than a disk, and leave the other cores to ordering.
+/// priority. A load needs eight to keep up with a disk. Further cores are left to ordering.
 fn configure_background_pool() {
+    let core_count = crate::runtime::get_core_count();
     let result = rayon::ThreadPoolBuilder::new()
-        .num_threads((crate::runtime::get_core_count() * 3 / 8).clamp(2, 16))
+        .num_threads((core_count * 3 / 8).max(core_count.min(8)).clamp(2, 16))
         .thread_name(|_| "parallel".into())
         .start_handler(|_| {
             // Linux applies a priority to the calling thread alone. Failure only costs latency.

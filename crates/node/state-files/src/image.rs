@@ -8,8 +8,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use heronfield_ledger::parallel::map_items;
 use heronfield_ledger::{
-    HashSeed, ImageImporter, ImageManifest, MAX_CHUNK_HEIGHT, Snapshot, Tables,
+    ChunkSlot, HashSeed, ImageImporter, ImageManifest, MAX_CHUNK_HEIGHT, Snapshot, Tables,
 };
 use heronfield_protocol::{Digest, ImageRef, decode_value, encode_value};
 use heronfield_storage::{AlignedBuffer, File, IoError};
@@ -25,7 +26,7 @@ pub const MAX_MANIFEST_BYTES: usize = 4 << 20;
 /// Chunks written between two syncs, which bound what a power loss takes from a fetch.
 const SYNC_CHUNK_COUNT: usize = 64;
 /// Chunks in one batch of an import.
-const IMPORT_CHUNK_COUNT: usize = 8;
+const IMPORT_CHUNK_COUNT: usize = 32;
 
 /// Returns the Merkle height of a chunk, which shrinks with the segments.
 fn get_chunk_height(geometry: Geometry) -> u8 {
@@ -147,25 +148,29 @@ pub fn import_tables(
 ) -> Option<Tables> {
     let mut importer =
         ImageImporter::new(layout.manifest.clone(), layout.image.tables_root).ok()?;
-    let mut unread_indexes = 0..layout.get_chunk_count();
-    let mut batch: Vec<(usize, Bytes)> = Vec::new();
-    while !(unread_indexes.is_empty() && batch.is_empty()) {
-        let read_chunk = |index| {
-            let bytes = read_range(layout.get_chunk_range(index));
-            Some((index, bytes.ok()?))
+    let mut unread_slots = importer.iterate_slots();
+    let mut batch: Vec<(ChunkSlot<'_>, Bytes)> = Vec::new();
+    loop {
+        let slots = Vec::from_iter(unread_slots.by_ref().take(IMPORT_CHUNK_COUNT));
+        if slots.is_empty() && batch.is_empty() {
+            break;
+        }
+        let read_chunk = |slot| {
+            let ChunkSlot { chunk_index, .. } = slot;
+            Some((slot, read_range(layout.get_chunk_range(chunk_index)).ok()?))
         };
-        let indexes = unread_indexes.by_ref().take(IMPORT_CHUNK_COUNT);
-        let (next_batch, result) = run_both(
+        let (next_batch, results) = run_both(
             is_parallel,
-            || indexes.map(read_chunk).collect::<Option<_>>(),
+            || slots.into_iter().map(read_chunk).collect::<Option<_>>(),
             || {
-                batch
-                    .iter()
-                    .try_for_each(|(index, bytes)| importer.add_chunk(*index, bytes))
+                map_items(is_parallel, batch, |(mut slot, bytes)| {
+                    slot.add_chunk(&bytes)
+                })
             },
         );
-        batch = result.ok().and(next_batch)?;
+        batch = next_batch.filter(|_| results.iter().all(Result::is_ok))?;
     }
+    drop(unread_slots);
     importer.finish_import(seed).ok()
 }
 
@@ -231,7 +236,7 @@ impl PartialImage {
     }
 }
 
-/// A copy-on-write snapshot of the tables that is to become an image.
+/// A snapshot of the tables that is to become an image.
 pub struct NewImage {
     /// The identity of the image.
     pub image: ImageRef,
@@ -301,6 +306,7 @@ impl ImageWriter {
         let offset = layout.get_chunk_range(index).start - self.unwritten.len();
         self.chunk.clear();
         self.snapshot.read_chunk(index, &mut self.chunk);
+        self.snapshot.release_chunk(index);
         self.unwritten.extend_from_slice(&self.chunk);
         let bytes = match index + 1 == layout.get_chunk_count() {
             true => &self.unwritten,

@@ -17,17 +17,5 @@ pub mod spare_files;
 mod state_store;
 
 pub use error::StateError;
+pub use heronfield_ledger::parallel::run_both;
 pub use state_store::StateStore;
-
-/// Runs both functions, on the thread pool if `is_parallel`.
-pub fn run_both<A: Send, B: Send>(
-    is_parallel: bool,
-    first: impl FnOnce() -> A + Send,
-    second: impl FnOnce() -> B + Send,
-) -> (A, B) {
-    if is_parallel {
-        rayon::join(first, second)
-    } else {
-        (first(), second())
-    }
-}

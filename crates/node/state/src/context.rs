@@ -14,6 +14,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use heronfield_archive::ArchiveState;
 use heronfield_ledger::HashSeed;
+use heronfield_ledger::parallel::map_items;
 use heronfield_protocol::{Checkpoint, Committee, Genesis, ImageRef, Parameters, ReplicaIndex};
 use heronfield_query::{Indexer, QueryContext, QueryScheduler};
 use heronfield_state_files::bulk_io::IoSize;
@@ -26,7 +27,6 @@ use heronfield_state_files::spare_files::SpareFiles;
 use heronfield_state_files::{StateStore, run_both};
 use heronfield_storage::FileSystem;
 use parking_lot::RwLock;
-use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
 use crate::{StateConfig, StateStage, stages};
 
@@ -236,11 +236,7 @@ impl RecoveryContext {
         items: Vec<T>,
         function: impl Fn(T) -> R + Send + Sync,
     ) -> Vec<R> {
-        if self.config.is_parallel {
-            items.into_par_iter().map(function).collect()
-        } else {
-            items.into_iter().map(function).collect()
-        }
+        map_items(self.config.is_parallel, items, function)
     }
 
     /// Runs both functions, on the thread pool if the configuration allows it.

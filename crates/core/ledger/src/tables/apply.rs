@@ -2,6 +2,8 @@
 //!
 //! Policy (limits, blocks, quotas) is the executor's. This module checks only what keeps the tables
 //! well-formed and money conserved, and returns an error for any record that would not.
+//!
+//! No effect may depend on a balance, because a replay applies transfers out of order.
 
 mod governance;
 
@@ -146,7 +148,7 @@ impl Tables {
         Ok(())
     }
 
-    fn apply_event(&mut self, event: &Event<'_>) -> Result<(), ApplyError> {
+    pub(super) fn apply_event(&mut self, event: &Event<'_>) -> Result<(), ApplyError> {
         let counters = &mut self.counters;
         match *event {
             Event::Write(ref write) if write.result == ResultCode::Ok => self.apply_write(write),
@@ -300,7 +302,7 @@ impl Tables {
     }
 
     #[inline(always)]
-    fn add_to_balance(
+    pub(super) fn add_to_balance(
         &mut self,
         row_index: u32,
         currency: Currency,
@@ -311,9 +313,10 @@ impl Tables {
         if account.currency != currency.to_bytes() {
             return Err(ApplyError::Currency(account_id));
         }
-        let Some(balance) = account.balance.checked_add(amount) else {
+        let (balance, has_overflowed) = account.balance.overflowing_add(amount);
+        if has_overflowed && !self.is_reordering {
             return Err(ApplyError::Amount(account_id, amount));
-        };
+        }
         self.lookups.positions[account.position_index as usize] += i128::from(amount);
         self.accounts
             .set_field(row_index, offset_of!(AccountRow, balance), balance);

@@ -2,9 +2,8 @@
 
 use heronfield_prefetch::LINE_BYTES;
 
-use super::pages::{Line, Pages};
+use super::row_memory::{Line, RowMemory, Word};
 
-pub(super) type Word = [u8; 8];
 pub(super) const LINE_WORD_COUNT: usize = LINE_BYTES / size_of::<Word>();
 
 /// The changes of one table. `lines` are final contents, so they override `words`.
@@ -23,14 +22,14 @@ pub(super) struct ChangeLog {
 }
 
 impl ChangeLog {
-    /// Returns and forgets the changes, given the table's current `pages` and `byte_count`.
-    pub fn take_changes(&mut self, pages: &Pages, byte_count: usize) -> TableChanges {
+    /// Returns and forgets the changes, given the table's current `memory` and `byte_count`.
+    pub fn take_changes(&mut self, memory: &RowMemory, byte_count: usize) -> TableChanges {
         self.line_indexes.sort_unstable();
         self.line_indexes.dedup();
         let lines = self
             .line_indexes
             .drain(..)
-            .map(|index| (index, *pages.get_line(index)));
+            .map(|index| (index, *memory.get_line(index)));
         let changes = TableChanges {
             byte_count,
             words: self.words.clone(),

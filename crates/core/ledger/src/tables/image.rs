@@ -9,15 +9,17 @@ use std::io;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use heronfield_prefetch::PREFETCH_BURST_SIZE;
 use heronfield_protocol::merkle::{self, FAN_OUT};
-use heronfield_protocol::{AccountId, Currency, Digest};
+use heronfield_protocol::{Currency, Digest};
 
+use super::account_index::AccountIndex;
 use super::lookups::Lookups;
-use super::pages::LEAF_BYTES;
+use super::row_memory::{LEAF_BYTES, MemoryPart, MemorySnapshot};
+use super::rows::AccountRow;
 use super::table::RawTable;
 use super::{BASE_TABLE_COUNT, Counters, TABLE_COUNT, Tables, count_encoded_tables, hash_roots};
 use crate::HashSeed;
+use crate::parallel::run_both;
 
 /// The largest `chunk_height`, which gives chunks of 1 MiB. Each step down divides the size by 4.
 pub const MAX_CHUNK_HEIGHT: u8 = 6;
@@ -180,10 +182,11 @@ fn count_leaves(byte_count: u64) -> usize {
     byte_count.div_ceil(LEAF_BYTES as u64) as usize
 }
 
-/// The tables at one record count, unaffected by later records. It shares their unchanged pages.
+/// The tables at one record count, unaffected by later records. It reads their own memory, and an undo
+/// log of what they have overwritten in the chunks that are not yet released.
 pub struct Snapshot {
     manifest: ImageManifest,
-    tables: [RawTable; TABLE_COUNT],
+    tables: [MemorySnapshot; TABLE_COUNT],
 }
 
 impl Snapshot {
@@ -194,15 +197,18 @@ impl Snapshot {
     ) -> Self {
         let chunk_height = chunk_height.min(MAX_CHUNK_HEIGHT);
         let mut chunk_digests = Vec::new();
+        let table_byte_counts = tables.each_ref().map(|table| table.byte_count as u64);
         let tables = tables.map(|table| {
             let tree = table.update_tree(1);
             chunk_digests.extend(tree.get_level(tree.get_height().min(chunk_height.into())));
-            table.fork_table()
+            table
+                .memory
+                .take_snapshot(FAN_OUT.pow(chunk_height.into()) * LEAF_BYTES)
         });
         let manifest = ImageManifest {
             counters,
             chunk_height,
-            table_byte_counts: tables.each_ref().map(|table| table.byte_count as u64),
+            table_byte_counts,
             chunk_digests,
         };
         Self { manifest, tables }
@@ -213,14 +219,33 @@ impl Snapshot {
         &self.manifest
     }
 
-    /// Appends the chunk at `chunk_index` to `output`, or nothing if there is no such chunk.
+    /// Appends the unreleased chunk at `chunk_index` to `output`, or nothing if there is no such chunk.
     pub fn read_chunk(&self, chunk_index: usize, output: &mut Vec<u8>) {
-        if let Some(location) = self.manifest.locate_chunk(chunk_index) {
-            let pages = &self.tables[location.table_index].pages;
-            for leaf_index in location.leaf_indexes {
-                output.extend_from_slice(pages.get_leaf(leaf_index));
-            }
+        if let Some((table, index)) = self.locate_chunk(chunk_index) {
+            table.read_chunk(index, output);
         }
+    }
+
+    /// Declares that the chunk at `chunk_index` will not be read again, which frees its undo log.
+    pub fn release_chunk(&self, chunk_index: usize) {
+        if let Some((table, index)) = self.locate_chunk(chunk_index) {
+            table.release_chunk(index);
+        }
+    }
+
+    /// Returns the size of the undo log.
+    pub fn count_logged_bytes(&self) -> usize {
+        self.tables
+            .iter()
+            .map(MemorySnapshot::count_logged_bytes)
+            .sum()
+    }
+
+    /// Returns the table of a chunk, and the chunk's index in it.
+    fn locate_chunk(&self, chunk_index: usize) -> Option<(&MemorySnapshot, usize)> {
+        let location = self.manifest.locate_chunk(chunk_index)?;
+        let index = location.leaf_indexes.start / self.manifest.get_chunk_leaf_count();
+        Some((&self.tables[location.table_index], index))
     }
 }
 
@@ -231,7 +256,7 @@ impl Tables {
     }
 
     /// Fills the empty look-ups from imported rows, checking what other code relies on.
-    fn index_rows(&mut self) -> Result<(), ImageError> {
+    fn index_rows(&mut self, seed: HashSeed) -> Result<(), ImageError> {
         for (row_index, row) in self.banks.iterate_rows() {
             self.lookups.add_bank(row_index, row);
         }
@@ -243,21 +268,26 @@ impl Tables {
             self.lookups.add_key(row_index, row);
         }
         let account_count = self.accounts.get_row_count();
-        for (row_index, row) in self.accounts.iterate_rows() {
-            if row_index.is_multiple_of(PREFETCH_BURST_SIZE as u32) {
-                for index in (row_index..account_count).take(PREFETCH_BURST_SIZE) {
-                    let account_id = AccountId(self.accounts.get_row(index).account_id);
-                    let (hash, shard) = self.lookups.locate_account(account_id);
-                    shard.prefetch_bucket(hash);
-                }
-            }
-            if row.bank_index >= bank_count
+        let quotas = self
+            .banks
+            .iterate_rows()
+            .map(|(_, bank)| u64::from(bank.account_quota));
+        let quota_sum = quotas.sum();
+        let (accounts, lookups) = (&self.accounts, &mut self.lookups);
+        let is_invalid = |&(row_index, row): &(u32, &AccountRow)| {
+            row.bank_index >= bank_count
                 || Currency::from_bytes(row.currency).is_none()
-                || self.lookups.add_account(row_index, row) != row.position_index
-            {
-                return Err(ImageError::Row("account", row_index));
-            }
+                || lookups.count_account(row_index, row) != row.position_index
+        };
+        let (invalid_row, account_index) = run_both(
+            accounts.raw.memory.is_large(),
+            || accounts.iterate_rows().find(is_invalid),
+            || AccountIndex::from_rows(seed, accounts, quota_sum),
+        );
+        if let Some((row_index, _)) = invalid_row {
+            return Err(ImageError::Row("account", row_index));
         }
+        self.lookups.accounts = account_index;
         for (row_index, row) in self.holds.iterate_rows() {
             if row
                 .account_indexes
@@ -272,43 +302,63 @@ impl Tables {
     }
 }
 
-/// Rebuilds the tables from chunks, which may arrive in any order.
+/// Rebuilds the tables from chunks, which may arrive in any order and on any thread.
 pub struct ImageImporter {
-    image: Snapshot,
+    manifest: ImageManifest,
+    tables: [RawTable; TABLE_COUNT],
     is_chunk_present: Vec<bool>,
+}
+
+/// The memory for one chunk of an [`ImageImporter`].
+pub struct ChunkSlot<'a> {
+    /// The index of the chunk.
+    pub chunk_index: usize,
+    manifest: &'a ImageManifest,
+    memory: MemoryPart<'a>,
+    is_present: &'a mut bool,
+}
+
+impl ChunkSlot<'_> {
+    /// Verifies the chunk and copies it in. An invalid chunk changes nothing.
+    pub fn add_chunk(&mut self, bytes: &[u8]) -> Result<(), ImageError> {
+        self.manifest.verify_chunk(self.chunk_index, bytes)?;
+        self.memory
+            .get_bytes_mut(self.memory.get_range())
+            .copy_from_slice(bytes);
+        *self.is_present = true;
+        Ok(())
+    }
 }
 
 impl ImageImporter {
     /// Verifies `manifest` against `expected_root`, then allocates the tables.
     pub fn new(manifest: ImageManifest, expected_root: Digest) -> Result<Self, ImageError> {
         manifest.verify_root(expected_root)?;
-        let tables = manifest
-            .table_byte_counts
-            .map(|size| RawTable::with_size(size as usize));
         Ok(Self {
+            tables: manifest
+                .table_byte_counts
+                .map(|size| RawTable::with_size(size as usize)),
             is_chunk_present: vec![false; manifest.chunk_digests.len()],
-            image: Snapshot { manifest, tables },
+            manifest,
         })
     }
 
-    /// Returns the verified manifest.
-    pub fn get_manifest(&self) -> &ImageManifest {
-        &self.image.manifest
-    }
-
-    /// Verifies a chunk and copies it in. An invalid chunk changes nothing.
-    pub fn add_chunk(&mut self, chunk_index: usize, bytes: &[u8]) -> Result<(), ImageError> {
-        let Snapshot { manifest, tables } = &mut self.image;
-        manifest.verify_chunk(chunk_index, bytes)?;
-        let location = manifest
-            .locate_chunk(chunk_index)
-            .ok_or(ImageError::Chunk(chunk_index))?;
-        let pages = &mut tables[location.table_index].pages;
-        for (leaf_index, leaf) in location.leaf_indexes.zip(bytes.as_chunks().0) {
-            *pages.get_leaf_mut(leaf_index) = *leaf;
-        }
-        self.is_chunk_present[chunk_index] = true;
-        Ok(())
+    /// Returns the slot of each chunk, in order.
+    pub fn iterate_slots(&mut self) -> impl Iterator<Item = ChunkSlot<'_>> {
+        let manifest = &self.manifest;
+        let chunk_bytes = manifest.get_chunk_leaf_count() * LEAF_BYTES;
+        let parts = self
+            .tables
+            .iter_mut()
+            .flat_map(move |table| table.split_parts(chunk_bytes));
+        parts.zip(&mut self.is_chunk_present).enumerate().map(
+            move |(chunk_index, (memory, is_present))| ChunkSlot {
+                chunk_index,
+                manifest,
+                memory,
+                is_present,
+            },
+        )
     }
 
     /// Builds the look-ups and returns the tables.
@@ -320,16 +370,9 @@ impl ImageImporter {
         {
             return Err(ImageError::MissingChunk(chunk_index));
         }
-        let Snapshot { manifest, tables } = self.image;
-        let mut tables =
-            Tables::assemble_tables(manifest.counters, tables, Lookups::new(seed, 0, 0));
-        let quota_sum = tables
-            .banks
-            .iterate_rows()
-            .map(|(_, bank)| u64::from(bank.account_quota))
-            .sum();
-        tables.lookups = Lookups::new(seed, tables.accounts.get_row_count().into(), quota_sum);
-        tables.index_rows()?;
+        let lookups = Lookups::new(seed, 0, 0);
+        let mut tables = Tables::assemble_tables(self.manifest.counters, self.tables, lookups);
+        tables.index_rows(seed)?;
         Ok(tables)
     }
 }

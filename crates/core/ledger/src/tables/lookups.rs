@@ -1,22 +1,17 @@
 //! Maps from identifiers to row indexes, and running sums. All are derived from the rows.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::hash::BuildHasher as _;
 
-use foldhash::quality::FixedState;
 use heronfield_protocol::{AccountId, BankId, Bic, Currency, OperationId, PublicKey, Timestamp};
 
+use super::account_index::AccountIndex;
 use super::rows::{AccountRow, BankRow, HoldRow, KeyRow};
 use crate::hash_seed::{HashSeed, SeededMap};
 use crate::tag_table::{KeyHash, SparseTable};
 
-/// A shard of this many accounts is rebuilt in under a millisecond.
-const SHARD_SIZE: u64 = 1 << 17;
-
 #[derive(Clone)]
 pub(crate) struct Lookups {
-    account_hasher: FixedState,
-    account_shards: Box<[SparseTable]>,
+    pub accounts: AccountIndex,
     pub bank_indexes: SeededMap<BankId, u32>,
     pub key_indexes: SeededMap<PublicKey, u32>,
     pub bic_owners: BTreeMap<Bic, BankId>,
@@ -48,9 +43,7 @@ impl Lookups {
     /// Creates empty look-ups for `account_count` accounts, which may grow to `max_account_count`.
     pub fn new(seed: HashSeed, account_count: u64, max_account_count: u64) -> Self {
         Self {
-            account_hasher: seed.build_fast_hasher(),
-            account_shards: SparseTable::build_shards(account_count, max_account_count, SHARD_SIZE)
-                .collect(),
+            accounts: AccountIndex::new(seed, account_count, max_account_count),
             bank_indexes: seed.build_map(),
             key_indexes: seed.build_map(),
             bic_owners: BTreeMap::new(),
@@ -73,11 +66,7 @@ impl Lookups {
     /// Returns the hash of `account_id` and the shard that holds its row index.
     #[inline(always)]
     pub fn locate_account(&self, account_id: AccountId) -> (KeyHash, &SparseTable) {
-        let hash = KeyHash(self.account_hasher.hash_one(account_id));
-        (
-            hash,
-            &self.account_shards[hash.get_shard_index(self.account_shards.len())],
-        )
+        self.accounts.locate_account(account_id)
     }
 
     pub fn get_position(&self, bank_index: u32, currency: Currency) -> i128 {
@@ -87,9 +76,14 @@ impl Lookups {
 
     /// Adds the next account and returns its `position_index`.
     pub fn add_account(&mut self, row_index: u32, row: &AccountRow) -> u32 {
-        let (hash, _) = self.locate_account(AccountId(row.account_id));
-        let shard_index = hash.get_shard_index(self.account_shards.len());
-        self.account_shards[shard_index].insert_value(hash, row_index, |_| true);
+        self.accounts
+            .insert_account(AccountId(row.account_id), row_index);
+        self.count_account(row_index, row)
+    }
+
+    /// Like [`Self::add_account`], without the entry in `accounts`.
+    #[inline]
+    pub fn count_account(&mut self, row_index: u32, row: &AccountRow) -> u32 {
         self.bank_account_indexes[row.bank_index as usize].push(row_index);
         if row.is_settlement != 0 {
             let key = (BankId(row.bank_id), row.get_currency());

@@ -1,5 +1,6 @@
 //! Builds the tables of the opening state.
 
+use heronfield_prefetch::PREFETCH_BURST_SIZE;
 use heronfield_protocol::{
     AccountId, Amount, BankId, Currency, DirectoryEntry, GenesisBank, Parameters, PublicKey,
 };
@@ -47,7 +48,7 @@ impl Tables {
         accounts: impl IntoIterator<Item = OpeningAccount>,
         seed: HashSeed,
     ) -> Result<Self, OpeningError> {
-        let accounts = accounts.into_iter();
+        let mut accounts = accounts.into_iter().fuse();
         let account_count = accounts.size_hint().0 as u64;
         let quota_sum = banks.len() as u64 * u64::from(parameters.account_quota);
         let lookups = Lookups::new(seed, account_count, account_count + quota_sum);
@@ -74,8 +75,16 @@ impl Tables {
                 tables.get_receiver_mut(bank_index).encryption_key = key.0;
             }
         }
-        for account in accounts {
-            tables.insert_opening_account(account)?;
+        let mut burst = Vec::from_iter(accounts.by_ref().take(PREFETCH_BURST_SIZE));
+        while !burst.is_empty() {
+            for account in &burst {
+                let (hash, shard) = tables.lookups.locate_account(account.account_id);
+                shard.prefetch_bucket(hash);
+            }
+            burst
+                .drain(..)
+                .try_for_each(|account| tables.insert_opening_account(account))?;
+            burst.extend(accounts.by_ref().take(PREFETCH_BURST_SIZE));
         }
         for bank in banks {
             tables.update_directory(DirectoryEntry {

@@ -5,8 +5,10 @@ use std::marker::PhantomData;
 use heronfield_prefetch::{LINE_BYTES, PREFETCH_BURST_SIZE, prefetch_line};
 use heronfield_protocol::merkle::MerkleTree;
 
-use super::change_log::{ChangeLog, LINE_WORD_COUNT, TableChanges, Word};
-use super::pages::{LEAF_BYTES, LEAF_LINE_COUNT, Pages};
+use super::change_log::{ChangeLog, LINE_WORD_COUNT, TableChanges};
+use super::row_memory::{
+    LEAF_BYTES, LEAF_LINE_COUNT, Line, MemoryPart, RowMemory, Word, get_range,
+};
 use super::rows::Row;
 use super::table_tree::TableTree;
 
@@ -16,7 +18,7 @@ const SAMPLE_LEAF_COUNT: usize = 512;
 /// The part of a table that does not depend on the row type. Unused rows of the last leaf are zero.
 #[derive(Default)]
 pub(crate) struct RawTable {
-    pub pages: Pages,
+    pub memory: RowMemory,
     /// The total size of the rows.
     pub byte_count: usize,
     /// Absent until the first root is computed, so the executor's copy pays nothing for it.
@@ -29,7 +31,7 @@ impl RawTable {
     /// Creates a table of `byte_count` zeros.
     pub fn with_size(byte_count: usize) -> Self {
         Self {
-            pages: Pages::with_leaves(byte_count.div_ceil(LEAF_BYTES)),
+            memory: RowMemory::with_leaves(byte_count.div_ceil(LEAF_BYTES)),
             byte_count,
             ..Self::default()
         }
@@ -37,38 +39,44 @@ impl RawTable {
 
     fn grow_table(&mut self, byte_count: usize) {
         self.byte_count = byte_count;
-        self.pages.reserve_leaves(self.get_leaf_count());
+        self.memory.reserve_leaves(self.get_leaf_count());
     }
 
     fn get_leaf_count(&self) -> usize {
         self.byte_count.div_ceil(LEAF_BYTES)
     }
 
-    /// Returns a copy-on-write copy without the tree.
-    pub fn fork_table(&mut self) -> Self {
+    /// Returns a copy without the tree.
+    pub fn fork_table(&self) -> Self {
         Self {
-            pages: self.pages.share_pages(),
+            memory: self.memory.copy_memory(),
             byte_count: self.byte_count,
             ..Self::default()
         }
     }
 
-    /// Returns a copy that takes over the tree, and starts to log changes for it.
+    /// Returns a copy that takes over the tree and the snapshots, and starts to log changes for it.
     pub fn split_mirror(&mut self) -> Self {
-        self.log = Some(ChangeLog::default());
-        let mirror = Self {
-            tree: self.tree.take(),
+        let table = Self {
+            log: Some(ChangeLog::default()),
             ..self.fork_table()
         };
-        // The first blocks write to every page, so execution would stall on copying the whole table.
-        self.pages.unshare_pages();
-        mirror
+        Self {
+            log: None,
+            ..std::mem::replace(self, table)
+        }
+    }
+
+    /// Splits a table without a mirror for writing. The caller marks what it writes with [`Table::mark_rows`].
+    pub fn split_parts(&mut self, part_bytes: usize) -> impl Iterator<Item = MemoryPart<'_>> {
+        assert!(self.log.is_none(), "the mirror would miss the changes");
+        self.memory.split_parts(part_bytes)
     }
 
     /// Returns the changes that the mirror lacks.
     pub fn take_changes(&mut self) -> TableChanges {
         let log = self.log.as_mut().expect("the table has a mirror");
-        log.take_changes(&self.pages, self.byte_count)
+        log.take_changes(&self.memory, self.byte_count)
     }
 
     /// Applies the result of [`Self::take_changes`].
@@ -76,7 +84,7 @@ impl RawTable {
         self.grow_table(changes.byte_count);
         for burst in changes.words.chunks(2 * PREFETCH_BURST_SIZE) {
             for (word_index, _) in burst {
-                prefetch_line(self.pages.get_line(word_index / LINE_WORD_COUNT));
+                prefetch_line(self.memory.get_line(word_index / LINE_WORD_COUNT));
             }
             for &(word_index, word) in burst {
                 self.write_word(word_index, word);
@@ -84,7 +92,9 @@ impl RawTable {
         }
         for &(line_index, line) in &changes.lines {
             self.mark_lines(line_index, 1);
-            *self.pages.get_line_mut(line_index) = line;
+            self.memory
+                .get_bytes_mut(get_range::<Line>(line_index))
+                .copy_from_slice(&line);
         }
     }
 
@@ -97,7 +107,9 @@ impl RawTable {
         if let Some(log) = &mut self.log {
             log.words.push((word_index, word));
         }
-        self.pages.get_line_mut(line_index).as_chunks_mut().0[word_index % LINE_WORD_COUNT] = word;
+        self.memory
+            .get_bytes_mut(get_range::<Word>(word_index))
+            .copy_from_slice(&word);
     }
 
     /// Notes that `line_count` lines of one leaf are about to be written.
@@ -118,7 +130,7 @@ impl RawTable {
         let sample_count = leaf_count.div_ceil(SAMPLE_LEAF_COUNT).max(1);
         let start = (sample_number % sample_count as u64) as usize * SAMPLE_LEAF_COUNT;
         (start..leaf_count.min(start + SAMPLE_LEAF_COUNT)).fold(checksum, |checksum, index| {
-            let words = self.pages.get_leaf(index).as_chunks().0.iter().copied();
+            let words = self.memory.get_leaf(index).as_chunks().0.iter().copied();
             let sum = words
                 .map(u64::from_le_bytes)
                 .fold(checksum, u64::wrapping_add);
@@ -127,12 +139,14 @@ impl RawTable {
     }
 
     /// Brings the tree up to date, on up to `thread_count` threads. The first call hashes every
-    /// leaf, later ones the changed leaves.
+    /// leaf, on the whole rayon pool unless `thread_count` is 1, and later ones the changed leaves.
     pub fn update_tree(&mut self, thread_count: usize) -> &MerkleTree {
         let leaf_count = self.get_leaf_count();
         self.tree
-            .get_or_insert_with(|| TableTree::with_changed_leaves(leaf_count))
-            .update_tree(&self.pages, leaf_count, thread_count)
+            .get_or_insert_with(|| {
+                TableTree::build_tree(&self.memory, leaf_count, thread_count > 1)
+            })
+            .update_tree(&self.memory, leaf_count, thread_count)
     }
 }
 
@@ -144,7 +158,11 @@ pub(crate) struct Table<R> {
 
 impl<R> From<RawTable> for Table<R> {
     fn from(raw: RawTable) -> Self {
-        const { assert!(LEAF_BYTES.is_multiple_of(size_of::<R>())) };
+        const {
+            assert!(
+                LEAF_BYTES.is_multiple_of(size_of::<R>()) && size_of::<R>() >= size_of::<Word>()
+            )
+        };
         Self {
             raw,
             row_type: PhantomData,
@@ -153,21 +171,16 @@ impl<R> From<RawTable> for Table<R> {
 }
 
 impl<R: Row> Table<R> {
-    /// Returns the leaf index of a row and its offset in that leaf.
-    #[inline(always)]
-    fn locate_row(row_index: u32) -> (usize, usize) {
-        let offset = row_index as usize * size_of::<R>();
-        (offset / LEAF_BYTES, offset % LEAF_BYTES)
-    }
-
     pub fn get_row_count(&self) -> u32 {
         (self.raw.byte_count / size_of::<R>()) as u32
     }
 
     #[inline(always)]
     pub fn get_row(&self, row_index: u32) -> &R {
-        let (leaf_index, offset) = Self::locate_row(row_index);
-        let bytes = &self.raw.pages.get_leaf(leaf_index)[offset..][..size_of::<R>()];
+        let bytes = self
+            .raw
+            .memory
+            .get_bytes(get_range::<R>(row_index as usize));
         R::ref_from_bytes(bytes).expect("rows are aligned")
     }
 
@@ -180,12 +193,22 @@ impl<R: Row> Table<R> {
     }
 
     pub fn get_row_mut(&mut self, row_index: u32) -> &mut R {
-        let (leaf_index, offset) = Self::locate_row(row_index);
         let line_index = row_index as usize * size_of::<R>() / LINE_BYTES;
         self.raw
             .mark_lines(line_index, size_of::<R>().div_ceil(LINE_BYTES));
-        let bytes = &mut self.raw.pages.get_leaf_mut(leaf_index)[offset..][..size_of::<R>()];
+        let bytes = self
+            .raw
+            .memory
+            .get_bytes_mut(get_range::<R>(row_index as usize));
         R::mut_from_bytes(bytes).unwrap_or_else(|_| unreachable!("rows are aligned"))
+    }
+
+    /// Notes that the rows at `row_indexes` were written through [`RawTable::split_parts`].
+    pub fn mark_rows(&mut self, row_indexes: impl Iterator<Item = u32>) {
+        if let Some(tree) = &mut self.raw.tree {
+            row_indexes
+                .for_each(|index| tree.mark_leaf(index as usize * size_of::<R>() / LEAF_BYTES));
+        }
     }
 
     /// Appends `row` and returns its index.
@@ -216,7 +239,7 @@ mod tests {
             (table, mirror)
         };
         let (intact, (mut corrupt, mirror)) = (build_pair(), build_pair());
-        corrupt.raw.pages.get_leaf_mut(0)[25] ^= 4;
+        corrupt.raw.memory.get_bytes_mut(0..LEAF_BYTES)[25] ^= 4;
         let is_matching = [0, 1, 2, 3]
             .map(|number| corrupt.raw.fold_sample(0, number) == mirror.fold_sample(0, number));
         assert_eq!(is_matching, [false, true, true, false]);
@@ -233,7 +256,7 @@ mod tests {
         // A transfer logs only the balance, so it reveals no corruption of the other fields.
         const BALANCE_OFFSET: usize = std::mem::offset_of!(AccountRow, balance);
         let mut pairs = [build_pair(), build_pair()];
-        pairs[1].0.raw.pages.get_leaf_mut(0)[BALANCE_OFFSET + 1] ^= 4;
+        pairs[1].0.raw.memory.get_bytes_mut(0..LEAF_BYTES)[BALANCE_OFFSET + 1] ^= 4;
         let [expected_root, actual_root] = pairs.map(|pair| {
             compute_root(pair, |table| {
                 table.set_field(0, BALANCE_OFFSET, table.get_row(0).balance + 1)

@@ -1,11 +1,18 @@
 //! The incremental Merkle tree of one table.
 
-use heronfield_protocol::merkle::{MerkleTree, TreePart};
+use std::ops::Range;
 
-use super::pages::Pages;
+use heronfield_protocol::Digest;
+use heronfield_protocol::merkle::{FAN_OUT, MerkleTree, TreePart, hash_leaves, hash_level};
+use rayon::prelude::*;
+
+use super::row_memory::{LEAF_BYTES, RowMemory};
+use crate::parallel::map_items;
 
 /// Fewer changed leaves than this are not worth waking a thread.
 const MIN_PART_LEAF_COUNT: usize = 512;
+/// The nodes that one task hashes when a whole tree is built.
+const BUILD_TASK_NODE_COUNT: usize = 4096;
 const WORD_BITS: usize = u64::BITS as usize;
 
 /// A tree, and the leaves that have changed since it was updated.
@@ -19,13 +26,26 @@ pub(super) struct TableTree {
 }
 
 impl TableTree {
-    /// Returns a tree in which each of `leaf_count` leaves is still to be hashed.
-    pub fn with_changed_leaves(leaf_count: usize) -> Self {
-        let mut tree = Self::default();
-        (0..leaf_count)
-            .rev()
-            .for_each(|index| tree.mark_leaf(index));
-        tree
+    /// Hashes the first `leaf_count` leaves of `memory`. With `is_parallel`, a large table uses the rayon pool.
+    pub fn build_tree(memory: &RowMemory, leaf_count: usize, is_parallel: bool) -> Self {
+        let is_parallel = is_parallel && memory.is_large();
+        let leaves = build_level(leaf_count, is_parallel, |indexes| {
+            let mut digests = Vec::with_capacity(indexes.len());
+            let bytes = memory.get_bytes(indexes.start * LEAF_BYTES..indexes.end * LEAF_BYTES);
+            hash_leaves(bytes.chunks(LEAF_BYTES), &mut digests);
+            digests
+        });
+        let build_parents = |children: &[Digest]| {
+            build_level(children.len().div_ceil(FAN_OUT), is_parallel, |indexes| {
+                hash_level(
+                    &children[indexes.start * FAN_OUT..children.len().min(indexes.end * FAN_OUT)],
+                )
+            })
+        };
+        Self {
+            tree: MerkleTree::build_levels(leaves, build_parents),
+            ..Self::default()
+        }
     }
 
     #[inline(always)]
@@ -44,11 +64,11 @@ impl TableTree {
         self.changed_words.resize(word_count.div_ceil(WORD_BITS), 0);
     }
 
-    /// Rehashes the changed leaves of `pages`, on the calling thread and up to `thread_count - 1`
+    /// Rehashes the changed leaves of `memory`, on the calling thread and up to `thread_count - 1`
     /// of the rayon pool.
     pub fn update_tree(
         &mut self,
-        pages: &Pages,
+        memory: &RowMemory,
         leaf_count: usize,
         thread_count: usize,
     ) -> &MerkleTree {
@@ -57,7 +77,7 @@ impl TableTree {
             return &self.tree;
         }
         let part_count = (leaf_indexes.len() / MIN_PART_LEAF_COUNT).clamp(1, thread_count.max(1));
-        let hash_part = |part: TreePart<'_>| part.hash_leaves(|index| pages.get_leaf(index));
+        let hash_part = |part: TreePart<'_>| part.hash_leaves(|index| memory.get_leaf(index));
         self.tree
             .update_leaves(leaf_count, &leaf_indexes, part_count, |mut parts| {
                 let own_part = parts.pop().expect("a leaf has changed");
@@ -85,6 +105,27 @@ impl TableTree {
         }
         leaf_indexes
     }
+}
+
+/// Returns `node_count` nodes, of which `hash_nodes` computes any range.
+fn build_level(
+    node_count: usize,
+    is_parallel: bool,
+    hash_nodes: impl Fn(Range<usize>) -> Vec<Digest> + Sync,
+) -> Vec<Digest> {
+    // The spare half is not resident. Without it, the next new row would copy the level.
+    let mut level = Vec::with_capacity(2 * node_count);
+    match is_parallel {
+        true => level.par_extend(rayon::iter::repeat_n(Digest::default(), node_count)),
+        false => level.resize(node_count, Digest::default()),
+    }
+    let tasks = level
+        .chunks_mut(BUILD_TASK_NODE_COUNT)
+        .zip((0..).step_by(BUILD_TASK_NODE_COUNT));
+    map_items(is_parallel, tasks, |(nodes, start)| {
+        nodes.copy_from_slice(&hash_nodes(start..start + nodes.len()))
+    });
+    level
 }
 
 /// Clears `word`, which is at `word_index` in a bitmap, and returns the indexes of its set bits.

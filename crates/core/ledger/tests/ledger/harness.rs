@@ -86,12 +86,11 @@ pub fn build_transfer_command(
 /// Copies `snapshot` through its chunks, last chunk first.
 pub fn import_snapshot(snapshot: &Snapshot, root: Digest, seed: HashSeed) -> Tables {
     let manifest: ImageManifest = decode_value(&encode_value(snapshot.get_manifest())).unwrap();
-    let chunk_count = manifest.get_chunk_digests().len();
     let mut importer = ImageImporter::new(manifest, root).unwrap();
-    for chunk_index in (0..chunk_count).rev() {
+    for mut slot in Vec::from_iter(importer.iterate_slots()).into_iter().rev() {
         let mut chunk = Vec::new();
-        snapshot.read_chunk(chunk_index, &mut chunk);
-        importer.add_chunk(chunk_index, &chunk).unwrap();
+        snapshot.read_chunk(slot.chunk_index, &mut chunk);
+        slot.add_chunk(&chunk).unwrap();
     }
     importer.finish_import(seed).unwrap()
 }
@@ -271,7 +270,10 @@ impl TestLedger {
             assert!(record.len() <= MAX_RECORD_BYTES);
             self.history.records.push(record.to_vec());
         }
-        self.follower.apply_records(&output.records).unwrap();
+        let records = self.history.records[output.first_record_index as usize..].chunks(3);
+        let pieces = Vec::from_iter(records.map(<[_]>::concat));
+        let pieces = Vec::from_iter(pieces.iter().map(Vec::as_slice));
+        self.follower.replay_records(&pieces, false).unwrap();
         self.mirror.apply_changes(&self.executor.take_changes());
         assert_eq!(self.mirror.compute_root(2), self.follower.compute_root());
         assert_eq!(

@@ -84,15 +84,20 @@ fn refuse_wrong_and_missing_chunks() {
     let mut chunk = Vec::new();
     snapshot.read_chunk(0, &mut chunk);
     assert_eq!(chunk.len(), snapshot.get_manifest().get_chunk_length(0));
-    assert_eq!(importer.add_chunk(1, &chunk), Err(ImageError::Chunk(1)));
-    assert_eq!(importer.add_chunk(99, &chunk), Err(ImageError::Chunk(99)));
+    let mut slots = Vec::from_iter(importer.iterate_slots());
     assert_eq!(
-        importer.add_chunk(0, &chunk[..255]),
-        Err(ImageError::Chunk(0))
+        slots.len(),
+        snapshot.get_manifest().get_chunk_digests().len()
     );
-    assert_eq!(importer.add_chunk(0, &chunk), Ok(()));
+    assert_eq!(slots[1].add_chunk(&chunk), Err(ImageError::Chunk(1)));
+    assert_eq!(
+        snapshot.get_manifest().verify_chunk(99, &chunk),
+        Err(ImageError::Chunk(99))
+    );
+    assert_eq!(slots[0].add_chunk(&chunk[..255]), Err(ImageError::Chunk(0)));
+    assert_eq!(slots[0].add_chunk(&chunk), Ok(()));
     chunk[9] ^= 1;
-    assert_eq!(importer.add_chunk(0, &chunk), Err(ImageError::Chunk(0)));
+    assert_eq!(slots[0].add_chunk(&chunk), Err(ImageError::Chunk(0)));
     assert_eq!(
         importer.finish_import(SEED).err(),
         Some(ImageError::MissingChunk(1))

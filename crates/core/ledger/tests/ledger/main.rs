@@ -11,6 +11,7 @@ mod images;
 mod listings;
 mod live_feeds;
 mod owners;
+mod parallel_replay;
 mod properties;
 mod proposals;
 mod read_costs;

@@ -25,9 +25,17 @@ impl Default for MerkleTree {
 impl MerkleTree {
     /// Builds the tree above `leaves`.
     pub fn new(leaves: Vec<Digest>) -> Self {
+        Self::build_levels(leaves, hash_level)
+    }
+
+    /// Like [`Self::new`]. `build_parents` must return what [`hash_level`] does.
+    pub fn build_levels(
+        leaves: Vec<Digest>,
+        build_parents: impl Fn(&[Digest]) -> Vec<Digest>,
+    ) -> Self {
         let mut levels = vec![leaves];
         while let Some(level) = levels.last().filter(|level| level.len() > 1) {
-            levels.push(hash_level(level));
+            levels.push(build_parents(level));
         }
         Self { levels }
     }

@@ -110,7 +110,7 @@ impl Replay {
     }
 
     /// Moves `next_index` to the segment of the base image, if whole segments lie before that.
-    /// Applying is serial, so it should not wait for them.
+    /// Records other than transfers are applied serially, which should not wait for them.
     pub fn defer_segments(&mut self, geometry: Geometry) {
         let numbers = geometry.get_segment_number(self.next_index)
             ..geometry.get_segment_number(self.tables.get_record_count());
@@ -160,16 +160,20 @@ impl Replay {
             .map(|piece| (piece.first_index, piece.bytes))
             .collect();
         let (tables, new_image) = (&mut self.tables, &mut self.new_image);
-        let apply_piece = |piece: &Piece| {
-            piece.apply_until(tables, summary.images[0].record_count)?;
-            cut_image(context, tables, summary.images[0], new_image);
-            piece.apply_until(tables, piece.end_index)
+        let (new_pieces, is_parallel) =
+            (&pieces[deferred_piece_count..], context.config.is_parallel);
+        let apply_until = |tables: &mut Tables, end_index| {
+            let indexes = tables.get_record_count()..end_index;
+            let slices = new_pieces
+                .iter()
+                .filter_map(|piece| piece.slice_records(&indexes));
+            tables.replay_records(&Vec::from_iter(slices), is_parallel)
         };
         let (apply_result, index_result) = context.run_both(
             || {
-                pieces[deferred_piece_count..]
-                    .iter()
-                    .try_for_each(apply_piece)
+                apply_until(tables, summary.images[0].record_count)?;
+                cut_image(context, tables, summary.images[0], new_image);
+                apply_until(tables, u64::MAX)
             },
             || {
                 self.index
@@ -218,17 +222,19 @@ fn split_segment(
 }
 
 impl Piece<'_> {
-    /// Applies those records before `end_index` that `tables` lack.
-    fn apply_until(&self, tables: &mut Tables, end_index: u64) -> Result<(), ApplyError> {
-        let start_index = tables.get_record_count();
-        if start_index >= end_index || end_index > self.end_index {
-            return Ok(());
-        }
-        let mut bytes = skip_records(self.bytes, start_index - self.first_index);
-        if end_index < self.end_index {
-            bytes = &bytes[..bytes.len() - skip_records(bytes, end_index - start_index).len()];
-        }
-        tables.apply_records(bytes)
+    /// Returns the records whose index is in `indexes`, unless there is none.
+    fn slice_records(&self, indexes: &Range<u64>) -> Option<&[u8]> {
+        let (start, end) = (
+            indexes.start.max(self.first_index),
+            indexes.end.min(self.end_index),
+        );
+        (start < end).then(|| {
+            let bytes = skip_records(self.bytes, start - self.first_index);
+            match end < self.end_index {
+                true => &bytes[..bytes.len() - skip_records(bytes, end - start).len()],
+                false => bytes,
+            }
+        })
     }
 }
 
@@ -243,6 +249,7 @@ fn cut_image(
         && context.get_image(image).is_none()
         && slot.as_ref().is_none_or(|taken| taken.image != image)
     {
+        tables.compute_root_in_parallel(context.get_hashing_thread_count());
         *slot = Some(NewImage::capture_snapshot(
             |height| tables.take_snapshot(height),
             context.geometry,

@@ -1,9 +1,13 @@
 //! Power loss at every write, sync and rename. [`Cluster`] checks that no durable checkpoint is lost.
 
+use heronfield_ledger::HashSeed;
+use heronfield_protocol::Parameters;
 use heronfield_simulated_disk::DiskSnapshot;
 use heronfield_state::StateCounter;
 
 use crate::cluster::Cluster;
+use crate::offline::open_state;
+use crate::workload::{STATE_PATH, build_parameters};
 
 /// Starts replica 1 from `snapshot`, and cuts its power after `operation_count` disk operations.
 ///
@@ -68,6 +72,51 @@ fn check_power_loss_during_execution((mut cluster, snapshot): (Cluster, DiskSnap
         operation_count += 1;
     }
     assert!(operation_count > 200, "{operation_count}");
+}
+
+#[test]
+fn write_a_slow_image_under_load_after_a_kill_before_or_during_its_first_write() {
+    const IMAGE_RECORD_COUNT: u64 = 1500;
+    let parameters = Parameters {
+        image_record_count: IMAGE_RECORD_COUNT,
+        ..build_parameters()
+    };
+    for is_during_write in [false, true] {
+        let mut cluster = Cluster::start_with(4, parameters, 0);
+        cluster.log_length = 1_000;
+        let replica = &mut cluster.replicas[1];
+        replica.kill_process();
+        // Transfers overwrite every chunk many times before it is written.
+        replica.config.image_bytes_per_second = 5_000;
+        replica.config.is_parallel = true;
+        cluster.start_replica(1);
+        cluster.run_until(|cluster| {
+            let summary = *open_state(cluster, STATE_PATH, &[]).get_summary();
+            match is_during_write {
+                true => {
+                    summary.images[0].record_count > 0
+                        && summary.record_count > IMAGE_RECORD_COUNT + 100
+                }
+                false => summary.record_count > IMAGE_RECORD_COUNT - 100,
+            }
+        });
+        let replica = &mut cluster.replicas[1];
+        assert_eq!(replica.get_count(StateCounter::ImageWritten), 0);
+        assert_eq!(
+            replica.list_files(STATE_PATH, "image-").len(),
+            1 + usize::from(is_during_write)
+        );
+        replica.kill_process();
+        cluster.start_replica(1);
+        cluster.run_until(|cluster| cluster.replicas[1].get_count(StateCounter::ImageWritten) == 1);
+        assert_eq!(cluster.replicas[1].received_bytes, 0);
+        // An audit verifies both images.
+        let state = open_state(&cluster, STATE_PATH, &[]);
+        assert_eq!(state.get_summary().images[1].record_count, 0);
+        state
+            .audit_history(None, HashSeed([1; 16]), |_, _| {})
+            .unwrap();
+    }
 }
 
 #[test]

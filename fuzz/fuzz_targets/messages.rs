@@ -8,6 +8,7 @@ use std::sync::LazyLock;
 use borsh::{BorshDeserialize, BorshSerialize};
 use heronfield_consensus::LogEntry;
 use heronfield_ledger::ImageManifest;
+use heronfield_protocol::credit::Demand;
 use heronfield_protocol::receipt::Receipt;
 use heronfield_protocol::{
     BankMessage, ClusterId, Committee, InlineRequests, PeerMessage, PublicKey, Request,
@@ -52,7 +53,10 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     };
     match selector % 7 {
         0 => drop(check_round_trip(bytes).map(check_peer_message)),
-        1 => drop(check_round_trip::<BankMessage>(bytes)),
+        1 => drop((
+            check_round_trip::<BankMessage>(bytes),
+            Demand::parse_frame(bytes),
+        )),
         2 => drop(check_round_trip::<TransferMessage>(bytes)),
         3 => drop(check_round_trip::<(VotingRecord, LogEntry)>(bytes)),
         4 => drop(check_round_trip::<Receipt>(bytes)),
@@ -60,6 +64,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         _ => {
             if let Ok(request) = Request::parse_bytes(bytes) {
                 assert!(request.get_payload().len() < bytes.len());
+                assert_eq!(Demand::parse_frame(bytes), None);
             }
         }
     }

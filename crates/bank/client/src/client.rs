@@ -394,10 +394,19 @@ impl Client {
             .collect()
     }
 
-    /// Returns how many bytes of operations the bank's link is known to carry in a second, from 4 KiB to 512 KiB.
+    /// Returns how many bytes of operations the bank's link is known to carry in a second, from 5 KiB to 512 KiB.
     /// A submission is never divided, so a caller that can choose should keep it below this size.
     pub fn get_link_bytes(&self) -> usize {
-        self.state.shared.link_bytes.load(Ordering::Relaxed)
+        *self.state.shared.link_bytes.borrow()
+    }
+
+    /// Waits until [`Self::get_link_bytes`] is at least `min_bytes`.
+    pub(crate) async fn wait_for_link_bytes(&self, min_bytes: usize) {
+        let mut receiver = self.state.shared.link_bytes.subscribe();
+        // The sender lives as long as `self`.
+        let _ = receiver
+            .wait_for(|&link_bytes| link_bytes >= min_bytes)
+            .await;
     }
 
     /// Returns how many requests this client has signed.

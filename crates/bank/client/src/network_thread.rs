@@ -6,15 +6,16 @@
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use heronfield_protocol::bank_message::RefusalReason;
 use heronfield_protocol::{
-    BankMessage, Compact, Digest, Now, Operation, ReplicaIndex, Route, decode_value,
+    BankMessage, Compact, Digest, Now, Operation, ReplicaIndex, Route, decode_value, encode_value,
 };
 use heronfield_transport::{CloseReason, ConnectionId, Connections, DialOptions, Handler, Peer};
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
 use crate::CallResult;
 use crate::query::{QueryCommand, QueryTable};
@@ -37,7 +38,7 @@ pub(crate) type Callback = Box<dyn FnOnce(&[CallResult]) + Send>;
 pub(crate) struct SharedSession {
     pub queue: Arc<Mutex<BatchQueue<Callback>>>,
     pub request_count: AtomicU64,
-    pub link_bytes: AtomicUsize,
+    pub link_bytes: watch::Sender<usize>,
     /// The reset number in the replies to the batch whose callbacks are running.
     pub reset_number: AtomicU64,
     /// The highest reset number of any answer to a query that a caller has received.
@@ -136,10 +137,10 @@ impl NetworkThread {
             .shared
             .request_count
             .store(session.get_request_count(), Ordering::Relaxed);
-        client
-            .shared
-            .link_bytes
-            .store(session.get_link_bytes(), Ordering::Relaxed);
+        let link_bytes = session.get_link_bytes();
+        if *client.shared.link_bytes.borrow() != link_bytes {
+            client.shared.link_bytes.send_replace(link_bytes);
+        }
         if deadline != client.deadline {
             if let Some(previous) = std::mem::replace(&mut client.deadline, deadline) {
                 self.timers.remove(&(previous, client_index));
@@ -157,6 +158,10 @@ impl NetworkThread {
                     {
                         connections.send_frame(id, request.as_bytes());
                     }
+                }
+                Action::Demand(replica, demand) => {
+                    let id = client.connection_ids[usize::from(replica)];
+                    connections.send_frame(id, &encode_value(&demand));
                 }
                 Action::Complete(completion) => {
                     self.base_latency = client.session.get_base_latency();

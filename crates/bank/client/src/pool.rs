@@ -95,7 +95,7 @@ impl ClientPool {
         let shared = Arc::new(SharedSession {
             queue: session.share_queue(),
             request_count: 0.into(),
-            link_bytes: session.get_link_bytes().into(),
+            link_bytes: tokio::sync::watch::Sender::new(session.get_link_bytes()),
             reset_number: 0.into(),
             query_reset_number: 0.into(),
             connection_errors: Mutex::new(vec![

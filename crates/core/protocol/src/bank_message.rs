@@ -1,8 +1,10 @@
-//! The messages from a replica to a bank. In the other direction a frame is one [`crate::Request`].
+//! The messages from a replica to a bank. In the other direction a frame is one [`crate::Request`] or
+//! one [`crate::credit::Demand`].
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
+use crate::credit::{Allowance, Grant};
 use crate::{BankId, Digest, Request, SessionId, View};
 
 /// A message from a replica to a bank. The connection authenticates the replica.
@@ -20,6 +22,10 @@ pub enum BankMessage {
     /// The view whose leader proposes next. A replica sends it to all banks when it stops leading, or
     /// succeeds a leader that has neither disconnected nor handed over. It is only a hint.
     LeaderChange(View),
+    /// The answer to a demand for credit.
+    Grant(Grant),
+    /// What the session may send without a grant from now on.
+    Allowance(Allowance),
 }
 
 /// The outcomes of a request. Honest replicas send identical bytes for one execution.

@@ -9,6 +9,7 @@ pub mod block;
 pub mod certificate;
 pub mod committee;
 mod compat;
+pub mod credit;
 pub mod delivery_window;
 mod epoch;
 mod epoch_proof;

@@ -7,10 +7,14 @@ use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use heronfield_protocol::bank_message::AddressedMessage;
+use heronfield_protocol::credit::Demand;
 use heronfield_protocol::request::MAX_BANK_SESSION_COUNT;
 use heronfield_protocol::{BankId, BankMessage, ClusterId, PublicKey, RefusalReason, SessionId};
 
 use crate::budget::{ByteBudget, Charge};
+use crate::credit::{
+    CreditEvent, CreditOutput, MIN_TIMER_INTERVAL, SessionKey, SharedCreditScheduler,
+};
 use crate::reply_backlog::ReplyBacklog;
 use crate::request_limiter::RequestLimiter;
 use crate::{AdmissionOutput, AdmissionStage, ConnectionTable, KeyDirectory, PauseSchedule};
@@ -46,17 +50,25 @@ pub struct BankStage<Id> {
     ordering_budget: ByteBudget,
     pauses: PauseSchedule<Id>,
     reply_backlog: ReplyBacklog<Id>,
+    credit_scheduler: SharedCreditScheduler,
+    /// What the scheduler has yet to learn.
+    credit_events: Vec<(SessionKey, CreditEvent)>,
+    /// When demands are due, if this stage has left any waiting.
+    next_grant_at: Option<Instant>,
 }
 
 impl<Id: Copy + Ord> BankStage<Id> {
     /// Creates a stage that accepts signatures made for `cluster_id`.
-    pub fn new(cluster_id: ClusterId) -> Self {
+    pub fn new(cluster_id: ClusterId, credit_scheduler: SharedCreditScheduler) -> Self {
         Self {
             admission: AdmissionStage::new(cluster_id),
             banks: HashMap::new(),
             ordering_budget: ByteBudget::new(ORDERING_BUDGET_SIZE),
             pauses: PauseSchedule::default(),
             reply_backlog: ReplyBacklog::default(),
+            credit_scheduler,
+            credit_events: Vec::new(),
+            next_grant_at: None,
         }
     }
 
@@ -83,7 +95,12 @@ impl<Id: Copy + Ord> BankStage<Id> {
         if let Some(index) =
             replaced_index.or((sessions.len() >= MAX_BANK_SESSION_COUNT).then_some(0))
         {
-            connections.close_connection(sessions.remove(index).1);
+            let (old_session, old_id) = sessions.remove(index);
+            connections.close_connection(old_id);
+            self.credit_events.push((
+                (session.bank_id, old_session.session_id),
+                CreditEvent::Closed,
+            ));
         }
         sessions.push((session, id));
         // The key may have been revoked since the handshake.
@@ -93,7 +110,10 @@ impl<Id: Copy + Ord> BankStage<Id> {
     /// Forgets the closed connection `id` of `bank_id`.
     pub fn remove_session(&mut self, id: Id, bank_id: BankId) {
         if let Some(bank) = self.banks.get_mut(&bank_id) {
-            bank.sessions.retain(|(_, other)| *other != id);
+            for (session, _) in bank.sessions.extract_if(.., |(_, other)| *other == id) {
+                self.credit_events
+                    .push(((bank_id, session.session_id), CreditEvent::Closed));
+            }
         }
     }
 
@@ -129,7 +149,7 @@ impl<Id: Copy + Ord> BankStage<Id> {
         }
     }
 
-    /// Adds a frame from the connection `id` to the batch. A malformed one closes the connection.
+    /// Queues a demand from the connection `id`, or adds a request to the batch. Any other frame closes the connection.
     pub fn handle_frame(
         &mut self,
         connections: &mut impl ConnectionTable<Id = Id>,
@@ -137,10 +157,42 @@ impl<Id: Copy + Ord> BankStage<Id> {
         (bank_id, session_id): (BankId, SessionId),
         frame: &[u8],
     ) {
+        let key = (bank_id, session_id);
+        if let Some(demand) = Demand::parse_frame(frame) {
+            return self.credit_events.push((key, CreditEvent::Demand(demand)));
+        }
+        let byte_count = frame.len();
+        self.credit_events
+            .push((key, CreditEvent::Request { byte_count }));
         if let Err(error) = self.admission.handle_frame(bank_id, session_id, frame) {
             tracing::debug!(%bank_id, %error, "malformed request");
             connections.close_connection(id);
         }
+    }
+
+    /// Returns the messages about credit that are due, which may be for the banks of any loop, and pauses
+    /// the sessions that ignore their credit.
+    pub fn schedule_credit(
+        &mut self,
+        connections: &mut impl ConnectionTable<Id = Id>,
+    ) -> Vec<AddressedMessage> {
+        let now = connections.get_time();
+        if self.credit_events.is_empty() && self.next_grant_at.is_none_or(|time| now < time) {
+            return Vec::new();
+        }
+        let mut output = CreditOutput::default();
+        self.next_grant_at = match self.credit_scheduler.try_lock() {
+            Some(mut scheduler) => {
+                scheduler.schedule_grants(self.credit_events.drain(..), now, &mut output)
+            }
+            None => Some(now + MIN_TIMER_INTERVAL),
+        };
+        for (key, duration) in output.pauses {
+            if let Some(id) = self.find_connection(key) {
+                self.pauses.pause_connection(connections, id, duration);
+            }
+        }
+        output.messages
     }
 
     /// Verifies the batch, or refuses it if too much waits for ordering. If a request is admitted,
@@ -166,9 +218,7 @@ impl<Id: Copy + Ord> BankStage<Id> {
         addressed: &AddressedMessage,
         send_frame: impl FnOnce(&mut Table, Id),
     ) {
-        let mut sessions = self.get_sessions(addressed.bank_id).iter();
-        let Some(&(_, id)) = sessions.find(|(other, _)| other.session_id == addressed.session_id)
-        else {
+        let Some(id) = self.find_connection((addressed.bank_id, addressed.session_id)) else {
             return;
         };
         if let BankMessage::Refusal { reason, .. } = addressed.message
@@ -192,17 +242,28 @@ impl<Id: Copy + Ord> BankStage<Id> {
         messages
     }
 
-    /// Resumes the connections whose pause has ended. Returns when it must be called next.
+    /// Resumes the connections whose pause has ended. Returns when it and [`Self::schedule_credit`] must be
+    /// called next.
     pub fn resume_connections(
         &mut self,
         connections: &mut impl ConnectionTable<Id = Id>,
     ) -> Option<Instant> {
-        self.pauses.resume_connections(connections)
+        let resume_at = self.pauses.resume_connections(connections);
+        resume_at.into_iter().chain(self.next_grant_at).min()
     }
 
     /// Returns whether `bank_id` has an open connection.
     pub fn has_sessions(&self, bank_id: BankId) -> bool {
         !self.get_sessions(bank_id).is_empty()
+    }
+
+    fn find_connection(&self, (bank_id, session_id): SessionKey) -> Option<Id> {
+        let mut sessions = self.get_sessions(bank_id).iter();
+        Some(
+            sessions
+                .find(|(other, _)| other.session_id == session_id)?
+                .1,
+        )
     }
 
     fn get_sessions(&self, bank_id: BankId) -> &[(BankSession, Id)] {

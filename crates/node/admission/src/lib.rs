@@ -6,6 +6,7 @@
 mod admission;
 mod bank_stage;
 mod budget;
+mod credit;
 mod input_interval;
 mod key_directory;
 mod pause_schedule;
@@ -19,6 +20,7 @@ use std::time::Instant;
 pub use admission::{AdmissionOutput, AdmissionStage};
 pub use bank_stage::{BankSession, BankStage};
 pub use budget::Charge;
+pub use credit::{CreditScheduler, SharedCreditScheduler};
 use heronfield_protocol::BankId;
 use heronfield_transport::{ConnectionId, Connections};
 pub use input_interval::InputInterval;

@@ -1,5 +1,7 @@
 //! Length-prefixed frames: `length: u32` (little-endian), then `length` bytes.
 
+use std::time::Duration;
+
 use crate::CloseReason;
 
 pub(crate) const HEADER_SIZE: usize = 4;
@@ -15,11 +17,29 @@ pub(crate) fn encode_header(payload: &[u8]) -> [u8; HEADER_SIZE] {
         .to_le_bytes()
 }
 
+/// A header with this bit has no payload. Its other bits are a time in microseconds, which wraps around.
+const TIMESTAMP_FLAG: u32 = 1 << 31;
+
+/// Returns the header that states the sender's clock, which reads `time`.
+pub(crate) fn encode_timestamp(time: Duration) -> [u8; HEADER_SIZE] {
+    (time.as_micros() as u32 | TIMESTAMP_FLAG).to_le_bytes()
+}
+
+/// Returns the time from `timestamp` to `arrival_time`, plus half of the range, since the clocks' origins differ.
+pub(crate) fn compute_transit_time(timestamp: u32, arrival_time: Duration) -> Duration {
+    let difference_us = (arrival_time.as_micros() as u32).wrapping_sub(timestamp);
+    Duration::from_micros((difference_us.wrapping_add(TIMESTAMP_FLAG / 2) % TIMESTAMP_FLAG).into())
+}
+
 /// Splits a byte stream into frames. Memory grows with the bytes received, never with a header.
 pub(crate) struct FrameDecoder {
     max_frame_size: usize,
     /// The received prefix of an incomplete frame, with its header.
     partial_frame: Vec<u8>,
+    /// Whether timestamps are allowed.
+    pub has_timestamps: bool,
+    /// The timestamp with which the last input ended. Any earlier one may have arrived long before that input's end.
+    pub timestamp: Option<u32>,
 }
 
 impl FrameDecoder {
@@ -27,16 +47,23 @@ impl FrameDecoder {
         Self {
             max_frame_size,
             partial_frame: Vec::new(),
+            has_timestamps: false,
+            timestamp: None,
         }
     }
 
-    /// Calls `deliver` for every frame that `input` completes, except heartbeats.
+    /// Calls `deliver` for every frame that `input` completes, except heartbeats and timestamps.
     pub fn decode_frames(
         &mut self,
         mut input: &[u8],
         mut deliver: impl FnMut(&[u8]),
     ) -> Result<(), CloseReason> {
+        let mut timestamp = None;
         let mut deliver_payload = |frame: &[u8]| {
+            let header = frame
+                .first_chunk()
+                .map(|header| u32::from_le_bytes(*header));
+            timestamp = header.filter(|header| header & TIMESTAMP_FLAG != 0);
             if frame.len() > HEADER_SIZE {
                 deliver(&frame[HEADER_SIZE..]);
             }
@@ -59,6 +86,7 @@ impl FrameDecoder {
                 self.partial_frame.shrink_to(RETAINED_CAPACITY);
             }
         }
+        self.timestamp = timestamp.filter(|_| self.partial_frame.is_empty());
         Ok(())
     }
 
@@ -72,7 +100,11 @@ impl FrameDecoder {
         let Some(header) = prefix.first_chunk() else {
             return Ok(HEADER_SIZE);
         };
-        let frame_size = u32::from_le_bytes(*header) as usize;
+        let header = u32::from_le_bytes(*header);
+        if self.has_timestamps && header & TIMESTAMP_FLAG != 0 {
+            return Ok(HEADER_SIZE);
+        }
+        let frame_size = header as usize;
         if frame_size > self.max_frame_size {
             return Err(CloseReason::FrameTooLarge {
                 frame_size,
@@ -106,6 +138,27 @@ mod tests {
                     .unwrap();
             }
             assert_eq!(actual, expected, "chunk_size={chunk_size}");
+        }
+    }
+
+    #[test]
+    fn measure_only_a_final_timestamp_and_across_the_wrap_of_either_clock() {
+        let wrap_time = Duration::from_micros(TIMESTAMP_FLAG.into());
+        let mut decoder = FrameDecoder::new(40);
+        let timestamp = encode_timestamp(Duration::ZERO);
+        assert!(decoder.decode_frames(&timestamp, |_| ()).is_err());
+        decoder.has_timestamps = true;
+        let input = [&timestamp[..], &encode_header(&[1]), &[1]].concat();
+        decoder.decode_frames(&input, |_| ()).unwrap();
+        assert_eq!(decoder.timestamp, None);
+        let offset = Duration::from_millis(3);
+        for arrival_time in [Duration::ZERO, wrap_time - offset / 2, 2 * wrap_time] {
+            let timestamp = encode_timestamp(arrival_time + offset);
+            decoder
+                .decode_frames(&timestamp, |_| panic!("no frame"))
+                .unwrap();
+            let transit_time = compute_transit_time(decoder.timestamp.unwrap(), arrival_time);
+            assert_eq!(transit_time, wrap_time / 2 - offset);
         }
     }
 

@@ -8,6 +8,7 @@
 //! |---|---|
 //! | TLS 1.3 | Ed25519 raw public keys (RFC 7250) on both sides; the dialer pins the listener's key |
 //! | Frame | `length: u32` (little-endian), then `length` bytes; `length = 0` is a heartbeat |
+//! | Timestamp | On consensus connections, a `length` with the highest bit set has no bytes: it is the sender's clock |
 //! | First frame | The dialer's [`Hello`], answered by an acceptance or a [`Refusal`] |
 //!
 //! Frames of one connection arrive in order. Frames that are queued or in flight when it closes
@@ -22,6 +23,7 @@ mod hello;
 mod link;
 mod mailbox;
 mod query;
+mod queueing_delay;
 pub mod timeouts;
 mod tls;
 
@@ -35,4 +37,5 @@ pub use hello::{ConnectionKind, Hello, MAX_INJECTED_DELAY, Refusal, Secret};
 pub use link::{ConnectionLimits, LinkGate, Peer};
 pub use mailbox::ThreadGuard;
 pub use query::{QueryConnection, QueryError, query_each};
+pub use queueing_delay::{QueueingDelay, WindowedMinimum};
 pub use tls::{Identity, RawPublicKey};

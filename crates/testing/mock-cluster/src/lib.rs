@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use heronfield_client::{BankConfig, ReplicaEndpoint};
 use heronfield_protocol::activity::{HistoryRange, Page};
 use heronfield_protocol::bank_message::{AddressedMessage, RefusalReason};
+use heronfield_protocol::credit::Demand;
 use heronfield_protocol::operation::decode_operations;
 use heronfield_protocol::outcome::encode_outcomes;
 use heronfield_protocol::request::{BANK_WINDOW_BYTES, MAX_REQUEST_BYTES};
@@ -348,6 +349,13 @@ impl Handler for MockReplica {
     }
 
     fn handle_frame(&mut self, connections: &mut Connections, id: ConnectionId, frame: &[u8]) {
+        if let Some(demand) = Demand::parse_frame(frame) {
+            connections.send_frame(
+                id,
+                &encode_value(&BankMessage::Grant(demand.build_full_grant())),
+            );
+            return;
+        }
         let request = Request::parse_bytes(frame).unwrap();
         let mut operations = Vec::new();
         decode_operations(

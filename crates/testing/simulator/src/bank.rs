@@ -93,6 +93,8 @@ pub struct Bank {
     pub last_answered_invoke_time: Option<Duration>,
     /// The time of the earliest scheduled tick.
     pub tick_time: Duration,
+    /// See [`super::Simulation::ignore_credit`].
+    pub ignores_credit: bool,
 }
 
 impl Bank {
@@ -114,6 +116,7 @@ impl Bank {
             redating: RedatingTraffic::default(),
             last_answered_invoke_time: None,
             tick_time: Duration::MAX,
+            ignores_credit: false,
         }
     }
 

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use heronfield_admission::{BankSession, BankStage, ConnectionTable, InputInterval, KeyDirectory};
+use heronfield_admission::{
+    BankSession, BankStage, ConnectionTable, InputInterval, KeyDirectory, SharedCreditScheduler,
+};
 use heronfield_protocol::authenticator::SessionCredential;
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::{BankId, BankMessage, ClusterId};
@@ -34,9 +36,13 @@ pub struct BankLoop {
 }
 
 impl BankLoop {
-    pub fn new(cluster_id: ClusterId, now: Instant) -> Self {
+    pub fn new(
+        cluster_id: ClusterId,
+        credit_scheduler: SharedCreditScheduler,
+        now: Instant,
+    ) -> Self {
         Self {
-            stage: BankStage::new(cluster_id),
+            stage: BankStage::new(cluster_id, credit_scheduler),
             sessions: BTreeMap::new(),
             inputs: Vec::new(),
             readable_nodes: BTreeSet::new(),
@@ -100,6 +106,8 @@ impl BankLoop {
         for refusal in batch.refusals {
             outputs.extend(self.send_message(connections, refusal));
         }
+        let credits = self.stage.schedule_credit(connections);
+        outputs.extend((!credits.is_empty()).then_some(StageOutput::Credits(credits)));
         let resume_at = self.stage.resume_connections(connections);
         self.next_resume_time =
             resume_at.map_or(Duration::MAX, |time| connections.convert_time(time));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use heronfield_client::session::{Action, Input, can_queue_request};
 use heronfield_protocol::authenticator::{SessionCredential, SessionKey};
-use heronfield_protocol::{BankId, ReplicaIndex, Request, SessionId};
+use heronfield_protocol::{BankId, BankMessage, ReplicaIndex, Request, SessionId};
 
 use super::bank::{SESSION_ID, get_bank_id, read_bank_clocks};
 use super::network::{Channel, Frame, Packet};
@@ -108,6 +108,11 @@ impl Simulation {
             _ if bank_index >= self.banks.len() => return,
             Packet::Opened => Input::Connected(replica),
             Packet::Closed => Input::Disconnected(replica),
+            Packet::Frame(Frame::Reply(BankMessage::Allowance(_)))
+                if self.banks[bank_index].ignores_credit =>
+            {
+                return;
+            }
             Packet::Frame(Frame::Reply(message)) => Input::Message(replica, message),
             Packet::Frame(_) | Packet::Readable => unreachable!("banks receive only replies"),
         };
@@ -134,6 +139,7 @@ impl Simulation {
                 Action::Send(replica, request) => {
                     self.send_request(self.get_bank_node(bank_index), replica, &request);
                 }
+                Action::Demand(replica, demand) => self.send_demand(bank_index, replica, demand),
                 Action::Complete(completion) => {
                     self.banks[bank_index].record_completion(completion, self.now);
                 }

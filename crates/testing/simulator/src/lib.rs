@@ -28,6 +28,7 @@ pub mod cases;
 mod cluster_keys;
 pub mod command;
 mod coverage;
+mod credit_faults;
 mod disk_faults;
 mod divergence;
 mod event_queue;

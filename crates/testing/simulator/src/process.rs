@@ -5,12 +5,16 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use heronfield_admission::{Charge, KeyDirectory, TransferStage, compute_bank_loop_count};
+use heronfield_admission::{
+    Charge, CreditScheduler, KeyDirectory, SharedCreditScheduler, TransferStage,
+    compute_bank_loop_count,
+};
 use heronfield_consensus_stage::{
     ConsensusSetup, OrderingAction, OrderingInput, OrderingStage, Persisted, VerificationJob,
     VerificationResult, WalCommand, WalStage,
 };
 use heronfield_protocol::authenticator::SessionCredential;
+use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::{BankId, BankMessage, EpochConfig, Now, ReplicaIndex, VerifiedRequest};
 use heronfield_safety::VotingRecord;
 use heronfield_state::{StageId, StateAction, StateConfig, StateInput, StateStage, build_stages};
@@ -65,6 +69,8 @@ pub enum StageOutput {
     BankSession(SessionCredential),
     BankDisconnected(BankId),
     BankMessage(NodeId, BankMessage),
+    /// For the banks of any bank loop.
+    Credits(Vec<AddressedMessage>),
     Ordering(OrderingAction),
     Wal(Persisted),
     Verifier(VerificationResult),
@@ -90,6 +96,7 @@ pub struct Process {
     started_at: Duration,
     pub bank_loops: Vec<BankLoop>,
     pub bank_keys: KeyDirectory,
+    pub credit_scheduler: SharedCreditScheduler,
     pub transfer: TransferStage<NodeId>,
     pub ordering: OrderingStage,
     pub wal: WalStage,
@@ -159,11 +166,19 @@ impl Process {
             .hardware
             .map_or(1, |hardware| hardware.core_count as usize);
         let loop_count = compute_bank_loop_count(core_count);
-        let create_loop = |_| BankLoop::new(keys.committee.get_cluster_id(), instant);
+        let credit_scheduler = CreditScheduler::new_shared(instant);
+        let create_loop = |_| {
+            BankLoop::new(
+                keys.committee.get_cluster_id(),
+                credit_scheduler.clone(),
+                instant,
+            )
+        };
         let process = Self {
             _data_directory: directory,
             started_at: now,
             bank_loops: (0..loop_count).map(create_loop).collect(),
+            credit_scheduler,
             bank_keys: KeyDirectory::from_genesis(&keys.genesis),
             transfer: TransferStage::new(settings.replica_count),
             ordering: OrderingStage::new(setup, log, nonce, machine.read_clocks(now)),

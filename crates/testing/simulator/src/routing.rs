@@ -45,6 +45,7 @@ impl Simulation {
                 self.queue_ordering_input(machine, OrderingInput::BankDisconnected(bank_id));
             }
             StageOutput::BankMessage(node, message) => self.send_to_bank(machine, node, message),
+            StageOutput::Credits(credits) => self.send_to_banks(machine, credits),
             StageOutput::Ordering(action) => self.route_ordering_action(machine, action),
             StageOutput::Wal(persisted) => self.release_signatures(machine, persisted),
             StageOutput::Verifier(result) => {
@@ -373,6 +374,10 @@ impl Simulation {
         let Some(process) = &mut self.machines[machine].process else {
             return;
         };
+        if let Some(delay) = self.network.take_queueing_delay(route) {
+            let mut scheduler = process.credit_scheduler.lock();
+            scheduler.record_peer_delay(peer, delay, self.network.get_instant());
+        }
         let key = (route.channel, peer);
         let input = match packet {
             Packet::Opened => {

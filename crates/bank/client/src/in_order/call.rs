@@ -137,6 +137,11 @@ impl<'a> OrderedCall<'a> {
         });
     }
 
+    /// Records that the estimate of the bank's link has doubled since the last request was built.
+    pub fn handle_faster_link(&mut self) {
+        self.window.record_faster_link();
+    }
+
     /// Records that no operation can execute any more, so that a timeout ends the call.
     pub fn handle_deadline(&mut self) {
         self.has_deadline_passed = true;

@@ -7,9 +7,11 @@ mod tests;
 mod window;
 
 use std::collections::VecDeque;
+use std::pin::pin;
 use std::time::Instant;
 
 use futures_timer::Delay;
+use futures_util::future::{Either, select};
 use heronfield_protocol::{AccountId, Operation, Timestamp};
 
 use self::batch::PendingBatch;
@@ -76,6 +78,7 @@ impl Client {
             .filter(|_| self.needs_id_index(operations));
         let mut call = OrderedCall::new(operations, self.get_limits().timeout);
         let (started_at, mut batches) = (Instant::now(), VecDeque::new());
+        let mut link_bytes = 0;
         loop {
             match call.take_action() {
                 Action::Send(plan) => {
@@ -83,12 +86,21 @@ impl Client {
                         (index.map(AsRef::as_ref), &operations[plan.start_index..]);
                     let (batch, request) =
                         PendingBatch::submit_prefix(&sender, index, unsent, plan, deadline).await;
-                    batches.push_back(batch);
+                    link_bytes = self.get_link_bytes();
+                    batches.push_back(Box::pin(batch.receive_answers(&sender)));
                     call.handle_sent_request(request, started_at.elapsed());
                 }
                 Action::Receive => {
-                    let batch = batches.pop_front().expect("a request is in flight");
-                    let (answers, has_overtaken) = batch.receive_answers(&sender).await;
+                    let batch = batches.front_mut().expect("a request is in flight");
+                    let faster_link = pin!(self.wait_for_link_bytes(2 * link_bytes));
+                    let Either::Left(((answers, has_overtaken), _)) =
+                        select(batch, faster_link).await
+                    else {
+                        link_bytes = self.get_link_bytes();
+                        call.handle_faster_link();
+                        continue;
+                    };
+                    batches.pop_front();
                     if deadline.is_some_and(|deadline| deadline <= Timestamp::read_clock()) {
                         call.handle_deadline();
                     }

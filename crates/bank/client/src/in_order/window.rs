@@ -39,6 +39,13 @@ impl Default for RequestWindow {
 }
 
 impl RequestWindow {
+    /// The requests in flight are small for a link that has proven faster, so new ones need not wait for them.
+    pub fn record_faster_link(&mut self) {
+        if self.request_bytes == MAX_REQUEST_BYTES {
+            self.request_count = MAX_REQUEST_COUNT.min(self.request_count + INITIAL_REQUEST_COUNT);
+        }
+    }
+
     /// Records that a request was answered `latency` after it was queued.
     pub fn record_answer(&mut self, latency: Duration, timeout: Duration) {
         self.timeout_count = 0;

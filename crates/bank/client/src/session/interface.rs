@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use heronfield_protocol::credit::Demand;
 use heronfield_protocol::operation::decode_operations;
 use heronfield_protocol::outcome::decode_outcomes;
 use heronfield_protocol::{BankMessage, Committee, Genesis, Outcome, ReplicaIndex, Request};
@@ -77,6 +78,8 @@ pub enum Input {
 pub enum Action<Token> {
     /// Send a request to a connected replica. It may be dropped if that replica's queue is full.
     Send(ReplicaIndex, Request),
+    /// Send a demand to a connected replica. It must not be dropped.
+    Demand(ReplicaIndex, Demand),
     /// Report the end of a batch to its callers.
     Complete(Completion<Token>),
 }

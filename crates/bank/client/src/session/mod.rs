@@ -1,16 +1,17 @@
 //! The SDK's protocol logic, without sockets, clocks, threads or a random source.
 //!
 //! ```text
-//! submit ─► queue ── pacer, window ─► in flight ── f+1 matching replies ─► Complete
-//!                                       │ timer, request lost: sign the same operations again
-//!                                       │ timer, otherwise: send the same bytes to replicas that refused
-//!                                       └ deadline ─► Complete, outcome unknown
+//! submit ─► queue ── pacer, window, credit ─► in flight ── f+1 matching replies ─► Complete
+//!                                             │ timer, request lost: sign the same operations again
+//!                                             │ timer, otherwise: send the same bytes to replicas that refused
+//!                                             └ deadline ─► Complete, outcome unknown
 //! ```
 //!
 //! Every accepted submission appears in exactly one [`Completion`]. Signing again is safe because
 //! writes are deduplicated by id, and a read that a second execution has reordered is not reported.
 //! `docs/protocol.md` states the bounds.
 
+mod credit;
 mod in_flight;
 mod interface;
 mod leaders;
@@ -20,6 +21,7 @@ mod read_order;
 mod reply_quorum;
 mod retry_timer;
 mod routing;
+mod sending;
 mod submission;
 #[cfg(test)]
 mod tests;
@@ -30,27 +32,29 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use heronfield_protocol::authenticator::{SessionCredential, SessionKey};
+use heronfield_protocol::credit::Allowance;
 use heronfield_protocol::outcome::peek_step_count;
+use heronfield_protocol::request::MAX_REQUEST_BYTES;
 use heronfield_protocol::{
     BankId, BankMessage, Digest, Now, PublicKey, RefusalReason, ReplicaIndex, ReplicaMask, Reply,
     Request, RequestHeader, Route, SessionId, SigningKey, Timestamp, View,
 };
 use parking_lot::Mutex;
 
+use self::credit::CreditTracker;
 use self::in_flight::{Attempt, InFlightBatch, PROBE_DELAY};
 pub use self::interface::{Action, ClusterParameters, Completion, Input, Limits};
 use self::leaders::LeaderTracker;
 use self::pacer::Pacer;
 pub(crate) use self::queue::BatchQueue;
-use self::queue::{Batch, MAX_OPEN_BYTES};
+use self::queue::MAX_OPEN_BYTES;
 use self::read_order::ConfirmedSequence;
 pub use self::read_order::discard_reordered_reads;
-use self::reply_quorum::ReplyQuorum;
 use self::retry_timer::{MAX_RETRY_INTERVAL, RetryTimer};
 use self::routing::Router;
 pub use self::submission::Batchable;
+use self::window::Window;
 pub use self::window::can_queue_request;
-use self::window::{TARGET_LATENCY, Window};
 use self::witnesses::Witnesses;
 use crate::{ClientError, NotSent, OutcomeUnknown};
 
@@ -79,6 +83,7 @@ pub struct Session<Token> {
     /// In order of first signing.
     in_flight: Vec<InFlightBatch<Token>>,
     window: Window,
+    credit: CreditTracker,
     retry_timer: RetryTimer,
     /// Since when requests have been sent and none has been answered.
     unanswered_since: Option<Duration>,
@@ -105,6 +110,7 @@ impl<Token> Session<Token> {
         Self {
             session_keys: committee.list_replicas().map(derive_key).collect(),
             leaders: LeaderTracker::new(committee.clone()),
+            credit: CreditTracker::new(committee.get_replica_count()),
             cluster,
             bank_id,
             session_id,
@@ -168,6 +174,12 @@ impl<Token> Session<Token> {
                     reason,
                 },
             ) => self.record_refusal(replica, request_digest, reason, now.monotonic),
+            Input::Message(replica, BankMessage::Grant(grant)) => {
+                self.credit.record_grant(replica, grant)
+            }
+            Input::Message(replica, BankMessage::Allowance(allowance)) => self
+                .credit
+                .record_allowance(replica, allowance, &self.leaders),
             Input::Tick => {}
         }
         self.expire_batches(now.monotonic, actions);
@@ -226,10 +238,9 @@ impl<Token> Session<Token> {
     fn get_queue_deadline(&self) -> Option<Duration> {
         let queue = self.queue.lock();
         let expires_at = queue.get_oldest()?.opened_at + self.timeout;
-        Some(
-            self.find_next_batch(&queue)
-                .map_or(expires_at, |(_, send_time)| send_time.min(expires_at)),
-        )
+        let next = self.find_next_batch(&queue);
+        let next = next.filter(|next| !(next.needs_grant && self.credit.is_waiting()));
+        Some(next.map_or(expires_at, |next| next.due_at.min(expires_at)))
     }
 
     /// Completes every pending submission with an error.
@@ -263,7 +274,7 @@ impl<Token> Session<Token> {
 
     /// See [`crate::Client::get_link_bytes`].
     pub(crate) fn get_link_bytes(&self) -> usize {
-        self.window.get_link_bytes()
+        self.credit.get_link_bytes().min(MAX_REQUEST_BYTES)
     }
 
     /// Returns how many requests have been signed, including those signed again.
@@ -288,6 +299,9 @@ impl<Token> Session<Token> {
         actions: &mut Vec<Action<Token>>,
     ) {
         self.leaders.record_connection(replica, now);
+        self.credit
+            .record_allowance(replica, Allowance::default(), &self.leaders);
+        actions.push(Action::Demand(replica, self.credit.record_connection(now)));
         if replica == self.leaders.get_confirmed_leader() {
             // It may have lost its view while this session was idle.
             self.router.forget_route();
@@ -306,6 +320,8 @@ impl<Token> Session<Token> {
         actions: &mut Vec<Action<Token>>,
     ) {
         self.leaders.record_disconnection(replica, now);
+        self.credit
+            .record_allowance(replica, Allowance::default(), &self.leaders);
         self.router.replace_replier(replica, &self.leaders);
         for batch in &mut self.in_flight {
             batch.record_disconnection(replica, &self.leaders, now);
@@ -403,12 +419,6 @@ impl<Token> Session<Token> {
         let is_broadcast = !route.is_direct();
         // The wait for a new leader is no queue, and neither batches nor broadcasts would shorten it.
         let has_same_leader = !self.leaders.has_changed_since(signed_at);
-        let share = match is_broadcast {
-            true => 1.0,
-            false => 1.0 / self.cluster.committee.get_replica_count() as f64,
-        };
-        self.window
-            .record_link_sample(batch.get_request_bytes(), share, latency);
         if is_broadcast {
             let repliers = batch.quorum.find_senders(&answer);
             self.router
@@ -430,8 +440,13 @@ impl<Token> Session<Token> {
         self.retry_timer.record_latency(latency, is_broadcast);
         // Only the age of a batch shows an outage: its last request may have been signed afterwards.
         let age = now - batch.get_first_signing_time();
-        self.window
-            .record_answer(batch.get_request_bytes(), batch.was_queued, age, now);
+        self.window.record_answer(
+            batch.get_request_bytes(),
+            batch.was_queued,
+            age,
+            self.estimate_commit_time(),
+            now,
+        );
         actions.push(Action::Complete(Completion {
             order_check: batch.order_check,
             confirmed_sequence: self.confirmed_sequence.clone(),
@@ -450,6 +465,7 @@ impl<Token> Session<Token> {
                 !batch.attempt.get_route().is_direct(),
             );
             self.window.record_timeout(batch.get_request_bytes());
+            self.credit.record_timeout();
             let cause = OutcomeUnknown::Timeout {
                 timeout,
                 connected_count: self.leaders.get_connected().count_replicas(),
@@ -517,74 +533,6 @@ impl<Token> Session<Token> {
     fn get_silence(&self) -> Duration {
         self.unanswered_since
             .map_or(Duration::ZERO, |since| self.last_input_at - since)
-    }
-
-    /// Returns the index of the next batch in `queue` and when it is due, or `None` if it must wait
-    /// for a request in flight.
-    fn find_next_batch(&self, queue: &BatchQueue<Token>) -> Option<(usize, Duration)> {
-        let retry_timeout = self.retry_timer.get_timeout();
-        // Under a lasting backlog the oldest batch is always about to expire. If it went first, every
-        // batch would expire in flight.
-        let max_latency = (retry_timeout + TARGET_LATENCY)
-            .min(self.timeout / 2)
-            .max(self.get_silence());
-        let min_opened_at = (self.last_input_at + max_latency).saturating_sub(self.timeout);
-        let (index, batch) = queue.find_batch(min_opened_at)?;
-        let is_stalled = !self.in_flight.is_empty()
-            && self.get_silence() >= retry_timeout.max(MAX_RETRY_INTERVAL);
-        let has_room = !is_stalled && self.window.has_room_for(batch.get_request_bytes());
-        has_room.then(|| match queue.is_sealed(index) {
-            true => (index, batch.opened_at),
-            false => (index, self.pacer.get_next_send_time()),
-        })
-    }
-
-    fn pop_due_batch(&self, now: Duration) -> Option<Batch<Token>> {
-        let mut queue = self.queue.lock();
-        let (index, _) = self
-            .find_next_batch(&queue)
-            .filter(|&(_, due_at)| due_at <= now)?;
-        queue.remove_batch(index, self.window.get_max_request_bytes())
-    }
-
-    fn send_batches(&mut self, now: Now, actions: &mut Vec<Action<Token>>) {
-        while let Some(batch) = self.pop_due_batch(now.monotonic) {
-            let (payload, count) = (batch.payload.as_bytes(), batch.operation_count);
-            let replica_count = self.cluster.committee.get_replica_count();
-            let backlog_bytes = payload.len() + self.queue.lock().get_queued_bytes();
-            if self.leaders.is_successor_overdue(now.monotonic) {
-                self.router.forget_route();
-            }
-            let route = match batch.has_ordered_reads {
-                true => Route::BROADCAST,
-                false => self.router.choose_route(backlog_bytes, replica_count),
-            };
-            let attempt =
-                self.send_request(payload, count, batch.max_expires_at, route, now, actions);
-            let oldest_age = self.in_flight.first().map_or(Duration::ZERO, |oldest| {
-                now.monotonic - oldest.get_first_signing_time()
-            });
-            self.pacer.record_send(count, oldest_age, now.monotonic);
-            let was_queued = self.window.record_send(batch.get_request_bytes());
-            self.unanswered_since.get_or_insert(now.monotonic);
-            self.in_flight.push(InFlightBatch {
-                retry_at: now.monotonic + attempt.get_first_interval(),
-                order_check: batch
-                    .has_ordered_reads
-                    .then(|| self.confirmed_sequence.start_check(attempt.request.clone())),
-                attempt,
-                earlier_attempts: Vec::new(),
-                deadline: batch.opened_at + self.timeout,
-                max_expires_at: batch.max_expires_at,
-                submissions: batch.submissions,
-                quorum: ReplyQuorum::default(),
-                witnesses: batch
-                    .has_ordered_reads
-                    .then(|| Witnesses::new(self.leaders.get_connected())),
-                last_refusal: None,
-                was_queued,
-            });
-        }
     }
 
     fn send_request(

@@ -7,6 +7,8 @@
 
 use std::time::Duration;
 
+use heronfield_transport::WindowedMinimum;
+
 use super::retry_timer::MAX_PAUSE;
 
 /// The base latency is the lowest sample of the current and the previous window.
@@ -22,29 +24,6 @@ const MIN_JITTER: Duration = Duration::from_millis(1);
 const JITTER_DIVISOR: u32 = 8;
 /// At this interval, requests cost too little to be the cause of a delay.
 const MAX_INTERVAL: Duration = Duration::from_millis(150);
-
-/// The lowest sample of the current and the previous window that has one.
-#[derive(Debug, Default)]
-struct WindowedMinimum {
-    minima: [Option<Duration>; 2],
-    window_end: Duration,
-}
-
-impl WindowedMinimum {
-    /// Returns the minimum, `sample` included.
-    fn record_sample(&mut self, sample: Duration, window: Duration, now: Duration) -> Duration {
-        if now >= self.window_end {
-            self.minima = [self.minima[1], None];
-            self.window_end = now + window;
-        }
-        self.minima[1] = Some(self.minima[1].unwrap_or(sample).min(sample));
-        self.get_minimum().unwrap_or(sample)
-    }
-
-    fn get_minimum(&self) -> Option<Duration> {
-        self.minima.into_iter().flatten().min()
-    }
-}
 
 /// Estimates latency and derives the time of the next request from it.
 #[derive(Debug, Default)]

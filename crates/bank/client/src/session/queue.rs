@@ -35,6 +35,12 @@ impl<Token> Batch<Token> {
         REQUEST_OVERHEAD_BYTES + self.payload.as_bytes().len()
     }
 
+    /// Returns about the size of a request with only the first submission.
+    pub(super) fn estimate_min_bytes(&self) -> usize {
+        let first_count = self.submissions.first().map_or(0, |&(_, count)| count);
+        REQUEST_OVERHEAD_BYTES + self.payload.as_bytes().len() * first_count / self.operation_count
+    }
+
     /// Keeps the first submissions that fit in a request of `max_bytes`, at least one, and returns the others.
     fn split_off(&mut self, max_bytes: usize) -> Option<Self> {
         if self.get_request_bytes() <= max_bytes || self.submissions.len() == 1 {

@@ -1,9 +1,13 @@
+mod credit;
 mod flow_control;
 mod repeated_reads;
 mod routing;
 mod slow_link;
 
+use std::collections::VecDeque;
+
 use bytes::Bytes;
+use heronfield_protocol::credit::Grant;
 use heronfield_protocol::request::{MAX_REQUEST_BYTES, MAX_REQUEST_OPERATIONS};
 use heronfield_protocol::{ClusterId, Committee, Compact, Outcome, ResultCode, VerifiedRequest};
 
@@ -24,10 +28,20 @@ struct Harness {
     view: View,
     sent: Vec<(ReplicaIndex, Request)>,
     completions: Vec<Completion<u64>>,
+    /// The grant for each demand. Unless `defers_grants`, it is delivered at once.
+    grants: VecDeque<(ReplicaIndex, Grant)>,
+    defers_grants: bool,
 }
 
 impl Harness {
     fn connect_session(limits: Limits) -> Self {
+        let mut harness = Self::new_deferring_grants(limits);
+        harness.defers_grants = false;
+        while harness.deliver_grant() {}
+        harness
+    }
+
+    fn new_deferring_grants(limits: Limits) -> Self {
         let cluster = ClusterParameters {
             committee: Committee::new(ClusterId::default(), vec![PublicKey([0; 32]); 7]),
             max_request_lifetime: Duration::from_secs(300),
@@ -45,6 +59,8 @@ impl Harness {
             view: View(0),
             sent: Vec::new(),
             completions: Vec::new(),
+            grants: VecDeque::new(),
+            defers_grants: true,
         };
         (0..7).for_each(|index| harness.apply_input(Input::Connected(ReplicaIndex(index))));
         harness
@@ -59,10 +75,24 @@ impl Harness {
         self.session.handle_input(input, now, &mut actions);
         for action in actions {
             match action {
+                Action::Demand(replica, demand) => {
+                    self.grants.push_back((replica, demand.build_full_grant()))
+                }
                 Action::Send(replica, request) => self.sent.push((replica, request)),
                 Action::Complete(completion) => self.completions.push(completion),
             }
         }
+        while !self.defers_grants && self.deliver_grant() {}
+    }
+
+    /// Returns whether a grant was waiting.
+    fn deliver_grant(&mut self) -> bool {
+        let grant = self.grants.pop_front();
+        grant
+            .inspect(|&(replica, grant)| {
+                self.apply_input(Input::Message(replica, BankMessage::Grant(grant)))
+            })
+            .is_some()
     }
 
     /// Advances the clock by `duration`, with a tick at each deadline.
@@ -77,13 +107,6 @@ impl Harness {
             self.apply_input(Input::Tick);
         }
         self.time = end;
-    }
-
-    /// Ends the slow start, as the answer to a full batch on a fast link does.
-    fn skip_slow_start(&mut self) {
-        self.session
-            .window
-            .record_link_sample(MAX_OPEN_BYTES, 1.0, MILLISECOND);
     }
 
     fn submit_operation(&mut self, operation: u64) {
@@ -443,7 +466,6 @@ fn shrink_window_when_replicas_are_busy() {
         (RefusalReason::NotReady, 3, 2),
     ] {
         let mut harness = Harness::connect_session(Limits::default());
-        harness.skip_slow_start();
         for token in 0..20 {
             harness
                 .session

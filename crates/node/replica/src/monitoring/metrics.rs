@@ -16,6 +16,8 @@ type Label = [(&'static str, &'static str); 1];
 pub(crate) struct Metrics {
     pub admitted_requests: Counter,
     pub bank_connections: Gauge,
+    pub link_capacity: Gauge,
+    pub link_full: Gauge,
     pub request_seconds: Histogram,
     pub wal_size_bytes: Gauge,
     start_time_seconds: f64,
@@ -29,6 +31,8 @@ impl Default for Metrics {
         Self {
             admitted_requests: Counter::default(),
             bank_connections: Gauge::default(),
+            link_capacity: Gauge::default(),
+            link_full: Gauge::default(),
             request_seconds: Histogram::new(exponential_buckets(0.0005, SQRT_2.sqrt(), 81)),
             wal_size_bytes: Gauge::default(),
             start_time_seconds: UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64(),
@@ -92,6 +96,16 @@ impl Metrics {
             "bank_connections",
             "Open connections of banks",
             self.bank_connections.clone(),
+        );
+        registry.register(
+            "link_capacity_bytes_per_second",
+            "The rate of banks' requests that the link is known to carry",
+            self.link_capacity.clone(),
+        );
+        registry.register(
+            "link_full",
+            "1 while the link is full and banks must wait for credit",
+            self.link_full.clone(),
         );
         registry.register(
             "request_seconds",

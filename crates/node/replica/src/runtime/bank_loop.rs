@@ -37,7 +37,10 @@ pub(super) struct BankLoop {
 impl BankLoop {
     pub fn new(config: &ReplicaConfig, router: Arc<Router>) -> Self {
         Self {
-            stage: BankStage::new(router.committee.get_cluster_id()),
+            stage: BankStage::new(
+                router.committee.get_cluster_id(),
+                router.credit_scheduler.clone(),
+            ),
             input_interval: InputInterval::new(config.max_input_interval_us, Instant::now()),
             io: FilteredIo::new(router.traffic_filter.clone()),
             frame: Vec::new(),
@@ -161,6 +164,10 @@ impl Handler for BankLoop {
 
     fn finish_iteration(&mut self, connections: &mut Connections) -> Option<Instant> {
         self.submit_to_ordering(connections);
+        let credits = self.stage.schedule_credit(connections);
+        if !credits.is_empty() {
+            self.router.send_to_banks(credits);
+        }
         self.input_interval
             .update_duration(|| self.router.status.get_status(), connections.get_time());
         let deadline = self.stage.resume_connections(connections);

@@ -109,6 +109,21 @@ impl PeerLinks {
         }
     }
 
+    /// Tells the credit scheduler how long the peers' input has waited in the network, and publishes its state.
+    pub fn report_queueing_delays(&self, connections: &mut Connections) {
+        let Some(mut scheduler) = self.router.credit_scheduler.try_lock() else {
+            return;
+        };
+        let (metrics, now) = (&self.router.metrics, connections.get_time());
+        metrics.link_capacity.set(scheduler.get_capacity() as i64);
+        metrics.link_full.set(scheduler.is_limiting(now).into());
+        for id in self.links.iter().filter_map(|link| link.id) {
+            if let Some(delay) = connections.take_queueing_delay(id) {
+                scheduler.record_peer_delay(get_peer_index(id), delay, now);
+            }
+        }
+    }
+
     pub fn get_connection(&self, peer: ReplicaIndex) -> Option<ConnectionId> {
         self.links.get(usize::from(peer))?.id
     }

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use crossbeam_channel::Sender;
-use heronfield_admission::{Charge, KeyDirectory, get_bank_loop_index};
+use heronfield_admission::{Charge, KeyDirectory, SharedCreditScheduler, get_bank_loop_index};
 use heronfield_consensus_stage::WalCommand;
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::{BankId, BankMessage, Committee, Now, PublicKey, ReplicaIndex};
@@ -35,6 +35,7 @@ pub(super) struct Router {
     /// For each replica, whether the configuration file lists it in `blocked_peers` now.
     pub blocked_flags: Vec<AtomicBool>,
     pub bank_keys: RwLock<KeyDirectory>,
+    pub credit_scheduler: SharedCreditScheduler,
     /// Published by the ordering loop.
     pub status: Arc<SharedStatus>,
     pub metrics: Arc<Metrics>,

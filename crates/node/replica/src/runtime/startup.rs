@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, bounded, unbounded};
-use heronfield_admission::{KeyDirectory, compute_bank_loop_count};
+use heronfield_admission::{CreditScheduler, KeyDirectory, compute_bank_loop_count};
 use heronfield_consensus_stage::{ConsensusSetup, OrderingStage, WalCommand, WalStage};
 use heronfield_protocol::{Committee, EpochConfig, Genesis, SigningKey};
 use heronfield_state::{FeedInput, StageId, StateConfig};
@@ -200,6 +200,7 @@ fn build_router(
             .collect(),
         replica_addresses: Arc::new(RwLock::new(config.replicas.clone())),
         blocked_flags: config.replicas.iter().map(|_| false.into()).collect(),
+        credit_scheduler: CreditScheduler::new_shared(Instant::now()),
         bank_keys: RwLock::new(KeyDirectory::from_genesis(genesis)),
         status: Arc::new(status),
         metrics: Arc::new(Metrics::default()),

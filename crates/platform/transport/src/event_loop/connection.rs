@@ -12,10 +12,13 @@ use super::liveness::Liveness;
 use super::socket::{
     SocketWriter, count_unacknowledged_bytes, measure_queueing_delay, read_with_arrival_time,
 };
-use crate::CloseReason;
-use crate::frame::{FrameDecoder, HEADER_SIZE, RETAINED_CAPACITY, encode_header};
+use crate::frame::{
+    FrameDecoder, HEADER_SIZE, RETAINED_CAPACITY, compute_transit_time, encode_header,
+    encode_timestamp,
+};
 use crate::handshake::Established;
 use crate::link::Link;
+use crate::{CloseReason, ConnectionKind, QueueingDelay};
 
 /// The most plaintext that one connection writes per flush, so that bulk data delays no other.
 const MAX_FLUSH_SIZE: usize = 512 * 1024;
@@ -33,6 +36,11 @@ pub(super) struct Connection {
     pub link: Link,
     pub liveness: Liveness,
     delayed_ack: DelayedAck,
+    /// The zero of this end's timestamps and arrival times.
+    origin: Instant,
+    /// Whether frames were queued after the last timestamp, on a connection that has timestamps.
+    needs_timestamp: bool,
+    pub queueing_delay: QueueingDelay,
     /// Taken out while its frames are delivered, so that the handler can borrow the connection.
     pub decoder: Option<FrameDecoder>,
     /// Frames that are not encrypted yet.
@@ -53,6 +61,11 @@ pub(super) struct Connection {
     pub close_reason: Option<CloseReason>,
 }
 
+/// Only consensus connections measure their queueing delay.
+pub(super) fn has_timestamps(link: &Link) -> bool {
+    link.peer.hello.kind == ConnectionKind::Consensus
+}
+
 impl Connection {
     pub fn new(established: Established, liveness: Liveness) -> Self {
         let Established {
@@ -60,8 +73,13 @@ impl Connection {
             session,
             link,
         } = established;
+        let mut decoder = FrameDecoder::new(link.limits.max_frame_size);
+        decoder.has_timestamps = has_timestamps(&link);
         Self {
-            decoder: Some(FrameDecoder::new(link.limits.max_frame_size)),
+            decoder: Some(decoder),
+            origin: Instant::now(),
+            needs_timestamp: false,
+            queueing_delay: QueueingDelay::default(),
             stream,
             session,
             link,
@@ -106,11 +124,23 @@ impl Connection {
         if self.send_queue.len() + HEADER_SIZE + payload.len() > max_queued_size {
             return Err(CloseReason::SendQueueFull { max_queued_size });
         }
-        self.send_queue.reserve(HEADER_SIZE + payload.len());
+        // The second header is for a timestamp.
+        self.send_queue.reserve(2 * HEADER_SIZE + payload.len());
         self.send_queue.extend_from_slice(&encode_header(payload));
         self.send_queue.extend_from_slice(payload);
         self.liveness.record_send(now);
+        self.needs_timestamp = has_timestamps(&self.link);
         Ok(())
+    }
+
+    /// Records that input which ends with `timestamp` has arrived at `arrived_at`.
+    pub fn record_timestamp(&mut self, timestamp: u32, arrived_at: Instant) {
+        // The first input may precede `origin`.
+        if let Some(arrival_time) = arrived_at.checked_duration_since(self.origin) {
+            let transit_time = compute_transit_time(timestamp, arrival_time);
+            self.queueing_delay
+                .record_transit(transit_time, arrival_time);
+        }
     }
 
     pub fn needs_flush(&self) -> bool {
@@ -120,6 +150,10 @@ impl Connection {
 
     /// Encrypts and writes queued frames, in one system call if they are small.
     pub fn flush_frames(&mut self) -> Result<(), CloseReason> {
+        if self.needs_flush() && std::mem::take(&mut self.needs_timestamp) {
+            let timestamp = encode_timestamp(self.origin.elapsed());
+            self.send_queue.extend_from_slice(&timestamp);
+        }
         let mut flushed_size = 0;
         while flushed_size < MAX_FLUSH_SIZE && self.needs_flush() {
             let size = self.session.writer().write(&self.send_queue)?;
@@ -158,7 +192,7 @@ impl Connection {
     }
 
     /// Reads once. Returns the size read, which is zero at the end of input, and the time at which
-    /// that input is due if a delay is injected.
+    /// that input is due: its arrival plus any injected delay. Without timestamps or a delay there is no time.
     pub fn read_socket(
         &mut self,
         buffer: &mut [u8],
@@ -174,9 +208,11 @@ impl Connection {
         };
         let delay = Some(hello.get_injected_delay()).filter(|delay| !delay.is_zero());
         let result = match delay {
-            None => self.stream.read(buffer).map(|size| (size, None)),
-            Some(delay) => read_with_arrival_time(&self.stream, buffer)
-                .map(|(size, arrived_at)| (size, Some(arrived_at + delay))),
+            None if !has_timestamps(&self.link) => {
+                self.stream.read(buffer).map(|size| (size, None))
+            }
+            _ => read_with_arrival_time(&self.stream, buffer)
+                .map(|(size, arrived_at)| (size, Some(arrived_at + delay.unwrap_or_default()))),
         };
         let input = match result {
             Err(error) if error.kind() == ErrorKind::WouldBlock => None,
@@ -203,12 +239,12 @@ impl Connection {
         due_at
     }
 
-    pub fn take_due_input(&mut self, now: Instant) -> Option<Vec<u8>> {
-        let (_, records) = self
+    pub fn take_due_input(&mut self, now: Instant) -> Option<(Instant, Vec<u8>)> {
+        let (due_at, records) = self
             .delayed_input
             .pop_front_if(|(due_at, _)| *due_at <= now)?;
         self.delayed_size -= records.len();
-        Some(records)
+        Some((due_at, records))
     }
 
     /// Decrypts `records` and appends all available plaintext to `plaintext`.

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use slab::Slab;
 
@@ -110,6 +110,11 @@ impl Connections {
     pub fn count_undelivered_bytes(&self, id: ConnectionId) -> Option<usize> {
         self.find_open_connection(id)
             .map(Connection::count_undelivered_bytes)
+    }
+
+    /// Returns the lowest [`crate::QueueingDelay`] of a consensus connection's input since the last call.
+    pub fn take_queueing_delay(&mut self, id: ConnectionId) -> Option<Duration> {
+        self.get_open_connection(id)?.queueing_delay.take_lowest()
     }
 
     /// Returns the remote end, or `None` if the connection is down.

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use mio::{Events, Interest, Poll, Token};
 
-use super::connection::Connection;
+use super::connection::{Connection, has_timestamps};
 use super::connections::TimerKind;
 use super::handle::{Arrival, Message};
 use super::liveness::{CHECK_INTERVAL, Liveness, Role, Verdict};
@@ -202,7 +202,7 @@ impl<H: Handler> Driver<H> {
             .registry()
             .register(&mut established.stream, Token(id.index), interest)?;
         let (peer, now) = (established.link.peer, self.connections.now);
-        if !peer.hello.get_injected_delay().is_zero() {
+        if has_timestamps(&established.link) || !peer.hello.get_injected_delay().is_zero() {
             enable_arrival_times(&established.stream)?;
         }
         let role = match (peer.hello.kind.is_between_replicas(), is_dialled) {
@@ -218,7 +218,7 @@ impl<H: Handler> Driver<H> {
         self.handler
             .handle_connected(&mut self.connections, id, &peer);
         // The handshake may have decrypted frames that followed the answer to the hello.
-        let result = self.deliver_records(id, &[]);
+        let result = self.deliver_records(id, &[], None);
         self.connections.finish_operation(id, result);
         Ok(())
     }
@@ -273,8 +273,9 @@ impl<H: Handler> Driver<H> {
         };
         connection.liveness.record_input(now);
         self.last_input_at = now;
-        match due_at {
-            None => self.deliver_input(id, &buffer[..size])?,
+        let has_delay = !connection.link.peer.hello.get_injected_delay().is_zero();
+        match due_at.filter(|_| has_delay) {
+            None => self.deliver_input(id, &buffer[..size], due_at)?,
             Some(due_at) => {
                 let due_at = connection.delay_input(&buffer[..size], due_at);
                 self.connections
@@ -286,14 +287,24 @@ impl<H: Handler> Driver<H> {
     }
 
     /// Delivers the result of one read, which is empty at the end of input.
-    fn deliver_input(&mut self, id: ConnectionId, records: &[u8]) -> Result<(), CloseReason> {
+    fn deliver_input(
+        &mut self,
+        id: ConnectionId,
+        records: &[u8],
+        due_at: Option<Instant>,
+    ) -> Result<(), CloseReason> {
         if records.is_empty() {
             return Err(CloseReason::ClosedByRemote);
         }
-        self.deliver_records(id, records)
+        self.deliver_records(id, records, due_at)
     }
 
-    fn deliver_records(&mut self, id: ConnectionId, records: &[u8]) -> Result<(), CloseReason> {
+    fn deliver_records(
+        &mut self,
+        id: ConnectionId,
+        records: &[u8],
+        due_at: Option<Instant>,
+    ) -> Result<(), CloseReason> {
         let Some(connection) = self.connections.get_open_connection(id) else {
             return Ok(());
         };
@@ -306,6 +317,9 @@ impl<H: Handler> Driver<H> {
             }
         });
         if let Some(connection) = self.connections.get_open_connection(id) {
+            if let Some((timestamp, due_at)) = decoder.timestamp.zip(due_at) {
+                connection.record_timestamp(timestamp, due_at);
+            }
             connection.decoder = Some(decoder);
         }
         decode_result.and(decrypt_result)
@@ -323,10 +337,10 @@ impl<H: Handler> Driver<H> {
             if kind == TimerKind::Redial {
                 self.connections.submit_dial(id);
             } else if let Some(connection) = self.connections.get_open_connection(id)
-                && let Some(records) = connection.take_due_input(horizon)
+                && let Some((due_at, records)) = connection.take_due_input(horizon)
             {
                 self.last_input_at = self.connections.now;
-                let result = self.deliver_input(id, &records);
+                let result = self.deliver_input(id, &records, Some(due_at));
                 self.connections.finish_operation(id, result);
             }
         }

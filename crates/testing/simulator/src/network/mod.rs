@@ -14,6 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use hashbrown::HashMap;
+use heronfield_transport::QueueingDelay;
 use heronfield_transport::timeouts::{DIAL_STEP_TIMEOUT, MIN_REDIAL_DELAY, SILENCE_TIMEOUT};
 use heronfield_workload::Random;
 
@@ -67,13 +68,14 @@ impl Route {
     }
 }
 
-/// A packet with the number of its connection and its size.
-type Arrival = (u64, Packet, usize);
+/// A packet with the number of its connection, its size and the time at which it was written.
+type Arrival = (u64, Packet, usize, Duration);
 
 #[derive(Default)]
 struct RouteState {
     flow: Flow,
     queues: Queues,
+    queueing_delay: QueueingDelay,
     closed_at: Duration,
     /// The number of the established connection. Equal in both directions.
     connection: Option<u64>,
@@ -177,6 +179,11 @@ impl Network {
         Some(self.routes[&route].queues.get_queued_size())
     }
 
+    /// See [`heronfield_transport::Connections::take_queueing_delay`].
+    pub fn take_queueing_delay(&mut self, route: Route) -> Option<Duration> {
+        self.get_state(route).queueing_delay.take_lowest()
+    }
+
     pub fn get_next_time(&self) -> Duration {
         self.events.get_next_time()
     }
@@ -194,7 +201,7 @@ impl Network {
             NetworkEvent::BurstEnd(route) => self.continue_sending(route),
             NetworkEvent::Resume(route) => return Some((route, Packet::Readable)),
             NetworkEvent::Abandon(route, connection) => {
-                return self.accept_packet(route, (connection, Packet::Closed, 0));
+                return self.accept_packet(route, (connection, Packet::Closed, 0, self.now));
             }
             NetworkEvent::SilenceTimeout(route) => {
                 let cut_time = self.cut_times.get(&(route.sender, route.receiver));
@@ -344,17 +351,22 @@ impl Network {
     fn accept_packet(
         &mut self,
         route: Route,
-        (connection, packet, byte_count): Arrival,
+        (connection, packet, byte_count, written_at): Arrival,
     ) -> Option<(Route, Packet)> {
+        let now = self.now;
         let state = self.get_state(route);
         match packet {
             Packet::Opened if state.connection == Some(connection) => {
                 state.receiver_connection = Some(connection);
                 state.queues.clear_receiver();
+                state.queueing_delay = QueueingDelay::default();
             }
             _ if state.receiver_connection != Some(connection) => return None,
             Packet::Closed => state.receiver_connection = None,
             Packet::Frame(frame) => {
+                if route.channel == Channel::Consensus {
+                    state.queueing_delay.record_transit(now - written_at, now);
+                }
                 return Some((route, state.queues.receive_frame(frame, byte_count)?));
             }
             Packet::Opened | Packet::Readable => {}

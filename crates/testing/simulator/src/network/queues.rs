@@ -11,6 +11,8 @@ use super::{Channel, Frame, Network, NetworkEvent, NodeId, Packet, Route};
 const BURST_BYTES: usize = 16 << 10;
 /// What the kernels of both ends and the path hold. Only the excess is in the sender's own queue.
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
+/// What the kernel of a receiver that does not read accepts before it closes its window.
+const RECEIVE_BUFFER_BYTES: usize = 128 << 10;
 
 struct QueuedPacket {
     connection: u64,
@@ -18,6 +20,7 @@ struct QueuedPacket {
     byte_count: usize,
     unsent_bytes: usize,
     extra_delay: Duration,
+    written_at: Duration,
 }
 
 /// The frames of one direction that the receiver has not read.
@@ -29,6 +32,7 @@ pub(super) struct Queues {
     burst_bytes: usize,
     /// Frames that have arrived, with their sizes.
     unread_frames: VecDeque<(Frame, usize)>,
+    unread_bytes: usize,
     /// The size of the unsent, travelling and unread frames.
     outstanding_bytes: usize,
     is_paused: bool,
@@ -42,6 +46,7 @@ impl Queues {
 
     pub(super) fn clear_receiver(&mut self) {
         self.unread_frames.clear();
+        self.unread_bytes = 0;
         self.is_paused = false;
     }
 
@@ -57,11 +62,13 @@ impl Queues {
             return Some(Packet::Frame(frame));
         }
         self.unread_frames.push_back((frame, byte_count));
+        self.unread_bytes += byte_count;
         (!self.is_paused).then_some(Packet::Readable)
     }
 
     fn read_frame(&mut self) -> Option<Frame> {
         let (frame, byte_count) = self.unread_frames.pop_front_if(|_| !self.is_paused)?;
+        self.unread_bytes -= byte_count;
         self.outstanding_bytes = self.outstanding_bytes.saturating_sub(byte_count);
         Some(frame)
     }
@@ -118,6 +125,7 @@ impl Network {
             byte_count,
             unsent_bytes: byte_count,
             extra_delay,
+            written_at: now,
         });
         if state.queues.unsent_packets.len() == 1 {
             state.flow.record_write(now);
@@ -135,6 +143,9 @@ impl Network {
     fn send_burst(&mut self, route: Route) {
         let state = self.routes.get_mut(&route).expect("the link was added");
         let queues = &mut state.queues;
+        if queues.is_paused && queues.unread_bytes >= RECEIVE_BUFFER_BYTES {
+            return;
+        }
         while let Some(queued) = queues.unsent_packets.front_mut() {
             if queues.burst_end <= self.now {
                 queues.burst_bytes = 0;
@@ -162,7 +173,12 @@ impl Network {
                 .unsent_packets
                 .pop_front_if(|queued| queued.unsent_bytes == 0)
             {
-                let arrival = (sent.connection, sent.packet, sent.byte_count);
+                let arrival = (
+                    sent.connection,
+                    sent.packet,
+                    sent.byte_count,
+                    sent.written_at,
+                );
                 self.events
                     .push_event(state.last_arrival, NetworkEvent::Arrival(route, arrival));
             }
@@ -218,6 +234,7 @@ impl ConnectionTable for NodeConnections<'_> {
             self.network
                 .events
                 .push_event(now, NetworkEvent::Resume(route));
+            self.network.continue_sending(route);
         }
     }
 

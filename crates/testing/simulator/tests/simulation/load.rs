@@ -276,9 +276,7 @@ fn keep_committing_during_a_burst_of_4_banks() {
     assert_commits_during_burst(4);
 }
 
-/// Known issue: each bank's connection gets as much of a replica's link as a peer's does.
 #[test]
-#[should_panic(expected = "commits stalled")]
 fn keep_committing_during_a_burst_of_300_banks() {
     assert_commits_during_burst(300);
 }

@@ -4,6 +4,7 @@
 
 mod byzantine;
 mod clocks;
+mod credit;
 mod failover;
 mod liveness;
 mod load;

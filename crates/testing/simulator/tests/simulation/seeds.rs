@@ -82,9 +82,7 @@ fn resume_within_5_s_after_a_power_loss_and_two_faulty_leaders_with_syncs_of_300
     );
 }
 
-/// An open bug: the followers call a leader slow 130 ms into its view, and 230 ms after its restart.
 #[test]
-#[should_panic(expected = "the honest leader lost view")]
 fn keep_a_leader_that_has_just_restarted() {
     let violations = run_seed(Profile::SmallLimits, 120_009_694).violations;
     assert!(violations.is_empty(), "{violations}");

@@ -69,7 +69,7 @@ fn ask_replica(cluster: &ChaosCluster, index: usize) -> Result<Option<RefusalRea
         match decode_value(&query_each(vec![target], request.as_bytes(), TIMEOUT)?.remove(0)?)? {
             BankMessage::Reply(_) => None,
             BankMessage::Refusal { reason, .. } => Some(reason),
-            BankMessage::LeaderChange(_) => ask_replica(cluster, index)?,
+            _ => ask_replica(cluster, index)?,
         },
     )
 }

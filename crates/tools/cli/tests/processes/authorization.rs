@@ -90,7 +90,7 @@ impl RawClient {
                     Answer::Executed(decode_outcomes(&reply.payload, 1).unwrap()[0].result)
                 }
                 Ok(BankMessage::Refusal { reason, .. }) => Answer::Refused(reason),
-                Ok(BankMessage::LeaderChange(_)) => return None,
+                Ok(_) => return None,
                 Err(_) => Answer::Disconnected,
             })
         });

@@ -11,6 +11,7 @@ use crate::WriteId;
 /// Submits 10,000 writes at once. Returns how many were answered, and the time of the last answer.
 fn send_backlog(link_kbit: u32) -> (usize, Duration) {
     let mut bank = Harness::connect_session(Limits::default());
+    bank.defers_grants = true;
     let build_write = |_| WriteId::generate_unique().build_write(Command::Marker);
     let writes = Vec::from_iter((0..10_000).map(build_write));
     for (token, write) in (0..).zip(writes.chunks(1)) {
@@ -19,13 +20,19 @@ fn send_backlog(link_kbit: u32) -> (usize, Duration) {
             .unwrap();
     }
     bank.advance_time(Duration::ZERO);
-    let (mut link, mut answered_count, mut answered_at) =
-        (VecDeque::from(bank.take_requests()), 0, bank.time);
-    while let Some(request) = link.pop_front() {
+    let (mut link, mut answered_count, mut answered_at) = (VecDeque::new(), 0, bank.time);
+    loop {
+        link.extend(bank.take_requests());
+        let Some(request) = link.pop_front() else {
+            // A demand follows the earlier requests through the link.
+            match bank.deliver_grant() {
+                true => continue,
+                false => break,
+            }
+        };
         let bit_count = 7 * 8 * request.as_bytes().len() as u32;
         bank.advance_time(bit_count * MILLISECOND / link_kbit + 20 * MILLISECOND);
         bank.send_replies(&[0, 1, 2], &request, b"ok");
-        link.extend(bank.take_requests());
         for completion in bank
             .completions
             .drain(..)
@@ -71,6 +78,7 @@ fn reach_full_batches_after_one_answer_on_a_fast_link() {
 fn measure_link_bytes(link_kbit: u32, commit_ms: u32, request_count: usize) -> usize {
     const MAX_MARKER_BYTES: usize = 20;
     let mut bank = Harness::connect_session(Limits::default());
+    bank.defers_grants = true;
     let mut write_count = 1;
     for _ in 0..=request_count {
         let build_write = |_| WriteId::generate_unique().build_write(Command::Marker);
@@ -83,9 +91,12 @@ fn measure_link_bytes(link_kbit: u32, commit_ms: u32, request_count: usize) -> u
             if let Some(request) = bank.take_requests().pop() {
                 break request;
             }
+            bank.deliver_grant();
         };
         let bit_count = 7 * 8 * request.as_bytes().len() as u32;
-        bank.advance_time(bit_count * MILLISECOND / link_kbit + commit_ms * MILLISECOND);
+        bank.advance_time(bit_count * MILLISECOND / link_kbit);
+        while bank.deliver_grant() {}
+        bank.advance_time(commit_ms * MILLISECOND);
         bank.send_replies(&[0, 1, 2], &request, b"ok");
         assert!(bank.completions.pop().unwrap().result.is_ok());
         bank.take_requests();
@@ -108,7 +119,7 @@ fn advise_long_requests_on_a_fast_link_while_commits_are_slow() {
 #[test]
 fn advise_short_requests_on_a_slow_link_whatever_the_commit_latency() {
     for commit_ms in [60, 1_000] {
-        assert_eq!(measure_link_bytes(128, commit_ms, 10), 4 << 10);
+        assert_eq!(measure_link_bytes(128, commit_ms, 10), 5 << 10);
         // The link carries seven copies of 17.4 KiB in a second.
         assert!(measure_link_bytes(1_000, commit_ms, 10) < 20 << 10);
     }

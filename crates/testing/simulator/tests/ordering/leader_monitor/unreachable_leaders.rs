@@ -72,10 +72,9 @@ fn keep_the_leader_while_no_bank_reaches_two_followers_and_the_load_rises() {
     check_rising_load(start_idle_cluster(&[5, 6]), 20_000.0, 0);
 }
 
-/// An open bug: a replica closes a silent bank connection only after 45 s. The simulator does so within a
+/// A replica closes a silent bank connection only after 45 s. The simulator does so within a
 /// second, so the test announces the sessions again.
 #[test]
-#[should_panic(expected = "view_changes=0, expected_view_changes=1")]
 fn replace_a_leader_whose_bank_connections_are_silent_but_open() {
     let mut simulation = start_idle_cluster(&[]);
     cut_banks(&mut simulation, 1);

@@ -1,0 +1,238 @@
+//! What a session may send: its allowance, or else what the replicas grant on demand.
+//!
+//! The allowance covers single calls and a steady rate, so only a sudden backlog or a full link of the replicas
+//! costs a round trip. A demand follows the preceding requests on every connection, so its grant also shows how
+//! long those took on the bank's own link, without the time of their commit.
+
+use std::time::Duration;
+
+use heronfield_protocol::ReplicaIndex;
+use heronfield_protocol::credit::{Allowance, Demand, Grant, MAX_GRANT_BYTES};
+
+use super::leaders::LeaderTracker;
+
+/// What a new or idle session may send at once.
+const MIN_ALLOWANCE_BYTES: usize = 2 << 10;
+/// The allowance counts this much more for each request, for its packets, its MACs and its replies.
+const REQUEST_COST_BYTES: usize = 512;
+/// The bytes that were sent without a grant count against the allowance for about this time.
+const BURST_PERIOD: Duration = Duration::from_millis(50);
+/// The allowance includes half of the bytes that were sent in about this time.
+const RATE_PERIOD: Duration = Duration::from_secs(1);
+/// The time that the requests of one grant should take on the bank's own link.
+const LINK_PERIOD: Duration = Duration::from_secs(1);
+/// Seven copies take about 2 s at 128 kbit/s. It is too long for a direct request.
+const MIN_LINK_BYTES: usize = 5 << 10;
+/// Bounds the extrapolation from one sample, because a traffic shaper passes a short burst at once.
+const MAX_LINK_GAIN: f64 = 16.0;
+
+struct PendingDemand {
+    demand: Demand,
+    sent_at: Duration,
+    /// The bytes per replica that were sent just before it.
+    preceding_bytes: usize,
+    grants: Vec<(ReplicaIndex, Grant)>,
+}
+
+pub(super) struct CreditTracker {
+    pending: Option<PendingDemand>,
+    demand_count: u32,
+    /// By replica index.
+    allowances: Vec<Allowance>,
+    /// The (f+1)-th lowest of those, which faulty replicas can neither lower nor raise.
+    allowance: Allowance,
+    /// The bytes that were sent without a grant and in all, which decay with their periods since `sent_at`.
+    burst_bytes: f64,
+    rate_bytes: f64,
+    sent_at: Duration,
+    /// The bytes of broadcasts that the bank's link is known to carry in [`LINK_PERIOD`].
+    link_bytes: usize,
+    /// The lowest latency of a demand, without its wait at the replicas.
+    round_trip: Option<Duration>,
+}
+
+impl CreditTracker {
+    /// Starts with an empty demand, which measures the round trip.
+    pub(super) fn new(replica_count: usize) -> Self {
+        let mut tracker = Self {
+            pending: None,
+            demand_count: 0,
+            allowances: vec![Allowance::default(); replica_count],
+            allowance: Allowance::default(),
+            burst_bytes: 0.0,
+            rate_bytes: 0.0,
+            sent_at: Duration::ZERO,
+            link_bytes: MIN_LINK_BYTES,
+            round_trip: None,
+        };
+        tracker.start_demand(0, 0, 0, Duration::ZERO);
+        tracker
+    }
+
+    fn decay_counters(&self, now: Duration) -> (f64, f64) {
+        let elapsed = now.saturating_sub(self.sent_at);
+        let decay_value = |value: f64, period| value * (-elapsed.div_duration_f64(period)).exp();
+        (
+            decay_value(self.burst_bytes, BURST_PERIOD),
+            decay_value(self.rate_bytes, RATE_PERIOD),
+        )
+    }
+
+    /// Returns whether all of `backlog_bytes` may be sent without a grant. If a larger backlog could use a part
+    /// of the allowance, a burst of all banks would fill the replicas' links with those parts.
+    pub(super) fn is_within_allowance(&self, backlog_bytes: usize, now: Duration) -> bool {
+        let (burst_bytes, rate_bytes) = self.decay_counters(now);
+        let is_overdue = |pending: &PendingDemand| {
+            pending.preceding_bytes > 0 && now >= pending.sent_at + LINK_PERIOD
+        };
+        let extra_bytes = match self.allowance {
+            Allowance::Burst(byte_count) if !self.pending.as_ref().is_some_and(is_overdue) => {
+                let earned_bytes = rate_bytes / 2.0;
+                earned_bytes + self.link_bytes.min(byte_count as usize) as f64 - burst_bytes
+            }
+            _ => -rate_bytes,
+        };
+        (backlog_bytes + REQUEST_COST_BYTES) as f64 <= MIN_ALLOWANCE_BYTES as f64 + extra_bytes
+    }
+
+    pub(super) fn record_send(&mut self, byte_count: usize, is_granted: bool, now: Duration) {
+        let cost_bytes = (byte_count + REQUEST_COST_BYTES) as f64;
+        (self.burst_bytes, self.rate_bytes) = self.decay_counters(now);
+        self.sent_at = now;
+        self.rate_bytes += cost_bytes;
+        self.burst_bytes += if is_granted { 0.0 } else { cost_bytes };
+    }
+
+    /// Returns whether an honest replica's link is full.
+    pub(super) fn is_congested(&self) -> bool {
+        self.allowance == Allowance::Congested
+    }
+
+    /// Returns whether a demand for more than 0 bytes lacks its grants.
+    pub(super) fn is_waiting(&self) -> bool {
+        let pending = self.pending.as_ref();
+        pending.is_some_and(|pending| pending.demand.max_bytes > 0)
+    }
+
+    /// Returns whether a demand after `sent_bytes` per replica could double the estimate of the link.
+    pub(super) fn can_measure_link(&self, sent_bytes: usize) -> bool {
+        self.pending.is_none()
+            && sent_bytes > MIN_LINK_BYTES / 2
+            && estimate_link_bytes(sent_bytes, Duration::ZERO) >= 2 * self.link_bytes
+    }
+
+    /// Replaces the pending demand with one for `backlog_bytes`, of which `min_bytes` cannot be divided. It
+    /// follows `sent_bytes` per replica.
+    pub(super) fn start_demand(
+        &mut self,
+        min_bytes: usize,
+        backlog_bytes: usize,
+        sent_bytes: usize,
+        now: Duration,
+    ) -> Demand {
+        let (preceding_bytes, sent_at) = match self.pending.take() {
+            Some(pending) if pending.preceding_bytes > 0 => {
+                (pending.preceding_bytes + sent_bytes, pending.sent_at)
+            }
+            _ => (sent_bytes, now),
+        };
+        let max_link_bytes = estimate_link_bytes(preceding_bytes, Duration::ZERO);
+        self.demand_count = self.demand_count.wrapping_add(1);
+        let demand = Demand {
+            number: self.demand_count,
+            min_bytes: min_bytes as u32,
+            // The backlog may grow while the demand waits.
+            max_bytes: (2 * backlog_bytes).min(self.link_bytes.max(max_link_bytes)) as u32,
+        };
+        self.pending = Some(PendingDemand {
+            demand,
+            sent_at,
+            preceding_bytes,
+            grants: Vec::new(),
+        });
+        demand
+    }
+
+    /// Returns the first frame for a new connection. A replica reports its allowance only after a demand.
+    pub(super) fn record_connection(&mut self, now: Duration) -> Demand {
+        self.pending
+            .as_mut()
+            .map_or_else(Demand::default, |pending| {
+                if self.round_trip.is_none() && pending.preceding_bytes == 0 {
+                    pending.sent_at = now;
+                }
+                pending.demand
+            })
+    }
+
+    pub(super) fn record_allowance(
+        &mut self,
+        replica: ReplicaIndex,
+        allowance: Allowance,
+        leaders: &LeaderTracker,
+    ) {
+        self.allowances[usize::from(replica)] = allowance;
+        let replicas = leaders.get_connected().list_replicas();
+        let mut allowances =
+            Vec::from_iter(replicas.map(|replica| self.allowances[usize::from(replica)]));
+        allowances.sort_unstable();
+        let fault_limit = leaders.get_committee().get_fault_limit();
+        self.allowance = allowances.get(fault_limit).copied().unwrap_or_default();
+    }
+
+    pub(super) fn record_grant(&mut self, replica: ReplicaIndex, grant: Grant) {
+        if let Some(pending) = &mut self.pending
+            && pending.demand.number == grant.demand_number
+            && pending.grants.iter().all(|other| other.0 != replica)
+        {
+            pending.grants.push((replica, grant));
+        }
+    }
+
+    /// Returns the bytes that may be sent now, once all but f of the connected replicas have granted the demand.
+    /// Faulty replicas can thus neither withhold nor enlarge a grant.
+    pub(super) fn take_grant(&mut self, leaders: &LeaderTracker, now: Duration) -> Option<usize> {
+        let fault_limit = leaders.get_committee().get_fault_limit();
+        let connected_count = leaders.get_connected().count_replicas();
+        let required_count = connected_count.max(2 * fault_limit + 1) - fault_limit;
+        let pending = self
+            .pending
+            .take_if(|pending| pending.grants.len() >= required_count)?;
+        let select_value = |get_value: fn(&Grant) -> u32| {
+            let mut values =
+                Vec::from_iter(pending.grants.iter().map(|(_, grant)| get_value(grant)));
+            values.sort_unstable();
+            values[values.len() - 1 - fault_limit]
+        };
+        let wait = Duration::from_micros(select_value(|grant| grant.wait_us).into());
+        let latency = (now - pending.sent_at).saturating_sub(wait);
+        let link_time = latency.saturating_sub(self.round_trip.unwrap_or_default());
+        self.round_trip = Some(self.round_trip.unwrap_or(latency).min(latency));
+        let link_bytes = estimate_link_bytes(pending.preceding_bytes, link_time);
+        if link_bytes > self.link_bytes || link_time > LINK_PERIOD && pending.preceding_bytes > 0 {
+            self.link_bytes = link_bytes;
+        }
+        let byte_count = select_value(|grant| grant.byte_count) as usize;
+        (pending.demand.max_bytes > 0).then_some(byte_count.min(self.link_bytes))
+    }
+
+    /// Records that a batch has reached its deadline, perhaps in the bank's own link.
+    pub(super) fn record_timeout(&mut self) {
+        (self.link_bytes, self.rate_bytes) = (MIN_LINK_BYTES, 0.0);
+    }
+
+    pub(super) fn get_link_bytes(&self) -> usize {
+        self.link_bytes
+    }
+
+    /// Returns the round trip to the replicas, or zero before the first grant.
+    pub(super) fn get_round_trip(&self) -> Duration {
+        self.round_trip.unwrap_or_default()
+    }
+}
+
+/// Returns what a link carries in [`LINK_PERIOD`] if `byte_count` bytes took `link_time`.
+fn estimate_link_bytes(byte_count: usize, link_time: Duration) -> usize {
+    let gain = MAX_LINK_GAIN.min(LINK_PERIOD.div_duration_f64(link_time));
+    ((byte_count as f64 * gain) as usize).clamp(MIN_LINK_BYTES, MAX_GRANT_BYTES)
+}

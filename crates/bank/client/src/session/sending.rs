@@ -1,0 +1,184 @@
+//! Moves batches from the queue into flight, as the pacer, the window and the credit allow.
+
+use std::time::Duration;
+
+use heronfield_protocol::request::REQUEST_OVERHEAD_BYTES;
+use heronfield_protocol::{Now, Route};
+
+use super::in_flight::InFlightBatch;
+use super::queue::{Batch, BatchQueue};
+use super::reply_quorum::ReplyQuorum;
+use super::retry_timer::MAX_RETRY_INTERVAL;
+use super::window::TARGET_LATENCY;
+use super::witnesses::Witnesses;
+use super::{Action, Session};
+
+/// A demand returns the rest of a grant to the replicas, which is worth its messages above this size.
+const MAX_FORFEITED_BYTES: usize = 4 << 10;
+
+/// The request, the proposal, two votes and the reply take two and a half.
+const COMMIT_ROUND_TRIP_COUNT: u32 = 3;
+
+/// The batch that is sent next.
+pub(super) struct NextBatch {
+    index: usize,
+    request_bytes: usize,
+    /// About the size of a request with only its first submission.
+    min_bytes: usize,
+    backlog_bytes: usize,
+    pub due_at: Duration,
+    pub needs_grant: bool,
+}
+
+impl<Token> Session<Token> {
+    /// Returns the longest latency of a request that waits in no queue.
+    pub(super) fn estimate_commit_time(&self) -> Duration {
+        COMMIT_ROUND_TRIP_COUNT * self.credit.get_round_trip()
+    }
+
+    /// Returns `None` if `queue` is empty or must wait for a request in flight.
+    pub(super) fn find_next_batch(&self, queue: &BatchQueue<Token>) -> Option<NextBatch> {
+        let retry_timeout = self.retry_timer.get_timeout();
+        // Under a lasting backlog the oldest batch is always about to expire. If it went first, every
+        // batch would expire in flight.
+        let max_latency = (retry_timeout + TARGET_LATENCY)
+            .min(self.timeout / 2)
+            .max(self.get_silence());
+        let min_opened_at = (self.last_input_at + max_latency).saturating_sub(self.timeout);
+        let (index, batch) = queue.find_batch(min_opened_at)?;
+        let is_stalled = !self.in_flight.is_empty()
+            && self.get_silence()
+                >= retry_timeout.max(MAX_RETRY_INTERVAL + self.estimate_commit_time());
+        let request_bytes = batch.get_request_bytes();
+        let backlog_bytes = REQUEST_OVERHEAD_BYTES + queue.get_queued_bytes();
+        (!is_stalled && self.window.has_room_for(request_bytes)).then(|| NextBatch {
+            index,
+            request_bytes,
+            min_bytes: batch.estimate_min_bytes(),
+            backlog_bytes,
+            due_at: match queue.is_sealed(index) {
+                true => batch.opened_at,
+                false => self.pacer.get_next_send_time(),
+            },
+            needs_grant: !self
+                .credit
+                .is_within_allowance(backlog_bytes, self.last_input_at),
+        })
+    }
+
+    pub(super) fn send_batches(&mut self, now: Now, actions: &mut Vec<Action<Token>>) {
+        let first_action_index = actions.len();
+        let grant = self.credit.take_grant(&self.leaders, now.monotonic);
+        let unused_bytes = grant.map_or(0, |byte_count| self.spend_grant(byte_count, now, actions));
+        let waiting_batch = loop {
+            let mut queue = self.queue.lock();
+            let next = self.find_next_batch(&queue);
+            let batch = match next {
+                Some(NextBatch {
+                    index,
+                    due_at,
+                    needs_grant: false,
+                    ..
+                }) if due_at <= now.monotonic => queue.remove_batch(index, usize::MAX),
+                _ => None,
+            };
+            drop(queue);
+            match batch {
+                Some(batch) => self.send_batch(batch, false, now, actions),
+                None => break next.filter(|next| next.needs_grant),
+            }
+        };
+        let sent_sizes = actions[first_action_index..]
+            .iter()
+            .map(|action| match action {
+                Action::Send(_, request) => request.as_bytes().len(),
+                _ => 0,
+            });
+        let sent_bytes = sent_sizes.sum::<usize>() / self.cluster.committee.get_replica_count();
+        let is_grant_due = waiting_batch
+            .as_ref()
+            .is_some_and(|next| grant.is_some() || next.due_at <= now.monotonic);
+        if is_grant_due && !self.credit.is_waiting()
+            || unused_bytes > MAX_FORFEITED_BYTES
+            || self.credit.can_measure_link(sent_bytes)
+        {
+            let (min_bytes, backlog_bytes) =
+                waiting_batch.map_or((0, 0), |next| (next.min_bytes, next.backlog_bytes));
+            let demand =
+                self.credit
+                    .start_demand(min_bytes, backlog_bytes, sent_bytes, now.monotonic);
+            let replicas = self.leaders.get_connected().list_replicas();
+            actions.extend(replicas.map(|replica| Action::Demand(replica, demand)));
+        }
+    }
+
+    /// Sends at least one submission, and returns the unused bytes. Only the first batch is divided.
+    fn spend_grant(
+        &mut self,
+        granted_bytes: usize,
+        now: Now,
+        actions: &mut Vec<Action<Token>>,
+    ) -> usize {
+        let mut sent_bytes = 0;
+        loop {
+            let mut queue = self.queue.lock();
+            let has_credit = |next: &NextBatch| {
+                sent_bytes == 0 || sent_bytes + next.request_bytes <= granted_bytes
+            };
+            let next = self.find_next_batch(&queue).filter(has_credit);
+            let Some(batch) = next.and_then(|next| queue.remove_batch(next.index, granted_bytes))
+            else {
+                return granted_bytes.saturating_sub(sent_bytes);
+            };
+            drop(queue);
+            sent_bytes += batch.get_request_bytes();
+            self.send_batch(batch, true, now, actions);
+        }
+    }
+
+    fn send_batch(
+        &mut self,
+        batch: Batch<Token>,
+        is_granted: bool,
+        now: Now,
+        actions: &mut Vec<Action<Token>>,
+    ) {
+        let (payload, count) = (batch.payload.as_bytes(), batch.operation_count);
+        let replica_count = self.cluster.committee.get_replica_count();
+        let backlog_bytes = payload.len() + self.queue.lock().get_queued_bytes();
+        if self.leaders.is_successor_overdue(now.monotonic) {
+            self.router.forget_route();
+        }
+        // A leader whose link is full cannot also carry a copy for each follower.
+        let route = match batch.has_ordered_reads || self.credit.is_congested() {
+            true => Route::BROADCAST,
+            false => self.router.choose_route(backlog_bytes, replica_count),
+        };
+        let attempt = self.send_request(payload, count, batch.max_expires_at, route, now, actions);
+        let oldest_age = self.in_flight.first().map_or(Duration::ZERO, |oldest| {
+            now.monotonic - oldest.get_first_signing_time()
+        });
+        self.pacer.record_send(count, oldest_age, now.monotonic);
+        self.credit
+            .record_send(batch.get_request_bytes(), is_granted, now.monotonic);
+        let was_queued = self.window.record_send(batch.get_request_bytes());
+        self.unanswered_since.get_or_insert(now.monotonic);
+        self.in_flight.push(InFlightBatch {
+            retry_at: now.monotonic + attempt.get_first_interval(),
+            order_check: batch
+                .has_ordered_reads
+                .then(|| self.confirmed_sequence.start_check(attempt.request.clone())),
+            attempt,
+            earlier_attempts: Vec::new(),
+            deadline: batch.opened_at + self.timeout,
+            max_expires_at: batch.max_expires_at,
+            submissions: batch.submissions,
+            quorum: ReplyQuorum::default(),
+            witnesses: batch
+                .has_ordered_reads
+                .then(|| Witnesses::new(self.leaders.get_connected())),
+            last_refusal: None,
+            was_queued,
+        });
+    }
+}

@@ -1,0 +1,117 @@
+//! When a session asks for credit, and whose grants it follows.
+
+use heronfield_protocol::Command;
+
+use super::*;
+use crate::WriteId;
+
+/// Returns a session that has just submitted `count` operations of 165 bytes one by one, and gets no grant by itself.
+fn submit_backlog(mut bank: Harness, count: u64) -> Harness {
+    bank.defers_grants = true;
+    for token in 0..count {
+        let operations = [[0_u8; 165]];
+        let result = bank
+            .session
+            .submit_operations(&operations, token, bank.time);
+        result.unwrap();
+    }
+    bank.advance_time(Duration::ZERO);
+    bank
+}
+
+fn send_allowances(bank: &mut Harness, indexes: std::ops::Range<u16>, allowance: Allowance) {
+    for replica in indexes.map(ReplicaIndex) {
+        bank.apply_input(Input::Message(replica, BankMessage::Allowance(allowance)));
+    }
+}
+
+#[test]
+fn send_a_backlog_only_after_all_but_f_grants_and_within_an_honest_one() {
+    for faulty_bytes in [0, u32::MAX] {
+        let mut bank = Harness::connect_session(Limits::default());
+        for _ in 0..1_000 {
+            let write = [WriteId::generate_unique().build_write(Command::Marker)];
+            bank.session
+                .submit_operations(&write, 0, bank.time)
+                .unwrap();
+        }
+        let mut bank = submit_backlog(bank, 0);
+        for (replica, grant) in &mut bank.grants {
+            grant.byte_count = if replica.0 < 2 { faulty_bytes } else { 3_000 };
+        }
+        for _ in 0..5 {
+            assert_eq!(bank.take_requests(), []);
+            bank.deliver_grant();
+        }
+        let [request] = &bank.take_requests()[..] else {
+            panic!("expected one request");
+        };
+        assert!((2_900..=3_000).contains(&request.as_bytes().len()));
+    }
+}
+
+#[test]
+fn keep_a_steady_rate_without_grants_until_an_honest_replica_is_congested() {
+    let mut bank = Harness::connect_session(Limits::default());
+    let count_demands = |bank: &mut Harness| {
+        for _ in 0..100 {
+            let operations = [[0_u8; 60]; 10];
+            let result = bank.session.submit_operations(&operations, 0, bank.time);
+            result.unwrap();
+            bank.advance_time(2 * MILLISECOND);
+            for request in bank.take_requests() {
+                bank.send_replies(&[0, 1, 2], &request, b"ok");
+            }
+        }
+        std::mem::take(&mut bank.grants).len() / 7
+    };
+    count_demands(&mut bank);
+    bank.defers_grants = true;
+    send_allowances(&mut bank, 0..2, Allowance::Congested);
+    assert_eq!(count_demands(&mut bank), 0);
+    send_allowances(&mut bank, 2..3, Allowance::Congested);
+    assert_eq!(count_demands(&mut bank), 1);
+}
+
+#[test]
+fn send_a_single_call_at_once_during_congestion() {
+    let mut bank = Harness::connect_session(Limits::default());
+    send_allowances(&mut bank, 0..7, Allowance::Congested);
+    assert_eq!(submit_backlog(bank, 1).take_requests().len(), 1);
+}
+
+#[test]
+fn repeat_the_demand_on_a_new_connection_and_not_wait_for_disconnected_replicas() {
+    let mut bank = submit_backlog(Harness::connect_session(Limits::default()), 1_000);
+    bank.grants.clear();
+    for replica in (0..7).map(ReplicaIndex) {
+        bank.apply_input(Input::Disconnected(replica));
+    }
+    for replica in (0..5).map(ReplicaIndex) {
+        bank.apply_input(Input::Connected(replica));
+    }
+    (0..3).for_each(|_| assert!(bank.deliver_grant()));
+    assert_eq!(bank.take_requests().len(), 1);
+}
+
+/// Grants take one round trip and answers two.
+#[test]
+fn answer_10_000_calls_of_a_new_session_within_eight_round_trips_of_380_ms() {
+    let round_trip = 380 * MILLISECOND;
+    let mut bank = Harness::new_deferring_grants(Limits::default());
+    bank.advance_time(round_trip);
+    while bank.deliver_grant() {}
+    let (mut bank, mut earlier_requests) = (submit_backlog(bank, 10_000), Vec::new());
+    for _ in 0..8 {
+        let requests = std::mem::replace(&mut earlier_requests, bank.take_requests());
+        bank.advance_time(round_trip);
+        let grant_count = bank.grants.len();
+        for request in requests {
+            bank.send_replies(&[0, 1, 2], &request, b"ok");
+        }
+        (0..grant_count).for_each(|_| assert!(bank.deliver_grant()));
+    }
+    let completions = bank.completions.iter();
+    let answered_count: usize = completions.map(|batch| batch.submissions.len()).sum();
+    assert_eq!(answered_count, 10_000);
+}

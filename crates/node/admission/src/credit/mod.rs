@@ -1,0 +1,315 @@
+//! Grants credit to the banks' sessions, so that together they send no more than the replica's link carries.
+//!
+//! TCP gives each of hundreds of banks as much of a full link as a peer, which stops the votes. So one token
+//! bucket pays for every grant and for every request without one, and demands wait for it in a fair queue.
+
+mod rate;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use heronfield_protocol::bank_message::AddressedMessage;
+use heronfield_protocol::credit::{Allowance, Demand, Grant, MAX_GRANT_BYTES};
+use heronfield_protocol::request::MAX_REQUEST_BYTES;
+use heronfield_protocol::{BankId, BankMessage, ReplicaIndex, SessionId};
+use parking_lot::Mutex;
+
+use self::rate::RateController;
+
+/// The bucket holds the rate of this time: otherwise, and while the replica is limiting.
+const BURST_DURATIONS: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(10)];
+/// The waiting sessions share the rate of this time in one round of grants: otherwise, and while limiting.
+const ROUND_DURATIONS: [Duration; 2] = [Duration::from_millis(500), Duration::from_millis(100)];
+/// Requests without a grant put the bucket into debt by at most the rate of this time.
+const MAX_DEBT_DURATION: Duration = Duration::from_millis(100);
+/// The headers of a frame's first packet, and the acknowledgement of its answer.
+const FRAME_COST_BYTES: usize = 150;
+/// A smaller grant would be mostly overhead. At 20 Mbit/s, 1,800 of them take under 4 s.
+const MIN_GRANT_BYTES: usize = 4 << 10;
+/// Grants are this large if a round then takes at most [`MAX_ROUND_DURATION`].
+const EFFICIENT_GRANT_BYTES: usize = 32 << 10;
+const MAX_ROUND_DURATION: Duration = Duration::from_secs(2);
+/// The allowances of all sessions add up to the capacity of this time.
+const ALLOWANCE_DURATION: Duration = Duration::from_millis(200);
+/// The replica is *limiting* when its link is congested and the bucket has been empty for this long.
+const MIN_EXHAUSTION: Duration = Duration::from_millis(50);
+/// It stays so for this long, which spans the intervals in which the rate is below the capacity.
+const LIMITING_DURATION: Duration = Duration::from_secs(1);
+/// While limiting, a session that sends more than this beyond its grants and its share is not read for a while.
+const MAX_EXCESS_BYTES: f64 = 65_536.0;
+/// That share over an equal one. A session needs only the grants of the faster replicas.
+const SHARE_GAIN: f64 = 1.25;
+const MAX_PAUSE: Duration = Duration::from_secs(2);
+/// The shortest time between two wake-ups for grants.
+pub(crate) const MIN_TIMER_INTERVAL: Duration = Duration::from_millis(1);
+
+/// Threads only try to lock it, so that one that has lost its core delays no other.
+pub type SharedCreditScheduler = Arc<Mutex<CreditScheduler>>;
+
+pub(crate) type SessionKey = (BankId, SessionId);
+
+/// What a bank loop has seen of a session.
+#[derive(Clone, Copy)]
+pub(crate) enum CreditEvent {
+    Request { byte_count: usize },
+    Demand(Demand),
+    Closed,
+}
+
+#[derive(Default)]
+pub(crate) struct CreditOutput {
+    /// For the sessions of any bank loop.
+    pub messages: Vec<AddressedMessage>,
+    /// Sessions of the events that ignore their credit, and how long each must not be read.
+    pub pauses: Vec<(SessionKey, Duration)>,
+}
+
+/// The virtual time at which a demand's bytes would be through, and its number in order of arrival.
+type QueueKey = (u64, u64);
+
+#[derive(Default)]
+struct SessionCredit {
+    /// What has not arrived of the last grant.
+    granted_bytes: usize,
+    queue_key: Option<QueueKey>,
+    /// What the session was last told, or `None` if it has never sent a demand.
+    allowance: Option<Allowance>,
+    /// The bytes beyond the session's grants and share, at a time.
+    excess: Option<(f64, Instant)>,
+}
+
+/// The credit of all sessions of one replica. Its bank loops share it.
+pub struct CreditScheduler {
+    rate: RateController,
+    /// The tokens at `refilled_at`. A grant needs only a positive balance.
+    balance_bytes: f64,
+    refilled_at: Instant,
+    exhausted_since: Option<Instant>,
+    limiting_until: Instant,
+    sessions: HashMap<SessionKey, SessionCredit>,
+    queue: BTreeMap<QueueKey, (SessionKey, Demand, Instant)>,
+    /// The bytes that a session would have been granted if it had always waited.
+    virtual_time: u64,
+    demand_count: u64,
+    /// When each session that ignores its credit was last paused.
+    pause_times: BTreeMap<SessionKey, Instant>,
+}
+
+impl CreditScheduler {
+    /// Creates a scheduler that knows nothing of the link.
+    pub fn new_shared(now: Instant) -> SharedCreditScheduler {
+        Arc::new(Mutex::new(Self {
+            rate: RateController::new(now),
+            balance_bytes: 0.0,
+            refilled_at: now,
+            exhausted_since: None,
+            limiting_until: now,
+            sessions: HashMap::new(),
+            queue: BTreeMap::new(),
+            virtual_time: 0,
+            demand_count: 0,
+            pause_times: BTreeMap::new(),
+        }))
+    }
+
+    /// Records the queueing delay of the input on the consensus connection of `peer`.
+    pub fn record_peer_delay(&mut self, peer: ReplicaIndex, delay: Duration, now: Instant) {
+        self.rate.record_peer_delay(peer, delay, now);
+    }
+
+    /// Returns the bytes per second that the link is known to carry for the banks.
+    pub fn get_capacity(&self) -> f64 {
+        self.rate.get_capacity()
+    }
+
+    /// Returns whether the link was full within the last second, so that sessions must ask for credit.
+    pub fn is_limiting(&self, now: Instant) -> bool {
+        now < self.limiting_until
+    }
+
+    /// Applies `events` and grants what is due. Returns when to call it again, if demands wait.
+    pub(crate) fn schedule_grants(
+        &mut self,
+        events: impl IntoIterator<Item = (SessionKey, CreditEvent)>,
+        now: Instant,
+        output: &mut CreditOutput,
+    ) -> Option<Instant> {
+        // The bank loops read their clocks before they get here.
+        let now = now.max(self.refilled_at);
+        self.refill_bucket(now);
+        for (key, event) in events {
+            match event {
+                CreditEvent::Request { byte_count } => self.charge_request(key, byte_count, output),
+                CreditEvent::Demand(demand) => self.queue_demand(key, demand, output),
+                CreditEvent::Closed => {
+                    self.cancel_credit(key);
+                    self.sessions.remove(&key);
+                }
+            }
+            self.update_allowance(key, output);
+        }
+        self.rate.update_estimates(now);
+        while self.balance_bytes > 0.0 && self.grant_next_demand(output) {}
+        let debt_time = (-self.balance_bytes).max(0.0) / self.rate.get_rate();
+        let interval = Duration::from_secs_f64(debt_time);
+        (!self.queue.is_empty())
+            .then(|| now + interval.clamp(MIN_TIMER_INTERVAL, BURST_DURATIONS[1]))
+    }
+
+    fn count_bytes_in(&self, duration: Duration) -> f64 {
+        self.rate.get_rate() * duration.as_secs_f64()
+    }
+
+    fn choose_duration(&self, durations: [Duration; 2]) -> Duration {
+        durations[usize::from(self.is_limiting(self.refilled_at))]
+    }
+
+    fn add_tokens(&mut self, byte_count: f64) {
+        let max_bytes = self.count_bytes_in(self.choose_duration(BURST_DURATIONS));
+        self.balance_bytes = max_bytes.min(self.balance_bytes + byte_count);
+    }
+
+    fn refill_bucket(&mut self, now: Instant) {
+        let elapsed = now - std::mem::replace(&mut self.refilled_at, now);
+        self.add_tokens(self.count_bytes_in(elapsed));
+        if self.balance_bytes > 0.0 && self.queue.is_empty() {
+            self.exhausted_since = None;
+        } else if now >= *self.exhausted_since.get_or_insert(now) + MIN_EXHAUSTION
+            && self.rate.is_congested()
+        {
+            self.limiting_until = now + LIMITING_DURATION;
+        }
+    }
+
+    fn charge_frame(&mut self, ungranted_bytes: f64) {
+        self.rate.record_arrival(FRAME_COST_BYTES);
+        let min_balance = self
+            .balance_bytes
+            .min(-self.count_bytes_in(MAX_DEBT_DURATION));
+        let cost_bytes = ungranted_bytes + FRAME_COST_BYTES as f64;
+        self.balance_bytes = min_balance.max(self.balance_bytes - cost_bytes);
+    }
+
+    fn charge_request(&mut self, key: SessionKey, byte_count: usize, output: &mut CreditOutput) {
+        self.rate.record_arrival(byte_count);
+        let session = self.sessions.entry(key).or_default();
+        let ungranted_bytes = byte_count.saturating_sub(session.granted_bytes) as f64;
+        session.granted_bytes = session.granted_bytes.saturating_sub(byte_count);
+        self.charge_frame(ungranted_bytes);
+        if ungranted_bytes > 0.0 && self.is_limiting(self.refilled_at) {
+            let pause = self.charge_excess(key, ungranted_bytes);
+            output.pauses.extend(pause.map(|duration| (key, duration)));
+        }
+    }
+
+    /// Returns how long the session must not be read. One request of any size is never an excess.
+    fn charge_excess(&mut self, key: SessionKey, byte_count: f64) -> Option<Duration> {
+        let now = self.refilled_at;
+        let sender_count = (self.queue.len() + self.pause_times.len()).max(1);
+        let share = SHARE_GAIN * self.rate.get_capacity() / sender_count as f64;
+        let excess = &mut self.sessions.entry(key).or_default().excess;
+        let earlier_bytes = excess.map_or(0.0, |(byte_count, time)| {
+            (byte_count - share * (now - time).as_secs_f64()).max(0.0)
+        });
+        *excess = Some((earlier_bytes + byte_count, now));
+        (earlier_bytes > MAX_EXCESS_BYTES).then(|| {
+            self.pause_times
+                .retain(|_, time| now < *time + 2 * MAX_PAUSE);
+            self.pause_times.insert(key, now);
+            let pause = (earlier_bytes + byte_count - MAX_EXCESS_BYTES) / share;
+            MAX_PAUSE.min(Duration::from_secs_f64(pause))
+        })
+    }
+
+    /// Removes the session's demand, and returns its unused grant to the bucket.
+    fn cancel_credit(&mut self, key: SessionKey) {
+        let session = self.sessions.entry(key).or_default();
+        if let Some(queue_key) = session.queue_key.take() {
+            self.queue.remove(&queue_key);
+        }
+        let unused_bytes = std::mem::take(&mut session.granted_bytes);
+        self.add_tokens(unused_bytes as f64);
+    }
+
+    fn queue_demand(&mut self, key: SessionKey, demand: Demand, output: &mut CreditOutput) {
+        self.cancel_credit(key);
+        self.charge_frame(0.0);
+        let session = self.sessions.entry(key).or_default();
+        session.allowance.get_or_insert_default();
+        if demand.max_bytes == 0 {
+            return push_message(key, BankMessage::Grant(demand.build_full_grant()), output);
+        }
+        self.demand_count += 1;
+        let byte_count = compute_grant_bytes(demand, MIN_GRANT_BYTES);
+        let queue_key = (self.virtual_time + byte_count as u64, self.demand_count);
+        session.queue_key = Some(queue_key);
+        self.queue
+            .insert(queue_key, (key, demand, self.refilled_at));
+    }
+
+    /// Returns whether a demand was waiting.
+    fn grant_next_demand(&mut self, output: &mut CreditOutput) -> bool {
+        let waiting_count = self.queue.len();
+        let Some((_, (key, demand, queued_at))) = self.queue.pop_first() else {
+            return false;
+        };
+        let compute_share = |duration| self.count_bytes_in(duration) as usize / waiting_count;
+        let share_bytes = compute_share(MAX_ROUND_DURATION)
+            .clamp(MIN_GRANT_BYTES, EFFICIENT_GRANT_BYTES)
+            .max(compute_share(self.choose_duration(ROUND_DURATIONS)));
+        let byte_count = compute_grant_bytes(demand, share_bytes);
+        self.balance_bytes -= byte_count as f64;
+        self.virtual_time += byte_count.div_ceil(waiting_count) as u64;
+        let session = self.sessions.entry(key).or_default();
+        (session.granted_bytes, session.queue_key) = (byte_count, None);
+        self.update_allowance(key, output);
+        let wait_us = (self.refilled_at - queued_at).as_micros();
+        let grant = Grant {
+            demand_number: demand.number,
+            byte_count: byte_count as u32,
+            wait_us: wait_us.try_into().unwrap_or(u32::MAX),
+        };
+        push_message(key, BankMessage::Grant(grant), output);
+        true
+    }
+
+    /// Tells an active session its allowance, if that has changed. An idle one costs no message.
+    fn update_allowance(&mut self, key: SessionKey, output: &mut CreditOutput) {
+        let total_bytes = self.rate.get_capacity() * ALLOWANCE_DURATION.as_secs_f64();
+        let share_bytes = MAX_GRANT_BYTES.min(total_bytes as usize / self.sessions.len().max(1));
+        let allowance = match share_bytes {
+            _ if self.is_limiting(self.refilled_at) => Allowance::Congested,
+            ..MIN_GRANT_BYTES => Allowance::default(),
+            _ => Allowance::Burst(1 << share_bytes.ilog2()),
+        };
+        if let Some(session) = self.sessions.get_mut(&key)
+            && session.allowance.is_some_and(|told| told != allowance)
+        {
+            session.allowance = Some(allowance);
+            push_message(key, BankMessage::Allowance(allowance), output);
+        }
+    }
+}
+
+/// Returns the size of the grant for `demand`, if a session's share is `share_bytes`.
+fn compute_grant_bytes(demand: Demand, share_bytes: usize) -> usize {
+    let min_bytes = MAX_REQUEST_BYTES.min(demand.min_bytes as usize);
+    share_bytes
+        .min(demand.max_bytes as usize)
+        .clamp(min_bytes, MAX_GRANT_BYTES)
+}
+
+fn push_message(
+    (bank_id, session_id): SessionKey,
+    message: BankMessage,
+    output: &mut CreditOutput,
+) {
+    output.messages.push(AddressedMessage {
+        bank_id,
+        session_id,
+        message,
+    });
+}

@@ -1,0 +1,157 @@
+//! How many bytes per second a replica grants to all banks together.
+//!
+//! The rate is a multiple of the estimated capacity, which follows the bytes that arrive. The only sign of a
+//! full link is the queueing delay of the peers' connections. It excludes the waits of threads, so a busy host
+//! is not taken for a full link.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use heronfield_protocol::ReplicaIndex;
+
+/// The interval between two updates of the estimates.
+const UPDATE_INTERVAL: Duration = Duration::from_millis(10);
+/// The first rate, which is twice this, fits into a link of 20 Mbit/s.
+const INITIAL_CAPACITY: f64 = 1e6;
+/// Other traffic that keeps a link full cannot stop the banks.
+const MIN_CAPACITY: f64 = 2.5e5;
+/// A queueing delay above this is congestion. A router's queue may hold as little as 10 ms.
+const MAX_IDLE_DELAY: Duration = Duration::from_millis(5);
+/// During congestion, the rate is low enough to drain the queue in about this time.
+const DRAIN_TIME: Duration = Duration::from_millis(60);
+const MIN_GAIN: f64 = 0.25;
+/// Without congestion, the rate over the capacity rises between these with the square of the time since the last
+/// congestion, over [`GAIN_RISE_TIME`]. So a known capacity is exceeded by little, and an unknown one found soon.
+const IDLE_GAINS: [f64; 2] = [1.1, 2.0];
+const GAIN_RISE_TIME: Duration = Duration::from_millis(600);
+/// The capacity grows by at most that gain in this time, because a large request counts only when it is complete.
+const GROWTH_PERIOD: Duration = Duration::from_millis(35);
+/// The time constants of the two averages of the arrival rate.
+const SHORT_PERIOD: Duration = Duration::from_millis(25);
+const LONG_PERIOD: Duration = Duration::from_millis(150);
+/// A peer that has sent nothing for this long no longer counts.
+const MAX_SAMPLE_AGE: Duration = Duration::from_secs(1);
+
+struct PeerDelay {
+    delay: Duration,
+    recorded_at: Instant,
+}
+
+pub(super) struct RateController {
+    /// The lowest delay of each peer within its last update interval that had a sample.
+    peer_delays: BTreeMap<ReplicaIndex, PeerDelay>,
+    /// The median of `peer_delays`. Faulty peers can neither raise nor hide it.
+    queueing_delay: Duration,
+    congested_at: Option<Instant>,
+    /// In bytes per second, like the two averages.
+    capacity: f64,
+    short_average: f64,
+    long_average: f64,
+    arrived_bytes: usize,
+    updated_at: Instant,
+    /// When `capacity` was last checked against samples of the delay.
+    confirmed_at: Instant,
+}
+
+impl RateController {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            peer_delays: BTreeMap::new(),
+            queueing_delay: Duration::ZERO,
+            congested_at: None,
+            capacity: INITIAL_CAPACITY,
+            short_average: 0.0,
+            long_average: 0.0,
+            arrived_bytes: 0,
+            updated_at: now,
+            confirmed_at: now,
+        }
+    }
+
+    pub fn record_peer_delay(&mut self, peer: ReplicaIndex, mut delay: Duration, now: Instant) {
+        if let Some(previous) = self.peer_delays.get(&peer)
+            && previous.recorded_at > self.updated_at
+            && now < self.updated_at + 2 * UPDATE_INTERVAL
+        {
+            delay = delay.min(previous.delay);
+        }
+        let recorded_at = now;
+        self.peer_delays
+            .insert(peer, PeerDelay { delay, recorded_at });
+    }
+
+    pub fn record_arrival(&mut self, byte_count: usize) {
+        self.arrived_bytes += byte_count;
+    }
+
+    /// Updates the estimates, if that is due at `now`.
+    pub fn update_estimates(&mut self, now: Instant) {
+        let elapsed = now.saturating_duration_since(self.updated_at);
+        if elapsed < UPDATE_INTERVAL {
+            return;
+        }
+        self.updated_at = now;
+        let approach_value = |value: &mut f64, target: f64, period| {
+            *value = target + (*value - target) * (-elapsed.div_duration_f64(period)).exp();
+        };
+        let arrival_rate = std::mem::take(&mut self.arrived_bytes) as f64 / elapsed.as_secs_f64();
+        approach_value(&mut self.short_average, arrival_rate, SHORT_PERIOD);
+        approach_value(&mut self.long_average, arrival_rate, LONG_PERIOD);
+
+        self.peer_delays
+            .retain(|_, peer| now < peer.recorded_at + MAX_SAMPLE_AGE);
+        let mut delays = Vec::from_iter(self.peer_delays.values().map(|peer| peer.delay));
+        delays.sort_unstable();
+        let median = delays.get(delays.len().saturating_sub(1) / 2);
+        self.queueing_delay = median.copied().unwrap_or_default();
+
+        if self.is_congested() {
+            self.congested_at = Some(now);
+            approach_value(&mut self.capacity, self.long_average, LONG_PERIOD);
+            self.capacity = self.capacity.max(MIN_CAPACITY);
+            self.confirmed_at = now;
+        } else if 2 * self.count_fresh_peers() >= self.peer_delays.len() {
+            let elapsed = now - std::mem::replace(&mut self.confirmed_at, now);
+            let max_growth = self
+                .get_idle_gain()
+                .powf(elapsed.div_duration_f64(GROWTH_PERIOD).min(1.0));
+            self.capacity = self
+                .short_average
+                .clamp(self.capacity, self.capacity * max_growth);
+        }
+    }
+
+    /// A long queue delays the samples that would show it, so the capacity grows only with new ones.
+    fn count_fresh_peers(&self) -> usize {
+        let peers = self.peer_delays.values();
+        peers
+            .filter(|peer| peer.recorded_at > self.confirmed_at)
+            .count()
+    }
+
+    fn get_idle_gain(&self) -> f64 {
+        let idle_time = self
+            .congested_at
+            .map_or(Duration::MAX, |time| self.updated_at - time);
+        let progress = idle_time.div_duration_f64(GAIN_RISE_TIME).min(1.0);
+        IDLE_GAINS[0] + (IDLE_GAINS[1] - IDLE_GAINS[0]) * progress * progress
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.queueing_delay > MAX_IDLE_DELAY
+    }
+
+    /// Returns the bytes per second that the link is known to carry for the banks.
+    pub fn get_capacity(&self) -> f64 {
+        self.capacity
+    }
+
+    /// Returns the bytes per second to grant.
+    pub fn get_rate(&self) -> f64 {
+        let gain = match self.is_congested() {
+            true => DRAIN_TIME.div_duration_f64(DRAIN_TIME + self.queueing_delay),
+            false => self.get_idle_gain(),
+        };
+        self.capacity * gain.max(MIN_GAIN)
+    }
+}

@@ -1,0 +1,126 @@
+use super::*;
+
+const MILLISECOND: Duration = Duration::from_millis(1);
+const LARGE_DEMAND: Demand = Demand {
+    number: 1,
+    min_bytes: 200,
+    max_bytes: u32::MAX,
+};
+
+struct Harness {
+    scheduler: SharedCreditScheduler,
+    now: Instant,
+    /// What each peer's connection shows.
+    peer_delays_ms: [u32; 6],
+}
+
+impl Harness {
+    fn new() -> Self {
+        let now = Instant::now();
+        Self {
+            scheduler: CreditScheduler::new_shared(now),
+            now: now + 50 * MILLISECOND,
+            peer_delays_ms: [0; 6],
+        }
+    }
+
+    /// Applies `events`, each with its bank's id, a millisecond later.
+    fn run_step(&mut self, events: Vec<(u32, CreditEvent)>) -> CreditOutput {
+        self.now += MILLISECOND;
+        let (mut scheduler, mut output) = (self.scheduler.lock(), CreditOutput::default());
+        for (peer, delay_ms) in (0..).map(ReplicaIndex).zip(self.peer_delays_ms) {
+            scheduler.record_peer_delay(peer, delay_ms * MILLISECOND, self.now);
+        }
+        let add_session = |(id, event)| ((BankId(id), SessionId(1)), event);
+        scheduler.schedule_grants(events.into_iter().map(add_session), self.now, &mut output);
+        output
+    }
+
+    /// Lets 100 banks spend each grant at once and ask again. Returns the granted bytes.
+    fn run_backlog(&mut self, duration_ms: u32) -> usize {
+        let demand = CreditEvent::Demand(LARGE_DEMAND);
+        let (mut events, mut granted_bytes) = (Vec::from_iter((0..100).map(|id| (id, demand))), 0);
+        for _ in 0..duration_ms {
+            for (id, byte_count) in list_grants(self.run_step(std::mem::take(&mut events))) {
+                granted_bytes += byte_count;
+                events.extend([(id, CreditEvent::Request { byte_count }), (id, demand)]);
+            }
+        }
+        granted_bytes
+    }
+}
+
+fn list_grants(output: CreditOutput) -> Vec<(u32, usize)> {
+    let get_grant = |addressed: AddressedMessage| match addressed.message {
+        BankMessage::Grant(grant) => Some((addressed.bank_id.0, grant.byte_count as usize)),
+        _ => None,
+    };
+    output.messages.into_iter().filter_map(get_grant).collect()
+}
+
+#[test]
+fn limit_the_banks_only_if_most_peers_are_delayed() {
+    for (delayed_count, is_limiting) in [(3, false), (4, true)] {
+        let mut harness = Harness::new();
+        harness.peer_delays_ms[..delayed_count].fill(50);
+        let granted_bytes = harness.run_backlog(500);
+        assert_eq!(
+            harness.scheduler.lock().is_limiting(harness.now),
+            is_limiting
+        );
+        let expected = if is_limiting {
+            1..500_000
+        } else {
+            50_000_000..usize::MAX
+        };
+        assert!(
+            expected.contains(&granted_bytes),
+            "granted_bytes={granted_bytes}"
+        );
+    }
+}
+
+#[test]
+fn grant_a_small_demand_before_earlier_large_ones() {
+    let mut harness = Harness::new();
+    let build_demand = |id| {
+        let min_bytes = if id == 100 { 300 } else { 60_000 };
+        let demand = Demand {
+            number: 1,
+            min_bytes,
+            max_bytes: min_bytes,
+        };
+        (id, CreditEvent::Demand(demand))
+    };
+    let grants = list_grants(harness.run_step((0..=100).map(build_demand).collect()));
+    assert_eq!(grants, [(100, 300), (0, 60_000), (1, 60_000)]);
+}
+
+#[test]
+fn send_nothing_to_a_session_without_a_demand_and_pause_its_flood_only_while_limiting() {
+    for (delay_ms, is_paused) in [(0, false), (50, true)] {
+        let mut harness = Harness::new();
+        harness.peer_delays_ms.fill(delay_ms);
+        let (request, mut pause_count) = (CreditEvent::Request { byte_count: 48_000 }, 0);
+        for _ in 0..200 {
+            let output = harness.run_step(vec![(1, request)]);
+            assert_eq!(output.messages, []);
+            pause_count += output.pauses.len();
+        }
+        assert_eq!(pause_count > 0, is_paused, "delay_ms={delay_ms}");
+    }
+}
+
+#[test]
+fn keep_one_demand_per_session_and_none_of_a_closed_one() {
+    let mut harness = Harness::new();
+    let demand = Demand {
+        min_bytes: u32::MAX,
+        ..LARGE_DEMAND
+    };
+    let events = (0..100).map(|index| (index % 3, CreditEvent::Demand(demand)));
+    let output = harness.run_step(events.chain([(2, CreditEvent::Closed)]).collect());
+    assert_eq!(list_grants(output), [(1, MAX_REQUEST_BYTES)]);
+    let scheduler = harness.scheduler.lock();
+    assert_eq!((scheduler.queue.len(), scheduler.sessions.len()), (1, 2));
+}

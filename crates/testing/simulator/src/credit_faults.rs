@@ -1,0 +1,46 @@
+//! Banks that break the rules of credit, and the path of a demand.
+
+use std::time::Duration;
+
+use heronfield_client::session::Input;
+use heronfield_protocol::credit::Demand;
+use heronfield_protocol::{BankMessage, ReplicaIndex, encode_value};
+
+use super::Simulation;
+use super::network::Frame;
+
+impl Simulation {
+    /// Makes the bank `bank_index` grant its own demands.
+    pub fn ignore_credit(&mut self, bank_index: usize) {
+        self.banks[bank_index].ignores_credit = true;
+    }
+
+    /// Makes the bank `bank_index` demand the largest grant every `interval`, and use none.
+    pub fn hoard_credit(&mut self, bank_index: usize, interval: Duration) {
+        let demand = Demand {
+            number: u32::MAX,
+            min_bytes: u32::MAX,
+            max_bytes: u32::MAX,
+        };
+        for replica in self.keys.committee.list_replicas() {
+            self.send_demand(bank_index, replica, demand);
+        }
+        self.schedule_action(interval, move |cluster| {
+            cluster.hoard_credit(bank_index, interval)
+        });
+    }
+
+    pub(super) fn send_demand(&mut self, bank_index: usize, replica: ReplicaIndex, demand: Demand) {
+        if self.banks[bank_index].ignores_credit {
+            let input = Input::Message(replica, BankMessage::Grant(demand.build_full_grant()));
+            return self.schedule_action(Duration::ZERO, move |cluster| {
+                cluster.run_session(bank_index, input)
+            });
+        }
+        for machine in self.list_machines_of(replica) {
+            let (node, frame) = (self.get_bank_node(bank_index), encode_value(&demand));
+            self.network
+                .send_frame(node, machine, Frame::Request(frame), Duration::ZERO);
+        }
+    }
+}

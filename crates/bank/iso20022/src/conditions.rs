@@ -57,6 +57,14 @@ impl From<String> for Condition {
     }
 }
 
+/// Returns why a transaction with `conditions` is never executed, whatever the time and the directory are.
+pub(super) fn find_refusal(conditions: &[Condition]) -> Option<&str> {
+    conditions.iter().find_map(|condition| match condition {
+        Condition::Unsupported(reason) => Some(&**reason),
+        _ => None,
+    })
+}
+
 /// Returns the conditions that `GrpHdr` and the headers in the envelope put on every payment of the
 /// message.
 pub(super) fn read_message_conditions(
@@ -216,7 +224,7 @@ pub(super) fn find_unsupported_header(block: &Block, message_name: &str) -> Opti
 }
 
 /// Checks the values of a `GrpHdr` or `CdtTrfTxInf` that need no other context.
-fn find_unsupported_element(block: &Block) -> Option<String> {
+pub(super) fn find_unsupported_element(block: &Block) -> Option<String> {
     let describe_leaf = |(path, value): (&str, &str)| {
         let predicate = match (path, value) {
             ("SttlmInf/SttlmMtd", "CLRG") | ("SttlmInf/ClrSys/Cd" | "SttlmInf/ClrSys/Prtry", _) => {
@@ -261,7 +269,7 @@ fn is_misplaced_scheme(path: &str) -> bool {
 }
 
 /// Compares the elements that both a transaction and its `GrpHdr` can have.
-fn find_contradiction(transaction: &Block, header: &Block) -> Option<String> {
+pub(super) fn find_contradiction(transaction: &Block, header: &Block) -> Option<String> {
     ["IntrBkSttlmDt", "InstgAgt", "InstdAgt"]
         .into_iter()
         .find_map(|name| {

@@ -10,7 +10,7 @@ use heronfield_protocol::{
 };
 use heronfield_submission::execution::WriteStatus;
 
-use super::conditions::Condition;
+use super::conditions::{Condition, find_refusal};
 use super::directory::BankDirectory;
 use super::party::{Agent, ROUTING_NUMBER_SYSTEM};
 use super::{Party, Payment, TransactionStatus};
@@ -35,7 +35,7 @@ pub(super) fn decide_payment<'a>(
     now: Timestamp,
 ) -> Result<Transfer<'a>, Box<Denial>> {
     let resolver = Resolver { payment, directory };
-    check_conditions(payment, now)
+    check_conditions(&payment.conditions, now)
         .and_then(|()| resolver.check_routing_numbers())
         .and_then(|()| resolver.check_payer())
         .and_then(|()| resolver.check_payee())
@@ -51,6 +51,15 @@ pub(super) fn resolve_transfer<'a>(
     Resolver { payment, directory }.build_transfer().ok()
 }
 
+/// Returns the member that `payment` credits, unless it names only a ledger account.
+pub(super) fn find_credited_bank(payment: &Payment, directory: &BankDirectory) -> Option<BankId> {
+    Some(
+        Resolver { payment, directory }
+            .find_member(&payment.payee.agent)?
+            .bank_id,
+    )
+}
+
 pub(super) fn refuse_payment(reason_code: &'static str, reason: &str) -> TransactionStatus {
     TransactionStatus {
         status: WriteStatus::Unknown,
@@ -59,8 +68,11 @@ pub(super) fn refuse_payment(reason_code: &'static str, reason: &str) -> Transac
     }
 }
 
-fn check_conditions(payment: &Payment, now: Timestamp) -> Result<(), TransactionStatus> {
-    if let Some(reason) = payment.get_refusal() {
+pub(super) fn check_conditions(
+    conditions: &[Condition],
+    now: Timestamp,
+) -> Result<(), TransactionStatus> {
+    if let Some(reason) = find_refusal(conditions) {
         return Err(refuse_payment("NARR", reason));
     }
     let check_start = |name, start| {
@@ -74,23 +86,20 @@ fn check_conditions(payment: &Payment, now: Timestamp) -> Result<(), Transaction
         })
     };
     let describe_deadline = |name, end| format!("{name} {} has passed", format_time(end));
-    let statuses = payment
-        .conditions
-        .iter()
-        .filter_map(|condition| match *condition {
-            Condition::Unsupported(_) => None,
-            Condition::NotBefore(name, start) => check_start(name, start),
-            Condition::NotBeforeTimeOfDay(ref start) => {
-                let (time, time_zone) = &**start;
-                let readings = time_zone.list_readings(*time, Day::Containing(now));
-                check_start("FrTm", time_zone.resolve_start(readings))
-            }
-            Condition::NotAfter(name, end) => {
-                (now > end).then(|| refuse_payment("TM01", &describe_deadline(name, end)))
-            }
-            Condition::RejectAfter(name, end) => (now > end)
-                .then(|| TransactionStatus::reject_payment("TM01", describe_deadline(name, end))),
-        });
+    let statuses = conditions.iter().filter_map(|condition| match *condition {
+        Condition::Unsupported(_) => None,
+        Condition::NotBefore(name, start) => check_start(name, start),
+        Condition::NotBeforeTimeOfDay(ref start) => {
+            let (time, time_zone) = &**start;
+            let readings = time_zone.list_readings(*time, Day::Containing(now));
+            check_start("FrTm", time_zone.resolve_start(readings))
+        }
+        Condition::NotAfter(name, end) => {
+            (now > end).then(|| refuse_payment("TM01", &describe_deadline(name, end)))
+        }
+        Condition::RejectAfter(name, end) => (now > end)
+            .then(|| TransactionStatus::reject_payment("TM01", describe_deadline(name, end))),
+    });
     // A rejection that the sender asked for takes precedence over a refusal.
     statuses
         .min_by_key(|status| status.is_refused)

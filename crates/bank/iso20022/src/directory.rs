@@ -9,8 +9,10 @@ use heronfield_protocol::{
     AccountId, BankId, BankName, Currency, Detail, DirectoryEntry, Operation, ResultCode,
 };
 
+use super::Action;
 use super::document::{Document, Instruction};
 use super::incoming::LOOKUP_CURRENCY;
+use super::party::Agent;
 
 /// How long an entry is used without reading it again, which saves a payment one commit latency.
 const CACHE_LIFETIME: Duration = Duration::from_secs(10);
@@ -35,7 +37,16 @@ impl DirectoryCache {
         client: &Client,
         document: &Document,
     ) -> Result<BankDirectory, ClientError> {
-        let (mut keys, mut claims) = (list_keys(document), list_owner_claims(document));
+        self.read_entries(client, list_keys(document), list_owner_claims(document))
+            .await
+    }
+
+    pub(super) async fn read_entries(
+        &self,
+        client: &Client,
+        mut keys: BTreeSet<(BankName, Currency)>,
+        mut claims: BTreeSet<OwnerClaim>,
+    ) -> Result<BankDirectory, ClientError> {
         let mut entries = Entries::default();
         let read_at = self.access_entries(|cached| {
             entries.banks.extend(
@@ -123,6 +134,12 @@ pub(super) fn list_keys(document: &Document) -> BTreeSet<(BankName, Currency)> {
             );
         }
     }
+    let agents = document.actions.iter().flat_map(Action::list_agents);
+    keys.extend(
+        agents
+            .flat_map(Agent::list_names)
+            .map(|name| (name, LOOKUP_CURRENCY)),
+    );
     keys
 }
 

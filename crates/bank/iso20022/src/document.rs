@@ -1,4 +1,4 @@
-//! Reads pacs.008, pacs.009 and pacs.028 messages into transactions.
+//! Reads the messages of a document into transactions and actions.
 
 use std::collections::HashMap;
 use std::io::BufRead;
@@ -8,8 +8,9 @@ use heronfield_formats::identity::{derive_end_to_end_id, derive_id};
 use heronfield_protocol::{OperationId, Timestamp};
 use heronfield_submission::MAX_TRANSFER_COUNT;
 
+use super::actions::{Action, read_actions};
 use super::conditions::{Condition, read_processing_time};
-use super::envelope::MessageReader;
+use super::envelope::{MessageReader, get_message_type};
 use super::fields::Fields;
 use super::payment::read_payments;
 use super::status_request::read_status_requests;
@@ -18,8 +19,10 @@ use super::{BusinessTimeZone, IsoError, OriginalTerms, Payment, is_not_provided}
 /// The transactions of all messages in a document, in order.
 #[derive(Debug, Default)]
 pub struct Document {
-    /// The transactions.
+    /// The payments and status requests.
     pub transactions: Vec<Transaction>,
+    /// The answers, returns and recalls. They are executed and reported after `transactions`.
+    pub actions: Vec<Action>,
     /// Group totals that differ from their transactions. Such a document is never executed.
     pub inconsistencies: Vec<String>,
 }
@@ -75,12 +78,15 @@ pub fn read_document(
         for header in &reader.ambiguous_headers {
             processing_time = processing_time.max(read_processing_time(header, time_zone)?);
         }
-        match message_name.starts_with("pacs.028") {
-            true => read_status_requests(&mut reader, time_zone, &mut document)?,
-            false => read_payments(&mut reader, &message_name, time_zone, &mut document)?,
+        match get_message_type(&message_name) {
+            "pacs.008" | "pacs.009" => {
+                read_payments(&mut reader, &message_name, time_zone, &mut document)?
+            }
+            "pacs.028" => read_status_requests(&mut reader, time_zone, &mut document)?,
+            _ => read_actions(&mut reader, &message_name, time_zone, &mut document)?,
         }
     }
-    if document.transactions.is_empty() {
+    if document.count_entries() == 0 {
         return Err(IsoError::NoMessage);
     }
     // Unlike a refusal of the document, that of a payment reports an earlier settlement.
@@ -89,6 +95,9 @@ pub fn read_document(
         .map(Condition::from)
         .or(processing_time.map(|time| Condition::NotBefore("BizPrcgDt", time)));
     if let Some(condition) = condition {
+        for action in &mut document.actions {
+            action.conditions.push(condition.clone());
+        }
         for transaction in &mut document.transactions {
             if let Instruction::Payment(payment) = &mut transaction.instruction {
                 payment.conditions = [&payment.conditions[..], std::slice::from_ref(&condition)]
@@ -102,13 +111,18 @@ pub fn read_document(
 }
 
 impl Document {
+    /// Returns the number of transactions and actions.
+    pub fn count_entries(&self) -> usize {
+        self.transactions.len() + self.actions.len()
+    }
+
     /// Gives `fields` the number of the transaction that follows `pending_count` more.
     pub(super) fn start_transaction<'a>(
         &self,
         fields: Fields<'a>,
         pending_count: usize,
     ) -> Result<Fields<'a>, IsoError> {
-        match self.transactions.len() + pending_count {
+        match self.count_entries() + pending_count {
             MAX_TRANSFER_COUNT => Err(IsoError::TooManyTransactions(MAX_TRANSFER_COUNT)),
             count => Ok(Fields {
                 transaction_number: Some(count + 1),
@@ -181,6 +195,16 @@ impl References {
                     self.end_to_end_id.as_ref()?,
                 ))
             })
+    }
+
+    /// Like [`Self::derive_id`], for the transaction in `fields` that names an earlier payment.
+    pub(super) fn require_id(&self, fields: Fields) -> Result<OperationId, IsoError> {
+        self.derive_id().ok_or_else(|| {
+            fields.create_error(
+                "OrgnlUETR",
+                "expected OrgnlUETR, OrgnlTxId, or OrgnlMsgId with OrgnlEndToEndId",
+            )
+        })
     }
 
     /// Returns the name and the value of each text from which [`Self::derive_id`] derives the id.

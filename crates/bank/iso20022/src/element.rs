@@ -3,7 +3,11 @@
 use std::borrow::Cow;
 use std::fmt::Display;
 
-use heronfield_protocol::{Amount, Currency};
+use heronfield_formats::table::remove_trailing_zeros;
+use heronfield_protocol::{Amount, BankId, Bic, Currency};
+
+use super::SCHEME_NAME;
+use super::grammar::{Leftovers, conform_element};
 
 /// An element with its text and children. A child whose name starts with `@` is an attribute.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -32,6 +36,19 @@ impl Element {
     pub(super) fn from_amount(name: &'static str, amount: Amount, currency: Currency) -> Self {
         let attribute = Self::from_text("@Ccy", currency);
         Self::nest_content(name, amount.format_decimal(currency), vec![attribute])
+    }
+
+    /// Builds the agent at `path` that names `bank_id` as a member of this ledger.
+    pub(super) fn from_member(path: &'static str, bank_id: BankId, bic: Option<Bic>) -> Self {
+        let member = [
+            Self::from_text("ClrSysId/Prtry", SCHEME_NAME),
+            Self::from_text("MmbId", bank_id),
+        ];
+        let bic = bic.map(|bic| Self::from_text("BICFI", bic));
+        let identifiers = bic
+            .into_iter()
+            .chain([Self::from_children("ClrSysMmbId", member)]);
+        Self::from_children(path, [Self::from_children("FinInstnId", identifiers)])
     }
 
     fn nest_content(path: &'static str, text: String, children: Vec<Self>) -> Self {
@@ -78,6 +95,68 @@ impl Element {
     /// Returns the text at `path`, unless it is empty.
     pub(super) fn find_text(&self, path: &str) -> Option<&str> {
         Some(&*self.find_element(path)?.text).filter(|text| !text.is_empty())
+    }
+
+    /// Removes the children called `name`, and returns the first.
+    pub(super) fn take_child(&mut self, name: &str) -> Option<Self> {
+        let children = Vec::from_iter(self.children.extract_if(.., |child| child.name == name));
+        children.into_iter().next()
+    }
+
+    /// Moves the text into a child, which no schema allows, so that the other children stay valid.
+    pub(super) fn without_text(mut self) -> Self {
+        let text = std::mem::take(&mut self.text);
+        self.children
+            .extend((!text.is_empty()).then(|| Self::from_text("#text", text)));
+        self
+    }
+
+    /// Makes `replacement` the only child called `name`. Others are renamed, and so end in the supplementary data.
+    pub(super) fn replace_child(&mut self, name: &str, replacement: Option<Self>) {
+        self.children
+            .retain(|child| Some(child) != replacement.as_ref());
+        for child in self.children.iter_mut().filter(|child| child.name == name) {
+            child.name = format!("{name}[replaced]").into();
+        }
+        self.children.extend(replacement);
+    }
+
+    /// Like [`Self::replace_child`], but an equal amount keeps its trailing zeros.
+    pub(super) fn replace_amount(
+        &mut self,
+        name: &'static str,
+        amount: Amount,
+        currency: Currency,
+    ) {
+        let expected = Self::from_amount(name, amount, currency);
+        let is_equal = |child: &Self| {
+            child.children == expected.children
+                && remove_trailing_zeros(&child.text) == remove_trailing_zeros(&expected.text)
+        };
+        if !self.list_children(name).all(is_equal) {
+            self.replace_child(name, None);
+        }
+        self.children.push(expected.into_fallback());
+    }
+
+    pub(super) fn is_valid_agent(&self) -> bool {
+        let mut leftovers = Leftovers::new();
+        conform_element(self, "Agent6", &mut leftovers).is_some() && leftovers.is_empty()
+    }
+
+    /// Returns a copy of this child of `CdtTrfTxInf`, as the messages have it that wrap a party in a choice.
+    pub(super) fn to_party_choice(&self, is_customer: bool) -> Self {
+        if !["InitgPty", "UltmtDbtr", "Dbtr", "Cdtr", "UltmtCdtr"].contains(&&*self.name) {
+            return self.clone();
+        }
+        let choice = self
+            .clone()
+            .with_name(if is_customer { "Pty" } else { "Agt" });
+        Self {
+            name: self.name.clone(),
+            children: vec![choice],
+            ..Self::default()
+        }
     }
 
     /// Appends the path and the value of each text at or below this element, which is at `path`.

@@ -28,6 +28,8 @@ pub(super) struct MessageReader<R> {
     header_terms: Vec<ScopedHeader>,
     /// The namespace of the current message's first block. Bulk files put the root in their own.
     namespace: Option<String>,
+    /// The depth of the children of the current message's root.
+    message_depth: usize,
     previous_message: Option<PreviousMessage>,
     /// Describes the first header that may belong to the message before it.
     misplaced_header: Option<String>,
@@ -75,6 +77,7 @@ impl<R: BufRead> MessageReader<R> {
             application_header: ScopedHeader::default(),
             header_terms: Vec::new(),
             namespace: None,
+            message_depth: 0,
             previous_message: None,
             misplaced_header: None,
             ambiguous_headers: Vec::new(),
@@ -150,14 +153,25 @@ impl<R: BufRead> MessageReader<R> {
         block: &mut Block,
     ) -> Result<bool, IsoError> {
         let reader = &mut self.reader;
-        let token = reader.read_token()?;
-        if !reader.text.trim().is_empty() {
-            return Err(reader.create_error("the root of a message mixes text and elements"));
+        loop {
+            let token = reader.read_token()?;
+            if !reader.text.trim().is_empty() {
+                return Err(reader.create_error("the root of a message mixes text and elements"));
+            }
+            let is_container = |child: &(&str, Content)| {
+                child.0 == reader.tag.name && matches!(child.1, Content::Container)
+            };
+            match token {
+                Token::Start
+                    if reader.depth == self.message_depth + 1
+                        && self.namespace.is_some()
+                        && children.iter().any(is_container) => {}
+                Token::Start => break,
+                Token::End if reader.depth == self.message_depth => {}
+                Token::End | Token::EndOfDocument => return Ok(false),
+            }
         }
-        if token != Token::Start {
-            return Ok(false);
-        }
-        // Only `GrpHdr`, which is the first block, does not repeat.
+        // Only the header, which is the first block, does not repeat.
         let content = children
             .iter()
             .find(|child| child.0 == reader.tag.name)
@@ -179,7 +193,11 @@ impl<R: BufRead> MessageReader<R> {
     /// Returns the version of the message `default_name` that a namespace in scope names.
     fn start_message(&mut self, default_name: &str) -> Result<String, IsoError> {
         let (tag, message_type) = (&self.reader.tag, get_message_type(default_name));
-        if self.find_unsupported_namespace().is_some() {
+        let is_allowed = |name| {
+            get_message_type(name) == message_type
+                || is_bulk_namespace(name) && is_bulk_namespace(default_name)
+        };
+        if !self.find_payment_namespace().is_none_or(is_allowed) {
             return Err(IsoError::UnsupportedMessage(
                 self.describe_message(&tag.name),
             ));
@@ -190,7 +208,7 @@ impl<R: BufRead> MessageReader<R> {
                 "{name} has the unsupported attribute {attribute}"
             )));
         }
-        self.namespace = None;
+        (self.namespace, self.message_depth) = (None, self.reader.depth);
         self.check_header_positions(default_name);
         self.previous_message = Some(PreviousMessage {
             shared_depth: self.reader.depth,
@@ -251,11 +269,19 @@ impl<R: BufRead> MessageReader<R> {
         }
     }
 
-    /// Returns the unsupported payment message that the namespace of the current element names.
-    fn find_unsupported_namespace(&self) -> Option<&str> {
+    /// Returns the payment message that the namespace of the current element names.
+    fn find_payment_namespace(&self) -> Option<&str> {
         let name = self.reader.tag.namespace.strip_prefix(NAMESPACE_PREFIX)?;
-        let is_payment = PAYMENT_AREAS.iter().any(|area| name.starts_with(area));
-        (is_payment && !is_supported_message(name)).then_some(name)
+        PAYMENT_AREAS
+            .iter()
+            .any(|area| name.starts_with(area))
+            .then_some(name)
+    }
+
+    /// Returns that message unless an envelope may use its namespace.
+    fn find_unsupported_namespace(&self) -> Option<&str> {
+        self.find_payment_namespace()
+            .filter(|name| !is_bulk_namespace(name))
     }
 
     fn describe_message(&self, root_name: &str) -> String {
@@ -414,8 +440,10 @@ pub(super) fn get_message_type(message_name: &str) -> &str {
     message_name.get(.."pacs.008".len()).unwrap_or(message_name)
 }
 
-fn is_supported_message(message_name: &str) -> bool {
-    MESSAGE_ROOTS
-        .iter()
-        .any(|root| get_message_type(root.1) == get_message_type(message_name))
+/// Returns whether a bulk file may put its envelope and its payments in the namespace of `message_name`.
+fn is_bulk_namespace(message_name: &str) -> bool {
+    matches!(
+        get_message_type(message_name),
+        "pacs.008" | "pacs.009" | "pacs.028"
+    )
 }

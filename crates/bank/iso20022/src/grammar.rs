@@ -120,6 +120,28 @@ pub(super) fn conform_element(
     conformer.conform_element(element, type_name)
 }
 
+/// Like [`conform_element`] for a type that ends with `SplmtryData`, which receives the leftovers.
+pub(super) fn conform_with_supplement(element: &Element, type_name: &str) -> Option<Element> {
+    let mut leftovers = Leftovers::new();
+    let mut valid = conform_element(element, type_name, &mut leftovers)?;
+    if !leftovers.is_empty() {
+        let entries = leftovers.into_iter().map(|(path, value)| {
+            Element::from_children(
+                "Elmt",
+                [
+                    Element::from_text("Pth", path),
+                    Element::from_text("Val", value),
+                ],
+            )
+        });
+        valid.children.push(Element::from_children(
+            "SplmtryData/Envlp/OrgnlElmts",
+            entries,
+        ));
+    }
+    Some(valid)
+}
+
 struct Conformer<'a> {
     path: String,
     leftovers: &'a mut Leftovers,

@@ -7,11 +7,14 @@ use std::collections::HashMap;
 
 use heronfield_client::{CallResult, Client, QueryError};
 use heronfield_protocol::record::RecordedWrite;
-use heronfield_protocol::{BankId, BankName, Currency, OperationId, Outcome, ResultCode};
+use heronfield_protocol::{
+    BankId, BankName, Currency, OperationId, Outcome, PaymentKey, ResultCode,
+};
 use heronfield_submission::execution::get_stored_write;
 
 use super::directory::BankDirectory;
 use super::fields::Fields;
+use super::offers::treat_as_settled;
 use super::origin::{AgentKey, Origin};
 use super::party::{Agent, find_agent};
 use super::shared_ids::derive_agent_id;
@@ -61,8 +64,11 @@ impl RequestAgents {
     }
 }
 
-fn find_member(agent: &Option<Agent>, directory: &BankDirectory) -> Option<BankId> {
-    let mut names = agent.as_ref()?.list_names();
+pub(super) fn find_member<'a>(
+    agent: impl Into<Option<&'a Agent>>,
+    directory: &BankDirectory,
+) -> Option<BankId> {
+    let mut names = agent.into()?.list_names();
     names.find_map(|name| Some(directory.find_entry(name, LOOKUP_CURRENCY)?.bank_id))
 }
 
@@ -73,7 +79,8 @@ fn find_other_member(agent: &Option<Agent>, directory: &BankDirectory) -> Option
 /// Returns whether the request with `terms` is about a payment of this bank. `answer` is the look-up of its id.
 fn is_own_payment(terms: &OriginalTerms, answer: &CallResult, directory: &BankDirectory) -> bool {
     let (agents, write) = (&terms.agents, get_stored_write(answer));
-    let is_own_bank = |agent| find_member(agent, directory) == Some(directory.own_bank_id);
+    let is_own_bank =
+        |agent: &Option<Agent>| find_member(agent, directory) == Some(directory.own_bank_id);
     if find_other_member(&agents.instructing, directory).is_some() && !is_own_bank(&agents.debtor) {
         false
     } else if agents.debtor.is_some() {
@@ -99,7 +106,12 @@ struct IncomingRequest<'a> {
 impl IncomingRequest<'_> {
     /// Returns the status of `recorded` if all that the request states is true of it.
     fn confirm_payment(&self, recorded: &RecordedWrite<'_>) -> Option<TransactionStatus> {
-        let answer = Ok(recorded.answer_lookup(recorded.sequence));
+        let mut answer = Ok(recorded.answer_lookup(recorded.sequence));
+        let key = PaymentKey {
+            debit_bank_id: recorded.write.bank_id,
+            id: recorded.write.id,
+        };
+        let offer = treat_as_settled(&mut answer).then_some(key);
         let (write, references) = (get_stored_write(&answer)?, &self.transaction.references);
         let is_match = self.sender_id.is_none_or(|id| id == recorded.write.bank_id)
             && self.terms.matches_transfer(write.transfer.as_ref()?)
@@ -110,7 +122,10 @@ impl IncomingRequest<'_> {
                 .terms
                 .find_unconfirmed_element(references, write, write)
                 .is_none();
-        is_match.then(|| TransactionStatus::from_answer(&answer))
+        is_match.then(|| TransactionStatus {
+            offer,
+            ..TransactionStatus::from_answer(&answer)
+        })
     }
 }
 

@@ -1,10 +1,11 @@
-//! ISO 20022: pacs.008, pacs.009 and pacs.028 in; pacs.002 and camt.053 out.
+//! ISO 20022: payments, status requests and [actions](Action) in; pacs.002, camt.053 and the [inbox](read_inbox) out.
 //!
 //! [`read_document`] refuses a malformed document whole. In a well-formed one, each transaction
 //! gets its own status: `ACSC` (settled), `RJCT` (had no effect) or `PDNG` (not final).
 //!
 //! Whatever bears on whether, when, to whom or how much money moves is honoured or refused by name.
 
+mod actions;
 mod block;
 mod conditions;
 mod decision;
@@ -13,16 +14,20 @@ mod directory;
 mod document;
 mod earlier_releases;
 mod element;
+mod entry_details;
 mod envelope;
 mod fields;
 mod fingerprints;
 mod grammar;
+mod inbox;
 mod incoming;
+mod offers;
 mod origin;
 mod party;
 mod passes;
 mod payment;
 mod processing;
+mod record_content;
 mod refused_ids;
 mod reused_ids;
 mod schema;
@@ -37,13 +42,18 @@ mod tests;
 mod xml_reader;
 mod xml_writer;
 
+pub use actions::{Action, ActionKind};
 pub use details::{DetailsError, DetailsSummary, EncodedDetails, PartySummary, PaymentDetails};
 pub use document::{Document, Instruction, Transaction, read_document};
 use heronfield_client::Client;
 pub use heronfield_formats::time_zone::{BusinessTimeZone, TimeZoneError};
+pub use inbox::{InboxMessage, MessageType, read_inbox};
 pub use party::Party;
 pub use payment::Payment;
 pub use processing::{LedgerCache, process_document};
+pub use record_content::{
+    DetailsResult, Original, RecordContent, RecordedPayment, decode_details, read_contents,
+};
 pub use statement::StatementWriter;
 pub use status::TransactionStatus;
 pub use status_report::{read_status_report, write_status_report};
@@ -76,9 +86,13 @@ fn is_not_provided(text: &str) -> bool {
 pub enum IsoError {
     #[error("invalid XML near byte {byte_offset}: {reason}")]
     Xml { byte_offset: u64, reason: String },
-    #[error("no pacs.008, pacs.009 or pacs.028 message found")]
+    #[error(
+        "no pacs.008, pacs.009, pacs.028, pacs.002, pacs.004, camt.056 or camt.029 message found"
+    )]
     NoMessage,
-    #[error("message {0} is not supported; expected pacs.008, pacs.009 or pacs.028")]
+    #[error(
+        "message {0} is not supported; expected pacs.008, pacs.009, pacs.028, pacs.002, pacs.004, camt.056 or camt.029"
+    )]
     UnsupportedMessage(String),
     #[error("{location}, element {path}: {reason}")]
     Element {

@@ -3,6 +3,7 @@
 //! A *pass* sends the unanswered transactions in requests that expire at their earliest deadline. If
 //! that stops it, the next pass postpones the payments whose deadlines are too near to be met.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use heronfield_client::session::REQUEST_LIFETIME;
@@ -10,8 +11,9 @@ use heronfield_client::{CallResult, Client, OutcomeUnknown};
 use heronfield_protocol::{Command, Operation, OperationId, ResultCode, Timestamp};
 use heronfield_submission::execution::{get_first_created_at, get_result_code};
 
-use super::decision::{Denial, decide_payment};
+use super::decision::{Denial, decide_payment, find_credited_bank};
 use super::directory::BankDirectory;
+use super::offers::{Candidate, prepare_writes};
 use super::{Payment, Transaction, TransactionStatus};
 
 /// The time that the second pass has at least. It doubles after each pass without an answer.
@@ -27,6 +29,8 @@ pub(super) struct Attempt<'a> {
     pub(super) transaction: &'a Transaction,
     /// Why the payment is only looked up, if it may be settled under another id.
     pub(super) withheld_status: Option<Box<TransactionStatus>>,
+    /// Set by a pass that sends the payment without details.
+    pub(super) lacks_details: AtomicBool,
 }
 
 impl<'a> Attempt<'a> {
@@ -35,6 +39,7 @@ impl<'a> Attempt<'a> {
             id: transaction.id,
             transaction,
             withheld_status: None,
+            lacks_details: AtomicBool::new(false),
         }
     }
 
@@ -178,6 +183,7 @@ async fn run_passes(
             .filter(|&index| answers.get(index).is_none_or(Result::is_err))
             .map(|index| decide_step(index, &attempts[index], directory, now));
         let mut steps = Vec::from_iter(steps);
+        add_details(client, directory, attempts, &mut steps).await;
         let answered_count = attempts.len() - steps.len();
         let min_deadline = Timestamp::read_clock()
             .max(expired_deadline)
@@ -228,6 +234,46 @@ async fn run_passes(
                 tokio::time::sleep(CLOCK_TOLERANCE).await;
             }
             _ => return (answers, denials),
+        }
+    }
+}
+
+/// Replaces each plain transfer among `steps` with the offer that has its details, or with a look-up if it is refused.
+async fn add_details<'a>(
+    client: &Client,
+    directory: &BankDirectory,
+    attempts: &[Attempt<'a>],
+    steps: &mut [Step<'a>],
+) {
+    let (mut payment_steps, mut candidates) = (Vec::new(), Vec::new());
+    for step in steps.iter_mut().filter(|step| step.denial.is_none()) {
+        let attempt = &attempts[step.index];
+        if let Some(payment) = attempt.transaction.get_payment()
+            && let Operation::Write(write) =
+                std::mem::replace(&mut step.operation, attempt.build_lookup())
+        {
+            candidates.push(Candidate {
+                write,
+                payment,
+                credit_bank_id: find_credited_bank(payment, directory),
+            });
+            payment_steps.push(step);
+        }
+    }
+    for (step, result) in payment_steps
+        .into_iter()
+        .zip(prepare_writes(client, &candidates).await)
+    {
+        match result {
+            Ok((write, has_details)) => {
+                step.operation = write;
+                attempts[step.index]
+                    .lacks_details
+                    .store(!has_details, Ordering::Relaxed);
+            }
+            Err(status) => {
+                (step.denial, step.deadline) = (Some(Box::new(Denial { status: *status })), None)
+            }
         }
     }
 }

@@ -8,7 +8,9 @@ use heronfield_protocol::operation::{Fingerprint, MAX_REFERENCE_BYTES};
 use heronfield_protocol::{Amount, Currency, Reference, TermsDigest, Timestamp};
 
 use super::block::Block;
-use super::conditions::{Condition, read_message_conditions, read_payment_conditions};
+use super::conditions::{
+    Condition, find_refusal, read_message_conditions, read_payment_conditions,
+};
 use super::document::{MessageIdentity, References};
 use super::envelope::MessageReader;
 use super::fields::Fields;
@@ -33,8 +35,11 @@ pub struct Payment {
     pub amount: Amount,
     /// Its `Ccy`.
     pub currency: Currency,
-    /// `EndToEndId` and the unstructured remittance information. If they do not fit, the payment is refused.
+    /// `EndToEndId` and the unstructured remittance information, as statements show them.
     pub reference: Reference<'static>,
+    /// Whether they exceed a reference, so that only details can carry them.
+    pub(super) is_reference_truncated: bool,
+    end_to_end_length: usize,
     /// The digest of the end-to-end id, the parties, their accounts and the remittance information,
     /// with the fingerprint of each element that a pacs.028 can state.
     pub terms_digest: TermsDigest,
@@ -64,12 +69,13 @@ impl Payment {
 
     /// Returns why this message never settles, whatever the time and the directory are.
     pub fn get_refusal(&self) -> Option<&str> {
-        self.conditions
-            .iter()
-            .find_map(|condition| match condition {
-                Condition::Unsupported(reason) => Some(&**reason),
-                _ => None,
-            })
+        find_refusal(&self.conditions)
+    }
+
+    /// Returns `EndToEndId`, the only text that the replicas see of a payment with details.
+    pub(super) fn get_plain_reference(&self) -> Reference<'_> {
+        Reference::new(&self.reference.as_str()[..self.end_to_end_length])
+            .expect("a part of a reference fits")
     }
 }
 
@@ -106,7 +112,14 @@ pub(super) fn read_payments(
             return Err(IsoError::Inconsistent(violation));
         }
     }
-    let inconsistency = find_inconsistency(header, &document.transactions[first_index..])?;
+    let payments = document.transactions[first_index..]
+        .iter()
+        .filter_map(Transaction::get_payment);
+    let amounts = Vec::from_iter(payments.map(|payment| (payment.amount, payment.currency)));
+    if amounts.is_empty() {
+        return Err(header.create_error("NbOfTxs", "the message has no CdtTrfTxInf"));
+    }
+    let inconsistency = find_inconsistency(header, "TtlIntrBkSttlmAmt", &amounts)?;
     document.inconsistencies.extend(inconsistency);
     Ok(())
 }
@@ -144,17 +157,15 @@ fn parse_payment(
     conditions.extend(references.find_ambiguous_id().map(Condition::from));
     let end_to_end_id = references.end_to_end_id.as_deref();
     let reference = join_reference(fields.block, end_to_end_id, "RmtInf");
-    if reference.len() > MAX_REFERENCE_BYTES {
-        let byte_count = reference.len();
-        conditions.push(
-            format!("EndToEndId and RmtInf/Ustrd have {byte_count} bytes, the maximum is {MAX_REFERENCE_BYTES}").into(),
-        );
-    }
+    let details = EncodedDetails::new(details_prefix, fields.block);
+    conditions.extend(details.find_excess().map(Condition::from));
     let origin = Origin::read_fields(fields, header, &message.name)?;
     let digest_fields = list_digest_fields(fields.block, end_to_end_id);
     let payment = Payment {
         amount,
         currency,
+        is_reference_truncated: reference.len() > MAX_REFERENCE_BYTES,
+        end_to_end_length: end_to_end_id.map_or(0, str::len),
         reference: truncate_reference(reference),
         terms_digest: TermsDigest::hash_fields(&digest_fields).with_fingerprints(hash_payment(
             fields.block,
@@ -162,7 +173,7 @@ fn parse_payment(
             &references,
             origin,
         )),
-        details: EncodedDetails::new(details_prefix, fields.block),
+        details,
         origin,
         debtor_agent_fingerprint: hash_debtor_agent(fields.block),
         payer,
@@ -172,37 +183,32 @@ fn parse_payment(
     Ok(references.into_transaction(id, Instruction::Payment(payment)))
 }
 
-/// Compares `NbOfTxs`, `TtlIntrBkSttlmAmt` and `CtrlSum` with the transactions.
-fn find_inconsistency(
+/// Compares `NbOfTxs`, `CtrlSum` and the element `total_name` with the `amounts` of the transactions.
+pub(super) fn find_inconsistency(
     header: Fields,
-    transactions: &[Transaction],
+    total_name: &str,
+    amounts: &[(Amount, Currency)],
 ) -> Result<Option<String>, IsoError> {
-    if transactions.is_empty() {
-        return Err(header.create_error("NbOfTxs", "the message has no CdtTrfTxInf"));
-    }
-    let describe = |path, declared, actual| {
+    let describe = |path: &str, declared, actual| {
         Ok(Some(format!(
             "GrpHdr, element {path}: the value is {declared}, but the transactions give {actual}"
         )))
     };
     if let Some(declared) = header.find_text("NbOfTxs")?
-        && declared.parse() != Ok(transactions.len())
+        && declared.parse() != Ok(amounts.len())
     {
-        return describe("NbOfTxs", declared, transactions.len().to_string());
+        return describe("NbOfTxs", declared, amounts.len().to_string());
     }
-    let payments = || transactions.iter().filter_map(Transaction::get_payment);
-    if let Some(declared) = header.find_text("TtlIntrBkSttlmAmt/@Ccy")?
-        && let Some(payment) =
-            payments().find(|payment| declared.parse().ok() != Some(payment.currency))
+    let currency_path = format!("{total_name}/@Ccy");
+    if let Some(declared) = header.find_text(&currency_path)?
+        && let Some((_, currency)) = amounts
+            .iter()
+            .find(|(_, currency)| declared.parse().ok() != Some(*currency))
     {
-        return describe(
-            "TtlIntrBkSttlmAmt/@Ccy",
-            declared,
-            payment.currency.to_string(),
-        );
+        return describe(&currency_path, declared, currency.to_string());
     }
-    let total = format_total(payments());
-    for path in ["TtlIntrBkSttlmAmt", "CtrlSum"] {
+    let total = format_total(amounts);
+    for path in [total_name, "CtrlSum"] {
         if let Some(declared) = header.find_text(path)?
             && normalize_total(declared) != normalize_total(&total)
         {
@@ -213,13 +219,12 @@ fn find_inconsistency(
 }
 
 /// Adds the amounts in major units irrespective of their currencies, as `CtrlSum` does.
-fn format_total<'a>(payments: impl Iterator<Item = &'a Payment>) -> String {
+fn format_total(amounts: &[(Amount, Currency)]) -> String {
     let scale = 10_i128.pow(TOTAL_DECIMAL_PLACES as u32);
-    let scale_amount = |payment: &Payment| {
-        i128::from(payment.amount.0) * scale
-            / 10_i128.pow(payment.currency.get_decimal_places() as u32)
+    let scale_amount = |(amount, currency): &(Amount, Currency)| {
+        i128::from(amount.0) * scale / 10_i128.pow(currency.get_decimal_places() as u32)
     };
-    let total: i128 = payments.map(scale_amount).sum();
+    let total: i128 = amounts.iter().map(scale_amount).sum();
     let decimal = format!("{}.{:0TOTAL_DECIMAL_PLACES$}", total / scale, total % scale);
     remove_trailing_zeros(&decimal).to_owned()
 }

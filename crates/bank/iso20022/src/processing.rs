@@ -1,13 +1,18 @@
 //! Executes the transactions of a document and gives each its status.
 
+use std::sync::atomic::Ordering;
+
 use heronfield_client::Client;
 use heronfield_formats::time::check_not_in_future;
-use heronfield_protocol::Timestamp;
+use heronfield_protocol::{PaymentKey, Timestamp};
 use heronfield_submission::Progress;
+use heronfield_submission::execution::WriteStatus;
 
+use super::actions::execute_actions;
 use super::directory::DirectoryCache;
 use super::earlier_releases::EarlierTransfers;
 use super::incoming::answer_incoming_requests;
+use super::offers::{read_offer_states, treat_as_settled};
 use super::passes::{Attempt, execute_attempts};
 use super::refused_ids::record_refusals;
 use super::reused_ids::{record_reused_ids, verify_status_requests};
@@ -18,11 +23,11 @@ use super::{Document, IsoError, TransactionStatus};
 /// What [`process_document`] keeps between the documents of one bank, to save round trips.
 #[derive(Debug, Default)]
 pub struct LedgerCache {
-    directory: DirectoryCache,
+    pub(super) directory: DirectoryCache,
     earlier_transfers: EarlierTransfers,
 }
 
-/// Executes the transactions of `document` in order and returns one status each.
+/// Executes the transactions of `document` in order, then its actions, and returns one status each.
 pub async fn process_document(
     client: &Client,
     cache: &LedgerCache,
@@ -45,7 +50,7 @@ pub async fn process_document(
         Err(error) => {
             return Ok(vec![
                 TransactionStatus::from_answer(&Err(error));
-                transactions.len()
+                document.count_entries()
             ]);
         }
     };
@@ -76,6 +81,7 @@ pub async fn process_document(
     for (index, result) in indexes.into_iter().zip(agent_results) {
         ((attempts[index], answers[index]), denials[index]) = result;
     }
+    let offer_flags = Vec::from_iter(answers.iter_mut().map(treat_as_settled));
     let mut statuses = Vec::from_iter(transactions.iter().zip(&answers).zip(denials).map(
         |((transaction, answer), denial)| match transaction.get_payment() {
             Some(payment) => build_payment_status(transaction, payment, answer, denial, &directory),
@@ -84,7 +90,13 @@ pub async fn process_document(
     ));
     let unrecorded = record_refusals(client, transactions, &answers, &mut statuses).await;
     record_reused_ids(client, transactions, &answers, &unrecorded, &mut statuses).await;
-    for (attempt, status) in attempts.iter().zip(&mut statuses) {
+    for ((attempt, status), is_offer) in attempts.iter().zip(&mut statuses).zip(offer_flags) {
+        status.offer = is_offer.then_some(PaymentKey {
+            debit_bank_id: client.get_bank_id(),
+            id: attempt.id,
+        });
+        status.lacks_details =
+            status.status == WriteStatus::Applied && attempt.lacks_details.load(Ordering::Relaxed);
         // A withheld payment may be settled, although not under this id.
         status.is_refused &= attempt.withheld_status.is_none();
     }
@@ -98,6 +110,9 @@ pub async fn process_document(
     .await;
     verify_status_requests(client, transactions, &answers, &mut statuses).await;
     verify_debtor_agents(client, transactions, &answers, &mut statuses).await;
+    read_offer_states(client, &mut statuses).await;
+    let report_actions = |count| report_progress(Progress::Submitting(transactions.len() + count));
+    statuses.extend(execute_actions(client, &directory, &document.actions, report_actions).await);
     Ok(statuses)
 }
 

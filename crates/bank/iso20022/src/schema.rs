@@ -17,6 +17,8 @@ pub(super) enum Content {
     Informational,
     /// The element may appear more than once.
     Repeated(&'static Content),
+    /// A child of a message's root whose children count as children of that root.
+    Container,
 }
 
 pub(super) type Children = &'static [(&'static str, Content)];
@@ -24,11 +26,15 @@ pub(super) type Children = &'static [(&'static str, Content)];
 use Content::{Choice, Informational, Money, Repeated, Sequence, Text};
 
 /// The supported message roots, and the message name to report if the namespace gives none.
-pub(super) const MESSAGE_ROOTS: [(&str, &str); 4] = [
+pub(super) const MESSAGE_ROOTS: [(&str, &str); 8] = [
     ("FIToFICstmrCdtTrf", "pacs.008.001.08"),
     ("FICdtTrf", "pacs.009.001.08"),
     ("FinInstnCdtTrf", "pacs.009.001.02"),
     ("FIToFIPmtStsReq", "pacs.028.001.03"),
+    ("FIToFIPmtStsRpt", "pacs.002.001.10"),
+    ("PmtRtr", "pacs.004.001.09"),
+    ("FIToFIPmtCxlReq", "camt.056.001.08"),
+    ("RsltnOfInvstgtn", "camt.029.001.09"),
 ];
 
 /// Returns whether `name` is a direct child of the root in some payment or cash management message.
@@ -47,7 +53,7 @@ pub(super) fn is_message_part(name: &str) -> bool {
     )
 }
 
-const CODE: Content = Choice(&[("Cd", Text), ("Prtry", Text)]);
+pub(super) const CODE: Content = Choice(&[("Cd", Text), ("Prtry", Text)]);
 const GENERIC_ID: Content = Sequence(&[("Id", Text), ("SchmeNm", CODE), ("Issr", Text)]);
 const INSTRUCTIONS: Content = Repeated(&Sequence(&[("Cd", Text), ("InstrInf", Text)]));
 
@@ -64,7 +70,8 @@ const INSTITUTION: Content = Sequence(&[
     ("Othr", GENERIC_ID),
 ]);
 
-const AGENT: Content = Sequence(&[("FinInstnId", INSTITUTION), ("BrnchId", Informational)]);
+pub(super) const AGENT: Content =
+    Sequence(&[("FinInstnId", INSTITUTION), ("BrnchId", Informational)]);
 
 /// A customer in pacs.008, a financial institution in pacs.009.
 const PARTY: Content = Sequence(&[
@@ -85,7 +92,7 @@ const ACCOUNT: Content = Sequence(&[
     ("Prxy", Informational),
 ]);
 
-const PAYMENT_TYPE: Content = Sequence(&[
+pub(super) const PAYMENT_TYPE: Content = Sequence(&[
     ("InstrPrty", Text),
     ("ClrChanl", Text),
     ("SvcLvl", Repeated(&CODE)),
@@ -93,7 +100,7 @@ const PAYMENT_TYPE: Content = Sequence(&[
     ("CtgyPurp", CODE),
 ]);
 
-const SETTLEMENT_INFORMATION: Content = Sequence(&[
+pub(super) const SETTLEMENT_INFORMATION: Content = Sequence(&[
     ("SttlmMtd", Text),
     ("SttlmAcct", ACCOUNT),
     ("ClrSys", CODE),
@@ -216,7 +223,7 @@ const CREDIT_TRANSFER: Content = Sequence(&[
     ("SplmtryData", SUPPLEMENTARY_DATA),
 ]);
 
-const SUPPLEMENTARY_DATA: Content =
+pub(super) const SUPPLEMENTARY_DATA: Content =
     Repeated(&Sequence(&[("PlcAndNm", Text), ("Envlp", Informational)]));
 
 /// The children of the root of pacs.008 and pacs.009.
@@ -226,7 +233,7 @@ pub(super) const PAYMENT_MESSAGE: Children = &[
     ("SplmtryData", SUPPLEMENTARY_DATA),
 ];
 
-const ORIGINAL_GROUP: Content = Sequence(&[
+pub(super) const ORIGINAL_GROUP: Content = Sequence(&[
     ("OrgnlMsgId", Text),
     ("OrgnlMsgNmId", Text),
     ("OrgnlCreDtTm", Text),

@@ -4,7 +4,7 @@
 //! *agent id*, which also hashes that agent. It is always sent under the plain id first: the ledger then answers
 //! `id_conflict` or `too_old` to every resend, and so never applies it under both ids.
 
-use heronfield_client::{CallResult, Client};
+use heronfield_client::{CallResult, Client, ClientError};
 use heronfield_formats::identity::convert_to_id;
 use heronfield_protocol::{Digest, Operation, OperationId, ResultCode, Timestamp, WriteKind};
 use heronfield_submission::execution::{
@@ -63,7 +63,10 @@ pub(super) fn has_unknown_agent(transaction: &Transaction, answer: &CallResult) 
         .debtor_agent_fingerprint
         .is_some_and(|fingerprint| get_element_fingerprints(write).contains(&fingerprint));
     transaction.references.uetr.is_none()
-        && matches!(write.kind, WriteKind::Transfer | WriteKind::CancelId)
+        && matches!(
+            write.kind,
+            WriteKind::Transfer | WriteKind::OfferPayment | WriteKind::CancelId
+        )
         && (origin.is_indirect || stored.is_some_and(|stored| stored.is_indirect))
         && !has_comparable_keys
         && !has_same_element
@@ -108,6 +111,32 @@ pub(super) async fn prepare_agent_attempts<'a>(
         return Default::default();
     }
     (indexes, attempts)
+}
+
+/// Returns the id of the payment that this bank has sent for `agent` under the text id `id`, or `None` if several
+/// agents have used that id and `agent` selects none.
+pub(super) async fn resolve_own_id(
+    client: &Client,
+    id: OperationId,
+    agent: Option<AgentKey>,
+) -> Result<Option<OperationId>, ClientError> {
+    let lookups = [id, derive_sharing_id(id, None)].map(|id| Operation::GetTransfer {
+        id,
+        created_at: Timestamp(u64::MAX),
+    });
+    let answers = client.execute_submission(&lookups, None).await;
+    let stored = get_stored_write(&answers[0])
+        .and_then(Origin::from_write)
+        .and_then(|origin| origin.debtor_agent);
+    if let Some(Err(error)) = answers.iter().find(|answer| answer.is_err()) {
+        return Err(*error);
+    }
+    Ok(match agent {
+        Some(agent) if AgentKey::is_other_agent(Some(agent), stored) => {
+            Some(derive_agent_id(id, agent))
+        }
+        _ => (agent == stored || get_stored_write(&answers[1]).is_none()).then_some(id),
+    })
 }
 
 /// Withholds the final status of each request that does not state which of several debtor agents it means.

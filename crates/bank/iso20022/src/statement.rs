@@ -1,4 +1,4 @@
-//! Writes camt.053.001.08, the account statement.
+//! Writes camt.053.001.08, the account statement, and camt.054.001.08, which has one such entry.
 
 use std::io;
 
@@ -10,10 +10,12 @@ use heronfield_protocol::{AccountId, Amount, Currency, Digest, Timestamp};
 use uuid::Uuid;
 
 use super::SCHEME_NAME;
-use super::origin::Origin;
+use super::entry_details::build_entry_details;
+use super::inbox::identifiers::{format_message_id, get_payment_type};
 use super::xml_writer::XmlWriter;
+use super::{MessageType, RecordContent};
 
-/// The length of one `Ustrd`. A longer reference continues in a second one.
+/// The length of one `Ustrd`. A longer reference continues in the next.
 const MAX_REMITTANCE_LENGTH: usize = 140;
 /// The schema's `totalDigits`, which does not count trailing zeros of the fraction.
 const MAX_AMOUNT_DIGIT_COUNT: usize = 18;
@@ -67,8 +69,12 @@ impl StatementWriter {
         Ok(this)
     }
 
-    /// Appends `entry` to the output.
-    pub fn write_entry(&mut self, entry: &StatementEntry) -> io::Result<()> {
+    /// Appends `entry`, whose record has `content`, to the output.
+    pub fn write_entry(
+        &mut self,
+        entry: &StatementEntry,
+        content: &RecordContent,
+    ) -> io::Result<()> {
         let is_debit = entry.amount.0 < 0;
         self.writer.open_path("Ntry")?;
         self.writer.write_value("NtryRef", entry.record_index)?;
@@ -76,18 +82,34 @@ impl StatementWriter {
         self.writer.write_value("Sts/Cd", "BOOK")?;
         self.writer
             .write_value("BookgDt/DtTm", format_time(entry.timestamp))?;
-        let [domain, family, subfamily] = get_transaction_code(entry);
+        let [domain, family, subfamily] = get_transaction_code(entry, content);
         self.writer.open_path("BkTxCd/Domn")?;
         self.writer.write_value("Cd", domain)?;
         self.writer.open_path("Fmly")?;
         self.writer.write_value("Cd", family)?;
         self.writer.write_value("SubFmlyCd", subfamily)?;
         self.writer.close_path("BkTxCd/Domn/Fmly")?;
-        self.write_details(entry, if is_debit { "Cdtr" } else { "Dbtr" })?;
+        if let Some(details) = build_entry_details(entry, self.currency, content) {
+            self.writer.open_path("NtryDtls")?;
+            self.writer.write_element(&details)?;
+            self.writer.close_path("NtryDtls")?;
+        } else {
+            let reference = content.join_reference();
+            self.write_plain_details(
+                entry,
+                reference.as_ref().unwrap_or(&entry.reference),
+                if is_debit { "Cdtr" } else { "Dbtr" },
+            )?;
+        }
         self.writer.close_path("Ntry")
     }
 
-    fn write_details(&mut self, entry: &StatementEntry, counterparty_role: &str) -> io::Result<()> {
+    fn write_plain_details(
+        &mut self,
+        entry: &StatementEntry,
+        reference: &str,
+        counterparty_role: &str,
+    ) -> io::Result<()> {
         self.writer.open_path("NtryDtls/TxDtls/Refs")?;
         self.writer.write_value("AcctSvcrRef", entry.record_index)?;
         self.writer.write_uetr("UETR", entry.id)?;
@@ -101,18 +123,11 @@ impl StatementWriter {
         let agent_path = format!("RltdAgts/{counterparty_role}Agt/FinInstnId/ClrSysMmbId/MmbId");
         self.writer
             .write_value(&agent_path, entry.counterparty_bank_id)?;
-        if !entry.reference.is_empty() {
+        if !reference.is_empty() {
             self.writer.open_path("RmtInf")?;
-            for (offset, _) in entry
-                .reference
-                .char_indices()
-                .step_by(MAX_REMITTANCE_LENGTH)
-            {
-                self.writer.write_text(
-                    "Ustrd",
-                    &entry.reference[offset..],
-                    MAX_REMITTANCE_LENGTH,
-                )?;
+            for line in split_reference(reference) {
+                self.writer
+                    .write_text("Ustrd", line, MAX_REMITTANCE_LENGTH)?;
             }
             self.writer.close_path("RmtInf")?;
         }
@@ -171,16 +186,68 @@ impl StatementWriter {
     }
 }
 
+/// Returns the camt.054 of one record: an entry for each of the bank's accounts that it changes.
+pub(super) fn write_notification(
+    currency: Currency,
+    entries: &[(AccountId, StatementEntry)],
+    content: &RecordContent,
+) -> io::Result<Vec<u8>> {
+    let writer =
+        XmlWriter::start_document(Vec::new(), MessageType::Notification.get_message_name())?;
+    let mut this = StatementWriter { writer, currency };
+    this.writer.open_path("BkToCstmrDbtCdtNtfctn")?;
+    for (number, (account_id, entry)) in (1..).zip(entries) {
+        let message_id = format_message_id(entry.record_index, MessageType::Notification);
+        if number == 1 {
+            this.writer.open_path("GrpHdr")?;
+            this.writer.write_value("MsgId", &message_id)?;
+            this.writer
+                .write_value("CreDtTm", format_time(entry.timestamp))?;
+            this.writer.close_path("GrpHdr")?;
+        }
+        this.writer.open_path("Ntfctn")?;
+        this.writer
+            .write_value("Id", format_args!("{message_id}-{number}"))?;
+        this.write_account("Acct", *account_id)?;
+        this.write_entry(entry, content)?;
+        this.writer.close_path("Ntfctn")?;
+    }
+    this.writer.close_path("BkToCstmrDbtCdtNtfctn")?;
+    this.writer.finish_document()?;
+    Ok(this.take_output())
+}
+
+/// Splits `reference` into the lines of `Ustrd`.
+pub(super) fn split_reference(mut reference: &str) -> impl Iterator<Item = &str> {
+    std::iter::from_fn(move || {
+        let end = reference
+            .char_indices()
+            .nth(MAX_REMITTANCE_LENGTH)
+            .map_or(reference.len(), |(offset, _)| offset);
+        let line;
+        (line, reference) = reference.split_at(end);
+        Some(line).filter(|line| !line.is_empty())
+    })
+}
+
 /// Returns the domain, family and subfamily of `entry` in ISO 20022's list of bank transaction codes.
-fn get_transaction_code(entry: &StatementEntry) -> [&'static str; 3] {
+fn get_transaction_code(entry: &StatementEntry, content: &RecordContent) -> [&'static str; 3] {
     let is_debit = entry.amount.0 < 0;
     if entry.counterparty_account.is_none() {
         return ["CAMT", "ACCB", if is_debit { "SWEP" } else { "TOPG" }];
     }
-    let subfamily = match Origin::from_digest(entry.terms_digest.as_ref()) {
-        Some(origin) if origin.is_customer_payment => "DMCT",
-        Some(_) => "FICT",
-        None => "OTHR",
+    let subfamily = match content.payment.as_deref() {
+        // A return belongs to the family of its original.
+        Some(recorded) if recorded.payment.original.is_some() => {
+            return ["PMNT", if is_debit { "RCDT" } else { "ICDT" }, "RRTN"];
+        }
+        Some(recorded) if recorded.origin.is_some() || recorded.get_details().is_some() => {
+            match get_payment_type(recorded) {
+                MessageType::CustomerPayment => "DMCT",
+                _ => "FICT",
+            }
+        }
+        _ => "OTHR",
     };
     ["PMNT", if is_debit { "ICDT" } else { "RCDT" }, subfamily]
 }

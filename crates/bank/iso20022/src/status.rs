@@ -3,7 +3,11 @@
 use std::borrow::Cow;
 
 use heronfield_client::CallResult;
-use heronfield_protocol::{Outcome, ResultCode, StoredWrite, Timestamp, Transfer, WriteKind};
+use heronfield_formats::time::format_time;
+use heronfield_protocol::{
+    Outcome, PaymentKey, PaymentState, ReasonCode, ResultCode, StoredWrite, Timestamp, Transfer,
+    WriteKind,
+};
 use heronfield_submission::duplicates::is_same_time;
 use heronfield_submission::execution::{
     WriteStatus, get_first_created_at, get_result_code, get_sequence, get_stored_write,
@@ -34,9 +38,84 @@ pub struct TransactionStatus {
     pub repeat_of: Option<Timestamp>,
     /// Whether the write with the id of this payment is, or may be, another payment.
     pub(super) is_conflict: bool,
+    /// The code with which the credited bank has refused the payment. It replaces `reason_code`.
+    pub(super) receiver_reason: Option<ReasonCode>,
+    /// Set while an `ACSC` only means that this offer was made.
+    pub(super) offer: Option<PaymentKey>,
+    /// Whether the other bank gets no details.
+    pub(super) lacks_details: bool,
+    pub(super) acknowledgement: Option<Acknowledgement>,
+}
+
+/// The result of an action whose success is not a settlement.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Acknowledgement {
+    /// The other bank has the recall or its refusal.
+    Delivered,
+    /// The payment that was to be rejected has moved no money.
+    Rejected,
+    /// It had settled.
+    TooLateToReject,
 }
 
 impl TransactionStatus {
+    /// Returns `TxSts`.
+    pub fn get_status_code(&self) -> &'static str {
+        match (self.acknowledgement, self.status) {
+            (Some(Acknowledgement::Delivered), _) => "RCVD",
+            (_, WriteStatus::Applied) => "ACSC",
+            (_, WriteStatus::Rejected) => "RJCT",
+            (_, WriteStatus::Unknown) => "PDNG",
+        }
+    }
+
+    /// Returns the code of `StsRsnInf`.
+    pub fn get_reason(&self) -> Option<&str> {
+        self.receiver_reason
+            .as_ref()
+            .map(ReasonCode::as_str)
+            .or(self.reason_code)
+    }
+
+    /// Returns whether the transaction has had the effect that it asks for, and the name of its result.
+    pub fn get_effect(&self) -> (WriteStatus, &str) {
+        match self.acknowledgement {
+            Some(Acknowledgement::Rejected) => (WriteStatus::Applied, "ok"),
+            Some(Acknowledgement::TooLateToReject) => {
+                (WriteStatus::Rejected, ResultCode::AlreadySettled.as_str())
+            }
+            _ => (self.status, self.get_reason().unwrap_or("ok")),
+        }
+    }
+
+    pub(super) fn from_unknown(description: String) -> Self {
+        Self {
+            status: WriteStatus::Unknown,
+            ..Self::reject_payment("NARR", description)
+        }
+    }
+
+    /// Builds the status of a payment in `state`, whose write is at `sequence`.
+    pub(super) fn from_state(state: PaymentState, sequence: Option<u64>) -> Self {
+        let from_result = |result| Self::from_answer(&Ok(Outcome::new(result, 0)));
+        let status = match state {
+            PaymentState::Pending { expires_at } => Self::from_unknown(format!(
+                "offered: the credited bank may answer until {}",
+                format_time(expires_at)
+            )),
+            PaymentState::Settled => from_result(ResultCode::Ok),
+            PaymentState::Rejected(result) => from_result(result),
+            PaymentState::Refused(reason) => Self {
+                receiver_reason: Some(reason),
+                ..Self::reject_payment("NARR", "the credited bank has rejected it".into())
+            },
+            PaymentState::Expired => {
+                Self::reject_payment("AB05", "the credited bank has not answered in time".into())
+            }
+        };
+        Self { sequence, ..status }
+    }
+
     /// Builds the status of a payment that the gateway rejects.
     pub(super) fn reject_payment(reason_code: &'static str, description: String) -> Self {
         Self {
@@ -47,6 +126,10 @@ impl TransactionStatus {
             repeat_of: None,
             is_refused: false,
             is_conflict: false,
+            receiver_reason: None,
+            offer: None,
+            lacks_details: false,
+            acknowledgement: None,
         }
     }
 
@@ -80,7 +163,7 @@ impl TransactionStatus {
             sequence: get_sequence(answer),
             repeat_of: get_first_created_at(answer),
             is_conflict: get_result_code(answer) == Some(ResultCode::IdConflict),
-            is_refused: false,
+            ..Self::reject_payment("NARR", String::new())
         }
     }
 }
@@ -99,6 +182,7 @@ fn get_reason_code(result: ResultCode) -> Option<&'static str> {
         ResultCode::BankSuspended => "AG10",
         ResultCode::IdConflict => "AM05",
         ResultCode::NotFound => "AG09",
+        ResultCode::ReceiverOffline => "AB08",
         _ => "NARR",
     })
 }
@@ -163,8 +247,11 @@ fn build_repeat_status(
     {
         return None;
     }
-    let has_same_text = get_candidate_transfer(write, payment)
-        .is_some_and(|stored| is_same_reference(&payment.reference, &stored.reference));
+    let has_same_text = get_candidate_transfer(write, payment).is_some_and(|stored| {
+        is_same_reference(&payment.reference, &stored.reference)
+            || get_message_digest(write).is_some()
+                && stored.reference == payment.get_plain_reference()
+    });
     if !has_same_text {
         // A program may have converted the text. A rejection would tell the bank to pay again under a new id.
         return is_same_time(write.created_at, transaction.created_at).then(|| {
@@ -240,7 +327,7 @@ pub(super) fn build_status(answer: &CallResult, payment: Option<&Payment>) -> Tr
             is_conflict: false,
             ..conflict
         },
-        (None, WriteKind::Transfer) | (_, WriteKind::CancelId) => status,
+        (None, WriteKind::Transfer | WriteKind::OfferPayment) | (_, WriteKind::CancelId) => status,
         _ => conflict,
     }
 }
@@ -256,5 +343,6 @@ fn can_resolve_to(payment: &Payment, transfer: &Transfer<'_>) -> bool {
             .ledger_account
             .is_none_or(|id| id == transfer.credit_account)
         && (payment.amount, Some(payment.currency)) == (transfer.amount, transfer.currency)
-        && is_same_reference(&payment.reference, &transfer.reference)
+        && (is_same_reference(&payment.reference, &transfer.reference)
+            || transfer.reference == payment.get_plain_reference())
 }

@@ -15,7 +15,7 @@ use super::{Document, TransactionStatus};
 const MAX_ADDITIONAL_INFORMATION_LENGTH: usize = 105;
 const SUPPLEMENT_PATH: &str = "SplmtryData/Envlp/OrgnlIds";
 
-/// Writes the report that gives each transaction of `document` its entry of `statuses`.
+/// Writes the report that gives each transaction and action of `document` its entry of `statuses`.
 pub fn write_status_report(
     output: impl Write,
     document: &Document,
@@ -24,9 +24,14 @@ pub fn write_status_report(
     let mut writer = XmlWriter::start_document(output, "pacs.002.001.10")?;
     writer.open_path("FIToFIPmtStsRpt")?;
     writer.write_group_header()?;
-    for (transaction, status) in document.transactions.iter().zip(statuses) {
+    let references = document
+        .transactions
+        .iter()
+        .map(|transaction| &transaction.references);
+    let references = references.chain(document.actions.iter().map(|action| &action.references));
+    for (references, status) in references.zip(statuses) {
         writer.open_path("TxInfAndSts")?;
-        let unfit_identifiers = write_references(&mut writer, &transaction.references)?;
+        let unfit_identifiers = write_references(&mut writer, references)?;
         write_status(&mut writer, status)?;
         if !unfit_identifiers.is_empty() {
             writer.open_path(SUPPLEMENT_PATH)?;
@@ -81,13 +86,8 @@ fn write_references(
 }
 
 fn write_status(writer: &mut XmlWriter<impl Write>, status: &TransactionStatus) -> io::Result<()> {
-    let status_code = match status.status {
-        WriteStatus::Applied => "ACSC",
-        WriteStatus::Rejected => "RJCT",
-        WriteStatus::Unknown => "PDNG",
-    };
-    writer.write_value("TxSts", status_code)?;
-    if let Some(reason_code) = status.reason_code {
+    writer.write_value("TxSts", status.get_status_code())?;
+    if let Some(reason_code) = status.get_reason() {
         writer.open_path("StsRsnInf")?;
         writer.write_value("Rsn/Cd", reason_code)?;
         writer.write_text(
@@ -102,6 +102,10 @@ fn write_status(writer: &mut XmlWriter<impl Write>, status: &TransactionStatus) 
         let note = format_args!(
             "duplicate: a repeat of the payment created at {created_at}, not executed again"
         );
+        writer.write_value("StsRsnInf/AddtlInf", note)?;
+    }
+    if status.lacks_details && status.repeat_of.is_none() {
+        let note = "without details: the other bank has no encryption key, or no agent names it";
         writer.write_value("StsRsnInf/AddtlInf", note)?;
     }
     status

@@ -64,12 +64,7 @@ pub(super) fn read_status_requests(
             _ => {}
         }
         let fields = document.start_transaction(Fields::new(&block, time_zone), 0)?;
-        let id = references.derive_id().ok_or_else(|| {
-            fields.create_error(
-                "OrgnlUETR",
-                "expected OrgnlUETR, OrgnlTxId, or OrgnlMsgId with OrgnlEndToEndId",
-            )
-        })?;
+        let id = references.require_id(fields)?;
         document
             .transactions
             .push(references.into_transaction(id, Instruction::StatusRequest(terms)));
@@ -77,7 +72,7 @@ pub(super) fn read_status_requests(
     Ok(())
 }
 
-fn parse_original_message(
+pub(super) fn parse_original_message(
     fields: Fields,
     prefix: &str,
 ) -> Result<Option<Arc<MessageIdentity>>, IsoError> {
@@ -98,7 +93,7 @@ fn parse_original_message(
     })))
 }
 
-fn parse_references(fields: Fields) -> Result<References, IsoError> {
+pub(super) fn parse_references(fields: Fields) -> Result<References, IsoError> {
     Ok(References {
         message: parse_original_message(fields, "OrgnlGrpInf/")?,
         instruction_id: fields.find_owned_text("OrgnlInstrId")?,

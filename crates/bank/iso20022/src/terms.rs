@@ -117,6 +117,8 @@ pub struct OriginalTerms {
     pub(super) amount: Option<(Amount, Currency)>,
     /// The start of the payment's reference. A request may omit the remittance information.
     reference_prefix: Option<Reference<'static>>,
+    /// The whole reference of a payment with details, whose remittance information has only a fingerprint.
+    end_to_end_id: Option<Box<str>>,
     /// The name and fingerprint of each other element, except for the identifiers.
     elements: Vec<(Box<str>, Fingerprint)>,
     /// If the request lists several messages for all its transactions, the fingerprint and the
@@ -132,6 +134,7 @@ impl OriginalTerms {
         Ok(Self {
             amount: fields.find_amount("OrgnlTxRef/IntrBkSttlmAmt")?,
             reference_prefix: fields.find_text("OrgnlEndToEndId")?.map(build_prefix),
+            end_to_end_id: fields.find_owned_text("OrgnlEndToEndId")?,
             elements: hash_status_request(fields.block)
                 .map(|(name, fingerprint)| (name.into(), fingerprint))
                 .collect(),
@@ -176,6 +179,7 @@ impl OriginalTerms {
                 .strip_prefix(prefix.as_str())
                 .is_some_and(|suffix| suffix.starts_with(' '))
                 || is_same_reference(prefix, &transfer.reference)
+                || self.end_to_end_id.as_deref() == Some(transfer.reference.as_str())
         };
         self.amount.is_none_or(has_amount) && self.reference_prefix.as_ref().is_none_or(has_prefix)
     }

@@ -190,8 +190,8 @@ fn refuse_malformed_documents() {
         (replace("E-1", "&b;"), "unknown entity"),
         (replace("</Document>", ""), "ends before its root element"),
         (
-            PACS_008.replace("FIToFICstmrCdtTrf", "PmtRtr"),
-            "\"PmtRtr\" is not supported",
+            PACS_008.replace("FIToFICstmrCdtTrf", "FIToFIPmtRvsl"),
+            "\"FIToFIPmtRvsl\" is not supported",
         ),
         ("<a>".repeat(100), "nested deeper than 64"),
         ("<a/>".into(), "no pacs.008"),

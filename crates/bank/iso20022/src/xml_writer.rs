@@ -10,6 +10,7 @@ use quick_xml::events::{BytesDecl, BytesEnd, BytesStart, BytesText, Event};
 use uuid::{Uuid, Variant, Version};
 
 use super::NAMESPACE_PREFIX;
+use super::element::Element;
 
 /// The length of the schemas' `Max35Text`.
 pub(super) const MAX_IDENTIFIER_LENGTH: usize = 35;
@@ -55,32 +56,49 @@ impl<W: Write> XmlWriter<W> {
         self.close_path(path)
     }
 
-    /// Writes a user's text, unless it is empty. The schemas limit the length, and XML 1.0 cannot
-    /// represent control characters.
+    /// Writes a user's text, unless it is empty. The schemas limit the length.
     pub(super) fn write_text(
         &mut self,
         path: &str,
         text: &str,
         max_length: usize,
     ) -> io::Result<()> {
-        let is_representable =
-            |character: char| character >= ' ' && !matches!(character, '\u{fffe}' | '\u{ffff}');
-        let text: String = text
-            .chars()
-            .take(max_length)
-            .map(|character| {
-                if is_representable(character) {
-                    character
-                } else {
-                    ' '
-                }
-            })
-            .collect();
+        let text = String::from_iter(text.chars().take(max_length).map(replace_control));
         if text.is_empty() {
             Ok(())
         } else {
             self.write_value(path, text)
         }
+    }
+
+    /// Writes `element`, whose names are valid.
+    pub(super) fn write_element(&mut self, element: &Element) -> io::Result<()> {
+        let clean_text = |text: &str| {
+            let keep_line_breaks = |character| match character {
+                '\t' | '\n' => character,
+                _ => replace_control(character),
+            };
+            String::from_iter(text.chars().map(keep_line_breaks))
+        };
+        let mut tag = BytesStart::new(&*element.name);
+        for child in &element.children {
+            if let Some(name) = child.name.strip_prefix('@') {
+                tag.push_attribute((name, &*clean_text(&child.text)));
+            }
+        }
+        self.0.write_event(Event::Start(tag))?;
+        let mut children = element
+            .children
+            .iter()
+            .filter(|child| !child.name.starts_with('@'))
+            .peekable();
+        if !element.text.is_empty() || children.peek().is_none() {
+            self.0
+                .write_event(Event::Text(BytesText::new(&clean_text(&element.text))))?;
+        }
+        children.try_for_each(|child| self.write_element(child))?;
+        self.0
+            .write_event(Event::End(BytesEnd::new(&*element.name)))
     }
 
     pub(super) fn write_amount(
@@ -112,6 +130,14 @@ impl<W: Write> XmlWriter<W> {
             true => self.write_value(path, id),
             false => Ok(()),
         }
+    }
+}
+
+/// XML 1.0 cannot represent control characters.
+fn replace_control(character: char) -> char {
+    match character {
+        ..' ' | '\u{fffe}' | '\u{ffff}' => ' ',
+        _ => character,
     }
 }
 

@@ -6,7 +6,8 @@ use futures_util::future::join_all;
 use heronfield_client::{Client, QueryError, Statement, StatementEntry};
 use heronfield_formats::text::escape_formula;
 use heronfield_formats::time::format_time;
-use heronfield_iso20022::StatementWriter;
+use heronfield_iso20022::{RecordContent, StatementWriter, read_contents};
+use heronfield_protocol::activity::PageEntries;
 use heronfield_protocol::{AccountId, ResultCode, Timestamp};
 
 const CSV_HEADER: &str = "executed_at,record_index,sequence,id,counterparty_account,\
@@ -134,6 +135,34 @@ async fn search_start<F: Future<Output = Result<(), QueryError>>>(
     Ok(served_start)
 }
 
+/// An entry with the details of its payment. Its `reference` includes their remittance information.
+pub type DetailedEntry = (StatementEntry, RecordContent);
+
+/// Reads the details of `entries`, which are those of `records`.
+pub async fn add_details(
+    client: &Client,
+    entries: Vec<StatementEntry>,
+    records: &PageEntries,
+) -> Result<Vec<DetailedEntry>, QueryError> {
+    let contents = read_contents(client, &Vec::from_iter(records.iterate_records())).await?;
+    let combine = |(mut entry, content): DetailedEntry| {
+        if let Some(reference) = content.join_reference() {
+            entry.reference = reference;
+        }
+        (entry, content)
+    };
+    Ok(entries.into_iter().zip(contents).map(combine).collect())
+}
+
+/// Returns the next entries of `statement`, or none after its end. After an error the statement is incomplete.
+pub async fn read_detailed_entries(
+    client: &Client,
+    statement: &mut Statement,
+) -> Result<Vec<DetailedEntry>, QueryError> {
+    let (entries, records) = statement.read_records().await?.unwrap_or_default();
+    add_details(client, entries, &records).await
+}
+
 /// The file format of a statement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum StatementFormat {
@@ -145,6 +174,7 @@ pub enum StatementFormat {
 
 /// The bytes of one statement file.
 pub struct StatementExport {
+    client: Client,
     statement: Statement,
     period: [Option<Timestamp>; 2],
     format: StatementFormat,
@@ -157,12 +187,14 @@ pub struct StatementExport {
 impl StatementExport {
     /// Starts the export of `statement`, which was opened for the block times `from..to`.
     pub fn new(
+        client: &Client,
         statement: Statement,
         from: Option<Timestamp>,
         to: Option<Timestamp>,
         format: StatementFormat,
     ) -> Self {
         Self {
+            client: client.clone(),
             statement,
             period: [from, to],
             format,
@@ -178,7 +210,7 @@ impl StatementExport {
         if self.is_finished {
             return Ok(None);
         }
-        let entries = self.statement.read_entries().await?.unwrap_or_default();
+        let entries = read_detailed_entries(&self.client, &mut self.statement).await?;
         self.is_finished = entries.is_empty();
         let chunk = match self.format {
             StatementFormat::Csv => self.format_csv(&entries),
@@ -189,30 +221,32 @@ impl StatementExport {
         chunk.map(Some).map_err(StatementError::AmountTooLarge)
     }
 
-    fn format_camt053(&mut self, entries: &[StatementEntry]) -> io::Result<Vec<u8>> {
+    fn format_camt053(&mut self, entries: &[DetailedEntry]) -> io::Result<Vec<u8>> {
         let mut writer = match self.xml_writer.take() {
             Some(writer) => writer,
-            None => {
-                StatementWriter::start_statement(&self.statement, self.period, entries.first())?
-            }
+            None => StatementWriter::start_statement(
+                &self.statement,
+                self.period,
+                entries.first().map(|(entry, _)| entry),
+            )?,
         };
         if self.is_finished {
             return writer.finish_statement();
         }
         entries
             .iter()
-            .try_for_each(|entry| writer.write_entry(entry))?;
+            .try_for_each(|(entry, content)| writer.write_entry(entry, content))?;
         Ok(self.xml_writer.insert(writer).take_output())
     }
 
-    fn format_csv(&self, entries: &[StatementEntry]) -> io::Result<Vec<u8>> {
+    fn format_csv(&self, entries: &[DetailedEntry]) -> io::Result<Vec<u8>> {
         let currency = self.statement.currency;
         let output = Vec::from(if self.is_started { "" } else { CSV_HEADER });
         // Text is quoted, or a spreadsheet that splits at `;` would start a cell inside a reference.
         let mut writer = csv::WriterBuilder::new()
             .quote_style(csv::QuoteStyle::NonNumeric)
             .from_writer(output);
-        for entry in entries {
+        for (entry, _) in entries {
             writer.serialize((
                 format_time(entry.timestamp).to_string(),
                 entry.record_index,

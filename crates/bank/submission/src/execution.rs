@@ -29,6 +29,8 @@ impl WriteStatus {
             Ok(ResultCode::Ok) => Self::Applied,
             // An attempt that is still in flight may be ordered after the look-up.
             Ok(ResultCode::NotFound) | Err(_) => Self::Unknown,
+            // The credited bank decides, and only the payment's state shows how.
+            Ok(ResultCode::Offered) => Self::Unknown,
             Ok(_) => Self::Rejected,
         }
     }

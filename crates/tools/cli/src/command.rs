@@ -86,6 +86,11 @@ pub enum Command {
     /// Print everything that touches a bank, as one JSON object per line
     #[command(after_help = "Example:\n  heronfield feed --cursor 0 --follow --config bank.toml")]
     Feed(bank::FeedArguments),
+    /// Print or save the ISO 20022 messages that a bank has received
+    #[command(
+        after_help = "Example:\n  heronfield inbox --cursor 0 --types pacs.008,pacs.004 --output-directory inbox --config bank.toml"
+    )]
+    Inbox(bank::InboxArguments),
     /// Fetch or verify the proof of one record
     #[command(
         subcommand,
@@ -174,6 +179,7 @@ impl Command {
             Self::Hold(command) => command.run_command(output),
             Self::Statement(arguments) => run_async(bank::run_statement(&arguments, output)),
             Self::Feed(arguments) => run_async(bank::run_feed(&arguments, output)),
+            Self::Inbox(arguments) => run_async(bank::run_inbox(&arguments, output)),
             Self::Receipt(command) => command.run_command(output),
             Self::Gateway(arguments) => gateway::run_gateway(arguments, output),
             Self::Bank(command) => command.run_command(output),

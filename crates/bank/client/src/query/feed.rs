@@ -205,6 +205,11 @@ impl Feed {
         Ok(None)
     }
 
+    /// Returns whether the next page comes from the subscription, as far as the feed knows, and not from the history.
+    pub fn is_live(&self) -> bool {
+        self.gap.is_none()
+    }
+
     /// Returns the cursor at which the next page starts, once it is known.
     pub fn get_cursor(&self) -> Option<u64> {
         self.cursor

@@ -3,10 +3,9 @@
 use std::time::Duration;
 
 use futures_timer::Delay;
-use heronfield_protocol::activity::{HistoryRange, StatementStart};
+use heronfield_protocol::activity::{HistoryRange, PageEntries, StatementStart};
 use heronfield_protocol::{
-    AccountId, ActivityQuery, Amount, BankId, Currency, Detail, Event, OperationId, Record,
-    TermsDigest, Timestamp,
+    AccountId, ActivityQuery, Amount, BankId, Currency, Detail, OperationId, Record, Timestamp,
 };
 
 use super::QueryError;
@@ -35,10 +34,8 @@ pub struct StatementEntry {
     pub amount: Amount,
     /// The balance after this entry.
     pub balance: Amount,
-    /// Text from the sender: escape it on output.
+    /// The record's text from the sender: escape it on output. The settlement of an offer has none.
     pub reference: String,
-    /// The digest of the terms that the ledger does not carry, if the entry is a transfer with one.
-    pub terms_digest: Option<TermsDigest>,
 }
 
 impl StatementEntry {
@@ -66,10 +63,6 @@ impl StatementEntry {
             amount,
             balance: Amount(previous_balance.0.wrapping_add(amount.0)),
             reference: movement.reference.to_owned(),
-            terms_digest: match &record.event {
-                Event::Write(write) => write.terms_digest.clone(),
-                _ => None,
-            },
         })
     }
 }
@@ -207,6 +200,13 @@ impl Statement {
     /// Returns the next entries, at least one, or `None` once they have added up to the closing
     /// balance. After an error, call it again.
     pub async fn read_entries(&mut self) -> Result<Option<Vec<StatementEntry>>, QueryError> {
+        Ok(self.read_records().await?.map(|(entries, _)| entries))
+    }
+
+    /// Like [`Self::read_entries`], with the record of each entry.
+    pub async fn read_records(
+        &mut self,
+    ) -> Result<Option<(Vec<StatementEntry>, PageEntries)>, QueryError> {
         while let Some(page) = self.reader.read_page().await? {
             let mut entries = Vec::new();
             let mut balance = self.running_balance;
@@ -218,7 +218,7 @@ impl Statement {
             }
             self.running_balance = balance;
             if !entries.is_empty() {
-                return Ok(Some(entries));
+                return Ok(Some((entries, page.entries)));
             }
         }
         (self.running_balance == self.closing_balance)

@@ -14,13 +14,12 @@ use axum::http::{HeaderMap, HeaderName, header};
 use axum::response::sse::{Event, KeepAlive, Sse};
 use axum::response::{IntoResponse, Response};
 use futures_util::{Stream, StreamExt, stream};
-use heronfield_client::{Feed, QueryError};
-use heronfield_protocol::Page;
+use heronfield_client::QueryError;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::SharedGateway;
-use super::feed_event::FeedEvent;
+use super::event_reader::{EventBatch, EventReader};
 use super::problem::Problem;
 
 /// How long a client waits before it reconnects.
@@ -62,7 +61,7 @@ pub(super) async fn follow_feed(
         }
         Err(problem) => return Err(problem),
     };
-    let mut feed = client.open_live_feed(cursor);
+    let mut feed = EventReader::new(client, cursor);
     // The first page is read before the response starts, so that a refusal has its own status.
     let mut first_events = tokio::select! {
         result = read_events(&mut feed) => result?,
@@ -70,8 +69,10 @@ pub(super) async fn follow_feed(
         () = gateway.wait_for_shutdown() => Vec::new(),
     };
     if feed.get_cursor().is_none() {
-        feed = client.open_live_feed(early_cursor);
+        feed = EventReader::new(client, early_cursor);
         first_events.extend(early_cursor.map(build_heartbeat));
+    } else if cursor.is_none() && feed.is_reading_details() {
+        first_events.extend(feed.get_cursor().map(build_heartbeat));
     }
     let later_events = stream::unfold(Some((feed, permit)), |state| async {
         let (mut feed, permit) = state?;
@@ -122,24 +123,22 @@ fn parse_last_event_id(headers: &HeaderMap) -> Result<Option<u64>, Problem> {
 }
 
 /// An outage of the ledger does not end the stream: it continues without a gap afterwards.
-async fn read_events(feed: &mut Feed) -> Result<Vec<Event>, QueryError> {
-    match feed.read_page().await {
+async fn read_events(feed: &mut EventReader) -> Result<Vec<Event>, QueryError> {
+    match feed.read_batch().await {
         Err(error) if error.is_transient() => {
             tokio::time::sleep(error.get_retry_delay()).await;
             Ok(vec![Event::default().comment(error.to_string())])
         }
-        result => result.map(|page| list_events(feed, &page)),
+        result => result.map(list_events),
     }
 }
 
-fn list_events(feed: &Feed, page: &Page) -> Vec<Event> {
-    let records = page.entries.iterate_records();
-    let mut events = Vec::from_iter(records.filter_map(|(index, record)| {
-        let event = Event::default().id(feed.build_cursor(index + 1).to_string());
-        Some(build_event(event, FeedEvent::from_record(index, &record)?))
-    }));
+fn list_events(batch: EventBatch) -> Vec<Event> {
+    let build_message =
+        |(event, cursor): (_, u64)| build_event(Event::default().id(cursor.to_string()), event);
+    let mut events = Vec::from_iter(batch.events.into_iter().map(build_message));
     if events.is_empty() {
-        events.push(build_heartbeat(page.end_index));
+        events.push(build_heartbeat(batch.end_cursor));
     }
     events
 }

@@ -1,15 +1,18 @@
 //! The JSON form of a record in a bank's feed.
 
+use heronfield_iso20022::RecordContent;
 use heronfield_protocol::record::{Movement, ReleaseReason};
 use heronfield_protocol::{
-    AccountId, Command, Event, GovernanceAction, OperationId, Record, Restriction, ResultCode,
-    Timestamp, WriteEvent,
+    AccountId, Command, Event, GovernanceAction, NoticeKind, OperationId, PaymentEnd, Record,
+    Restriction, ResultCode, Timestamp, WriteEvent,
 };
 use serde::Serialize;
 use utoipa::ToSchema;
 
+use super::feed_payment::{OriginalPayment, describe_original, describe_payment};
 use super::feed_subject::FeedSubject;
 use super::holds::Hold;
+use super::payment_view::PaymentView;
 use super::values::{AccountNumber, CurrencyCode, Decimal, Id, Time};
 
 /// Something that touched the bank or one of its accounts.
@@ -32,6 +35,14 @@ pub struct FeedEvent {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     transfer: Option<FeedTransfer>,
+    /// Set for the `payment_` types, and for a `transfer` that has details, settles an offer or is a return.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    payment: Option<Box<PaymentView>>,
+    /// Set for a return, `recall` and `recall_refused`, unless the sender has named a payment that does not fit.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    original: Option<Box<OriginalPayment>>,
     /// Set for the `hold_` types.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
@@ -47,7 +58,8 @@ pub struct FeedEvent {
     /// What a write did or, for `write_rejected`, asked for. Set for every write except an applied plain transfer.
     ///
     /// A bank's actions are `transfer`, `transfer_group`, `create_hold`, `post_hold`, `void_hold`, `open_account`,
-    /// `set_account_blocks`, `close_account`, `add_key`, `retire_key`, `cancel_id`, `marker` and `tombstone`.
+    /// `set_account_blocks`, `close_account`, `add_key`, `retire_key`, `cancel_id`, `marker`, `tombstone`,
+    /// `offer_payment`, `answer_payment`, `return_payment`, `send_notice`, `set_encryption_key` and `set_receiving`.
     /// The operators' are `admit_bank`, `suspend_bank`, `reinstate_bank`, `set_quotas`, `revoke_key`, `replace_keys`,
     /// `add_currency`, `set_credit_limit`, `fund`, `defund` and `set_directory_entry`. A view reset that imposes a
     /// dropped restriction again uses these and `revoke_all_keys`. Later versions may add more.
@@ -64,11 +76,17 @@ pub struct FeedEvent {
 /// `account_changed` covers blocks and credit limits; `bank_changed` admission, keys, quotas, suspension, the
 /// directory and currencies. `action` and `subject` say which.
 /// `write_applied` precedes the effects of the bank's own group, or posting or voiding of a hold.
+/// `payment_offered` is followed by one of `transfer`, `payment_refused` and `payment_expired`.
 /// `write_rejected` occurs in receipts but never in the feed.
 #[derive(Clone, Copy, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 enum FeedEventType {
     Transfer,
+    PaymentOffered,
+    PaymentRefused,
+    PaymentExpired,
+    Recall,
+    RecallRefused,
     HoldCreated,
     HoldPosted,
     HoldVoided,
@@ -94,6 +112,7 @@ struct FeedTransfer {
     credit_bank_id: u32,
     amount: Decimal,
     currency: CurrencyCode,
+    /// The plain reference, followed by the remittance information of the details.
     reference: String,
 }
 
@@ -107,9 +126,17 @@ enum Content {
 }
 
 impl FeedEvent {
-    /// Describes a record of the feed or of a receipt. Returns `None` for the ledger's own
+    /// Describes a record of a receipt, without its details. Returns `None` for the ledger's own
     /// bookkeeping, which no bank sees.
     pub fn from_record(record_index: u64, record: &Record<'_>) -> Option<Self> {
+        Self::from_content(record_index, record, &RecordContent::default())
+    }
+
+    pub(super) fn from_content(
+        record_index: u64,
+        record: &Record<'_>,
+        record_content: &RecordContent,
+    ) -> Option<Self> {
         let (event_type, id, content) = describe_record(record)?;
         let (action, subject) = match &record.event {
             Event::Write(WriteEvent {
@@ -130,6 +157,8 @@ impl FeedEvent {
             id: Id(id),
             result: None,
             transfer: None,
+            payment: describe_payment(record_index, record, record_content).map(Box::new),
+            original: describe_original(record, record_content).map(Box::new),
             hold: None,
             reference: match &record.event {
                 Event::Write(WriteEvent {
@@ -144,7 +173,15 @@ impl FeedEvent {
             subject,
         };
         match content {
-            Content::Transfer(transfer) => event.transfer = Some(transfer),
+            Content::Transfer(transfer) => {
+                let reference = record_content
+                    .join_reference()
+                    .unwrap_or(transfer.reference);
+                event.transfer = Some(FeedTransfer {
+                    reference,
+                    ..transfer
+                });
+            }
             Content::Hold(hold) => event.hold = Some(hold),
             Content::Account(account_id) => event.account_id = Some(AccountNumber(account_id)),
             Content::Rejection(result) => event.result = Some(result.as_str()),
@@ -172,6 +209,13 @@ fn describe_record(record: &Record) -> Option<(FeedEventType, OperationId, Conte
                 ReleaseReason::Expired => FeedEventType::HoldExpired,
             };
             Some((event_type, hold.hold_id, Content::Hold(Hold::from(&**hold))))
+        }
+        Event::PaymentEnded(ended) => {
+            let event_type = match ended.end {
+                PaymentEnd::Expired => FeedEventType::PaymentExpired,
+                _ => FeedEventType::PaymentRefused,
+            };
+            Some((event_type, ended.offer.hold_id, Content::None))
         }
         Event::Restricted(imposed) => {
             let id = imposed.proposal_id.unwrap_or_default();
@@ -219,14 +263,17 @@ fn describe_write(write: &WriteEvent, timestamp: Timestamp) -> Option<(FeedEvent
         | Command::RetireKey { .. }
         | Command::SetEncryptionKey(_)
         | Command::SetReceiving(_) => (FeedEventType::BankChanged, Content::None),
+        Command::OfferPayment(_) => (FeedEventType::PaymentOffered, Content::None),
+        Command::SendNotice(notice) => match notice.kind {
+            NoticeKind::Recall => (FeedEventType::Recall, Content::None),
+            NoticeKind::RecallRefused => (FeedEventType::RecallRefused, Content::None),
+        },
         Command::Transfer(_)
         | Command::TransferGroup(_)
         | Command::PostHold { .. }
         | Command::PostHoldInCurrency(_)
-        | Command::OfferPayment(_)
         | Command::AnswerPayment { .. }
         | Command::ReturnPayment(_)
-        | Command::SendNotice(_)
         | Command::Marker
         | Command::CancelId
         | Command::Tombstone

@@ -8,6 +8,7 @@ use heronfield_client::PolledPage;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use super::event_reader::describe_records;
 use super::feed_event::FeedEvent;
 use super::problem::Problem;
 use super::{Gateway, SharedGateway};
@@ -21,13 +22,13 @@ const MAX_WAIT_SECONDS: u32 = 25;
 pub(super) struct PageQuery {
     /// The `next_cursor` of the previous page, or 0 for the start of the ledger. Without it, the page starts now.
     #[param(nullable = false)]
-    cursor: Option<u64>,
+    pub(super) cursor: Option<u64>,
     /// The most records to read. The default is 1,000.
     #[param(nullable = false, minimum = 1, maximum = 1000)]
-    limit: Option<u32>,
+    pub(super) limit: Option<u32>,
     /// How many seconds to wait for a record if there is none yet. The default is 0.
     #[param(nullable = false, maximum = 25)]
-    wait: Option<u32>,
+    pub(super) wait: Option<u32>,
 }
 
 impl PageQuery {
@@ -77,11 +78,13 @@ pub(super) async fn read_feed_page(
     Query(query): Query<PageQuery>,
 ) -> Result<Json<FeedPage>, Problem> {
     let page = query.read_page(&gateway).await?;
-    let records = page.entries.iterate_records();
+    let events = describe_records(
+        &gateway.client,
+        &Vec::from_iter(page.entries.iterate_records()),
+    )
+    .await?;
     Ok(Json(FeedPage {
-        events: records
-            .filter_map(|(index, record)| FeedEvent::from_record(index, &record))
-            .collect(),
+        events: events.into_iter().flatten().collect(),
         next_cursor: page.next_cursor,
         has_more: page.has_more,
     }))

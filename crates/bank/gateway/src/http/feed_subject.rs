@@ -36,6 +36,8 @@ define_subject! {
     amount: Decimal,
     currency: CurrencyCode,
     bic: String,
+    /// For `set_receiving`: `automatic`, `answer` or `offline`.
+    receiving_mode: String,
     account_quota: u32,
     hold_quota: u32,
     is_debit_blocked: bool,
@@ -83,6 +85,8 @@ impl FeedSubject {
                 subject.public_key = Some(public_key.to_string());
                 subject.valid_until = Some(Time(Timestamp(timestamp.0.saturating_add(overlap_us))));
             }
+            Command::SetEncryptionKey(key) => subject.public_key = Some(key.to_string()),
+            Command::SetReceiving(mode) => subject.receiving_mode = Some(mode.as_str().into()),
             Command::CreateHold(_) => subject.hold_id = Some(Id(write.id)),
             Command::Transfer(_)
             | Command::TransferGroup(_)
@@ -93,8 +97,6 @@ impl FeedSubject {
             | Command::AnswerPayment { .. }
             | Command::ReturnPayment(_)
             | Command::SendNotice(_)
-            | Command::SetEncryptionKey(_)
-            | Command::SetReceiving(_)
             | Command::Marker
             | Command::CancelId
             | Command::Tombstone => {}

@@ -9,19 +9,24 @@ mod anonymous;
 mod body;
 mod connection;
 mod connection_limit;
+mod event_reader;
 mod feed;
 mod feed_event;
 mod feed_pages;
+mod feed_payment;
 mod feed_subject;
 mod governance;
 mod groups;
 mod holds;
 mod idle;
+mod inbox;
 mod iso20022;
 mod json_shape;
 mod lists;
 mod membership;
 mod metrics;
+mod payment_view;
+mod payments;
 mod problem;
 mod readiness;
 mod server;
@@ -44,7 +49,9 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 pub use admission::{Token, TokenError};
+pub use event_reader::{EventBatch, EventReader, describe_records};
 pub use feed_event::FeedEvent;
+pub use inbox::InboxMessage;
 pub use server::{Server, ServerError, TlsFiles};
 pub use statements::StatementEntry;
 
@@ -103,6 +110,17 @@ fn list_routes() -> OpenApiRouter<Arc<Gateway>> {
         .routes(routes!(transfers::create_transfer))
         .routes(routes!(transfers::create_transfer_batch))
         .routes(routes!(transfers::get_transfer))
+        .routes(routes!(payments::send_payment))
+        .routes(routes!(payments::get_payment))
+        .routes(routes!(payments::accept_payment))
+        .routes(routes!(payments::reject_payment))
+        .routes(routes!(payments::return_payment))
+        .routes(routes!(payments::recall_payment))
+        .routes(routes!(payments::refuse_recall))
+        .routes(routes!(
+            payments::get_receiving_mode,
+            payments::set_receiving_mode
+        ))
         .routes(routes!(groups::create_group))
         .routes(routes!(holds::create_hold, lists::list_holds))
         .routes(routes!(holds::get_hold))
@@ -126,6 +144,7 @@ fn list_routes() -> OpenApiRouter<Arc<Gateway>> {
         .routes(routes!(feed::follow_feed))
         .routes(routes!(feed_pages::read_feed_page))
         .routes(routes!(iso20022::submit_iso20022))
+        .routes(routes!(inbox::read_inbox_page))
         .routes(routes!(readiness::get_readiness))
         .routes(routes!(metrics::get_metrics))
 }
@@ -153,6 +172,7 @@ fn build_router(
     let client = client.with_index_timeout(timeout);
     let follower = client.clone();
     tokio::spawn(async move { follower.follow_history().await });
+    tokio::spawn(payments::set_up_encryption(client.clone()));
     let ledger_cache = LedgerCache::default();
     Router::from(list_routes())
         .route("/openapi.json", get(|| async { Json(build_openapi()) }))

@@ -24,7 +24,8 @@ pub(super) struct Problem {
     /// The reason phrase of `status`.
     title: &'static str,
     /// A result of the ledger, or `invalid_request`, `invalid_token`, `key_changes_disabled`,
-    /// `not_an_operator`, `not_approved`, `busy` or `no_reply`.
+    /// `not_an_operator`, `not_approved`, `wrong_party`, `not_settled`, `already_returned`, `no_encryption_key`,
+    /// `missing_key_file`, `busy` or `no_reply`.
     #[schema(examples("insufficient_funds"))]
     code: &'static str,
     /// The cause, for people.
@@ -181,7 +182,10 @@ pub(super) fn add_problem_responses(document: &mut OpenApi) {
         ),
         (404, "The ledger does not have what was requested."),
         (408, "The body did not arrive in time."),
-        (409, "The ledger rejected the write. This is final."),
+        (
+            409,
+            "The ledger rejected the write, or the payment's state excludes the request. A write's rejection is final.",
+        ),
         (
             410,
             "The ledger answered `too_old`. The outcome of a write is unknown.",

@@ -8,9 +8,11 @@ use axum::extract::{Path, Query, State};
 use axum::http::{StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
 use heronfield_client::{Client, QueryError, get_record_index};
+use heronfield_iso20022::{DetailsSummary, PaymentDetails};
 use heronfield_protocol::{AccountId, Amount, Currency, Receipt, Timestamp};
 use heronfield_statement_export::{
-    StatementError, StatementExport, StatementFormat, open_statement,
+    DetailedEntry, StatementError, StatementExport, StatementFormat, add_details, open_statement,
+    read_detailed_entries,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -76,12 +78,27 @@ pub struct StatementEntry {
     amount: Decimal,
     /// The balance after this entry.
     balance: Decimal,
+    /// The plain reference, followed by the remittance information of the details.
     reference: String,
+    /// The details of the payment; for a return, those of its original.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    details: Option<DetailsSummary>,
+    /// Why details are missing.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    details_error: Option<String>,
 }
 
 impl StatementEntry {
     /// Builds the JSON form of `entry`, whose account is in `currency`.
-    pub fn new(entry: heronfield_client::StatementEntry, currency: Currency) -> Self {
+    pub fn new((entry, content): DetailedEntry, currency: Currency) -> Self {
+        let details = match content.original {
+            Some(_) => content
+                .get_original()
+                .and_then(|original| original.details.as_ref()?.as_ref().ok()),
+            None => content.get_details(),
+        };
         Self {
             record_index: entry.record_index,
             sequence: entry.sequence,
@@ -92,6 +109,8 @@ impl StatementEntry {
             amount: Decimal::from_amount(entry.amount, currency),
             balance: Decimal::from_amount(entry.balance, currency),
             reference: entry.reference,
+            details: details.map(PaymentDetails::to_summary),
+            details_error: content.describe_error().map(str::to_owned),
         }
     }
 }
@@ -169,6 +188,7 @@ impl PageToken {
                 .read_lineage()
                 .await?
                 .resolve_cursor(self.end_cursor)?;
+            let mut plain_entries = Vec::new();
             for (index, record) in page.entries.iterate_records() {
                 let entry = heronfield_client::StatementEntry::from_record(
                     index,
@@ -178,8 +198,12 @@ impl PageToken {
                 )
                 .ok_or(QueryError::MalformedReply)?;
                 self.balance = entry.balance;
-                entries.push(StatementEntry::new(entry, self.currency));
+                plain_entries.push(entry);
             }
+            let detailed_entries = add_details(client, plain_entries, &page.entries)
+                .await?
+                .into_iter();
+            entries.extend(detailed_entries.map(|entry| StatementEntry::new(entry, self.currency)));
             if page.end_index <= self.start_index {
                 return Err(QueryError::Refused(
                     heronfield_protocol::ResultCode::NotFound,
@@ -211,7 +235,9 @@ pub(super) async fn get_statement(
     let [from, to] = period.to_timestamps()?;
     let mut statement = open_statement(&gateway.client, account_id, from, to).await?;
     let currency = statement.currency;
-    let entries = statement.read_entries().await?.into_iter().flatten();
+    let entries = read_detailed_entries(&gateway.client, &mut statement)
+        .await?
+        .into_iter();
     let entries = entries.map(|entry| StatementEntry::new(entry, currency));
     let (start_index, balance) = statement.get_cursor();
     let token = PageToken {
@@ -296,6 +322,7 @@ async fn stream_statement(
     let permit = gateway.acquire_stream_permit()?;
     let [from, to] = period.to_timestamps()?;
     let export = StatementExport::new(
+        &gateway.client,
         open_statement(&gateway.client, account_id, from, to).await?,
         from,
         to,

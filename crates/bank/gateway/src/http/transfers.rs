@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use heronfield_client::WriteId;
-use heronfield_protocol::{Command, Detail, Transfer};
+use heronfield_protocol::{Command, Detail, PaymentKey, ResultCode, Transfer};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -39,7 +39,7 @@ impl TransferRequest {
     }
 }
 
-fn build_transfer<'a>(
+pub(super) fn build_transfer<'a>(
     [debit_account, credit_account]: [&AccountNumber; 2],
     amount: &Decimal,
     currency: &CurrencyCode,
@@ -201,8 +201,15 @@ pub(super) async fn get_transfer(
         .client
         .execute_operation(write_id.build_lookup())
         .await;
-    let write = WriteResult::from_answer(write_id.id, &answer);
+    let mut write = WriteResult::from_answer(write_id.id, &answer);
     let outcome = answer?;
+    if outcome.result == ResultCode::Offered {
+        let key = PaymentKey {
+            debit_bank_id: gateway.client.get_bank_id(),
+            id: write_id.id,
+        };
+        write.apply_payment_state(gateway.client.get_payment(key).await?.state);
+    }
     let Detail::StoredWrite(stored) = outcome.detail else {
         return Err(Problem::from_failed_read(
             outcome.result,

@@ -87,6 +87,15 @@ define_string_value!(
 );
 
 define_string_value!(
+    Reason(heronfield_protocol::ReasonCode),
+    "An ISO 20022 external reason code.",
+    "AC04",
+    |text| text.parse().ok().filter(|_| !text.ends_with(' ')),
+    Clone::clone,
+    |schema| schema.pattern(Some("^[A-Za-z0-9]{1,4}$"))
+);
+
+define_string_value!(
     MemberName(heronfield_protocol::BankName),
     "A member id or a BIC.",
     "1",

@@ -4,7 +4,7 @@ use axum::Json;
 use axum::http::StatusCode;
 use heronfield_client::{CallResult, Client, WriteId};
 use heronfield_formats::time::check_not_in_future;
-use heronfield_protocol::{Command, OperationId, Timestamp};
+use heronfield_protocol::{Command, OperationId, PaymentState, ResultCode, Timestamp};
 use heronfield_submission::execution::{
     WriteStatus, get_first_created_at, get_result_name, get_sequence,
 };
@@ -42,6 +42,18 @@ impl WriteResult {
             sequence: get_sequence(answer),
             repeat_of: get_first_created_at(answer).map(Time),
         }
+    }
+
+    /// Replaces the result `offered` with how the offer has ended, if it has.
+    pub(super) fn apply_payment_state(&mut self, state: PaymentState) {
+        let (status, result) = match state {
+            PaymentState::Pending { .. } => return,
+            PaymentState::Settled => (WriteStatus::Applied, ResultCode::Ok),
+            PaymentState::Refused(_) => (WriteStatus::Rejected, ResultCode::AlreadyRefused),
+            PaymentState::Rejected(result) => (WriteStatus::Rejected, result),
+            PaymentState::Expired => (WriteStatus::Rejected, ResultCode::PaymentExpired),
+        };
+        (self.status, self.result) = (status, result.as_str());
     }
 }
 

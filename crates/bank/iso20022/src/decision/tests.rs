@@ -207,10 +207,17 @@ fn refuse_other_content_beside_a_payment() {
             "<Header><TransmissionReport/></Header>",
             "invalid: TransmissionReport",
         ),
-        ("<PmtRtr><GrpHdr/></PmtRtr>", "invalid: \"PmtRtr\""),
+        (
+            "<FIToFIPmtRvsl><GrpHdr/></FIToFIPmtRvsl>",
+            "invalid: \"FIToFIPmtRvsl\"",
+        ),
+        (
+            "<PmtRtr><GrpHdr/></PmtRtr>",
+            "invalid: pacs.004 has no transaction",
+        ),
         (
             "<FIToFIPmtCxlReq><Assgnmt/></FIToFIPmtCxlReq>",
-            "invalid: \"FIToFIPmtCxlReq\"",
+            "invalid: camt.056 has no transaction",
         ),
         (
             "<Document><SysEvtNtfctn/></Document>",

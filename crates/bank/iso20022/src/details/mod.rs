@@ -8,8 +8,8 @@ mod summary;
 
 use std::sync::Arc;
 
+use heronfield_client::payments::MAX_PLAINTEXT_BYTES;
 use heronfield_formats::text::Quoted;
-use heronfield_protocol::{Amount, Currency};
 
 use self::encoding::{Encoder, decode_elements};
 pub use self::summary::{DetailsSummary, PartySummary};
@@ -18,6 +18,8 @@ use super::block::Block;
 use super::element::Element;
 
 const FORMAT_NUMBER: u8 = 1;
+/// Each transaction repeats the header, so this bounds the memory of a document by its size.
+const MAX_PREFIX_BYTES: usize = 2 << 10;
 
 /// What a payment, a return, a recall or its refusal carries from one bank to the other.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -79,6 +81,20 @@ impl EncodedDetails {
         }
     }
 
+    /// Describes why the details cannot be sent.
+    pub(super) fn find_excess(&self) -> Option<String> {
+        let byte_count = self.prefix.len() + self.transaction.len();
+        match (self.prefix.len(), byte_count) {
+            (header_bytes, _) if header_bytes > MAX_PREFIX_BYTES => Some(format!(
+                "the message's header takes {header_bytes} bytes as details, the maximum is {MAX_PREFIX_BYTES}"
+            )),
+            _ if byte_count > MAX_PLAINTEXT_BYTES => Some(format!(
+                "the transaction takes {byte_count} bytes as details, the maximum is {MAX_PLAINTEXT_BYTES}"
+            )),
+            _ => None,
+        }
+    }
+
     /// Returns the bytes that the SDK encrypts.
     pub fn to_bytes(&self) -> Vec<u8> {
         [&self.prefix[..], &self.transaction].concat()
@@ -102,10 +118,7 @@ pub(super) fn list_required_children(is_customer_payment: bool) -> Vec<Element> 
             [Element::from_text("FinInstnId/Othr/Id", NOT_PROVIDED)],
         )
     };
-    let mut children = vec![
-        Element::from_text("PmtId/EndToEndId", NOT_PROVIDED),
-        Element::from_amount("IntrBkSttlmAmt", Amount(0), Currency::EUR),
-    ];
+    let mut children = vec![Element::from_text("PmtId/EndToEndId", NOT_PROVIDED)];
     match is_customer_payment {
         true => children.extend([
             // The ledger deducts no charges.
@@ -126,6 +139,13 @@ impl PaymentDetails {
         let mut encoder = start_encoding(&self.message_name, &self.header);
         encoder.push_element(&self.transaction);
         encoder.bytes
+    }
+
+    pub(super) fn list_remittance_lines(&self) -> impl Iterator<Item = &str> {
+        let parents = self.transaction.list_children("RmtInf");
+        parents
+            .flat_map(|parent| parent.list_children("Ustrd"))
+            .map(|line| &*line.text)
     }
 
     /// Reads the result of [`Self::encode_bytes`].

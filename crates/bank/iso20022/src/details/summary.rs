@@ -1,5 +1,6 @@
 //! The parties and the remittance information of a payment, as JSON has them.
 
+use heronfield_protocol::{Amount, Currency};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -231,6 +232,7 @@ impl PaymentDetails {
         completed
             .children
             .extend(super::list_required_children(true));
+        completed.replace_amount("IntrBkSttlmAmt", Amount(0), Currency::EUR);
         let mut leftovers = Leftovers::new();
         conform_element(&completed, "CreditTransferTransaction39", &mut leftovers);
         let mut leaves = Vec::new();

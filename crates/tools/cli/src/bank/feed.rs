@@ -8,8 +8,7 @@ use clap::Args;
 use heronfield_client::Client;
 use heronfield_console::Output;
 use heronfield_console::system::watch_termination_signals;
-use heronfield_gateway::http::FeedEvent;
-use heronfield_protocol::activity::Page;
+use heronfield_gateway::http::{EventReader, FeedEvent, describe_records};
 use serde::Serialize;
 use serde_json::json;
 
@@ -72,21 +71,33 @@ async fn print_past_events(client: &Client, cursor: Option<u64>) -> Result<u64> 
         .await
         .with_context(|| format!("feed at cursor {}", build_cursor(reader.get_next_index())))?
     {
-        print_page(&page, build_cursor)?;
+        let records = Vec::from_iter(page.entries.iterate_records());
+        let events = describe_records(client, &records)
+            .await
+            .context("cannot read the details of the feed")?;
+        let cursors = records
+            .iter()
+            .map(|(record_index, _)| build_cursor(record_index + 1));
+        print_events(
+            events
+                .into_iter()
+                .zip(cursors)
+                .filter_map(|(event, cursor)| Some((event?, cursor))),
+        )?;
     }
     Ok(build_cursor(reader.get_next_index()))
 }
 
 /// Keeps `cursor` after the last event that it has printed.
 async fn follow_feed(client: &Client, cursor: &mut Option<u64>) -> Result<Infallible> {
-    let mut feed = client.open_live_feed(*cursor);
+    let mut reader = EventReader::new(client, *cursor);
     loop {
-        match feed.read_page().await {
-            Ok(page) => {
-                if cursor.replace(page.end_index).is_none() {
-                    eprintln!("Starting at cursor {}", page.start_index);
+        match reader.read_batch().await {
+            Ok(batch) => {
+                if cursor.replace(batch.end_cursor).is_none() {
+                    eprintln!("Starting at cursor {}", batch.start_cursor);
                 }
-                print_page(&page, |record_index| feed.build_cursor(record_index))?;
+                print_events(batch.events)?;
             }
             Err(error) if error.is_transient() => {
                 tracing::warn!(%error, "waiting for the ledger");
@@ -101,14 +112,11 @@ async fn follow_feed(client: &Client, cursor: &mut Option<u64>) -> Result<Infall
     }
 }
 
-fn print_page(page: &Page, build_cursor: impl Fn(u64) -> u64) -> Result<()> {
+fn print_events(events: impl IntoIterator<Item = (FeedEvent, u64)>) -> Result<()> {
     let mut lines = Vec::new();
-    for (record_index, record) in page.entries.iterate_records() {
-        if let Some(event) = FeedEvent::from_record(record_index, &record) {
-            let cursor = build_cursor(record_index + 1);
-            serde_json::to_writer(&mut lines, &EventLine { event, cursor })?;
-            lines.push(b'\n');
-        }
+    for (event, cursor) in events {
+        serde_json::to_writer(&mut lines, &EventLine { event, cursor })?;
+        lines.push(b'\n');
     }
     io::stdout()
         .write_all(&lines)

@@ -5,14 +5,16 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use clap::{Args, ValueEnum};
-use heronfield_client::Statement;
+use heronfield_client::{Client, Statement};
 use heronfield_console::Output;
 use heronfield_console::parsers::parse_timestamp;
 use heronfield_console::progress::start_spinner;
 use heronfield_files::{Access, OutputFile};
 use heronfield_gateway::http::StatementEntry;
 use heronfield_protocol::{AccountId, Timestamp};
-use heronfield_statement_export::{StatementExport, StatementFormat, open_statement};
+use heronfield_statement_export::{
+    StatementExport, StatementFormat, open_statement, read_detailed_entries,
+};
 use serde_json::{Value, json};
 
 use super::ConnectionOptions;
@@ -74,17 +76,20 @@ pub async fn run_statement(arguments: &StatementArguments, output: &Output) -> R
         Format::Camt053 => StatementFormat::Camt053,
     };
     match &arguments.output_file {
-        Some(path) => write_file(StatementExport::new(statement, from, to, format), path)
-            .await
-            .with_context(|| format!("cannot write {}", path.display()))?,
+        Some(path) => write_file(
+            StatementExport::new(&client, statement, from, to, format),
+            path,
+        )
+        .await
+        .with_context(|| format!("cannot write {}", path.display()))?,
         None if output.is_json() => {
             drop(spinner);
-            return print_json(statement, &summary).await;
+            return print_json(&client, statement, &summary).await;
         }
         None => {
             drop(spinner);
             return copy_chunks(
-                StatementExport::new(statement, from, to, format),
+                StatementExport::new(&client, statement, from, to, format),
                 io::stdout(),
             )
             .await;
@@ -112,9 +117,9 @@ async fn copy_chunks(mut export: StatementExport, mut destination: impl Write) -
 }
 
 /// Prints `summary` with the `entries` as one line. A reader that exits early is no error.
-async fn print_json(statement: Statement, summary: &Value) -> Result<()> {
+async fn print_json(client: &Client, statement: Statement, summary: &Value) -> Result<()> {
     let mut stdout = BufWriter::new(io::stdout());
-    let result = write_json(statement, summary, &mut stdout).await;
+    let result = write_json(client, statement, summary, &mut stdout).await;
     // After a failure the object stays open, and the error follows on a line of its own.
     let line_result = writeln!(stdout).and_then(|()| stdout.flush());
     match line_result {
@@ -124,6 +129,7 @@ async fn print_json(statement: Statement, summary: &Value) -> Result<()> {
 }
 
 async fn write_json(
+    client: &Client,
     mut statement: Statement,
     summary: &Value,
     mut destination: impl Write,
@@ -132,11 +138,13 @@ async fn write_json(
     let fields = fields.strip_suffix('}').expect("the summary is an object");
     write!(destination, r#"{fields},"entries":["#)?;
     let mut separator = "";
-    while let Some(entries) = statement
-        .read_entries()
-        .await
-        .context("the statement is incomplete")?
-    {
+    loop {
+        let entries = read_detailed_entries(client, &mut statement)
+            .await
+            .context("the statement is incomplete")?;
+        if entries.is_empty() {
+            break;
+        }
         for entry in entries {
             destination.write_all(std::mem::replace(&mut separator, ",").as_bytes())?;
             serde_json::to_writer(

@@ -8,7 +8,7 @@ use heronfield_csv::{RowAmount, TransferRow};
 use heronfield_formats::table::OtherText;
 use heronfield_formats::text::Escaped;
 use heronfield_formats::time::format_time;
-use heronfield_iso20022::Transaction;
+use heronfield_iso20022::{Action, ActionKind, Transaction};
 use heronfield_protocol::money::format_minor_units;
 use heronfield_protocol::{AccountId, Amount, Currency, OperationId};
 use serde::Serialize;
@@ -35,12 +35,65 @@ struct ListedTransfer<'a> {
     minor_units: Amount,
 }
 
+/// An answer, a return, a recall or its refusal.
+#[derive(Serialize)]
+struct ListedAction<'a> {
+    action: &'static str,
+    /// The id of the earlier payment.
+    id: OperationId,
+    /// What a return moves.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    amount: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    currency: Option<Currency>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    refusal: Option<&'a str>,
+}
+
+impl<'a> ListedAction<'a> {
+    fn new(action: &'a Action) -> Self {
+        let (amount, currency) = match action.kind {
+            ActionKind::Return(amount, currency) => {
+                (Some(amount.format_decimal(currency)), Some(currency))
+            }
+            _ => (None, None),
+        };
+        Self {
+            action: action.kind.as_str(),
+            id: action.id,
+            amount,
+            currency,
+            refusal: action.get_refusal(),
+        }
+    }
+
+    fn format_line(&self) -> String {
+        let money = self
+            .amount
+            .as_ref()
+            .zip(self.currency)
+            .map(|(amount, currency)| format!(", {amount} {currency}"));
+        let refusal = self
+            .refusal
+            .map(|reason| format!(", would be refused: {reason}"));
+        format!(
+            "Action: {} {}{}{}",
+            self.action,
+            self.id,
+            money.unwrap_or_default(),
+            refusal.unwrap_or_default()
+        )
+    }
+}
+
 #[derive(Default, Serialize)]
 struct Listing<'a> {
     transfers: Vec<ListedTransfer<'a>>,
     /// The ids that a pacs.028 asks about.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     status_requests: Vec<OperationId>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    actions: Vec<ListedAction<'a>>,
     /// Reasons why the file parses but would be refused.
     #[serde(skip_serializing_if = "<[_]>::is_empty")]
     warnings: &'a [String],
@@ -76,6 +129,7 @@ pub(super) fn print_listing(content: &Content, output: &Output) -> Result<()> {
                 .filter(|transaction| transaction.get_payment().is_none())
                 .map(|transaction| transaction.id)
                 .collect(),
+            actions: document.actions.iter().map(ListedAction::new).collect(),
             warnings: &document.inconsistencies,
             other_text: None,
         },
@@ -175,6 +229,7 @@ fn format_listing(listing: &Listing) -> String {
             .iter()
             .map(|id| format!("Status request: {id}")),
     );
+    lines.extend(listing.actions.iter().map(ListedAction::format_line));
     lines.push(format!(
         "{} transfers parsed; nothing was sent",
         listing.transfers.len()

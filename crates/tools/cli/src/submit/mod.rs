@@ -19,7 +19,7 @@ use heronfield_console::{Output, TextFormat};
 use heronfield_csv::{ControlTotals, TransferFile};
 use heronfield_formats::text::decode_text;
 use heronfield_formats::time::DateOrder;
-use heronfield_iso20022::{BusinessTimeZone, Document, LedgerCache};
+use heronfield_iso20022::{ActionKind, BusinessTimeZone, Document, LedgerCache};
 use heronfield_submission::Progress;
 use result_file::ResultFile;
 use summary::Summary;
@@ -33,7 +33,7 @@ const UNREAD_FILE_NOTE: &str = "earlier submissions were not looked up";
 #[derive(Debug, clap::Args)]
 #[command(mut_arg("config", |config| config.required(false).required_unless_present("dry_run")))]
 pub struct SubmitArguments {
-    /// A CSV file, or a pacs.008, pacs.009 or pacs.028 document
+    /// A CSV file, or a pacs.008, pacs.009, pacs.028, pacs.002, pacs.004, camt.056 or camt.029 document
     file: PathBuf,
     #[command(flatten)]
     connection: Option<ConnectionOptions>,
@@ -160,10 +160,20 @@ fn read_content(arguments: &SubmitArguments, time_zone: &BusinessTimeZone) -> Re
             .transactions
             .iter()
             .filter_map(|transaction| transaction.get_payment());
+        let returns = document
+            .actions
+            .iter()
+            .filter_map(|action| match action.kind {
+                ActionKind::Return(amount, currency) => Some((amount, currency)),
+                _ => None,
+            });
+        let amounts = payments
+            .map(|payment| (payment.amount, payment.currency))
+            .chain(returns);
         arguments
             .control_totals
-            .check_amounts(payments, |payment| {
-                payment.amount.format_decimal(payment.currency)
+            .check_amounts(amounts, |(amount, currency)| {
+                amount.format_decimal(currency)
             })?;
         return Ok(Content::Iso20022(document));
     }
@@ -187,7 +197,7 @@ async fn submit_document(
     result_file: ResultFile,
 ) -> Result<Summary> {
     let cache = LedgerCache::default();
-    let report_progress = start_progress(document.transactions.len());
+    let report_progress = start_progress(document.count_entries());
     let statuses = heronfield_iso20022::process_document(client, &cache, document, report_progress)
         .await
         .with_context(|| {
@@ -198,11 +208,8 @@ async fn submit_document(
         heronfield_iso20022::read_status_report,
     )?;
     let results = statuses.iter().map(|status| {
-        (
-            status.status,
-            status.reason_code.unwrap_or("ok"),
-            status.repeat_of.is_some(),
-        )
+        let (effect, result_name) = status.get_effect();
+        (effect, result_name, status.repeat_of.is_some())
     });
     Ok(Summary::count_results(results, path).count_refusals(&statuses))
 }

@@ -23,14 +23,14 @@ pub(super) struct Summary {
     #[serde(skip_serializing_if = "Option::is_none")]
     first_refusal: Option<String>,
     /// Counts by the ledger's result, or by the ISO 20022 reason code.
-    results: BTreeMap<&'static str, u64>,
+    results: BTreeMap<String, u64>,
     result_file: String,
 }
 
 impl Summary {
     /// Each result has its status, its name and whether it is a repeat.
-    pub(super) fn count_results(
-        results: impl Iterator<Item = (WriteStatus, &'static str, bool)>,
+    pub(super) fn count_results<'a>(
+        results: impl Iterator<Item = (WriteStatus, &'a str, bool)>,
         result_file: PathBuf,
     ) -> Self {
         let mut summary = Self {
@@ -40,7 +40,10 @@ impl Summary {
         for (status, result_name, is_repeat) in results {
             summary.repeat_count += u64::from(is_repeat);
             summary.transfer_count += 1;
-            *summary.results.entry(result_name).or_default() += 1;
+            match summary.results.get_mut(result_name) {
+                Some(count) => *count += 1,
+                None => drop(summary.results.insert(result_name.into(), 1)),
+            }
             *match status {
                 WriteStatus::Applied => &mut summary.applied_count,
                 WriteStatus::Rejected => &mut summary.rejected_count,
@@ -114,7 +117,7 @@ impl fmt::Display for Summary {
                 self.refused_count
             )?;
         }
-        for (result_name, count) in self.results.iter().filter(|(name, _)| **name != "ok") {
+        for (result_name, count) in self.results.iter().filter(|(name, _)| *name != "ok") {
             writeln!(formatter, "  {result_name}: {count}")?;
         }
         write!(formatter, "Results are in {}", self.result_file)

@@ -5,6 +5,7 @@ mod event_source;
 mod large_integers;
 mod lists;
 mod monitoring;
+mod payments;
 mod postings;
 mod proposals;
 mod receipts;

@@ -2,8 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use heronfield_protocol::operation::MAX_REFERENCE_BYTES;
-
 use super::{list_values, write_file};
 use crate::membership::enact_action;
 use crate::support::{IsoPayment, TestCluster};
@@ -81,20 +79,23 @@ fn deliver_remittance_information_whole_or_refuse_it() {
         ("T-1", "a", 140),
         ("T-2", "λ", 140),
         ("T-3", "請", 140),
-        ("T-5", "b", 420),
+        ("T-5", "b", 4200),
     ] {
         let text = letter.repeat(count);
         cluster.expect_status_report(&format_payment(id, &text), 0, &["ACSC"]);
-        expected += &format!("{end_to_end_id} {text}");
+        expected += &text;
     }
-    let text = "a".repeat(MAX_REFERENCE_BYTES - end_to_end_id.len());
+    let text = "a".repeat(8000);
     cluster.expect_status_report(
         &format_payment("T-4", &text),
         1,
-        &["PDNG", "RmtInf/Ustrd have 457 bytes"],
+        &["PDNG", "as details, the maximum is 8099"],
     );
+    let statement = export_statement(&cluster, "");
+    assert_eq!(list_values(&statement, "Ustrd").concat(), expected);
+    assert_eq!(list_values(&statement, "EndToEndId"), [&end_to_end_id; 4]);
     assert_eq!(
-        list_values(&export_statement(&cluster, ""), "Ustrd").concat(),
-        expected
+        list_values(&statement, "Nm"),
+        ["Customer", "Shop Two"].repeat(4)
     );
 }

@@ -1,0 +1,211 @@
+//! Reads the transactions of pacs.002, pacs.004, camt.056 and camt.029.
+
+use std::io::BufRead;
+use std::sync::Arc;
+
+use heronfield_formats::text::Quoted;
+use heronfield_protocol::ReasonCode;
+
+use super::schema::{RECALL_MESSAGE, RESOLUTION_MESSAGE, RETURN_MESSAGE, STATUS_MESSAGE};
+use super::{Action, ActionKind};
+use crate::block::Block;
+use crate::conditions::{
+    Condition, find_contradiction, find_unsupported_element, read_message_conditions,
+};
+use crate::document::MessageIdentity;
+use crate::envelope::{MessageReader, get_message_type};
+use crate::fields::Fields;
+use crate::party::find_agent;
+use crate::payment::{check_header_size, find_inconsistency};
+use crate::status_request::{parse_original_message, parse_references};
+use crate::{BusinessTimeZone, Document, EncodedDetails, IsoError};
+
+/// The statuses with which the credited bank takes a payment.
+const ACCEPTANCE_CODES: [&str; 5] = ["ACCP", "ACSP", "ACSC", "ACCC", "ACWP"];
+const REASON_NAMES: [&str; 4] = ["StsRsnInf", "RtrRsnInf", "CxlRsnInf", "CxlStsRsnInf"];
+
+/// What the blocks before the transactions state for all of them.
+struct MessageContext<'a> {
+    message_type: &'a str,
+    header: Fields<'a>,
+    conditions: Vec<Condition>,
+    details_prefix: Arc<[u8]>,
+    /// The message of the payments, and the status and the reason of all transactions.
+    original_message: Option<Arc<MessageIdentity>>,
+    status: Option<Box<str>>,
+    reason: Option<Box<str>>,
+}
+
+/// Appends the actions of the current message to `document`.
+pub(crate) fn read_actions(
+    reader: &mut MessageReader<impl BufRead>,
+    message_name: &str,
+    time_zone: &BusinessTimeZone,
+    document: &mut Document,
+) -> Result<(), IsoError> {
+    let message_type = get_message_type(message_name);
+    let children = match message_type {
+        "pacs.002" => STATUS_MESSAGE,
+        "pacs.004" => RETURN_MESSAGE,
+        "camt.056" => RECALL_MESSAGE,
+        _ => RESOLUTION_MESSAGE,
+    };
+    let refuse_message =
+        |reason: &str| Err(IsoError::Inconsistent(format!("{message_type} {reason}")));
+    let (mut header_block, header_name) = (Block::default(), children[0].0);
+    if !reader.read_block(children, &mut header_block)? || header_block.name != header_name {
+        return refuse_message(&format!("does not start with {header_name}"));
+    }
+    check_header_size(&header_block)?;
+    let header = Fields::new(&header_block, time_zone);
+    if matches!(header.find_text("GrpRtr")?, Some("true" | "1")) {
+        return refuse_message("returns a whole message; expected one TxInf for each payment");
+    }
+    let mut context = MessageContext {
+        message_type,
+        header,
+        conditions: read_message_conditions(&reader.list_headers(), header, message_name)?,
+        details_prefix: EncodedDetails::encode_prefix(message_name, &header_block),
+        original_message: None,
+        status: None,
+        reason: None,
+    };
+    let (first_index, mut block) = (document.actions.len(), Block::default());
+    while reader.read_block(children, &mut block)? {
+        let fields = Fields::new(&block, time_zone);
+        if block.name.starts_with("TxInf") {
+            let action = context.parse_action(document.start_transaction(fields, 0)?)?;
+            document.actions.push(action);
+        } else if let Some(violation) = block.violation {
+            return Err(IsoError::Inconsistent(violation));
+        } else if block.name == "Sts" || block.name.starts_with("OrgnlGrpInf") {
+            if document.actions.len() > first_index
+                || context.original_message.is_some()
+                || context.status.is_some()
+            {
+                return refuse_message(&format!(
+                    "has a second or late {}; expected one, before the transactions",
+                    block.name
+                ));
+            }
+            context.status = fields
+                .find_owned_text("GrpSts")?
+                .or(fields.find_owned_text("Conf")?);
+            context.reason = find_reason(&block).map(Into::into);
+            if block.name != "Sts" {
+                context.original_message = parse_original_message(fields, "")?;
+            }
+        }
+    }
+    let actions = &document.actions[first_index..];
+    if actions.is_empty() {
+        return refuse_message("has no transaction; the ledger stores transactions, not messages");
+    }
+    let amounts = Vec::from_iter(actions.iter().filter_map(|action| match action.kind {
+        ActionKind::Return(amount, currency) => Some((amount, currency)),
+        _ => None,
+    }));
+    let inconsistency = find_inconsistency(header, "TtlRtrdIntrBkSttlmAmt", &amounts)?;
+    document.inconsistencies.extend(inconsistency);
+    Ok(())
+}
+
+fn find_reason(block: &Block) -> Option<&str> {
+    REASON_NAMES
+        .iter()
+        .find_map(|name| block.list_values(name, "Rsn/Cd").next())
+}
+
+impl MessageContext<'_> {
+    fn parse_action(&self, fields: Fields) -> Result<Action, IsoError> {
+        let mut references = parse_references(fields)?;
+        references.message = references.message.or_else(|| self.original_message.clone());
+        let id = references.require_id(fields)?;
+        let mut conditions = self.conditions.clone();
+        let (kind, refusal) = self.parse_kind(fields)?;
+        let reason = find_reason(fields.block).or(self.reason.as_deref());
+        let reason = reason.map_or(Ok(ReasonCode::NOT_SPECIFIED), str::parse);
+        let refusals = [
+            find_unsupported_element(fields.block),
+            find_contradiction(fields.block, self.header.block),
+            references
+                .find_placeholder()
+                .and_then(|_| references.find_ambiguous_id()),
+            refusal,
+            reason.as_ref().err().map(ToString::to_string),
+        ];
+        conditions.extend(refusals.into_iter().flatten().map(Condition::from));
+        if let Some(date) = fields
+            .find_time("IntrBkSttlmDt")?
+            .or(self.header.find_time("IntrBkSttlmDt")?)
+        {
+            conditions.push(Condition::NotBefore(
+                "IntrBkSttlmDt",
+                fields.time_zone.resolve_latest(date),
+            ));
+        }
+        let sources = [fields, self.header];
+        let debtor_agent = find_agent(&[fields], &["OrgnlTxRef/DbtrAgt", "OrgnlTxRef/Dbtr/Agt"])?;
+        let debtor_key = debtor_agent.as_ref().and_then(|agent| agent.key);
+        let addressee = find_agent(&sources, &["InstdAgt", "Assgne/Agt"])?;
+        Ok(Action {
+            kind,
+            id,
+            references,
+            conditions,
+            reason: reason.unwrap_or(ReasonCode::NOT_SPECIFIED),
+            original_amount: fields
+                .find_amount("OrgnlIntrBkSttlmAmt")?
+                .or(fields.find_amount("OrgnlTxRef/IntrBkSttlmAmt")?),
+            sender: find_agent(&sources, &["InstgAgt", "Assgnr/Agt"])?,
+            payers: addressee.into_iter().chain(debtor_agent).collect(),
+            debtor_agent: debtor_key,
+            details: EncodedDetails::new(&self.details_prefix, fields.block),
+        })
+    }
+
+    /// Also returns why the stated status asks for nothing that the ledger can do.
+    fn parse_kind(&self, fields: Fields) -> Result<(ActionKind, Option<String>), IsoError> {
+        let status_name = match self.message_type {
+            "pacs.004" => {
+                let amount = fields.find_amount("RtrdIntrBkSttlmAmt")?;
+                let (amount, currency) = fields.require_element("RtrdIntrBkSttlmAmt", amount)?;
+                return Ok((ActionKind::Return(amount, currency), None));
+            }
+            "camt.056" => return Ok((ActionKind::Recall, None)),
+            "pacs.002" => "TxSts",
+            _ => "TxCxlSts",
+        };
+        let group_status = self
+            .status
+            .as_deref()
+            .filter(|&status| status != "PART" && status != "PECR");
+        let status =
+            fields.require_element(status_name, fields.find_text(status_name)?.or(group_status))?;
+        let (kind, expected) = match (status_name, status) {
+            ("TxCxlSts", "RJCR") => (ActionKind::RefuseRecall, None),
+            ("TxCxlSts", _) => (
+                ActionKind::RefuseRecall,
+                Some("RJCR, or a pacs.004 that returns the payment"),
+            ),
+            (_, "RJCT") => (ActionKind::Reject, None),
+            _ if ACCEPTANCE_CODES.contains(&status) => (ActionKind::Accept, None),
+            _ => (ActionKind::Accept, Some("ACCP or RJCT")),
+        };
+        let is_accepted = |status| ACCEPTANCE_CODES.contains(&status);
+        let refusal = match (expected, group_status) {
+            (Some(expected), _) => Some(format!(
+                "status {} is not supported; expected {expected}",
+                Quoted(status)
+            )),
+            (_, Some(other)) if other != status && !(is_accepted(other) && is_accepted(status)) => {
+                Some(format!(
+                    "{status_name} {status} differs from the message's status {}",
+                    Quoted(other)
+                ))
+            }
+            _ => None,
+        };
+        Ok((kind, refusal))
+    }
+}

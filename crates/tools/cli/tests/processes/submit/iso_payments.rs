@@ -1,0 +1,264 @@
+//! The life of a customer's payment in ISO 20022 messages, through `submit` and `inbox`.
+
+use std::fs;
+use std::path::Path;
+
+use heronfield_protocol::ReceivingMode;
+use pollster::block_on;
+use serde_json::Value;
+
+use super::{format_balance, list_values, write_file};
+use crate::support::{IsoPayment, TestCluster};
+
+const IBAN: &str = "DE89370400440532013000";
+const REMITTANCE: &str = "Rent of Erika Mustermann";
+
+fn format_payment(transaction_id: &'static str) -> String {
+    let details = format!(
+        "</Cdtr><CdtrAcct><Id><IBAN>{IBAN}</IBAN></Id></CdtrAcct><RmtInf><Ustrd>{REMITTANCE}</Ustrd></RmtInf>"
+    );
+    let payment = IsoPayment {
+        identifier: ("TxId", transaction_id),
+        ..IsoPayment::FIRST
+    };
+    payment.format_payment().replace("</Cdtr>", &details)
+}
+
+fn format_agent(name: &str, bank_id: u32) -> String {
+    format!(
+        "<{name}><FinInstnId><ClrSysMmbId><MmbId>{bank_id}</MmbId></ClrSysMmbId></FinInstnId></{name}>"
+    )
+}
+
+fn format_answer(transaction_id: &str, status: &str) -> String {
+    format!(
+        "<FIToFIPmtStsRpt><GrpHdr><MsgId>A</MsgId>{}</GrpHdr><TxInfAndSts><OrgnlTxId>{transaction_id}</OrgnlTxId>\
+         <TxSts>{status}</TxSts><StsRsnInf><Rsn><Cd>AC04</Cd></Rsn></StsRsnInf></TxInfAndSts></FIToFIPmtStsRpt>",
+        format_agent("InstdAgt", 1)
+    )
+}
+
+fn format_return(transaction_id: &str, amount: &str) -> String {
+    format!(
+        "<PmtRtr><GrpHdr><MsgId>R</MsgId></GrpHdr><TxInf><OrgnlTxId>{transaction_id}</OrgnlTxId>\
+         <RtrdIntrBkSttlmAmt Ccy='EUR'>{amount}</RtrdIntrBkSttlmAmt>{}\
+         <RtrRsnInf><Rsn><Cd>FOCR</Cd></Rsn><AddtlInf>As asked</AddtlInf></RtrRsnInf></TxInf></PmtRtr>",
+        format_agent("InstdAgt", 1)
+    )
+}
+
+/// Submits `text` as `bank_id`, and returns the exit code, the statuses and the reason codes.
+fn submit_document(cluster: &TestCluster, bank_id: u32, text: &str) -> String {
+    write_file(cluster, "message.xml", text);
+    let result = cluster.run_command(&format!(
+        "submit message.xml --config bank-{bank_id}/bank.toml"
+    ));
+    let report = cluster.read_file(result.parse_json()["result_file"].as_str().unwrap());
+    let codes = ["TxSts", "Cd"].map(|name| list_values(&report, name));
+    format!("{} {}", result.exit_code.unwrap(), codes.concat().join(" "))
+}
+
+fn read_inbox(cluster: &TestCluster, bank_id: u32, types: &str) -> Vec<Value> {
+    let result = cluster.run_command(&format!(
+        "inbox --types {types} --config bank-{bank_id}/bank.toml"
+    ));
+    result.expect_success();
+    let mut lines = Vec::from_iter(
+        result
+            .stdout
+            .lines()
+            .map(|line| serde_json::from_str(line).unwrap()),
+    );
+    lines.pop();
+    lines
+}
+
+/// Returns the values of the elements `names` in each of the bank's messages of `message_type`.
+fn list_inbox_values(
+    cluster: &TestCluster,
+    bank_id: u32,
+    message_type: &str,
+    names: &[&str],
+) -> Vec<String> {
+    let describe = |message: &Value| {
+        assert_eq!(message.get("error"), None, "{message}");
+        let values = names
+            .iter()
+            .flat_map(|name| list_values(message["xml"].as_str().unwrap(), name));
+        Vec::from_iter(values).join(", ")
+    };
+    read_inbox(cluster, bank_id, message_type)
+        .iter()
+        .map(describe)
+        .collect()
+}
+
+fn contains_text(path: &Path, text: &str) -> bool {
+    match fs::read_dir(path) {
+        Ok(entries) => entries
+            .flatten()
+            .any(|entry| contains_text(&entry.path(), text)),
+        Err(_) => fs::read(path).is_ok_and(|bytes| {
+            bytes
+                .windows(text.len())
+                .any(|window| window == text.as_bytes())
+        }),
+    }
+}
+
+#[test]
+fn carry_a_payment_to_the_payee_and_back() {
+    let cluster = TestCluster::start_cluster("");
+    let payment = format_payment("T-1").replace("E-1", "PLAIN-REFERENCE");
+    assert_eq!(submit_document(&cluster, 1, &payment), "0 ACSC");
+    assert_eq!(
+        list_inbox_values(
+            &cluster,
+            2,
+            "pacs.008",
+            &["MsgId", "TxId", "Nm", "IBAN", "Ustrd", "Val"]
+        ),
+        [format!(
+            "M-1, T-1, Customer, Shop Two, {IBAN}, {REMITTANCE}"
+        )]
+    );
+    assert_eq!(
+        read_inbox(&cluster, 3, "pacs.008,camt.054"),
+        [] as [Value; 0]
+    );
+    let statement = cluster
+        .run_command("statement 2 --config bank-2/bank.toml")
+        .expect_success();
+    assert_eq!(
+        statement["entries"][0]["reference"],
+        format!("PLAIN-REFERENCE {REMITTANCE}")
+    );
+
+    let recall = include_str!("../../../../../bank/iso20022/tests/fixtures/camt.056.xml")
+        .replace("T&lt;2&gt;", "T-1");
+    let refusal = include_str!("../../../../../bank/iso20022/tests/fixtures/camt.029.xml")
+        .replace("T&lt;2&gt;", "T-1");
+    for (bank_id, text, expected) in [
+        (1, &recall, "1 PDNG RCVD AG09"),
+        (1, &recall, "1 PDNG RCVD AG09"),
+        (3, &refusal, "1 PDNG DNOR"),
+        (2, &refusal, "0 RCVD"),
+        (2, &format_answer("T-1", "RJCT"), "1 ACSC"),
+        (1, &format_return("T-1", "8.00"), "1 PDNG NARR"),
+        (3, &format_return("T-1", "8.00"), "1 PDNG AG09"),
+        (2, &format_return("T-1", "8.51"), "1 PDNG AM09"),
+        (
+            2,
+            &format_return("T-1", "8.00").replace("EUR", "USD"),
+            "1 PDNG AM09",
+        ),
+        (2, &format_return("T-1", "8.00"), "0 ACSC"),
+        (2, &format_return("T-1", "8.00"), "0 ACSC"),
+        (2, &format_return("T-1", "0.50"), "1 PDNG ARDT"),
+    ] {
+        assert_eq!(submit_document(&cluster, bank_id, text), expected, "{text}");
+    }
+    assert_eq!(cluster.read_balance(2), format_balance(50));
+    let names = ["OrgnlMsgId", "OrgnlTxId", "Cd", "AddtlInf", "IBAN"];
+    for (bank_id, message_type, expected) in [
+        (2, "camt.056", "FRAD"),
+        (1, "camt.029", "CUST"),
+        (1, "pacs.004", "FOCR, As asked"),
+    ] {
+        assert_eq!(
+            list_inbox_values(&cluster, bank_id, message_type, &names),
+            [format!("M-1, T-1, {expected}, {IBAN}")]
+        );
+        assert_eq!(
+            read_inbox(&cluster, 3 - bank_id, message_type),
+            [] as [Value; 0]
+        );
+    }
+    assert_eq!(
+        list_inbox_values(&cluster, 1, "camt.054", &["CdtDbtInd", "SubFmlyCd", "IBAN"]),
+        [format!("DBIT, DMCT, {IBAN}"), format!("CRDT, RRTN, {IBAN}")]
+    );
+
+    let replica_directory = cluster.directory.get_root().join("replica-0");
+    assert!(contains_text(&replica_directory, "PLAIN-REFERENCE"));
+    for text in [IBAN, "Mustermann", "Shop Two", "As asked"] {
+        assert!(!contains_text(&replica_directory, text), "{text}");
+    }
+}
+
+#[test]
+fn report_the_answer_of_the_credited_bank_to_both_banks() {
+    let cluster = TestCluster::start_cluster("");
+    let set_mode = |mode| block_on(cluster.connect_bank(2).set_receiving_mode(mode)).unwrap();
+    set_mode(ReceivingMode::Answer);
+    let is_unanswered = |status: &str| ["3 PDNG NARR", "1 RJCT AB05"].contains(&status);
+    let mut expected_reports = Vec::new();
+    for (id, answer, expected) in [("T-1", "ACCP", "ACSC"), ("T-2", "RJCT", "RJCT AC04")] {
+        let status = submit_document(&cluster, 1, &format_payment(id));
+        assert!(is_unanswered(&status), "status={status}");
+        let status = submit_document(&cluster, 2, &format_answer(id, answer));
+        // An offer expires after 20 s, which a saturated machine may need.
+        let expected = if status.ends_with("AB05") {
+            "RJCT AB05"
+        } else {
+            expected
+        };
+        assert_eq!(&status[2..], expected);
+        let request = IsoPayment {
+            identifier: ("TxId", id),
+            ..IsoPayment::FIRST
+        }
+        .format_status_request(true);
+        let incoming_request = request.replace(
+            "</TxInf>",
+            &format!("{}</TxInf>", format_agent("InstgAgt", 1)),
+        );
+        let opposite_answer = format_answer(id, if answer == "ACCP" { "RJCT" } else { "ACCP" });
+        for (bank_id, text) in [
+            (1, format_payment(id)),
+            (1, request),
+            (2, incoming_request),
+            (2, opposite_answer),
+        ] {
+            assert_eq!(
+                &submit_document(&cluster, bank_id, &text)[2..],
+                expected,
+                "{text}"
+            );
+        }
+        expected_reports.push(format!("{id}, {}, {IBAN}", expected.replace(' ', ", ")));
+    }
+    for bank_id in [1, 2] {
+        assert_eq!(
+            list_inbox_values(
+                &cluster,
+                bank_id,
+                "pacs.002",
+                &["OrgnlTxId", "TxSts", "Cd", "IBAN"]
+            ),
+            expected_reports
+        );
+    }
+    let offers = read_inbox(&cluster, 2, "pacs.008");
+    assert_eq!(
+        Vec::from_iter(offers.iter().map(|offer| offer["answer_by"].is_string())),
+        [true; 2]
+    );
+    let settled_count = expected_reports
+        .iter()
+        .filter(|report| report.contains("ACSC"))
+        .count();
+    assert_eq!(
+        list_inbox_values(&cluster, 2, "camt.054", &["Ustrd"]),
+        [REMITTANCE].repeat(settled_count)
+    );
+    assert_eq!(
+        cluster.read_balance(2),
+        format_balance(850 * settled_count as i64)
+    );
+    set_mode(ReceivingMode::Offline);
+    assert_eq!(
+        submit_document(&cluster, 1, &format_payment("T-3")),
+        "1 RJCT AB08"
+    );
+}

@@ -141,13 +141,19 @@ impl Client {
             if find_absent_requirement(&operations[index], &results[index]).is_some()
                 && let Err(error) = check
             {
-                results[index] = Err(error.mark_as_sent());
+                results[index] = Err(match error.get_result_code() {
+                    Some(ResultCode::IdUsed) => {
+                        OutcomeUnknown::Indeterminate(ResultCode::TooOld).into()
+                    }
+                    _ => error.mark_as_sent(),
+                });
             }
         }
+        client.resolve_used_ids(operations, &mut results).await;
         results
     }
 
-    /// Fails with `too_old` if `write_id` may belong to a write that has left the ledger's state.
+    /// Fails with `too_old` or `id_used` if `write_id` may belong to a write that has left the ledger's state.
     async fn check_not_expired(&self, mut write_id: WriteId) -> Result<(), ClientError> {
         let mut results = self
             .execute_submission(&[write_id.build_lookup()], None)

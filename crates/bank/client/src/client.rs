@@ -157,8 +157,8 @@ impl Client {
         }
     }
 
-    /// Returns a handle that sends operations as they are. The ledger then **executes an expired id
-    /// again** if its `created_at` is later than the first time.
+    /// Returns a handle that sends operations as they are. An id that the replicas' id index lacks, because it
+    /// expired before rules version 4, is then **executed again** if its `created_at` is later than the first time.
     pub fn without_id_index(&self) -> Self {
         Self {
             state: self.state.clone(),

@@ -40,6 +40,7 @@ impl ClientError {
     pub fn get_result_code(self) -> Option<ResultCode> {
         match self {
             Self::OutcomeUnknown(OutcomeUnknown::Indeterminate(result)) => Some(result),
+            Self::OutcomeUnknown(OutcomeUnknown::IdUsed { .. }) => Some(ResultCode::IdUsed),
             _ => None,
         }
     }
@@ -99,6 +100,15 @@ pub enum OutcomeUnknown {
     /// `unauthorized`, which says nothing about another attempt with the same id.
     #[error("the ledger answered {0}, which says nothing about another attempt with this id")]
     Indeterminate(ResultCode),
+    /// The id belongs to an earlier write, whose record has left the state and was not read from the archives.
+    #[error(
+        "the ledger answered id_used: this call had no effect, and the outcome of the earlier write with \
+         this id is in the archived record at record_index={record_index}; repeat the call to read it"
+    )]
+    IdUsed {
+        /// The index of that record.
+        record_index: u64,
+    },
     /// An earlier attempt was sent, or the ledger answered it provisionally, and the request that
     /// would have completed the call was not sent.
     #[error("a later request of this call was not sent: {0}")]

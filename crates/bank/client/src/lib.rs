@@ -25,8 +25,8 @@
 //! # }
 //! ```
 //!
-//! An id that has left the ledger's state gets its first outcome under any `created_at` for seven days, because
-//! the client keeps an [index of the bank's ids](id_index) on disk.
+//! An id that has left the ledger's state gets its first outcome under any `created_at` for seven days, from
+//! the client's [index of the bank's ids](id_index) or else from the replicas' archives.
 //!
 //! [`Client::open_statement`], [`Client::open_feed`] and [`Client::get_receipt`] read the history.
 //! [`payments`] carries a customer's payment with its details, and the receiver's answer, return and recall.
@@ -47,6 +47,7 @@ mod pool;
 mod query;
 pub mod session;
 mod timeout;
+mod used_ids;
 mod write_id;
 
 pub use client::Client;

@@ -5,12 +5,13 @@
 //! 2. [`run`] takes the operations in order. It decides each one against the tables, and applies
 //!    the resulting record. It reads no history and cannot fail.
 //!
-//! The output depends only on the tables, the retained history and the block.
+//! The output depends only on the tables, the retained history, the ids in the id index and the block.
 
 mod budget;
 mod decide;
 mod decoded_block;
 mod epochs;
+mod expired_ids;
 mod expiry;
 mod genesis_time;
 mod plan;
@@ -22,8 +23,8 @@ mod run;
 
 pub use budget::MAX_RECENT_BYTES;
 use heronfield_protocol::{
-    ApprovedProposal, BlockContext, ClusterId, Committee, Digest, FormatError, Parameters,
-    RequestHeader, Timestamp,
+    ApprovedProposal, BankId, BlockContext, ClusterId, Committee, Digest, FormatError, OperationId,
+    Parameters, RequestHeader, Timestamp,
 };
 use plan::BlockPlan;
 use recorder::{BlockRecords, Recorder};
@@ -31,7 +32,9 @@ use recorder::{BlockRecords, Recorder};
 use crate::activity::{FeedBlock, FeedBlockBuilder};
 use crate::{ApplyError, CoverageError, HistoryIndex, LedgerReply, PageJob, RowChanges, Tables};
 
-/// Access to the retained records of earlier blocks.
+/// Access to the retained records of earlier blocks, and to the id index of the expired ones.
+///
+/// The default methods describe a history without an id index.
 pub trait HistoryReader {
     /// Why a record cannot be read.
     type Error;
@@ -44,6 +47,24 @@ pub trait HistoryReader {
     /// Banks pay for a record from `first_recent_index` on as if it were in memory, so the reader
     /// must keep what it reads of those. They are at most [`MAX_RECENT_BYTES`].
     fn prefetch_records(&self, _record_indexes: &[u64], _first_recent_index: u64) {}
+
+    /// Returns the index of the oldest record whose id the id index has.
+    fn get_first_id_index(&self) -> Option<u64> {
+        None
+    }
+
+    /// Returns the ascending indexes of those of `ids` that the id index may have, without I/O.
+    fn filter_expired_ids(&self, ids: &[(BankId, OperationId)]) -> Vec<usize> {
+        (0..ids.len()).collect()
+    }
+
+    /// Announces the ids that a block is about to search for, so that the reads can overlap.
+    fn prefetch_expired_ids(&self, _ids: &[(BankId, OperationId)]) {}
+
+    /// Returns the index of the oldest write or repeat with `id` in the id index.
+    fn find_expired_id(&self, _id: (BankId, OperationId)) -> Result<Option<u64>, Self::Error> {
+        Ok(None)
+    }
 }
 
 /// Why a block was not executed.
@@ -57,6 +78,9 @@ pub enum ExecutionError<E> {
         /// The reader's error.
         error: E,
     },
+    /// The id index cannot be read, which never counts as an unused id. Nothing has changed.
+    #[error("cannot search the id index: {0}")]
+    IdIndex(E),
     /// The reader returned bytes that are not a record. Nothing has changed.
     #[error("record {record_index} is malformed: {error}")]
     Format {
@@ -211,6 +235,7 @@ impl Executor {
     ) -> Result<BlockOutput, ApplyError> {
         let (parameters, cluster_id, genesis_time) =
             (self.parameters, self.cluster_id, self.genesis_time);
+        let expiry_start = expiry::ExpiryClock::before_block(&self.tables, context);
         let mut recorder = Recorder::new(self, context.timestamp, &plan);
         if let Some(reset_number) = context.reset_number {
             reset::record_reset(&mut recorder, reset_number, reset_requests)?;
@@ -220,7 +245,7 @@ impl Executor {
         let genesis_time =
             genesis_time::resolve_genesis_time(&mut recorder, &plan, genesis_time, &parameters)?;
         run::run_requests(plan, &mut recorder, &cluster_id, genesis_time)?;
-        expiry::expire_segments(&mut recorder, &parameters, context)?;
+        expiry::expire_segments(&mut recorder, &parameters, context, expiry_start)?;
         Ok(recorder.finish_block())
     }
 }

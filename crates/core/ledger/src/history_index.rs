@@ -1,6 +1,6 @@
 //! What execution needs to know about the retained history, derived from its records.
 //!
-//! The id index maps `(bank, id)` to the low 32 bits of a record index. It answers with
+//! The index maps `(bank, id)` to the low 32 bits of a record index. It answers with
 //! *candidates*: it never misses a retained write, and about one probe in 50,000 at 60 GB names a
 //! record with another id, so the caller confirms against the record. Expiry only moves
 //! `first_retained_index`; probes filter by it, and dead entries go at their shard's next rebuild.
@@ -33,7 +33,7 @@ const TYPICAL_RECORD_BYTES: u64 = 80;
 /// A probe meets a false candidate, which costs a disk read, with a probability of this over 2^32.
 const SHARD_SIZE: u64 = 1 << 14;
 
-/// The id index and the segment summaries of the retained history.
+/// The ids and the segment summaries of the retained history.
 pub struct HistoryIndex {
     pub(crate) seed: HashSeed,
     hasher: IdHasher,
@@ -69,6 +69,11 @@ impl HistoryIndex {
     pub fn get_memory_bytes(&self) -> usize {
         let shard_sizes = self.shards.iter().map(DenseTable::get_memory_bytes);
         shard_sizes.sum::<usize>() + self.summaries.get_memory_bytes()
+    }
+
+    /// Returns the size of the retained records, apart from a few of the newest.
+    pub fn get_retained_bytes(&self) -> u64 {
+        self.summaries.get_byte_count()
     }
 
     /// Forgets the records before `first_retained_index`, which is the start of a segment.

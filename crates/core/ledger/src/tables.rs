@@ -166,6 +166,11 @@ impl Tables {
         self.counters.sequence
     }
 
+    /// Returns the timestamp of the last record.
+    pub(crate) fn get_last_timestamp(&self) -> Timestamp {
+        self.counters.timestamp
+    }
+
     /// Returns the index of the oldest record in the state, which is the start of a segment.
     pub fn get_first_retained_index(&self) -> u64 {
         self.counters.first_retained_index

@@ -99,7 +99,7 @@ pub enum Operation<'a> {
         owner: Option<BankName>,
     },
     /// Reads a [`Payment`](crate::Payment) of which the bank is a party. Any other key, and one whose
-    /// id has left the id window, is `unknown_payment`.
+    /// id has left the id window, is `unknown_payment`. Any expired id within that window is `id_used`.
     GetPayment(PaymentKey),
     /// Reads a member's [`Receiver`](crate::Receiver), or answers `unknown_bank`. The name resolves as
     /// in [`Self::FindBank`].

@@ -88,6 +88,8 @@ pub enum Detail {
     EndedHold(Box<EndedHold>),
     /// With `clock_stepped`: the [step count](crate::ConfirmedTime::step_count) that a new request must state.
     StepCount(u32),
+    /// With `id_used`: the index of the oldest record that the replicas know for the id.
+    RecordIndex(u64),
     /// The answer to [`Operation::GetPayment`](crate::Operation::GetPayment).
     Payment(Box<Payment>),
     /// The answer to [`Operation::GetReceiver`](crate::Operation::GetReceiver).
@@ -115,6 +117,7 @@ implement_compact_enum!(<'a> Detail {
     12 => StepCount(step_count),
     20 => Resets(list),
     21 => Listing(listing),
+    30 => RecordIndex(record_index),
     40 => Payment(payment),
     41 => Receiver(receiver),
     42 => Details(page),

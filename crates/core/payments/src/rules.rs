@@ -54,6 +54,10 @@ pub struct RuleSwitches {
     pub hides_account_owners: bool,
     /// An `ok` to `CheckTime` is recorded, and still holds after calendar time has stepped back.
     pub records_confirmed_time: bool,
+    /// The ids of an expired segment enter the id index, and segments expire no faster than that can take them.
+    pub indexes_expired_ids: bool,
+    /// An old page costs a fraction of `old_read_cost_us`.
+    pub discounts_old_pages: bool,
 }
 
 impl RulesVersion {
@@ -81,6 +85,8 @@ impl RulesVersion {
             reports_hold_ends: self >= Self::V4,
             hides_account_owners: self >= Self::V4,
             records_confirmed_time: self >= Self::V4,
+            indexes_expired_ids: self >= Self::V4,
+            discounts_old_pages: self >= Self::V4,
         }
     }
 }

@@ -134,6 +134,14 @@ pub enum GenesisError {
     /// A segment would not be one Merkle subtree, or could exceed 2 GiB.
     #[error("segment_record_count is {0}, expected a power of 4 from 4 to 262144")]
     SegmentRecordCount(u64),
+    /// The runs of the id index would not nest, or their offsets would overflow.
+    #[error("id_span_segment_count is {count}, expected a power of 4 up to {max_count}")]
+    IdSpanSegmentCount {
+        /// The parameter.
+        count: u64,
+        /// Its limit for this `segment_record_count`.
+        max_count: u64,
+    },
     /// A parameter is zero.
     #[error("genesis parameter {0} must be positive")]
     ZeroParameter(&'static str),
@@ -230,6 +238,16 @@ impl Genesis {
         let count = parameters.segment_record_count;
         if !(1..=MAX_SEGMENT_HEIGHT).any(|height| (FAN_OUT as u64).pow(height) == count) {
             return Err(GenesisError::SegmentRecordCount(count));
+        }
+        let (span_count, max_count) = (
+            parameters.id_span_segment_count,
+            Parameters::MAX_ID_SPAN_RECORD_COUNT / count,
+        );
+        if !span_count.is_power_of_two() || span_count.ilog2() % 2 == 1 || span_count > max_count {
+            return Err(GenesisError::IdSpanSegmentCount {
+                count: span_count,
+                max_count,
+            });
         }
         let mut bank_ids = HashSet::from([BankId::OPERATORS]);
         if let Some(bank) = self

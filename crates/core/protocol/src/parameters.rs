@@ -6,6 +6,9 @@ use std::time::Duration;
 use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 
+const DEFAULT_ID_SPAN_SEGMENT_COUNT: u64 = 4096;
+const DEFAULT_ID_RETENTION_US: u64 = 7 * 24 * 3_600_000_000;
+
 /// Settings that affect replicated state, and so must be equal on all replicas.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -50,23 +53,46 @@ pub struct Parameters {
     /// The least number of records between two base images. With 0 it follows from the retention and the accounts.
     #[serde(
         default,
-        skip_serializing_if = "is_zero",
+        skip_serializing_if = "is_default::<0>",
         with = "heronfield_primitives::json_integer"
     )]
-    #[borsh(serialize_with = "serialize_optional::<0>")]
+    #[borsh(serialize_with = "serialize_optional::<0, 0, _>")]
     pub image_record_count: u64,
+    /// The id index keeps an id for at least this long after its write.
+    #[borsh(serialize_with = "serialize_optional::<1, DEFAULT_ID_RETENTION_US, _>")]
+    #[serde(
+        with = "heronfield_primitives::json_integer",
+        default = "get_default::<DEFAULT_ID_RETENTION_US>",
+        skip_serializing_if = "is_default::<DEFAULT_ID_RETENTION_US>"
+    )]
+    pub id_retention_us: u64,
+    /// The id index drops the ids of this many segments together.
+    #[borsh(serialize_with = "serialize_optional::<2, DEFAULT_ID_SPAN_SEGMENT_COUNT, _>")]
+    #[serde(
+        with = "heronfield_primitives::json_integer",
+        default = "get_default::<DEFAULT_ID_SPAN_SEGMENT_COUNT>",
+        skip_serializing_if = "is_default::<DEFAULT_ID_SPAN_SEGMENT_COUNT>"
+    )]
+    pub id_span_segment_count: u64,
 }
 
-fn is_zero(value: &u64) -> bool {
-    *value == 0
+fn get_default<const VALUE: u64>() -> u64 {
+    VALUE
 }
 
-/// Writes nothing for 0, so that a genesis file without the parameter keeps its fingerprint. The tag
-/// differs from the replica count, which follows the parameters.
-fn serialize_optional<const TAG: u32>(value: &u64, writer: &mut impl io::Write) -> io::Result<()> {
-    match value {
-        0 => Ok(()),
-        _ => BorshSerialize::serialize(&(u32::MAX - TAG, value), writer),
+fn is_default<const DEFAULT: u64>(value: &u64) -> bool {
+    *value == DEFAULT
+}
+
+/// Writes nothing for `DEFAULT`, which can therefore never change, so that a genesis file without the parameter
+/// keeps its fingerprint. The tag differs from the replica count, which follows the parameters.
+fn serialize_optional<const TAG: u32, const DEFAULT: u64, W: io::Write>(
+    value: &u64,
+    writer: &mut W,
+) -> io::Result<()> {
+    match *value == DEFAULT {
+        true => Ok(()),
+        false => BorshSerialize::serialize(&(u32::MAX - TAG, value), writer),
     }
 }
 
@@ -87,11 +113,18 @@ impl Default for Parameters {
             account_quota: 10_000,
             hold_quota: 10_000,
             image_record_count: 0,
+            id_retention_us: DEFAULT_ID_RETENTION_US,
+            id_span_segment_count: DEFAULT_ID_SPAN_SEGMENT_COUNT,
         }
     }
 }
 
 impl Parameters {
+    /// The most records in the `id_span_segment_count` segments of a span.
+    pub const MAX_ID_SPAN_RECORD_COUNT: u64 = 1 << 30;
+    /// The id index has at most this many spans, whatever their age: by default 51 billion ids, in 100 GB of memory.
+    pub const MAX_ID_SPAN_COUNT: u64 = 48;
+
     /// Returns how far a request's `expires_at` may be ahead of its block.
     pub fn get_max_request_lifetime(&self) -> Duration {
         Duration::from_micros(self.max_request_lifetime_us)

@@ -10,6 +10,8 @@
 //! | `index-N.v1` | Derived from segment N, for statements; rebuilt when needed |
 //! | `index-N.lL.v1` | Derived from the indexes of the Nth span of 16^L segments |
 //! | `image-N.v1` | The chunks of the tables after N records |
+//! | `ids-N.v1` | The manifest of the id index that ends before segment N |
+//! | `ids-N.lL.v1` | The partition of level L that the expiry of segment N has added to the id index |
 //!
 //! A process modifies in place only files that it created itself, and expired segments that have no
 //! other link: everything else is replaced by a rename. All files of a stopped replica can
@@ -28,6 +30,7 @@ use heronfield_storage::{
 
 use crate::StateError;
 use crate::bulk_io::{IoPermit, IoSize};
+use crate::ids::PartitionName;
 
 /// The version in the names of segments, images and indexes.
 const FORMAT_VERSION: u32 = 1;
@@ -56,6 +59,10 @@ pub enum StateFile {
     Image(u64),
     /// A base image that is being written or fetched.
     PartialImage(u64),
+    /// The manifest of the id index, by its `end_segment`.
+    IdManifest(u64),
+    /// A partition of the id index.
+    IdPartition(PartitionName),
 }
 
 impl StateFile {
@@ -75,6 +82,10 @@ impl StateFile {
             }
             Self::Image(count) => format!("image-{count:015}.v{FORMAT_VERSION}"),
             Self::PartialImage(count) => Self::Image(count).get_name() + ".partial",
+            Self::IdManifest(end_segment) => format!("ids-{end_segment:010}.v{FORMAT_VERSION}"),
+            Self::IdPartition(PartitionName { step, level }) => {
+                format!("ids-{step:010}.l{level}.v{FORMAT_VERSION}")
+            }
         }
     }
 
@@ -93,6 +104,20 @@ impl StateFile {
     pub fn parse_name(name: &str) -> Option<Self> {
         let digits = name.split(['-', '.']).nth(1);
         let number = digits.and_then(|text| text.parse().ok()).unwrap_or(0);
+        if name.starts_with("ids-") {
+            let level = name
+                .split(['.', 'l'])
+                .nth(2)
+                .and_then(|text| text.parse().ok());
+            let build_partition = |level| {
+                Self::IdPartition(PartitionName {
+                    step: number,
+                    level,
+                })
+            };
+            let file = level.map_or(Self::IdManifest(number), build_partition);
+            return (file.get_name() == name).then_some(file);
+        }
         [
             Self::Checkpoint,
             Self::SegmentRoots,

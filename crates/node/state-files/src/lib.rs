@@ -9,6 +9,7 @@ pub mod details;
 pub mod directory;
 mod error;
 pub mod history;
+pub mod ids;
 pub mod image;
 pub mod index_file;
 pub mod pacer;

@@ -2,14 +2,15 @@
 
 use std::sync::Arc;
 
-use heronfield_protocol::StateSummary;
 use heronfield_protocol::merkle::{MerkleTree, compute_root};
+use heronfield_protocol::{Parameters, StateSummary};
 use parking_lot::RwLock;
 
 use crate::certified::CertifiedState;
 use crate::details::DetailsStore;
 use crate::directory::Directory;
 use crate::history::{Geometry, HistoryStore, SegmentTarget};
+use crate::ids::{IdGeometry, IdStore};
 use crate::index_file::IndexFiles;
 
 /// Every stage may read it. Only the owner of the [`crate::history::HistoryWriter`] changes the certified
@@ -24,6 +25,8 @@ pub struct StateStore {
     pub history: Arc<HistoryStore>,
     /// The payment details of retained and archived segments.
     pub details: DetailsStore,
+    /// The ids of the expired records.
+    pub ids: IdStore,
     /// The indexes of retained and archived segments.
     pub index_files: IndexFiles,
     /// The newest certified state whose sealed roots are in `history`.
@@ -34,11 +37,13 @@ pub struct StateStore {
 
 impl StateStore {
     /// Performs no I/O.
-    pub fn new(geometry: Geometry, directory: Directory, archive: Option<Directory>) -> Self {
+    pub fn new(parameters: &Parameters, directory: Directory, archive: Option<Directory>) -> Self {
+        let geometry = Geometry::new(parameters);
         let history = Arc::new(HistoryStore::new(geometry, directory.clone()));
         Self {
             geometry,
             details: DetailsStore::new(geometry, directory.clone(), archive.clone()),
+            ids: IdStore::new(IdGeometry::new(parameters), directory.clone()),
             index_files: IndexFiles::new(
                 geometry,
                 Arc::clone(&history),

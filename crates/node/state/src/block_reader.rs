@@ -1,4 +1,4 @@
-//! The history as the executor reads it during one block.
+//! The history and the id index as the executor reads it during one block.
 //!
 //! The executor announces the block's reads, and those that need the disk run in parallel. An old
 //! page stays until the block ends. Recent records, for which banks pay as if they were in memory, stay
@@ -10,12 +10,23 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use heronfield_ledger::HistoryReader;
+use heronfield_protocol::{BankId, OperationId};
 use heronfield_state_files::history::{ReadError, RecordBatch};
+use heronfield_state_files::ids::{DamagedPartition, IdIndex, IdKey};
 
 use crate::context::ExecutionContext;
 
 /// The most records in one read from disk, about 45 kB.
 const MAX_RUN_RECORD_COUNT: u64 = 512;
+
+/// Why a block cannot be executed from the replica's files.
+#[derive(Debug, thiserror::Error)]
+pub enum BlockReadError {
+    #[error(transparent)]
+    History(#[from] ReadError),
+    #[error(transparent)]
+    IdIndex(#[from] DamagedPartition),
+}
 
 /// Runs of records, by the index of the first.
 #[derive(Default)]
@@ -44,15 +55,24 @@ pub struct BlockReader<'a> {
     /// The aligned runs of recent records that this and earlier blocks have read from the disk.
     recent_batches: &'a BatchMap,
     batches: BatchMap,
+    id_index: &'a IdIndex,
+    /// The results of the announced searches in `id_index`.
+    expired_records: RefCell<BTreeMap<(BankId, OperationId), Option<u64>>>,
 }
 
 impl<'a> BlockReader<'a> {
     /// `recent_batches` must be empty after each load of the state.
-    pub fn new(context: &'a ExecutionContext, recent_batches: &'a BatchMap) -> Self {
+    pub fn new(
+        context: &'a ExecutionContext,
+        recent_batches: &'a BatchMap,
+        id_index: &'a IdIndex,
+    ) -> Self {
         Self {
             context,
             recent_batches,
             batches: BatchMap::default(),
+            id_index,
+            expired_records: RefCell::default(),
         }
     }
 
@@ -80,9 +100,9 @@ impl<'a> BlockReader<'a> {
 }
 
 impl HistoryReader for BlockReader<'_> {
-    type Error = ReadError;
+    type Error = BlockReadError;
 
-    fn read_record(&self, record_index: u64, output: &mut Vec<u8>) -> Result<(), ReadError> {
+    fn read_record(&self, record_index: u64, output: &mut Vec<u8>) -> Result<(), BlockReadError> {
         let found = self
             .batches
             .find_batch(record_index)
@@ -125,6 +145,33 @@ impl HistoryReader for BlockReader<'_> {
                 true => self.recent_batches.insert_batch(batch),
                 false => self.batches.insert_batch(batch),
             }
+        }
+    }
+
+    fn get_first_id_index(&self) -> Option<u64> {
+        self.id_index
+            .get_root()
+            .map(|_| self.id_index.get_first_record_index())
+    }
+
+    fn filter_expired_ids(&self, ids: &[(BankId, OperationId)]) -> Vec<usize> {
+        self.id_index.filter_keys(&IdKey::hash_ids(ids))
+    }
+
+    fn prefetch_expired_ids(&self, ids: &[(BankId, OperationId)]) {
+        let (index, pool) = (self.id_index, &self.context.block_read_pool);
+        let results = pool.map_all(&IdKey::hash_ids(ids), |&key| index.find_record_index(key));
+        let results = ids.iter().zip(results);
+        // A failed read is repeated and reported if the id turns out to be needed.
+        self.expired_records
+            .borrow_mut()
+            .extend(results.filter_map(|(&id, result)| Some((id, result.ok()?))));
+    }
+
+    fn find_expired_id(&self, id: (BankId, OperationId)) -> Result<Option<u64>, BlockReadError> {
+        match self.expired_records.borrow().get(&id) {
+            Some(&record_index) => Ok(record_index),
+            None => Ok(self.id_index.find_record_index(IdKey::hash_ids(&[id])[0])?),
         }
     }
 }

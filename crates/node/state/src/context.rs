@@ -3,6 +3,7 @@
 //! | Shared value | Writer | Readers |
 //! |---|---|---|
 //! | The certified state in [`StateStore`] | Recovery during a load, then history | Server, query, index |
+//! | The id indexes in [`StateStore`] | Recovery during a load, then execution and ids | Server, recovery |
 //! | [`ArchiveState`] | Recovery | Server, query |
 //! | `images` | Recovery | Server |
 //! | `has_queued_certificates` | History | Recovery |
@@ -30,6 +31,9 @@ use parking_lot::RwLock;
 
 use crate::{StateConfig, StateStage, stages};
 
+/// At 200 µs per read, this many threads read twice as fast as the banks' budgets allow.
+const BLOCK_READ_THREAD_COUNT: usize = 32;
+
 /// The base images that are verified and synced.
 type StoredImages = RwLock<BTreeMap<ImageRef, Arc<ImageLayout>>>;
 
@@ -40,7 +44,7 @@ pub struct ExecutionContext {
     pub geometry: Geometry,
     pub history: Arc<HistoryStore>,
     pub store: Arc<StateStore>,
-    /// For the records that a block needs.
+    /// For the records and the pages of the id index that a block needs.
     pub block_read_pool: ReadPool,
 }
 
@@ -104,7 +108,11 @@ pub fn build_stages(
             geometry,
             history: Arc::clone(&store.history),
             store: Arc::clone(store),
-            block_read_pool: ReadPool::new("block_read", config.is_parallel),
+            block_read_pool: ReadPool::new(
+                "block_read",
+                BLOCK_READ_THREAD_COUNT,
+                config.is_parallel,
+            ),
         })),
         Box::new(stages::CheckpointStage::new(CheckpointContext {
             parameters,
@@ -134,6 +142,7 @@ pub fn build_stages(
             served_bytes,
         )),
         Box::new(crate::details::DetailsStage::new(Arc::clone(&recovery))),
+        Box::new(stages::IdsStage::new(Arc::clone(store))),
     ]
 }
 
@@ -174,7 +183,11 @@ impl RecoveryContext {
             geometry,
             committee: committee.clone(),
             opening: genesis.build_checkpoint(committee),
-            store: Arc::new(StateStore::new(geometry, directory, archive.clone())),
+            store: Arc::new(StateStore::new(
+                &genesis.parameters,
+                directory,
+                archive.clone(),
+            )),
             archive: Arc::new(ArchiveState::new(archive)),
             images: Arc::default(),
             spare_images: SpareFiles::new(1),

@@ -17,6 +17,8 @@ pub enum StateCounter {
     SegmentFetched,
     /// A base image was completed with chunks from peers.
     ImageFetched,
+    /// A load completed a partition of the id index with pages from peers.
+    IdPartitionFetched,
     /// A peer sent data that does not match the certificate.
     InvalidAnswer,
     /// A transfer moved to a newer checkpoint because peers no longer had what it needed.
@@ -41,6 +43,7 @@ impl StateCounter {
         Self::SegmentExpired,
         Self::SegmentFetched,
         Self::ImageFetched,
+        Self::IdPartitionFetched,
         Self::InvalidAnswer,
         Self::Retargeted,
         Self::SynchronizedInMemory,
@@ -58,6 +61,7 @@ impl StateCounter {
             Self::SegmentExpired => "segment_expired",
             Self::SegmentFetched => "segment_fetched",
             Self::ImageFetched => "image_fetched",
+            Self::IdPartitionFetched => "id_partition_fetched",
             Self::InvalidAnswer => "invalid_answer",
             Self::Retargeted => "retargeted",
             Self::SynchronizedInMemory => "synchronized_in_memory",

@@ -49,7 +49,9 @@ pub enum Message {
     WriteImage(NewImage),
     /// History ─► recovery: the synced state has matched a certificate.
     Matched(Arc<CertifiedState>),
-    /// Server or query ─► recovery: a file failed verification.
+    /// Execution ─► ids: the segments before this one are complete, and may soon expire.
+    IndexIds { end_segment: u64 },
+    /// Server, query or ids ─► recovery: a file failed verification.
     Damaged(StateFile),
     /// Execution ─► query: the queries that a block of this view has ordered.
     Queries(View, Vec<PageJob>),

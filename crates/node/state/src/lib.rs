@@ -16,6 +16,7 @@ mod config;
 mod context;
 mod counter;
 mod details;
+mod expired_ids;
 mod internal;
 mod message;
 mod opening;
@@ -29,7 +30,7 @@ pub use context::build_stages;
 pub use counter::StateCounter;
 pub use heronfield_state_files::StateError;
 pub use internal::InternalMessage;
-pub use message::{MAX_TRANSFER_MESSAGE_BYTES, TransferMessage, TransferRequest};
+pub use message::{IdRequest, MAX_TRANSFER_MESSAGE_BYTES, TransferMessage, TransferRequest};
 pub use opening::{
     OpeningState, OpeningWriteError, OpeningWriter, PREFILL_INTERVAL_US, PrefillSize,
     compute_opening_root, share_state_directory,

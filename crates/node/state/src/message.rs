@@ -6,13 +6,15 @@
 //!
 //! ```text
 //! certificate ─► summary ─┬─► segment roots ─► page hashes ─► records ─► details
-//!                         └─► image manifest ─► image chunks
+//!                         ├─► image manifest ─► image chunks
+//!                         └─► id manifest ─► page digests of a partition ─► its pages
 //! ```
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use heronfield_protocol::merkle::{FAN_OUT, MerklePath, compute_height};
 use heronfield_protocol::{Digest, ImageRef};
+use heronfield_state_files::ids::{PAGE_BYTES, PartitionName};
 
 /// The largest encoding of a [`TransferMessage`].
 pub const MAX_TRANSFER_MESSAGE_BYTES: usize = heronfield_state_files::image::MAX_MANIFEST_BYTES;
@@ -22,6 +24,8 @@ pub const MAX_REQUESTS_IN_FLIGHT: usize = 24;
 pub const MAX_REQUEST_PAGES: usize = 128;
 /// An answer with records may end at the first page boundary past this size.
 pub const FULL_ANSWER_BYTES: usize = 1 << 20;
+/// The pages in one [`IdRequest::Pages`], unless the partition ends before.
+pub const ID_CHUNK_PAGE_COUNT: usize = FULL_ANSWER_BYTES / PAGE_BYTES;
 /// 1,024 segment roots per answer.
 const MAX_ROOT_GROUP_HEIGHT: usize = 5;
 
@@ -85,6 +89,24 @@ pub enum TransferRequest {
         /// Its length, at most [`MAX_SPAN_BYTES`](heronfield_state_files::details::MAX_SPAN_BYTES).
         length: u32,
     },
+    /// A piece of the id index.
+    Ids(IdRequest),
+}
+
+/// A piece of the id index. Each names its hash, so a peer with other content refuses it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum IdRequest {
+    /// A manifest.
+    Manifest {
+        /// The oldest retained segment of its state.
+        end_segment: u64,
+        /// The `ids_root` of its state.
+        root: Digest,
+    },
+    /// The page digests of the partition with this name and digest.
+    PageDigests(PartitionName, Digest),
+    /// The pages of the chunk with this index, of the partition with this name and digest.
+    Pages(PartitionName, Digest, u32),
 }
 
 impl TransferRequest {

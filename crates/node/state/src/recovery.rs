@@ -11,6 +11,8 @@ mod disk_monitor;
 mod downloads;
 mod expiry;
 mod fetcher;
+mod id_download;
+mod id_maintenance;
 mod image_download;
 mod loader;
 mod maintenance;
@@ -27,7 +29,7 @@ use std::sync::Arc;
 
 pub use checkpoint_poll::POLL_REQUEST_ID;
 pub use downloads::Downloads;
-use heronfield_protocol::StateSummary;
+use heronfield_protocol::{Digest, StateSummary};
 use heronfield_state_files::certified::{
     CertifiedState, CheckpointWriter, get_expired_checkpoint_path,
 };
@@ -49,6 +51,8 @@ pub struct Resources {
     checkpoint_writer: CheckpointWriter,
     /// The state that the checkpoint file names.
     stored_summary: Option<StateSummary>,
+    /// The root of the last id index whose files this process has written.
+    written_ids_root: Option<Digest>,
     /// The segments below this number are known to be synced.
     synced_segment_count: u64,
 }
@@ -61,6 +65,7 @@ impl Resources {
             damaged_files: Vec::new(),
             checkpoint_writer: CheckpointWriter::default(),
             stored_summary: None,
+            written_ids_root: None,
             synced_segment_count: 0,
             context,
         }
@@ -69,6 +74,12 @@ impl Resources {
     /// Makes `state` the one that the next start loads. Its segments and an image must be synced.
     fn store_state(&mut self, state: &CertifiedState) -> Result<(), IoError> {
         let context = &self.context;
+        if self.written_ids_root != state.summary.ids_root
+            && let Some(index) = context.store.ids.find_certified_index(&state.summary)
+        {
+            index.write_files(&context.store.directory)?;
+            self.written_ids_root = state.summary.ids_root;
+        }
         let sealed_count = context
             .geometry
             .get_segment_number(state.summary.record_count);

@@ -36,11 +36,13 @@ pub enum StageId {
     Index,
     /// Verifies, refills and archives the payment details.
     Details,
+    /// Adds segments to the id index before they expire.
+    Ids,
 }
 
 impl StageId {
     /// Every stage, in the order of [`crate::build_stages`] and of `stage_id as usize`.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Execution,
         Self::Checkpoint,
         Self::History,
@@ -49,6 +51,7 @@ impl StageId {
         Self::Query,
         Self::Index,
         Self::Details,
+        Self::Ids,
     ];
 
     /// Returns a name for threads and metrics.
@@ -62,6 +65,7 @@ impl StageId {
             Self::Query => "query",
             Self::Index => "index",
             Self::Details => "details",
+            Self::Ids => "ids",
         }
     }
 }

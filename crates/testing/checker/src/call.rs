@@ -73,6 +73,8 @@ pub enum CallResult {
     IdConflict,
     /// The id is older than the bank's horizon.
     TooOld,
+    /// The record of the id has left the retention.
+    IdUsed,
     /// The id is dated after its request's expiry.
     TooNew,
     /// The key or the account is not the bank's.
@@ -90,7 +92,12 @@ impl CallResult {
     pub fn is_inconclusive(self) -> bool {
         matches!(
             self,
-            Self::TooOld | Self::TooNew | Self::Unauthorized | Self::Throttled | Self::Malformed
+            Self::TooOld
+                | Self::IdUsed
+                | Self::TooNew
+                | Self::Unauthorized
+                | Self::Throttled
+                | Self::Malformed
         )
     }
 

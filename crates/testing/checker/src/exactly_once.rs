@@ -16,7 +16,9 @@ pub(super) struct TransferCounts {
 /// Reports each call that was answered `too_old` before `retained_until_us`.
 pub(super) fn check_retention(rows: &[Row], retained_until_us: u64, violations: &mut Violations) {
     for row in rows {
-        if row.result == Some(CallResult::TooOld) && row.complete_us < retained_until_us {
+        if matches!(row.result, Some(CallResult::TooOld | CallResult::IdUsed))
+            && row.complete_us < retained_until_us
+        {
             let message = format_args!("{row} precedes retained_until_us={retained_until_us}");
             violations.add_violation(ViolationKind::WrongResult, message);
         }

@@ -8,6 +8,7 @@
 mod accounts;
 mod governance;
 mod holds;
+mod id_window;
 mod keys;
 mod ledger_state;
 mod listing;
@@ -27,6 +28,7 @@ use heronfield_protocol::{
     Timestamp,
 };
 
+pub use self::id_window::IdWindow;
 use self::ledger_state::{LedgerState, Verdict, require_condition};
 use self::reads::Movements;
 use self::writes::FirstWrite;
@@ -58,6 +60,7 @@ pub struct Model {
     is_unindexed: bool,
     writes: BTreeMap<(BankId, OperationId), FirstWrite>,
     first_retained_index: u64,
+    id_window: IdWindow,
     horizons: BTreeMap<BankId, Timestamp>,
     genesis_time: Timestamp,
     /// Before the first backward step of calendar time and after each: the latest confirmed time.
@@ -85,6 +88,7 @@ impl Model {
             is_unindexed: false,
             writes: BTreeMap::new(),
             first_retained_index: 0,
+            id_window: IdWindow::new(parameters),
             horizons: BTreeMap::new(),
             genesis_time: Timestamp(0),
             confirmed_times: vec![Timestamp(0)],

@@ -8,7 +8,7 @@ use heronfield_protocol::ResultCode::{
 use heronfield_protocol::{
     BankId, BankName, Command, Currency, Detail, DetailsRef, Notice, NoticeKind, Offer,
     OperationId, Outcome, Payment, PaymentKey, PaymentReturn, PaymentState, ReasonCode, Receiver,
-    ReceivingMode, ResultCode, Timestamp, Transfer, Write,
+    ReceivingMode, ResultCode, Timestamp, Transfer, Write, WriteKind,
 };
 
 use crate::ledger_state::{LedgerState, Verdict, require_condition};
@@ -272,6 +272,14 @@ impl Model {
         key: PaymentKey,
         actual: &Outcome,
     ) -> Result<(), String> {
+        let id = (key.debit_bank_id, key.id);
+        let has_outcome = self
+            .writes
+            .get(&id)
+            .is_some_and(|write| write.kind != WriteKind::Tombstone);
+        if !has_outcome && self.id_window.find_record_index(id).is_some() {
+            return require_equal(actual, &self.build_refusal(id, ResultCode::IdUsed));
+        }
         let mut payment = match self.find_payment(bank_id, key) {
             Ok(payment) => payment,
             Err(result) => return require_equal(actual, &Outcome::new(result, self.sequence)),

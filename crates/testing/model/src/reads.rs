@@ -84,7 +84,9 @@ impl Model {
             .and_then(|write| self.require_outcome(write.ok_or(ResultCode::NotFound)?))
         {
             Ok(write) => write,
-            Err(result) => return require_equal(actual, &Outcome::new(result, self.sequence)),
+            Err(result) => {
+                return require_equal(actual, &self.build_refusal((bank_id, id), result));
+            }
         };
         let Detail::StoredWrite(stored) = &actual.detail else {
             return Err(format!("the write at sequence {}", write.sequence));

@@ -2,8 +2,8 @@
 
 use heronfield_protocol::record::RecordHeader;
 use heronfield_protocol::{
-    BankId, Command, Compact, Detail, Event, OperationId, Outcome, Payment, Record, RequestHeader,
-    ResultCode, RulesVersion, Timestamp, Write, WriteKind,
+    BankId, Command, Compact, Detail, Event, Operation, OperationId, Outcome, Payment, Record,
+    RequestHeader, ResultCode, RulesVersion, Timestamp, Write, WriteKind,
 };
 
 use crate::Model;
@@ -43,7 +43,11 @@ impl Model {
             }
         }
         self.first_retained_index = records.len() as u64;
-        self.state.id_window_start = self.first_retained_index;
+        self.id_window.expire_records(records, self.state.rules);
+        self.state.id_window_start = self
+            .id_window
+            .get_first_index()
+            .unwrap_or(self.first_retained_index);
     }
 
     /// Notes that the record of `id` with `created_at` has left the retention.
@@ -80,13 +84,37 @@ impl Model {
             write.is_some() || !self.is_unindexed,
             ResultCode::IndexBehind,
         )?;
-        let is_new = self
-            .horizons
+        if write.is_none() {
+            require_condition(
+                self.id_window.find_record_index((bank_id, id)).is_none(),
+                ResultCode::IdUsed,
+            )?;
+            require_condition(
+                self.is_above_horizon(bank_id, created_at),
+                ResultCode::TooOld,
+            )?;
+        }
+        Ok(write)
+    }
+
+    fn is_above_horizon(&self, bank_id: BankId, created_at: Option<Timestamp>) -> bool {
+        self.horizons
             .get(&bank_id)
             .is_none_or(|&horizon| created_at > Some(horizon))
             && (self.state.rules == RulesVersion::V1
-                || created_at.is_none_or(|time| time >= self.get_min_created_at()));
-        require_condition(write.is_some() || is_new, ResultCode::TooOld).map(|()| write)
+                || created_at.is_none_or(|time| time >= self.get_min_created_at()))
+    }
+
+    /// Returns the outcome of an operation with `id` that gets no stored result. A tombstone is `too_old`
+    /// only once the record of the id is forgotten.
+    pub(crate) fn build_refusal(&self, id: (BankId, OperationId), result: ResultCode) -> Outcome {
+        match (result, self.id_window.find_record_index(id)) {
+            (ResultCode::IdUsed | ResultCode::TooOld, Some(record_index)) => Outcome {
+                detail: Detail::RecordIndex(record_index),
+                ..Outcome::new(ResultCode::IdUsed, self.sequence)
+            },
+            _ => Outcome::new(result, self.sequence),
+        }
     }
 
     /// Fails for a tombstone, whose id has a forgotten outcome.
@@ -110,9 +138,23 @@ impl Model {
         let verdict = match self.find_write(header.bank_id, write.id, Some(created_at)) {
             Ok(Some(_)) => self.answer_repeat(header, write),
             Ok(None) => Ok(self.execute_first_write(header, write)),
+            // The horizon does not yet cover the date, so a tombstone records it, without a sequence number.
+            Err(ResultCode::IdUsed)
+                if self.is_above_horizon(header.bank_id, Some(write.created_at)) =>
+            {
+                let Operation::Write(tombstone) =
+                    Operation::build_write(write.id, write.created_at, Command::Tombstone)
+                else {
+                    unreachable!("build_write builds a write")
+                };
+                let sequence = self.sequence;
+                let result = self.execute_first_write(header, &tombstone).result;
+                self.sequence = sequence;
+                require_condition(result == ResultCode::Ok, result).and(Err(ResultCode::IdUsed))
+            }
             Err(result) => Err(result),
         };
-        verdict.unwrap_or_else(|result| Outcome::new(result, self.sequence))
+        verdict.unwrap_or_else(|result| self.build_refusal((header.bank_id, write.id), result))
     }
 
     fn answer_repeat(&mut self, header: &RequestHeader, write: &Write<'_>) -> Verdict<Outcome> {

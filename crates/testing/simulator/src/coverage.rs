@@ -22,6 +22,7 @@ const REQUIRED_PATHS: &[&str] = &[
     "exit_on_disk_error",
     "fast_vote",
     "graceful_exit",
+    "id_used",
     "hold_expired",
     "hold_posted",
     "loss_reported_by_peer",

@@ -52,9 +52,12 @@ impl Simulation {
         self.machines[machine].sync_latency = latency;
     }
 
-    /// Returns the total size of the files on `machine`.
+    /// Returns the total size of the files on `machine`, apart from the id index, which grows with every record.
     pub fn get_used_space(&self, machine: NodeId) -> u64 {
-        self.machines[machine].disk.get_used_space()
+        let disk = &self.machines[machine].disk;
+        let mut id_files = disk.list_files(Path::new(STATE_PATH));
+        id_files.retain(|(path, _)| path.to_string_lossy().contains("/ids-"));
+        disk.get_used_space() - id_files.iter().map(|(_, length)| length).sum::<u64>()
     }
 
     /// Stops the replica on `machine` and empties its disk.

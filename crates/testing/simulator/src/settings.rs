@@ -298,6 +298,11 @@ impl Settings {
         self.scrub_bytes_per_second = random.draw_item(&[0, 10_000_000, 50_000_000]);
         self.removal_delay = Duration::from_millis(random.draw_item(&[100, 2_000]));
         self.parameters.read_budget_us = random.draw_item(&[50_000, 500_000]);
+        // A re-dated id is a new write once the id index has dropped it, which the history checker cannot know.
+        if !self.has_redated_resends {
+            self.parameters.id_retention_us = 10 * self.parameters.checkpoint_interval_us;
+            self.parameters.id_span_segment_count = self.parameters.checkpoint_block_count / 4;
+        }
         self.has_archive = random.draw_bool(0.5);
     }
 

@@ -6,6 +6,7 @@
 mod audit;
 mod backup;
 mod details;
+mod ids;
 mod inventory;
 mod restore_space;
 mod segment_stream;
@@ -25,6 +26,7 @@ use heronfield_state_files::certified::{
 };
 use heronfield_state_files::directory::{Directory, StateFile};
 use heronfield_state_files::history::{Geometry, Segment, SegmentIndex, SegmentTarget};
+use heronfield_state_files::ids::IdManifest;
 use heronfield_storage::{FileSystem, IoError, OpenMode};
 pub use inventory::{MissingFiles, SplitState, StateInventory};
 
@@ -99,6 +101,8 @@ pub struct StoredState {
     archives: Vec<Directory>,
     certified: CertifiedState,
     sealed_roots: Vec<Digest>,
+    /// That of a [`SplitState`], whose file the directory may lack.
+    reported_id_manifest: Option<IdManifest>,
     /// Whether a transfer has given up this state, and moves its segments to the archive.
     is_removed: bool,
 }
@@ -189,6 +193,7 @@ impl StoredState {
             archives,
             certified,
             sealed_roots,
+            reported_id_manifest: None,
             is_removed: checkpoint_path == get_expired_checkpoint_path(state_path),
         })
     }

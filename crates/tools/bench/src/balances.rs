@@ -62,7 +62,9 @@ impl BalanceModel {
             (Call::Transfer { transfer, .. }, Some(ResultCode::Ok)) if is_new => {
                 self.apply_transfer(&transfer)
             }
-            (Call::Transfer { .. }, Some(ResultCode::TooOld)) => self.too_old_count += 1,
+            (Call::Transfer { .. }, Some(ResultCode::TooOld | ResultCode::IdUsed)) => {
+                self.too_old_count += 1
+            }
             (
                 Call::Transfer {
                     transfer,

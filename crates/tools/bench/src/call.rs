@@ -125,7 +125,9 @@ impl From<&CallResult> for Answer {
             }
             Err(ClientError::NotSent(_)) => Self::NotSent,
             Err(error) => match error.get_result_code() {
-                Some(result @ (ResultCode::TooOld | ResultCode::Unauthorized)) => Self::Result {
+                Some(
+                    result @ (ResultCode::TooOld | ResultCode::IdUsed | ResultCode::Unauthorized),
+                ) => Self::Result {
                     result,
                     sequence: 0,
                     balance: 0,

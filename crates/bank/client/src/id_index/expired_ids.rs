@@ -9,7 +9,7 @@ use crate::{CallResult, Client, ClientError, OutcomeUnknown, get_result_code};
 pub(crate) fn is_expired(answer: &CallResult) -> bool {
     matches!(
         get_result_code(answer),
-        Some(ResultCode::IndexBehind | ResultCode::TooOld)
+        Some(ResultCode::IndexBehind | ResultCode::TooOld | ResultCode::IdUsed)
     )
 }
 
@@ -58,7 +58,12 @@ impl IdIndex {
         // a client without the index and after the index has pruned their ids.
         let results = client.execute_batch(&tombstones).await;
         for (answer, result) in redated_answers.into_iter().zip(results) {
-            if result.is_err() && get_result_code(&result) != Some(ResultCode::TooOld) {
+            if result.is_err()
+                && !matches!(
+                    get_result_code(&result),
+                    Some(ResultCode::TooOld | ResultCode::IdUsed)
+                )
+            {
                 *answer = result.map_err(ClientError::mark_as_sent);
             }
         }

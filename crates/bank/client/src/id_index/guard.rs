@@ -208,6 +208,9 @@ impl GuardedSubmission {
     ) -> Vec<CallResult> {
         let mut results = self.record_later_dates(redated_indexes, results).await;
         self.answer_expired_ids(&mut results).await;
+        self.client
+            .resolve_used_ids(&self.decode_operations(), &mut results)
+            .await;
         results
     }
 

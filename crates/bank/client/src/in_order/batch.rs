@@ -179,6 +179,7 @@ impl<'a> PendingBatch<'a> {
                 .answer_expired_ids(client, self.operations, &mut answers)
                 .await;
         }
+        client.resolve_used_ids(self.operations, &mut answers).await;
         (answers, has_overtaken)
     }
 }

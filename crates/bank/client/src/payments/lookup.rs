@@ -6,7 +6,7 @@ use heronfield_protocol::{
 };
 
 use super::PaymentError;
-use crate::Client;
+use crate::{Client, ClientError, OutcomeUnknown};
 
 /// What the ledger knows of a key.
 pub(super) enum Lookup {
@@ -38,7 +38,16 @@ impl Client {
     }
 
     pub(super) async fn look_up_payment(&self, key: PaymentKey) -> Result<Lookup, PaymentError> {
-        let outcome = self.execute_operation(Operation::GetPayment(key)).await?;
+        let outcome = match self.execute_operation(Operation::GetPayment(key)).await {
+            Err(ClientError::OutcomeUnknown(OutcomeUnknown::IdUsed { record_index })) => {
+                return match self.get_payment_at(record_index).await {
+                    Ok(payment) => Ok(Lookup::Found(Box::new(payment))),
+                    Err(PaymentError::UnknownRecord(_)) => Ok(Lookup::Hidden),
+                    Err(error) => Err(error),
+                };
+            }
+            result => result?,
+        };
         Ok(match (outcome.result, outcome.detail) {
             (_, Detail::Payment(payment)) => Lookup::Found(payment),
             (ResultCode::ReturnRejected, _) => Lookup::Hidden,

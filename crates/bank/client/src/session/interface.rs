@@ -6,7 +6,9 @@ use bytes::Bytes;
 use heronfield_protocol::credit::Demand;
 use heronfield_protocol::operation::decode_operations;
 use heronfield_protocol::outcome::decode_outcomes;
-use heronfield_protocol::{BankMessage, Committee, Genesis, Outcome, ReplicaIndex, Request};
+use heronfield_protocol::{
+    BankMessage, Committee, Detail, Genesis, Outcome, ReplicaIndex, Request, ResultCode,
+};
 
 #[cfg(doc)]
 use super::Session;
@@ -152,6 +154,11 @@ impl<Token> Completion<Token> {
 }
 
 fn require_determinate(outcome: Outcome) -> CallResult {
+    if let (ResultCode::IdUsed, &Detail::RecordIndex(record_index)) =
+        (outcome.result, &outcome.detail)
+    {
+        return Err(OutcomeUnknown::IdUsed { record_index }.into());
+    }
     if outcome.result.is_indeterminate() {
         return Err(OutcomeUnknown::Indeterminate(outcome.result).into());
     }

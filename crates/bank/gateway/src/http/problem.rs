@@ -78,7 +78,7 @@ impl Problem {
         let status = match result {
             ResultCode::Unauthorized | ResultCode::NotApproved => StatusCode::FORBIDDEN,
             ResultCode::Throttled => StatusCode::TOO_MANY_REQUESTS,
-            ResultCode::IndexBehind | ResultCode::HistoryUnavailable => {
+            ResultCode::IndexBehind | ResultCode::HistoryUnavailable | ResultCode::IdUsed => {
                 StatusCode::SERVICE_UNAVAILABLE
             }
             ResultCode::TooOld => StatusCode::GONE,

@@ -22,7 +22,7 @@
 //! requests that fill the share of an operator key are recorded, and copies get a share of their own.
 //!
 //! A bucket is one timestamp in the bank's row, changed by a record like any other state. A
-//! block's charge of at most one old read is not applied, so ordinary traffic adds few such records.
+//! block's charge of at most `old_read_cost_us` is not applied, so ordinary traffic adds few such records.
 //!
 //! The operators share a bank id but do not trust each other, so they have no common budget that
 //! one of them could exhaust. Instead, each operator key gets a few operations per block.
@@ -45,6 +45,8 @@ use crate::{ApplyError, Tables};
 pub const MAX_RECENT_BYTES: u64 = 128 << 20;
 /// A larger page costs proportionally more than one old read.
 const OLD_READ_BYTES: u64 = 8 << 10;
+/// An old page costs this fraction of `old_read_cost_us`: by default, 40,000 a second for one bank.
+const OLD_PAGE_COST_DIVISOR: u64 = 8;
 /// The shared budget pays for the old reads of this many banks.
 const SHARED_RATE_FACTOR: u64 = 2;
 /// The price of an old page doubles this often while the shared debt rises from one budget to two.
@@ -321,12 +323,22 @@ impl ReadBudgets {
         self.add_charge(bank_index, bucket, cost_us);
     }
 
+    /// Charges a hit in the id index, which reads one small page.
+    pub fn charge_expired_id(&mut self, bank_index: u32, bucket: Bucket) {
+        let cost_us = self.charge_shared_budget(0);
+        self.add_charge(bank_index, bucket, cost_us);
+    }
+
     /// Charges an old page of `byte_count` bytes, and returns what its bank pays for it.
     fn charge_shared_budget(&mut self, byte_count: u64) -> u64 {
-        let (budget_us, read_cost_us) = (
-            self.parameters.read_budget_us,
-            self.parameters.old_read_cost_us,
-        );
+        let budget_us = self.parameters.read_budget_us;
+        let read_cost_us = match self.rules.discounts_old_pages {
+            true => self
+                .parameters
+                .old_read_cost_us
+                .div_ceil(OLD_PAGE_COST_DIVISOR),
+            false => self.parameters.old_read_cost_us,
+        };
         let cost_us = read_cost_us.saturating_mul(byte_count.max(OLD_READ_BYTES)) / OLD_READ_BYTES;
         let excess_us = self.get_shared_debt().saturating_sub(budget_us);
         let doubling_count = excess_us / (budget_us / PRICE_DOUBLING_COUNT).max(1);

@@ -24,7 +24,7 @@ pub(super) struct DecodedBlock<'a> {
     pub steps: Vec<Step>,
     /// One per operation.
     pub hints: Vec<RowHints>,
-    /// By ascending operation index, then end records last, and then newest first.
+    /// By ascending operation index, then by kind, and then newest first.
     pub candidates: Vec<Candidate>,
 }
 
@@ -45,6 +45,8 @@ pub(super) enum Step {
     NoId,
     /// No retained record has the id.
     Absent(KeyHash, ProbeEnd),
+    /// No retained record has the id, but the id index has it.
+    Expired(KeyHash),
     /// The newest record with the id, at `offset` in the plan's `found_records`.
     Found { record_index: u64, offset: usize },
     /// The bank's read budget is exhausted.
@@ -54,8 +56,19 @@ pub(super) enum Step {
 /// A record that may have the id of an operation, or may end the hold or offer that it names.
 pub(super) struct Candidate {
     pub operation_index: usize,
-    pub is_end: bool,
+    pub kind: CandidateKind,
+    /// Unknown, and 0, for [`CandidateKind::Expired`].
     pub record_index: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum CandidateKind {
+    /// A retained write or repeat.
+    Write,
+    /// An entry of the id index.
+    Expired,
+    /// An end record.
+    End,
 }
 
 impl<'a> DecodedBlock<'a> {
@@ -91,14 +104,17 @@ impl<'a> DecodedBlock<'a> {
             );
             block.probe_index(index, burst, &retained_indexes);
         }
-        block.candidates.sort_unstable_by_key(|candidate| {
+        block
+    }
+
+    pub fn sort_candidates(&mut self) {
+        self.candidates.sort_unstable_by_key(|candidate| {
             (
                 candidate.operation_index,
-                candidate.is_end,
+                candidate.kind,
                 Reverse(candidate.record_index),
             )
         });
-        block
     }
 
     fn add_request(
@@ -153,7 +169,7 @@ impl<'a> DecodedBlock<'a> {
                 self.candidates
                     .extend(record_indexes.into_iter().map(|record_index| Candidate {
                         operation_index,
-                        is_end: true,
+                        kind: CandidateKind::End,
                         record_index,
                     }));
             }
@@ -172,7 +188,7 @@ impl<'a> DecodedBlock<'a> {
                 let add_candidate = |record_index| {
                     self.candidates.push(Candidate {
                         operation_index,
-                        is_end: false,
+                        kind: CandidateKind::Write,
                         record_index,
                     });
                     None::<Infallible>

@@ -1,14 +1,38 @@
 //! The events that block time and the growth of the history cause, without any request.
 
-use heronfield_protocol::{BankId, BlockContext, Event, Parameters};
+use heronfield_protocol::{BankId, BlockContext, Event, Parameters, Timestamp};
 
 use super::proposals::copy_proposals;
 use super::recorder::Recorder;
-use crate::ApplyError;
 use crate::history_index::MAX_RETAINED_RECORD_COUNT;
+use crate::{ApplyError, Tables};
 
 /// The most holds and offers that one block releases, which bounds its work when many expire together.
 const MAX_HOLD_EXPIRIES: usize = 4096;
+
+/// Paces expiry, because a replica must index the ids of a segment before it executes the next block.
+///
+/// A segment may expire whenever the clock passes a multiple of `segment_record_count`. It advances by two
+/// per record and by 500,000 per second, so a backlog drains under any load.
+#[derive(Clone, Copy)]
+pub(super) struct ExpiryClock(u64);
+
+impl ExpiryClock {
+    /// An idle period counts as at most this long.
+    const MAX_IDLE_US: u64 = 1_000_000;
+
+    fn new(record_count: u64, timestamp: Timestamp) -> Self {
+        Self(2 * record_count + timestamp.0 / 2)
+    }
+
+    pub fn before_block(tables: &Tables, context: BlockContext) -> Self {
+        let min_time = Timestamp(context.timestamp.0.saturating_sub(Self::MAX_IDLE_US));
+        Self::new(
+            tables.get_record_count(),
+            tables.get_last_timestamp().max(min_time),
+        )
+    }
+}
 
 /// Records the end of the holds, offers and retired keys whose time has passed.
 pub(super) fn expire_holds_and_keys(recorder: &mut Recorder<'_>) -> Result<(), ApplyError> {
@@ -33,6 +57,7 @@ pub(super) fn expire_segments(
     recorder: &mut Recorder<'_>,
     parameters: &Parameters,
     context: BlockContext,
+    start: ExpiryClock,
 ) -> Result<(), ApplyError> {
     let rules = context.rules.get_switches();
     // Expiry appends records. Counting only the earlier ones guarantees that the loop ends.
@@ -45,6 +70,8 @@ pub(super) fn expire_segments(
         .0
         .saturating_add(parameters.max_request_lifetime_us)
         .saturating_sub(parameters.min_retention_us);
+    let end = ExpiryClock::new(record_count, context.timestamp);
+    let mut ticks = start.0 / segment_record_count..end.0 / segment_record_count;
     loop {
         let first_retained_index = recorder.get_tables().get_first_retained_index();
         let retained_count = record_count - first_retained_index;
@@ -74,7 +101,8 @@ pub(super) fn expire_segments(
                     .horizons
                     .iter()
                     .all(|horizon| horizon.created_at.0 <= max_horizon));
-        if !is_surplus && retained_count <= MAX_RETAINED_RECORD_COUNT {
+        let is_due = is_surplus && (!rules.indexes_expired_ids || ticks.next().is_some());
+        if !is_due && retained_count <= MAX_RETAINED_RECORD_COUNT {
             return Ok(());
         }
         let mut horizons = oldest.horizons.to_vec();

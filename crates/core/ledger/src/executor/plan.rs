@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use heronfield_protocol::record::RecordHeader;
-use heronfield_protocol::{BankId, BlockContext, Operation};
+use heronfield_protocol::{BankId, BlockContext, Operation, OperationId};
 
 use super::budget::ReadBudgets;
-use super::decoded_block::{Candidate, DecodedBlock, Step, get_end_key, get_id};
+use super::decoded_block::{Candidate, CandidateKind, DecodedBlock, Step, get_end_key, get_id};
+use super::expired_ids::{add_expired_candidates, may_have_expired};
 use super::repeats::needs_record;
 use super::{ExecutionError, Executor, HistoryReader, RequestContent};
 use crate::Tables;
@@ -20,6 +21,10 @@ pub(super) struct BlockPlan<'a> {
     pub found_records: Vec<u8>,
     /// By operation index: the index and the offset in `found_records` of the end record of its hold or offer.
     pub found_ends: BTreeMap<usize, (u64, usize)>,
+    /// By operation index: the record that the id index names for an id without a retained outcome.
+    pub expired_records: BTreeMap<usize, u64>,
+    /// The index of the oldest record whose id is retained or in the id index.
+    pub first_id_index: u64,
     pub budgets: ReadBudgets,
 }
 
@@ -36,26 +41,39 @@ impl<'a> BlockPlan<'a> {
             block: DecodedBlock::decode_requests(tables, &executor.index, context, requests),
             found_records: Vec::new(),
             found_ends: BTreeMap::new(),
+            expired_records: BTreeMap::new(),
+            first_id_index: reader
+                .get_first_id_index()
+                .unwrap_or(tables.get_first_retained_index()),
             budgets: ReadBudgets::new(executor.parameters, tables, context),
         };
+        if reader.get_first_id_index().is_some() {
+            add_expired_candidates(&mut plan.block, reader);
+        }
+        plan.block.sort_candidates();
         let summaries = executor.index.get_finished_summaries();
         if !plan.block.candidates.is_empty() {
             plan.budgets.limit_recent_bytes(summaries);
-            let record_indexes = plan.select_reads(tables, summaries);
+            let (record_indexes, ids) = plan.select_reads(tables, summaries);
             reader.prefetch_records(&record_indexes, plan.budgets.first_recent_index);
+            reader.prefetch_expired_ids(&ids);
         }
         plan.confirm_candidates(tables, summaries, reader)?;
         Ok(plan)
     }
 
-    /// Returns the banks' candidates that the budgets allow, if all are hits.
-    fn select_reads(&self, tables: &Tables, summaries: &SegmentSummaries) -> Vec<u64> {
+    /// Returns the records and the ids of the banks' candidates that the budgets allow, if all are hits.
+    fn select_reads(
+        &self,
+        tables: &Tables,
+        summaries: &SegmentSummaries,
+    ) -> (Vec<u64>, Vec<(BankId, OperationId)>) {
         let mut budgets = self.budgets.clone();
-        let mut record_indexes = Vec::new();
+        let (mut record_indexes, mut ids) = (Vec::new(), Vec::new());
         for &Candidate {
             operation_index,
+            kind,
             record_index,
-            ..
         } in &self.block.candidates
         {
             let request_index = self
@@ -71,12 +89,18 @@ impl<'a> BlockPlan<'a> {
                     &self.block.operations[operation_index],
                 )
             {
-                let bucket = budgets.select_bucket(&self.block.operations[operation_index]);
-                budgets.charge_read(summaries, bank_index, bucket, record_index);
-                record_indexes.push(record_index);
+                let operation = &self.block.operations[operation_index];
+                let bucket = budgets.select_bucket(operation);
+                if kind == CandidateKind::Expired {
+                    budgets.charge_expired_id(bank_index, bucket);
+                    ids.extend(get_id(request.content.header.bank_id, operation));
+                } else {
+                    budgets.charge_read(summaries, bank_index, bucket, record_index);
+                    record_indexes.push(record_index);
+                }
             }
         }
-        record_indexes
+        (record_indexes, ids)
     }
 
     /// Reads the candidates in operation order, charging each hit to its bank's budget.
@@ -118,12 +142,26 @@ impl<'a> BlockPlan<'a> {
                 while let Some(candidate) = candidates.next_if(|next| next.operation_index == index)
                 {
                     let (record_index, offset) = (candidate.record_index, self.found_records.len());
-                    if candidate.is_end {
+                    if candidate.kind == CandidateKind::Expired {
+                        if may_have_expired(*step, &self.found_records)
+                            && let Some(id) = get_id(request.content.header.bank_id, operation)
+                            && let Some(record_index) = reader
+                                .find_expired_id(id)
+                                .map_err(ExecutionError::IdIndex)?
+                        {
+                            if let Step::Absent(hash, _) = *step {
+                                *step = Step::Expired(hash);
+                            }
+                            self.expired_records.insert(index, record_index);
+                            self.budgets.charge_expired_id(bank_index, bucket);
+                            debt = self.budgets.get_debt(tables, bank_index);
+                        }
+                    } else if candidate.kind == CandidateKind::End {
                         let bank_id = request.content.header.bank_id;
                         // A repeated write is answered from its own record.
                         let needs_end = match *step {
                             Step::Found { .. } => matches!(operation, Operation::GetPayment(_)),
-                            Step::Throttled => false,
+                            Step::Expired(_) | Step::Throttled => false,
                             Step::Absent(..) | Step::NoId => true,
                         };
                         if needs_end

@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 
 use heronfield_protocol::{
-    BankId, Compact, Event, OperationId, Outcome, Record, RecordedWrite, RepeatEvent, ResultCode,
-    RuleSwitches, Timestamp, Write,
+    BankId, Command, Compact, Event, OperationId, Outcome, Record, RecordedWrite, RepeatEvent,
+    ResultCode, RuleSwitches, Timestamp, Write, WriteEvent,
 };
 
 use super::recorder::Recorder;
@@ -100,6 +100,36 @@ impl PendingRepeats {
         }
         Ok(())
     }
+}
+
+/// Records the date of `write`, whose id is only in the id index, so that the horizon stops the write once
+/// the index has dropped the id. The record is a repeat of a tombstone, which takes no sequence number.
+pub(super) fn record_tombstone(
+    recorder: &mut Recorder<'_>,
+    bank_id: BankId,
+    write: &Write<'_>,
+) -> Result<(), ApplyError> {
+    let (tables, created_at) = (recorder.get_tables(), write.created_at);
+    let first = RecordedWrite {
+        record_index: tables.get_record_count(),
+        sequence: tables.get_sequence(),
+        timestamp: recorder.timestamp,
+        write: WriteEvent {
+            bank_id,
+            id: write.id,
+            age_us: WriteEvent::compute_age(created_at, recorder.timestamp),
+            result: ResultCode::Ok,
+            counterparty_id: None,
+            terms_digest: None,
+            details: None,
+            command: Command::Tombstone,
+        },
+    };
+    record_repeat(
+        recorder,
+        first.record_index,
+        RepeatEvent { created_at, first },
+    )
 }
 
 /// Records `repeat`, which supersedes the record at `old_index`.

@@ -43,6 +43,8 @@ pub(super) fn run_requests(
         prefetched_count: 0,
         found_records: &plan.found_records,
         found_ends: &plan.found_ends,
+        first_id_index: plan.first_id_index,
+        expired_records: &plan.expired_records,
         repeats: PendingRepeats::default(),
         unindexed_end: 0,
     };
@@ -73,6 +75,8 @@ struct Runner<'a, 'state> {
     prefetched_count: usize,
     found_records: &'a [u8],
     found_ends: &'a BTreeMap<usize, (u64, usize)>,
+    expired_records: &'a BTreeMap<usize, u64>,
+    first_id_index: u64,
     repeats: PendingRepeats,
     /// The index after the last operation that depends on a failed [`Operation::RequireIndex`].
     unindexed_end: usize,
@@ -320,7 +324,7 @@ impl Runner<'_, '_> {
                 sequence,
                 detail,
             },
-            Err(result) => Outcome::new(result, sequence),
+            Err(result) => self.build_refusal(result, operation_index),
         })
     }
 
@@ -333,6 +337,7 @@ impl Runner<'_, '_> {
             timestamp: self.recorder.timestamp,
             calendar_time: self.context.calendar_time,
             cluster_id: self.cluster_id,
+            first_id_index: self.first_id_index,
             committee: self.recorder.committee.as_ref(),
         }
     }

@@ -66,7 +66,7 @@ fn refuse_a_write_dated_after_its_request() {
 }
 
 #[test]
-fn answer_too_old_only_after_both_retention_limits() {
+fn forget_an_outcome_only_after_both_retention_limits() {
     let mut ledger = TestLedger::new(Parameters {
         retention_bytes: 500,
         min_retention_us: 1_000_000,
@@ -96,9 +96,15 @@ fn answer_too_old_only_after_both_retention_limits() {
     let operations = [Operation::Write(write.clone()), build_lookup(&write)];
     assert_eq!(
         list_results(&ledger.submit_operations(1, &operations)),
-        [ResultCode::TooOld; 2]
+        [ResultCode::IdUsed; 2]
     );
     assert_eq!(ledger.get_balance(1), 995);
+    let mut backdated_write = ledger.build_write(build_transfer_command(1, 2, 5));
+    backdated_write.created_at = write.created_at;
+    assert_eq!(
+        ledger.submit_write(1, &backdated_write).result,
+        ResultCode::TooOld
+    );
     // Horizons are per bank, and exact.
     assert_eq!(
         ledger.submit_operations(3, &operations[1..])[0].result,
@@ -152,7 +158,7 @@ fn refuse_an_index_that_lacks_or_repeats_records() {
 fn throttle_only_the_bank_that_floods_and_stop_its_reads() {
     let mut ledger = TestLedger::new(Parameters {
         recent_record_count: 0,
-        old_read_cost_us: 10_000,
+        old_read_cost_us: 80_000,
         read_budget_us: 200_000,
         ..Parameters::default()
     });

@@ -95,8 +95,8 @@ pub fn import_snapshot(snapshot: &Snapshot, root: Digest, seed: HashSeed) -> Tab
     importer.finish_import(seed).unwrap()
 }
 
-#[derive(Default)]
 pub struct MemoryHistory {
+    pub id_window: heronfield_model::IdWindow,
     pub records: Vec<Vec<u8>>,
     pub is_failing: bool,
     pub read_count: Cell<usize>,
@@ -117,6 +117,17 @@ impl HistoryReader for MemoryHistory {
             Err("read failure")
         } else {
             Ok(())
+        }
+    }
+
+    fn get_first_id_index(&self) -> Option<u64> {
+        self.id_window.get_first_index()
+    }
+
+    fn find_expired_id(&self, id: (BankId, OperationId)) -> Result<Option<u64>, Self::Error> {
+        match self.is_failing {
+            true => Err("read failure"),
+            false => Ok(self.id_window.find_record_index(id)),
         }
     }
 }
@@ -175,7 +186,13 @@ impl TestLedger {
             executor: Executor::new(tables, index, parameters, CLUSTER_ID).unwrap(),
             subscriptions: heronfield_ledger::Subscriptions::new(HashSeed([0; 16])),
             follower,
-            history: MemoryHistory::default(),
+            history: MemoryHistory {
+                id_window: heronfield_model::IdWindow::new(parameters),
+                records: Vec::new(),
+                is_failing: false,
+                read_count: Cell::new(0),
+                first_retained_index: 0,
+            },
             now: START_TIME,
             rules: RulesVersion::CURRENT,
             calendar_lag_us: 0,
@@ -285,6 +302,10 @@ impl TestLedger {
             output.first_record_index + output.record_count
         );
         self.history.first_retained_index = self.follower.get_first_retained_index();
+        let expired_records = &self.history.records[..self.history.first_retained_index as usize];
+        self.history
+            .id_window
+            .expire_records(expired_records, self.rules);
         for (currency, totals) in self.follower.compute_currency_totals() {
             assert_eq!(
                 totals.account_sum + totals.issuance_balance,

@@ -4,6 +4,7 @@ mod accounts;
 mod activity;
 mod clocks;
 mod exactly_once;
+mod expired_ids;
 mod governance;
 mod harness;
 mod holds;

@@ -16,6 +16,8 @@ fn build_parameters(seed: u64) -> Parameters {
         segment_record_count: 4 << (2 * (seed % 3)),
         account_quota: 2,
         hold_quota: 4,
+        id_retention_us: seed % 5 * 15_000,
+        id_span_segment_count: 1 << (2 * (seed / 2 % 3)),
         ..Parameters::default()
     }
 }
@@ -119,6 +121,7 @@ fn compare_with_model(final_rules: RulesVersion) {
             .filter(is_consented_group)
             .count();
     }
+    assert_eq!(results.contains("id_used"), final_rules >= RulesVersion::V4);
     assert!(results.len() >= 19, "the workload reached only {results:?}");
     assert!(
         consented_group_count > 40,
@@ -132,7 +135,7 @@ fn produce_identical_bytes_under_other_seeds_and_restart_points() {
     for seed in 0..20 {
         let parameters = Parameters {
             recent_record_count: 30,
-            old_read_cost_us: 1000,
+            old_read_cost_us: 8000,
             read_budget_us: 2500,
             ..build_parameters(seed)
         };

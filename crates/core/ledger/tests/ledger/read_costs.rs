@@ -5,8 +5,10 @@ use heronfield_protocol::*;
 use crate::harness::*;
 
 const PAGE_RECORD_COUNT: usize = 64;
-/// What `old_read_cost_us` pays for.
+/// What one old read pays for.
 const READ_BYTES: usize = 8 << 10;
+/// Makes an old read cost 200 µs, so that a few megabytes of history exhaust a budget.
+const OLD_READ_COST_US: u64 = 1600;
 
 /// Returns a group that is rejected, and has a record of about 900 bytes.
 fn build_long_command() -> Command<'static> {
@@ -47,7 +49,10 @@ fn count_read_bytes(ledger: &TestLedger) -> usize {
 
 #[test]
 fn bound_the_bytes_that_a_bank_reads_beyond_the_newest_128_mib() {
-    let mut ledger = TestLedger::new(Parameters::default());
+    let mut ledger = TestLedger::new(Parameters {
+        old_read_cost_us: OLD_READ_COST_US,
+        ..Parameters::default()
+    });
     let old_writes = fill_pages(&mut ledger, 1, 1000);
     let page_bytes = PAGE_RECORD_COUNT * ledger.history.records[0].len();
     let recent_writes = fill_pages(&mut ledger, 1, (128 << 20) / page_bytes);
@@ -102,6 +107,7 @@ fn charge_blocks_of_version_2_by_the_count_of_reads() {
 /// the bytes that it read, and each bank's number of answered look-ups.
 fn run_old_lookups(page_count: usize) -> (TestLedger, usize, [usize; 3]) {
     let mut ledger = TestLedger::new(Parameters {
+        old_read_cost_us: OLD_READ_COST_US,
         recent_record_count: 0,
         ..Parameters::default()
     });
@@ -153,6 +159,41 @@ fn share_the_rate_of_old_reads_between_banks() {
     );
     let result = ledger.submit_command(1, build_transfer_command(1, 2, 1));
     assert_eq!(result, ResultCode::Ok);
+}
+
+/// One bank sends half of them. Each reads another page than the one before.
+#[test]
+fn answer_50000_old_lookups_and_resends_a_second_beside_new_transfers() {
+    for (rules, is_answered) in [(RulesVersion::V3, false), (RulesVersion::V4, true)] {
+        let mut ledger = TestLedger::new(Parameters {
+            recent_record_count: 0,
+            ..Parameters::default()
+        });
+        ledger.rules = rules;
+        let traffic = [(1, 500), (2, 250), (3, 250)].map(|(bank_id, count)| {
+            let write = ledger.build_write(Command::Marker);
+            ledger.submit_write(bank_id, &write);
+            let operations = [build_lookup(&write), Operation::Write(write)];
+            (
+                bank_id,
+                Vec::from_iter(operations.into_iter().cycle().take(count)),
+            )
+        });
+        let mut results = Vec::new();
+        for _ in 0..250 {
+            ledger.now.0 += 19_000;
+            let requests = traffic.clone().map(|(bank_id, mut operations)| {
+                operations.push(Operation::Write(ledger.build_write(Command::Marker)));
+                ledger.build_request(bank_id, &operations)
+            });
+            results.extend(list_results(&ledger.execute_block(&requests).concat()));
+        }
+        assert_eq!(
+            !results.contains(&ResultCode::Throttled),
+            is_answered,
+            "rules={rules:?}"
+        );
+    }
 }
 
 /// The operators have no budget.

@@ -13,11 +13,14 @@ pub fn build_ledger() -> TestLedger {
         retention_bytes: 2000,
         min_retention_us: 0,
         segment_record_count: 4,
+        // Only the horizon remains once the next segment has expired.
+        id_retention_us: 0,
+        id_span_segment_count: 1,
         ..Parameters::default()
     })
 }
 
-fn redate_write(write: &Write<'static>, created_at: Timestamp) -> Write<'static> {
+pub fn redate_write(write: &Write<'static>, created_at: Timestamp) -> Write<'static> {
     Write {
         created_at,
         ..write.clone()
@@ -31,14 +34,16 @@ fn append_markers(ledger: &mut TestLedger, marker_count: usize) {
 }
 
 /// Adds writes of bank 3 until the records before `end_index` have expired.
-fn expire_records(ledger: &mut TestLedger, end_index: u64) {
+pub fn expire_records(ledger: &mut TestLedger, end_index: u64) {
     while ledger.follower.get_first_retained_index() < end_index {
         append_markers(ledger, 1);
     }
 }
 
+/// Also expires the next segment, whereby a ledger from [`build_ledger`] drops all their ids.
 pub fn expire_all_records(ledger: &mut TestLedger) {
-    expire_records(ledger, ledger.follower.get_record_count());
+    let segment_size = ledger.parameters.segment_record_count;
+    expire_records(ledger, ledger.follower.get_record_count() + segment_size);
 }
 
 fn build_hold(reference: &'static str, timeout_us: u64) -> Command<'static> {

@@ -136,6 +136,9 @@ define_result_codes! {
     ClockStepped = 73 "clock_stepped",
     /// A query needs expired records that the replica cannot read now. It may succeed later.
     HistoryUnavailable = 80 "history_unavailable",
+    /// The id belongs to an earlier write whose record has left the state. Nothing took effect again. That
+    /// write's outcome is in the archived record that the detail names.
+    IdUsed = 81 "id_used",
     /// The change of replicas is for another epoch than the present one, or that has already ended.
     WrongEpoch = 100 "wrong_epoch",
     /// The next replicas would not be 3f+1, or an index is repeated, out of range or has no member.
@@ -161,6 +164,7 @@ impl ResultCode {
                 | Self::IndexBehind
                 | Self::ClockStepped
                 | Self::HistoryUnavailable
+                | Self::IdUsed
         )
     }
 

@@ -6,11 +6,13 @@
 //! 2. Get one of the target's two base images, unless the tables in memory are close enough.
 //! 3. Verify or fetch each segment in a sliding window, and replay it. The segments after the image
 //!    are interleaved with those before it.
-//! 4. Compare the root of the tables, and store the certificate.
+//! 4. Beside those two steps, verify or fetch the id index.
+//! 5. Compare the root of the tables, and store the certificate.
 //!
-//! Until step 4 the files of the previously stored state stay valid, because history only grows,
+//! Until step 5 the files of the previously stored state stay valid, because history only grows,
 //! unless the volume has no room for both states.
 
+mod ids;
 mod segments;
 mod space;
 
@@ -31,6 +33,7 @@ use heronfield_state_files::history::{HistoryWriter, Segment, SegmentTarget};
 use heronfield_state_files::image::{ImageLayout, import_tables, open_image};
 use heronfield_storage::{AlignedBuffer, File, IoError};
 
+use self::ids::IdLoad;
 use super::Resources;
 use super::replay::{Replay, get_first_stored_index};
 use super::roots_download::RootsDownload;
@@ -58,6 +61,7 @@ pub struct StateBuilder {
     pub target: Arc<CertifiedState>,
     pub replay: Option<Replay>,
     has_roots: bool,
+    id_load: IdLoad,
     /// When to try next to remove files that `target` does not need.
     next_release: Duration,
     /// Whether the last attempt has removed none of them.
@@ -89,6 +93,7 @@ impl StateBuilder {
             target: Arc::clone(&target),
             replay,
             has_roots: false,
+            id_load: IdLoad::default(),
             next_release: Duration::ZERO,
             is_release_blocked: false,
             has_failed_replay: false,
@@ -141,6 +146,7 @@ impl StateBuilder {
         {
             downloads.cancel_image();
         }
+        self.id_load = IdLoad::new(resources, summary);
         self.target = target;
         self.next_release = Duration::ZERO;
         self.start_roots(resources)
@@ -165,6 +171,18 @@ impl StateBuilder {
         if self.release_space(resources, now, actions)? {
             return Ok(Step::Advanced);
         }
+        let has_loaded_ids = self.id_load.advance_load(resources, actions)?;
+        Ok(match self.advance_replay(resources, actions)? {
+            Step::Blocked if has_loaded_ids => Step::Advanced,
+            step => step,
+        })
+    }
+
+    fn advance_replay(
+        &mut self,
+        resources: &mut Resources,
+        actions: &mut Vec<StateAction>,
+    ) -> Result<Step, StateError> {
         let images = self.list_useful_images(&resources.context);
         if !images.is_empty() {
             return Ok(self.obtain_image(resources, &images, actions)?);
@@ -177,6 +195,9 @@ impl StateBuilder {
         });
         if !is_replayed || (has_open_records && self.open_segment.is_none()) {
             return self.process_segments(resources, actions);
+        }
+        if !self.id_load.is_complete {
+            return Ok(Step::Blocked);
         }
         self.finish_state(resources, actions)
     }

@@ -7,15 +7,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use heronfield_protocol::{Digest, ImageRef, ReplicaIndex};
 use heronfield_state_files::history::{Segment, SegmentIndex, SegmentTarget};
+use heronfield_state_files::ids::PartitionRef;
 use heronfield_state_files::pacer::Pacer;
 use heronfield_storage::IoError;
 
 use super::fetcher::{Answer, Fetcher};
+use super::id_download::{IdDownloads, PartitionDownload};
 use super::image_download::ImageDownload;
 use super::roots_download::RootsDownload;
 use super::segment_download::SegmentDownload;
 use crate::context::RecoveryContext;
-use crate::{StateAction, StateCounter, TransferRequest};
+use crate::{IdRequest, StateAction, StateCounter, TransferRequest};
 
 /// Enough to fill the windows of six peers while as many answers await verification.
 const MAX_OUTSTANDING_REQUESTS: usize = 192;
@@ -46,6 +48,7 @@ pub struct Downloads {
     roots: Option<RootsDownload>,
     image: Option<ImageDownload>,
     segments: BTreeMap<u64, SegmentDownload>,
+    pub(super) ids: IdDownloads,
     unverified: Vec<(Answer, Bytes)>,
     /// The limit on requesting records, if there is one.
     pub(super) records_per_second: Option<u64>,
@@ -76,6 +79,7 @@ impl Downloads {
             roots: None,
             image: None,
             segments: BTreeMap::new(),
+            ids: IdDownloads::default(),
             unverified: Vec::new(),
             records_per_second: None,
             pacer: Pacer::default(),
@@ -176,7 +180,38 @@ impl Downloads {
             TransferRequest::Records { first_index, .. } => !self
                 .segments
                 .contains_key(&geometry.get_segment_number(first_index)),
+            TransferRequest::Ids(_) => false,
             _ => !request.is_for_image(),
+        });
+    }
+
+    /// Starts fetching the manifest of the id index with `end_segment` and `root`, in place of any other.
+    pub(super) fn start_id_manifest(&mut self, end_segment: u64, root: Digest) {
+        self.retain_id_partitions(|_| true);
+        self.add_request(TransferRequest::Ids(IdRequest::Manifest {
+            end_segment,
+            root,
+        }));
+    }
+
+    /// Starts fetching what the local file lacks of the partition of `reference`.
+    pub(super) fn start_id_partition(&mut self, reference: PartitionRef) -> Result<(), IoError> {
+        let request = self.ids.start_partition(&self.context, reference)?;
+        self.add_request(TransferRequest::Ids(request));
+        Ok(())
+    }
+
+    /// Removes and returns the partitions whose pages have all arrived.
+    pub(super) fn take_id_partitions(&mut self) -> Vec<PartitionDownload> {
+        self.ids.take_partitions()
+    }
+
+    /// Stops fetching a manifest, and the partitions for which `is_needed` returns false.
+    pub(super) fn retain_id_partitions(&mut self, is_needed: impl Fn(&PartitionRef) -> bool) {
+        self.ids.manifest = None;
+        self.ids.retain_partitions(is_needed);
+        self.fetcher.cancel_requests(|request| {
+            matches!(*request, TransferRequest::Ids(request) if !self.ids.has_partition_of(request))
         });
     }
 
@@ -184,6 +219,7 @@ impl Downloads {
     pub fn cancel_all(&mut self) {
         self.cancel_image();
         self.cancel_history(u64::MAX);
+        self.retain_id_partitions(|_| false);
         self.unverified.clear();
         self.records_per_second = None;
     }
@@ -280,6 +316,7 @@ impl Downloads {
             | TransferRequest::Details { .. } => {
                 unreachable!("polls and details bypass the fetcher")
             }
+            TransferRequest::Ids(request) => self.ids.add_answer(request, payload),
             TransferRequest::SegmentRoots { group, .. } => self
                 .roots
                 .as_mut()
@@ -352,7 +389,8 @@ impl Downloads {
 
     fn take_request(&mut self) -> Option<TransferRequest> {
         let image_request = self.image.as_mut().and_then(ImageDownload::take_request);
-        image_request.or_else(|| {
+        let id_request = || self.ids.take_request().map(TransferRequest::Ids);
+        image_request.or_else(id_request).or_else(|| {
             let is_full = self.count_buffered_bytes() > MAX_BUFFERED_BYTES;
             let segments = self.segments.values_mut();
             let mut segments = segments.take(if is_full { 1 } else { usize::MAX });

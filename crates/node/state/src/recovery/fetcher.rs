@@ -15,7 +15,7 @@ use std::time::Duration;
 use heronfield_protocol::ReplicaIndex;
 
 use crate::StateAction;
-use crate::message::{MAX_REQUESTS_IN_FLIGHT, TransferMessage, TransferRequest};
+use crate::message::{IdRequest, MAX_REQUESTS_IN_FLIGHT, TransferMessage, TransferRequest};
 
 /// Multiples of the request timeout.
 const EXPIRY_FACTOR: u32 = 4;
@@ -256,7 +256,9 @@ impl Fetcher {
             let step = if peer.response_time < max_response_time {
                 matches!(
                     request,
-                    TransferRequest::Records { .. } | TransferRequest::ImageChunk(..)
+                    TransferRequest::Records { .. }
+                        | TransferRequest::ImageChunk(..)
+                        | TransferRequest::Ids(IdRequest::Pages(..))
                 )
                 .into()
             } else {

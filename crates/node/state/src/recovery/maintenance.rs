@@ -17,6 +17,7 @@ use super::archive_host::{StageHost, start_archive_maintenance};
 use super::archive_schedule::ArchiveSchedule;
 use super::disk_monitor::DiskMonitor;
 use super::expiry::{Expiry, check_backlog, list_expired_files};
+use super::id_maintenance::IdMaintenance;
 use super::repair::Repair;
 use super::scrubber::Scrubber;
 use crate::context::RecoveryContext;
@@ -35,6 +36,7 @@ pub struct Maintenance {
     image_pacer: Pacer,
     expiry: Expiry,
     scrubber: Scrubber,
+    ids: IdMaintenance,
     repair: Repair,
     disk_monitor: DiskMonitor,
     /// `None` if expired segments are deleted.
@@ -54,6 +56,8 @@ impl Maintenance {
         let context = Arc::clone(&resources.context);
         let mut expiry = Expiry::default();
         expiry.schedule_removal(&context, stored.summary, now);
+        let mut ids = IdMaintenance::default();
+        ids.set_stored_state(&context, &stored.summary, now);
         let mut repair = Repair::default();
         actions.push(repair.build_alarm());
         let mut damaged_files = std::mem::take(&mut resources.damaged_files);
@@ -81,6 +85,7 @@ impl Maintenance {
             image_pacer: Pacer::default(),
             expiry,
             scrubber,
+            ids,
             repair,
             disk_monitor: DiskMonitor::new(&stored.summary, now),
             archive: start_archive_maintenance(&context, &stored.summary),
@@ -138,6 +143,7 @@ impl Maintenance {
             self.get_image_deadline(),
             self.get_store_deadline(),
             self.scrubber.get_deadline(&self.context),
+            self.ids.get_deadline(&self.context),
         ];
         deadlines
             .into_iter()
@@ -199,6 +205,7 @@ impl Maintenance {
             self.scrubber.stored_summary = summary;
             self.next_store = now + self.context.config.certificate_interval;
             self.expiry.schedule_removal(&self.context, summary, now);
+            self.ids.set_stored_state(&self.context, &summary, now);
             let event = StateEvent::Durable(self.matched.checkpoint);
             actions.push(StateAction::Event(event));
         }
@@ -211,6 +218,9 @@ impl Maintenance {
             }
             Some(file) => self.add_damaged_file(file, actions),
             None => {}
+        }
+        if let Some(file) = self.ids.advance_jobs(&self.context, now)? {
+            self.add_damaged_file(file, actions);
         }
         resources.downloads.verify_answers(now, actions)?;
         self.repair

@@ -1,4 +1,4 @@
-//! Replaces damaged sealed segments and base images while execution continues.
+//! Replaces damaged sealed segments, base images and partitions of the id index while execution continues.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -139,6 +139,11 @@ impl Repair {
         if let Some(image) = images.find(|image| StateFile::Image(image.record_count) == file) {
             downloads.start_image(image);
             self.current = Some(file);
+        } else if let StateFile::IdPartition(name) = file
+            && let Some(partition) = context.store.ids.find_partition(name..=name)
+        {
+            downloads.start_id_partition(partition.reference)?;
+            self.current = Some(file);
         } else if let StateFile::Segment(number) = file
             && number < context.geometry.get_segment_number(summary.record_count)
             && let Some(target) = context.store.find_segment_target(summary, number)
@@ -173,16 +178,23 @@ fn is_needed(context: &RecoveryContext, summary: &StateSummary, file: StateFile)
                     .get_segment_number(summary.get_first_stored_index())
         }
         StateFile::Image(record_count) => record_count >= summary.images[1].record_count,
+        StateFile::IdPartition(name) => {
+            let partition = context.store.ids.find_partition(name..=name);
+            partition.is_some_and(|partition| partition.is_damaged())
+        }
         _ => false,
     }
 }
 
 /// Replaces the file whose download is complete, and returns whether there was one.
 fn finish_download(resources: &mut Resources) -> Result<bool, IoError> {
-    let Some(download) = resources.downloads.take_segments().pop() else {
+    if let Some(download) = resources.downloads.take_id_partitions().pop() {
+        download.finish_download(&resources.context)?;
+    } else if let Some(download) = resources.downloads.take_segments().pop() {
+        download.finish_download(&resources.context.store.directory, AlignedBuffer::default())?;
+    } else {
         return resources.downloads.finish_image();
-    };
-    download.finish_download(&resources.context.store.directory, AlignedBuffer::default())?;
+    }
     resources.context.store.directory.sync_entries()?;
     Ok(true)
 }

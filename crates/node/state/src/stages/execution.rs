@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use heronfield_ledger::Executor;
+use heronfield_ledger::{ExecutionError, Executor};
 use heronfield_pipeline::{CommittedBlock, StateCommand, StateEvent};
 use heronfield_protocol::{Height, Now, StateSummary, Timestamp};
+use heronfield_state_files::ids::BuildError;
 
-use crate::block_reader::{BatchMap, BlockReader};
+use crate::block_reader::{BatchMap, BlockReadError, BlockReader};
 use crate::context::ExecutionContext;
+use crate::expired_ids::ExpiredIds;
 use crate::internal::{Batch, LoadedState, Message, PendingCheckpoint, Suspension};
 use crate::replies::{FeedInput, build_messages, list_request_contents};
 use crate::{BankKeys, StageId, StateAction, StateError, StateInput, StateStage};
@@ -29,11 +31,21 @@ struct Execution {
     generation: u64,
     executor: Executor,
     recent_batches: BatchMap,
+    expired_ids: ExpiredIds,
     height: Height,
     reported_height: Height,
     reported_key_version: Option<u64>,
     synced_number: u64,
     interval: CheckpointInterval,
+}
+
+/// Why execution cannot continue from its state.
+#[derive(Debug, thiserror::Error)]
+enum BlockError {
+    #[error(transparent)]
+    Execution(#[from] ExecutionError<BlockReadError>),
+    #[error("cannot extend the id index: {0}")]
+    IdIndex(#[from] BuildError),
 }
 
 /// The blocks since the last checkpoint.
@@ -82,6 +94,7 @@ impl ExecutionStage {
                 .expect("recovery has indexed every retained record")
                 .with_genesis_time(self.context.opening.timestamp),
             recent_batches: BatchMap::default(),
+            expired_ids: ExpiredIds::new(&self.context, &state.certified.summary),
             height: checkpoint.block.height,
             reported_height: checkpoint.block.height,
             reported_key_version: None,
@@ -103,19 +116,25 @@ impl ExecutionStage {
         generation: u64,
         block: &CommittedBlock,
         actions: &mut Vec<StateAction>,
-    ) {
+    ) -> Result<(), StateError> {
         let Some(execution) = get_current(&mut self.loaded, generation) else {
-            return;
+            return Ok(());
         };
-        if let Err(error) = execution.execute_block(&self.context, block, actions) {
-            tracing::error!(error, "execution stops until the state is reloaded");
-            self.discard_state(Height(0), actions);
+        match execution.execute_block(&self.context, block, actions) {
+            Ok(()) => {}
+            Err(BlockError::IdIndex(BuildError::Io(error))) => return Err(error.into()),
+            Err(error) => {
+                tracing::error!(%error, "execution stops until the state is reloaded");
+                self.discard_state(Height(0), actions);
+            }
         }
+        Ok(())
     }
 
     /// Hands the tables and the index to recovery, to be advanced by state transfer.
     fn suspend_for_transfer(&mut self, actions: &mut Vec<StateAction>) {
         let mut execution = self.loaded.take().expect("the generation was checked");
+        self.context.store.ids.stop_steps();
         let batch = Batch {
             records: execution.interval.records,
             changes: Some(execution.executor.take_changes()),
@@ -135,6 +154,7 @@ impl ExecutionStage {
     /// Makes recovery rebuild the state from verified files.
     fn discard_state(&mut self, min_height: Height, actions: &mut Vec<StateAction>) {
         self.loaded = None;
+        self.context.store.ids.stop_steps();
         let suspension = Suspension {
             index: None,
             tables: None,
@@ -175,15 +195,14 @@ impl Execution {
         context: &ExecutionContext,
         committed: &CommittedBlock,
         actions: &mut Vec<StateAction>,
-    ) -> Result<(), String> {
+    ) -> Result<(), BlockError> {
         let block = &committed.block;
         assert_eq!(block.height, self.height.get_next(), "heights have a gap");
         let requests = list_request_contents(committed);
-        let reader = BlockReader::new(context, &self.recent_batches);
+        let reader = BlockReader::new(context, &self.recent_batches, &self.expired_ids.index);
         let output = self
             .executor
-            .execute_requests(block.get_context(), &requests, &reader)
-            .map_err(|error| error.to_string())?;
+            .execute_requests(block.get_context(), &requests, &reader)?;
         self.height = block.height;
         // A bank that has seen the reply to a key change may connect with the new key at once.
         self.report_bank_keys(actions);
@@ -216,6 +235,8 @@ impl Execution {
         if !page_jobs.is_empty() {
             actions.push(Message::Queries(block.view, page_jobs).address_to(StageId::Query));
         }
+        self.expired_ids
+            .follow_block(context, &self.executor, block.rules, actions)?;
         self.advance_interval(context, committed, actions);
         self.report_height(actions);
         Ok(())
@@ -250,7 +271,10 @@ impl Execution {
                 number: finished.number,
                 block: committed.block.get_ref(),
                 timestamp,
-                summary: StateSummary::default(),
+                summary: StateSummary {
+                    ids_root: self.expired_ids.index.get_root(),
+                    ..StateSummary::default()
+                },
                 tables_checksum: self.executor.get_tables().compute_checksum(finished.number),
                 is_corrupt: false,
                 is_skippable: committed.replier.is_some(),
@@ -293,7 +317,7 @@ impl StateStage for ExecutionStage {
     ) -> Result<(), StateError> {
         match input {
             StateInput::Command(StateCommand::Execute { generation, block }) => {
-                self.handle_block(generation, &block, actions);
+                self.handle_block(generation, &block, actions)?;
             }
             StateInput::Command(StateCommand::Synchronize { generation })
                 if get_current(&mut self.loaded, generation).is_some() =>

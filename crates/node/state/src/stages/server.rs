@@ -14,11 +14,15 @@ use heronfield_protocol::{Digest, Now, ReplicaIndex, encode_value};
 use heronfield_state_files::details::MAX_SPAN_BYTES;
 use heronfield_state_files::directory::StateFile;
 use heronfield_state_files::history::ReadError;
+use heronfield_state_files::ids::IdManifest;
 use heronfield_state_files::pacer::Pacer;
 
 use crate::context::ServerContext;
 use crate::internal::Message;
-use crate::message::{FULL_ANSWER_BYTES, MAX_REQUEST_PAGES, MAX_REQUESTS_IN_FLIGHT, RootGroup};
+use crate::message::{
+    FULL_ANSWER_BYTES, ID_CHUNK_PAGE_COUNT, IdRequest, MAX_REQUEST_PAGES, MAX_REQUESTS_IN_FLIGHT,
+    RootGroup,
+};
 use crate::{
     StageId, StateAction, StateError, StateInput, StateStage, TransferMessage, TransferRequest,
 };
@@ -132,6 +136,7 @@ impl ServerStage {
                 sealed_count,
                 group,
             } => return Ok(self.build_root_group(sealed_count, group)),
+            TransferRequest::Ids(request) => return self.look_up_ids(request),
             TransferRequest::ImageManifest(image) => {
                 return Ok(context
                     .get_image(image)
@@ -160,6 +165,44 @@ impl ServerStage {
             Ok(payload) => Ok(Some(payload)),
             Err(ReadError::Missing(_)) => Ok(None),
             Err(ReadError::Damaged(number)) => Err(StateFile::Segment(number)),
+        }
+    }
+
+    fn look_up_ids(&self, request: IdRequest) -> Lookup {
+        let ids = &self.context.store.ids;
+        let find_partition = |name, digest| {
+            ids.find_partition(name..=name)
+                .filter(|partition| partition.reference.digest == digest)
+        };
+        match request {
+            IdRequest::Manifest { end_segment, root } => {
+                // A replica that is loading has only the file, and its peers may have the partitions that it lacks.
+                let read_file = || {
+                    IdManifest::read_file(&self.context.store.directory, end_segment, root).ok()?
+                };
+                let manifest = ids
+                    .find_index(end_segment, root)
+                    .map(|index| index.manifest.clone());
+                Ok(manifest
+                    .or_else(read_file)
+                    .map(|manifest| manifest.encode_manifest().into()))
+            }
+            IdRequest::PageDigests(name, digest) => {
+                Ok(find_partition(name, digest).map(|partition| partition.get_page_digests()))
+            }
+            IdRequest::Pages(name, digest, chunk) => {
+                let Some(partition) = find_partition(name, digest) else {
+                    return Ok(None);
+                };
+                let start = chunk as usize * ID_CHUNK_PAGE_COUNT;
+                let pages = start
+                    ..partition
+                        .reference
+                        .get_page_count()
+                        .min(start + ID_CHUNK_PAGE_COUNT);
+                let result = (!pages.is_empty()).then(|| partition.read_pages(pages));
+                result.transpose().or(Err(StateFile::IdPartition(name)))
+            }
         }
     }
 

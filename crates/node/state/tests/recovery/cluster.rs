@@ -3,7 +3,7 @@
 //! Ordering is modelled: each connected replica gets the blocks of one chain, or `Synchronize` if it
 //! is further behind than `log_length`. A checkpoint is stable as soon as replica 0 offers it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -37,8 +37,8 @@ pub struct Cluster {
     network: BTreeMap<(Duration, u64), (ReplicaIndex, ReplicaIndex, Vec<u8>)>,
     message_count: u64,
     replayed_payload: Option<Bytes>,
-    /// The ids of the requests that asked for records.
-    record_request_ids: BTreeSet<u64>,
+    /// Every request, by its id.
+    requests: BTreeMap<u64, TransferRequest>,
     state_roots: BTreeMap<u64, Digest>,
     replies: BTreeMap<Digest, Bytes>,
 }
@@ -71,7 +71,7 @@ impl Cluster {
             network: BTreeMap::new(),
             message_count: 0,
             replayed_payload: None,
-            record_request_ids: BTreeSet::new(),
+            requests: BTreeMap::new(),
             state_roots: BTreeMap::new(),
             replies: BTreeMap::new(),
         }
@@ -266,10 +266,10 @@ impl Cluster {
         let mut delay = self.replicas[index].network_delay.max(receiver_delay);
         if let TransferMessage::Request {
             request_id,
-            request: TransferRequest::Records { .. },
+            request,
         } = message
         {
-            self.record_request_ids.insert(request_id);
+            self.requests.insert(request_id, request);
         }
         if let TransferMessage::Response {
             request_id,
@@ -294,8 +294,11 @@ impl Cluster {
                 Behavior::Replaying => {
                     *payload = Some(self.replayed_payload.get_or_insert(bytes).clone())
                 }
-                Behavior::CorruptingRecords if !self.record_request_ids.contains(request_id) => {}
-                Behavior::Corrupting | Behavior::CorruptingRecords => {
+                Behavior::CorruptingRecords
+                    if !matches!(self.requests[request_id], TransferRequest::Records { .. }) => {}
+                Behavior::CorruptingIds(is_selected) if !matches!(self.requests[request_id], TransferRequest::Ids(request) if is_selected(request)) =>
+                    {}
+                Behavior::Corrupting | Behavior::CorruptingRecords | Behavior::CorruptingIds(_) => {
                     let mut bytes = bytes.to_vec();
                     let offset = self.message_count as usize * 37 % bytes.len();
                     bytes[offset] ^= 1 << (self.message_count % 8);

@@ -20,6 +20,17 @@ pub enum Damage {
     FailOpen,
 }
 
+impl Damage {
+    pub const ALL: [Self; 6] = [
+        Self::FlipFirstBit,
+        Self::FlipMiddleBit,
+        Self::Truncate,
+        Self::Remove,
+        Self::FailRead,
+        Self::FailOpen,
+    ];
+}
+
 pub fn damage_file(disk: &SimulatedDisk, path: &Path, length: u64, damage: Damage) {
     match damage {
         Damage::FlipFirstBit => disk.flip_bit(path, 0),
@@ -37,7 +48,7 @@ pub fn damage_file(disk: &SimulatedDisk, path: &Path, length: u64, damage: Damag
     }
 }
 
-fn start_idle_cluster(replica_count: usize) -> Cluster {
+pub fn start_idle_cluster(replica_count: usize) -> Cluster {
     let mut cluster = Cluster::start_replicas(replica_count);
     cluster.run_blocks(200);
     cluster.has_load = false;
@@ -51,14 +62,7 @@ fn fetch_only_the_damaged_file_at_start() {
     cluster.replicas[1].kill_process();
     let snapshot = cluster.replicas[1].disk.take_snapshot();
     for (path, length) in cluster.replicas[1].list_files(STATE_PATH, "") {
-        for damage in [
-            Damage::FlipFirstBit,
-            Damage::FlipMiddleBit,
-            Damage::Truncate,
-            Damage::Remove,
-            Damage::FailRead,
-            Damage::FailOpen,
-        ] {
+        for damage in Damage::ALL {
             let replica = &mut cluster.replicas[1];
             replica.kill_process();
             replica.disk.restore_snapshot(&snapshot);

@@ -5,6 +5,7 @@ mod cluster;
 mod damage;
 mod details;
 mod dropped_state;
+mod ids;
 mod indexes;
 mod latency;
 mod offline;

@@ -85,9 +85,11 @@ fn remove_the_files_of_an_interrupted_backup_before_the_next_copy() {
     let (replica, state) = (&cluster.replicas[1], open_state(&cluster, STATE_PATH, &[]));
     let check_files = |copied_count, _| {
         if copied_count == 1 {
-            // The new image and one segment.
+            // The new image, one segment and the new files of the id index.
+            let mut id_files = replica.list_files("/backup", "ids-");
+            id_files.retain(|file| !first_files.contains(file));
             let file_count = replica.list_files("/backup", "").len();
-            assert_eq!(file_count, first_files.len() + 2);
+            assert_eq!(file_count, first_files.len() + 2 + id_files.len());
             let earlier = open_state(&cluster, "/backup", &[]);
             earlier.verify_loadable().unwrap();
         }

@@ -13,7 +13,7 @@ use heronfield_state::*;
 use crate::workload::{ARCHIVE_PATH, STATE_PATH};
 
 /// How a replica's server treats its answers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug)]
 pub enum Behavior {
     Honest,
     Silent,
@@ -21,6 +21,8 @@ pub enum Behavior {
     Corrupting,
     /// Alters only records, so it is still trusted when it is first asked for them.
     CorruptingRecords,
+    /// Alters only the answers to the requests for the id index that this function selects.
+    CorruptingIds(fn(IdRequest) -> bool),
     /// Drops the second half of every payload.
     Truncating,
     /// Repeats its first payload whatever the request.

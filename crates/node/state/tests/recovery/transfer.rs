@@ -72,8 +72,17 @@ fn catch_up_from_any_distance() {
             assert!(read(1) == read(0), "{path:?}");
         }
     }
-    // An index can be rebuilt, so it need not be synced.
-    for (path, _) in cluster.replicas[1].list_files(ARCHIVE_PATH, "index-") {
+    // An index can be rebuilt, so it need not be synced. Replica 0 has built only those that peers needed.
+    cluster.replicas[0].kill_process();
+    cluster.replicas[0].config.index_bytes_per_second = 1 << 30;
+    cluster.start_replica(0);
+    for (path, length) in cluster.replicas[1].list_files(ARCHIVE_PATH, "index-") {
+        let file = (path.clone(), length);
+        cluster.run_until(|cluster| {
+            cluster.replicas[0]
+                .list_files(ARCHIVE_PATH, "index-")
+                .contains(&file)
+        });
         let [expected, actual] = [0, 1].map(|index| {
             let file_system = cluster.replicas[index].disk.mount_file_system();
             heronfield_storage::read_file(&*file_system, &path).unwrap()

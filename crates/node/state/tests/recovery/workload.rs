@@ -98,10 +98,12 @@ pub struct Chain {
     /// The view of the next blocks, and the route of their requests.
     pub view: View,
     pub route: Route,
+    pub rules: RulesVersion,
     committee: Committee,
     bank_key: SigningKey,
     random: Xoshiro256PlusPlus,
-    writes: Vec<Operation<'static>>,
+    /// Every write, in the order of first use.
+    pub writes: Vec<Operation<'static>>,
 }
 
 impl Chain {
@@ -113,6 +115,7 @@ impl Chain {
             has_details: false,
             view: View(0),
             route: Route::BROADCAST,
+            rules: RulesVersion::CURRENT,
             committee: genesis.build_committee(),
             bank_key: build_key(4, 0),
             random: Xoshiro256PlusPlus::seed_from_u64(7),
@@ -127,19 +130,46 @@ impl Chain {
 
     /// Appends a block that ends with `query`, and returns the digest of its last request.
     pub fn append_block_with(&mut self, query: Option<ActivityQuery>) -> Digest {
-        let height = Height(self.blocks.len() as u64 + 1);
-        let timestamp = Timestamp(GENESIS_TIME.0 + height.0 * 10_000);
+        let timestamp = self.get_next_timestamp();
         let operations: Vec<_> = (0..self.operations_per_block)
             .map(|_| self.draw_operation(timestamp))
             .collect();
         let mut requests = vec![self.sign_request(&operations, timestamp)];
         requests
             .extend(query.map(|query| self.sign_request(&[Operation::Query(query)], timestamp)));
+        self.append_requests(requests)
+    }
+
+    /// Appends a block that sends the first `write_count` writes again under its own date, and returns the
+    /// digest of its request.
+    pub fn append_redated_writes(&mut self, write_count: usize) -> Digest {
+        let (timestamp, mut operations) = (
+            self.get_next_timestamp(),
+            self.writes[..write_count].to_vec(),
+        );
+        for operation in &mut operations {
+            if let Operation::Write(write) = operation {
+                write.created_at = timestamp;
+            }
+        }
+        self.append_requests(vec![self.sign_request(&operations, timestamp)])
+    }
+
+    fn get_next_timestamp(&self) -> Timestamp {
+        Timestamp(GENESIS_TIME.0 + (self.blocks.len() as u64 + 1) * 10_000)
+    }
+
+    /// Returns the digest of the last of `requests`.
+    fn append_requests(&mut self, requests: Vec<Request>) -> Digest {
+        let (height, timestamp) = (
+            Height(self.blocks.len() as u64 + 1),
+            self.get_next_timestamp(),
+        );
         let request_digests: Vec<_> = requests.iter().map(Request::get_digest).collect();
         let last_digest = *request_digests.last().unwrap();
         let parent = self.blocks.last().map(|parent| parent.block.get_ref());
         let block = Block::new(BlockHeader {
-            rules: heronfield_protocol::RulesVersion::CURRENT,
+            rules: self.rules,
             epoch: heronfield_protocol::Epoch(0),
             view: self.view,
             height,

@@ -12,25 +12,35 @@ use heronfield_ledger::{
     BlockOutput, Executor, HashSeed, HistoryIndex, HistoryReader, IndexSource, PageSource,
     RequestContent, Span, Tables,
 };
-use heronfield_model::{Mismatch, Model};
+use heronfield_model::{IdWindow, Mismatch, Model};
 use heronfield_pipeline::CommittedBlock;
 use heronfield_protocol::outcome::decode_outcomes;
 use heronfield_protocol::record::split_records;
-use heronfield_protocol::{Compact, Genesis, Record};
+use heronfield_protocol::{BankId, Compact, Genesis, OperationId, Record};
 use heronfield_workload::settlement::classify_event;
 
 use crate::coverage::Coverage;
 
 /// Every record since genesis, without an index.
-#[derive(Default)]
-struct History(Vec<Vec<u8>>);
+struct History {
+    records: Vec<Vec<u8>>,
+    id_window: IdWindow,
+}
 
 impl HistoryReader for History {
     type Error = Infallible;
 
     fn read_record(&self, record_index: u64, output: &mut Vec<u8>) -> Result<(), Infallible> {
-        output.extend(&self.0[record_index as usize]);
+        output.extend(&self.records[record_index as usize]);
         Ok(())
+    }
+
+    fn get_first_id_index(&self) -> Option<u64> {
+        self.id_window.get_first_index()
+    }
+
+    fn find_expired_id(&self, id: (BankId, OperationId)) -> Result<Option<u64>, Self::Error> {
+        Ok(self.id_window.find_record_index(id))
     }
 }
 
@@ -46,7 +56,9 @@ impl PageSource for History {
     type Error = Infallible;
 
     fn read_records(&self, Range { start, end }: Range<u64>) -> Result<Option<Bytes>, Infallible> {
-        Ok(Some(self.0[start as usize..end as usize].concat().into()))
+        Ok(Some(
+            self.records[start as usize..end as usize].concat().into(),
+        ))
     }
 }
 
@@ -74,7 +86,10 @@ impl OutcomeChecker {
             executor: Executor::new(tables, index, parameters, cluster_id)
                 .expect("the history is empty")
                 .with_genesis_time(genesis.timestamp),
-            history: History::default(),
+            history: History {
+                records: Vec::new(),
+                id_window: IdWindow::new(parameters),
+            },
             model: has_model.then_some(model),
         }
     }
@@ -99,7 +114,7 @@ impl OutcomeChecker {
             model.check_request(request.get_header(), request.get_payload(), &outcomes)?;
         }
         let expired_count = self.executor.get_tables().get_first_retained_index() as usize;
-        model.expire_records(&self.history.0[..expired_count]);
+        model.expire_records(&self.history.records[..expired_count]);
         Ok(payloads)
     }
 
@@ -129,8 +144,11 @@ impl OutcomeChecker {
             if let Some(kind) = classify_event(&decode_record(encoded).event) {
                 coverage.count_path(kind);
             }
-            self.history.0.push(encoded.to_vec());
+            self.history.records.push(encoded.to_vec());
         }
+        let expired_count = self.executor.get_tables().get_first_retained_index() as usize;
+        let History { records, id_window } = &mut self.history;
+        id_window.expire_records(&records[..expired_count], committed.block.rules);
         for mut job in page_jobs {
             let mut steps = std::iter::repeat_with(|| job.run_step(&self.history));
             replies.extend(steps.find_map(Result::transpose).and_then(Result::ok));

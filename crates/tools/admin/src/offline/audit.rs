@@ -29,7 +29,7 @@ pub struct AuditReport {
 }
 
 impl StoredState {
-    /// Verifies the images and every copy of every segment, and replays the segments onto `opening_tables`, which needs a
+    /// Verifies the id index, the images and every copy of every segment, and replays the segments onto `opening_tables`, which needs a
     /// complete archive, or else onto the oldest stored image.
     ///
     /// `inspect_records` gets each verified segment with the index of its first record.
@@ -42,6 +42,7 @@ impl StoredState {
         self.archives
             .iter()
             .try_for_each(Directory::check_format_versions)?;
+        self.verify_id_index()?;
         self.verify_images()?;
         let listings = self.archives.iter().map(list_existing_files);
         let listings = listings.collect::<Result<Vec<_>, _>>()?;

@@ -10,8 +10,10 @@ use heronfield_state_files::certified::{CertifiedState, read_certified_state};
 use heronfield_state_files::details::DetailsFile;
 use heronfield_state_files::directory::{Directory, StateFile};
 use heronfield_state_files::history::Segment;
+use heronfield_state_files::ids::IdManifest;
 use heronfield_state_files::image::{PartialImage, open_image};
 
+use super::ids::read_manifest;
 use super::inventory::{build_open_target, list_stored_segments};
 use super::{OfflineError, StoredState};
 
@@ -35,15 +37,27 @@ impl StoredState {
         {
             return Err(OfflineError::UnrelatedBackup(destination.path));
         }
+        let id_manifest = self.read_id_manifest()?;
+        let read_earlier =
+            |earlier: &CertifiedState| read_manifest(&destination, self.geometry, &earlier.summary);
+        let earlier_manifest = earlier.as_ref().map(read_earlier).transpose()?.flatten();
+        let has_file = |manifest: &Option<IdManifest>, file| {
+            manifest
+                .as_ref()
+                .is_some_and(|manifest| manifest.has_file(file))
+        };
         // An interrupted run has left files that neither checkpoint needs.
         remove_unneeded_files(&destination, |file| {
             let mut states = earlier.iter().chain([&self.certified]);
             states.any(|state| self.is_part_of(&state.summary, file))
+                || has_file(&earlier_manifest, file)
+                || has_file(&id_manifest, file)
         })?;
-        let (image_file, missing_count) = self.copy_checkpoint(&destination, report_progress)?;
+        let (image_file, missing_count) =
+            self.copy_checkpoint(id_manifest.as_ref(), &destination, report_progress)?;
         remove_unneeded_files(&destination, |file| match file {
             StateFile::Image(_) => file == image_file,
-            _ => self.is_part_of(self.get_summary(), file),
+            _ => self.is_part_of(self.get_summary(), file) || has_file(&id_manifest, file),
         })?;
         match missing_count {
             0 => Ok(()),
@@ -105,7 +119,11 @@ impl StoredState {
         let destination = open_directory(path);
         self.prepare_destination(&destination)?;
         self.release_space(&destination, archive_path.map(open_directory).as_ref())?;
-        let (_, missing_count) = self.copy_checkpoint(&destination, report_progress)?;
+        let (_, missing_count) = self.copy_checkpoint(
+            self.read_id_manifest()?.as_ref(),
+            &destination,
+            report_progress,
+        )?;
         if missing_count > 0 {
             tracing::warn!(
                 missing_count,
@@ -132,10 +150,14 @@ impl StoredState {
     /// Returns the name of the image that it has copied, and the number of payment details that are missing.
     fn copy_checkpoint(
         &self,
+        id_manifest: Option<&IdManifest>,
         destination: &Directory,
         mut report_progress: impl FnMut(u64, u64),
     ) -> Result<(StateFile, usize), OfflineError> {
         let mut missing_count = 0;
+        if let Some(manifest) = id_manifest {
+            self.copy_id_index(manifest, destination)?;
+        }
         let image_file = self.copy_image(destination)?;
         let numbers = self.get_first_stored_segment()..self.get_segment_count();
         for number in numbers.clone() {
@@ -225,7 +247,7 @@ impl StoredState {
     }
 }
 
-/// Removes the segments, details and images in `directory` for which `is_needed` returns false.
+/// Removes the segments, details, images and files of the id index in `directory` for which `is_needed` returns false.
 fn remove_unneeded_files(
     directory: &Directory,
     is_needed: impl Fn(StateFile) -> bool,
@@ -237,6 +259,8 @@ fn remove_unneeded_files(
                 | StateFile::Details(_)
                 | StateFile::Image(_)
                 | StateFile::PartialImage(_)
+                | StateFile::IdManifest(_)
+                | StateFile::IdPartition(_)
         ) && !is_needed(file)
         {
             directory.remove_file(file)?;

@@ -18,10 +18,12 @@ use heronfield_state_files::certified::{
 };
 use heronfield_state_files::directory::{Directory, StateFile};
 use heronfield_state_files::history::{Geometry, Segment, SegmentTarget, complete_seal};
+use heronfield_state_files::ids::IdManifest;
 use heronfield_state_files::image::ImageLayout;
 use heronfield_storage::{FileSystem, IoError};
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
+use super::ids::{IdInventory, list_damaged_partitions};
 use super::verification::has_intact_image;
 use super::{OfflineError, StoredState, withdraw_checkpoint};
 
@@ -47,6 +49,7 @@ pub struct StateInventory {
     file_roots: BTreeMap<u64, Digest>,
     /// The images whose chunks all match their manifest.
     images: BTreeSet<ImageRef>,
+    ids: IdInventory,
 }
 
 /// A certified state of which several replicas each hold a part.
@@ -54,6 +57,7 @@ pub struct StateInventory {
 pub struct SplitState {
     claim: ClaimedState,
     sealed_roots: Vec<Digest>,
+    id_manifest: Option<IdManifest>,
 }
 
 /// The files that a directory lacks in order to load a state.
@@ -63,10 +67,12 @@ pub struct MissingFiles {
     pub lacks_image: bool,
     /// The numbers of the missing or damaged segments.
     pub segments: BTreeSet<u64>,
+    /// The names of the missing or damaged partitions of the id index.
+    pub id_partitions: BTreeSet<String>,
 }
 
 impl StateInventory {
-    /// Hashes every segment and image in `state_path`.
+    /// Hashes every segment, image and id index in `state_path`.
     pub fn read_directory(
         file_system: &Arc<dyn FileSystem>,
         genesis: &Genesis,
@@ -106,6 +112,7 @@ impl StateInventory {
                 inventory.images.insert(layout.image);
             }
         }
+        inventory.ids = IdInventory::read_files(&directory, &files)?;
         let numbers = Vec::from_iter(files.into_iter().filter_map(|file| match file {
             StateFile::Segment(number) => Some(number),
             _ => None,
@@ -204,6 +211,7 @@ impl StateInventory {
         let roots = &self.certified_roots;
         let missing_file = if are_sealed_roots(geometry, summary, roots) {
             find_missing_file(geometry, summary, roots, &[self])
+                .or_else(|| IdInventory::assemble_index(geometry, summary, &[&self.ids]).err())
         } else {
             Some(StateFile::SegmentRoots)
         };
@@ -255,11 +263,15 @@ impl SplitState {
             let state = claim.clone().verify_certificate(committee, &opening)?;
             state.certificate.as_ref()?;
             let sealed_roots = assemble_roots(geometry, &state.summary, holder, inventories)?;
+            let id_inventories = Vec::from_iter(inventories.iter().map(|inventory| &inventory.ids));
+            let id_manifest =
+                IdInventory::assemble_index(geometry, &state.summary, &id_inventories).ok()?;
             find_missing_file(geometry, &state.summary, &sealed_roots, inventories)
                 .is_none()
                 .then_some(Self {
                     claim,
                     sealed_roots,
+                    id_manifest,
                 })
         };
         inventories
@@ -302,16 +314,21 @@ impl SplitState {
         let geometry = Geometry::new(&genesis.parameters);
         let opening = genesis.build_checkpoint(committee);
         let certified = self.claim.clone().verify_certificate(committee, &opening)?;
-        are_sealed_roots(geometry, &certified.summary, &self.sealed_roots).then(|| StoredState {
-            committee: committee.clone(),
-            opening,
-            geometry,
-            directory: Directory::new(Arc::clone(file_system), state_path),
-            archives: Vec::new(),
-            certified,
-            sealed_roots: self.sealed_roots.clone(),
-            is_removed: false,
-        })
+        let has_ids_root =
+            self.id_manifest.as_ref().map(IdManifest::compute_root) == certified.summary.ids_root;
+        (has_ids_root && are_sealed_roots(geometry, &certified.summary, &self.sealed_roots)).then(
+            || StoredState {
+                committee: committee.clone(),
+                opening,
+                geometry,
+                directory: Directory::new(Arc::clone(file_system), state_path),
+                archives: Vec::new(),
+                certified,
+                sealed_roots: self.sealed_roots.clone(),
+                reported_id_manifest: self.id_manifest.clone(),
+                is_removed: false,
+            },
+        )
     }
 }
 
@@ -333,7 +350,13 @@ impl StoredState {
             .filter_map(|number| sync_segment(number).transpose())
             .collect::<Result<_, _>>()?;
         self.directory.sync_entries()?;
+        let manifest = self.read_id_manifest()?;
+        let partitions = manifest.iter().flat_map(IdManifest::iterate_partitions);
+        let id_partitions = list_damaged_partitions(&self.directory, partitions)?.into_iter();
         Ok(MissingFiles {
+            id_partitions: id_partitions
+                .map(|partition| partition.get_file().get_name())
+                .collect(),
             lacks_image: !self.has_loadable_image()?,
             segments,
         })
@@ -349,6 +372,9 @@ impl StoredState {
             return Ok(());
         }
         directory.prepare_directory()?;
+        if let Some(manifest) = &self.reported_id_manifest {
+            manifest.write_file(directory)?;
+        }
         withdraw_checkpoint(&*directory.file_system, &directory.path)?;
         Ok(self.write_checkpoint(directory)?)
     }

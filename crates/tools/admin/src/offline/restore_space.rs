@@ -2,6 +2,7 @@
 
 use heronfield_state_files::directory::{Directory, StateFile};
 use heronfield_state_files::history::Segment;
+use heronfield_state_files::ids::IdManifest;
 use heronfield_storage::IoError;
 
 use super::{OfflineError, StoredState};
@@ -15,13 +16,19 @@ impl StoredState {
         archive: Option<&Directory>,
     ) -> Result<(), OfflineError> {
         let get_free_space = || destination.file_system.get_free_space(&destination.path);
-        let required_bytes = self.compute_required_space(destination)?;
+        let manifest = self.read_id_manifest()?;
+        let required_bytes = self.compute_required_space(manifest.as_ref(), destination)?;
         if get_free_space()? / 2 >= required_bytes {
             return Ok(());
         }
         self.verify_loadable()?;
         let mut files = destination.list_files()?;
-        files.retain(|&file| self.is_expired(file));
+        files.retain(|&file| {
+            self.is_expired(file)
+                || manifest
+                    .iter()
+                    .any(|manifest| manifest.has_dropped_file(file))
+        });
         if let Some(archive) = archive {
             archive.prepare_directory()?;
             for &file in &files {
@@ -52,10 +59,21 @@ impl StoredState {
     }
 
     /// Returns the bytes that the copy adds, with the temporary file of a replacement.
-    fn compute_required_space(&self, destination: &Directory) -> Result<u64, IoError> {
+    fn compute_required_space(
+        &self,
+        id_manifest: Option<&IdManifest>,
+        destination: &Directory,
+    ) -> Result<u64, IoError> {
         let (mut added_bytes, mut max_replaced_bytes) = (0, 0);
         for file in self.directory.list_files()? {
-            if !self.is_expired(file) && !matches!(file, StateFile::Index(_)) {
+            let is_copied = match file {
+                StateFile::Index(_) => false,
+                StateFile::IdManifest(_) | StateFile::IdPartition(_) => {
+                    id_manifest.is_some_and(|manifest| manifest.has_file(file))
+                }
+                _ => !self.is_expired(file),
+            };
+            if is_copied {
                 let length = get_file_length(&self.directory, file)?;
                 let replaced_bytes = get_file_length(destination, file)?.min(length);
                 added_bytes += length - replaced_bytes;

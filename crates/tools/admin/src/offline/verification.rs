@@ -9,9 +9,10 @@ use rayon::iter::{IntoParallelIterator, ParallelIterator};
 use super::{OfflineError, StoredState};
 
 impl StoredState {
-    /// Verifies what a replica needs to load this state without a peer: one image and every
+    /// Verifies what a replica needs to load this state without a peer: the id index, one image and every
     /// retained segment, all in the state directory.
     pub fn verify_loadable(&self) -> Result<(), OfflineError> {
+        self.verify_id_index()?;
         if !self.has_loadable_image()? {
             let newer = self.get_summary().images[0];
             return Err(self.report_bad_file(StateFile::Image(newer.record_count)));

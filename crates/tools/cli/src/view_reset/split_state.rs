@@ -17,6 +17,8 @@ pub struct StatePart {
     state: String,
     lacks_image: bool,
     missing_segments: BTreeSet<u64>,
+    #[serde(default)]
+    missing_id_partitions: BTreeSet<String>,
 }
 
 impl StatePart {
@@ -27,6 +29,7 @@ impl StatePart {
             state: hex::encode(encode_value(state)),
             lacks_image: missing.lacks_image,
             missing_segments: missing.segments,
+            missing_id_partitions: missing.id_partitions,
         })
     }
 }
@@ -39,7 +42,11 @@ pub fn find_complete_state(
     let is_complete = |part: &&&StatePart| {
         let list_parts = || parts.iter().filter(|other| other.state == part.state);
         let is_held = |number| list_parts().any(|other| !other.missing_segments.contains(number));
-        list_parts().any(|other| !other.lacks_image) && part.missing_segments.iter().all(is_held)
+        let is_partition_held =
+            |name| list_parts().any(|other| !other.missing_id_partitions.contains(name));
+        list_parts().any(|other| !other.lacks_image)
+            && part.missing_segments.iter().all(is_held)
+            && part.missing_id_partitions.iter().all(is_partition_held)
     };
     let Some(part) = parts.iter().find(is_complete) else {
         return Ok(None);

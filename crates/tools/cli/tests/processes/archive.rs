@@ -102,7 +102,7 @@ fn export_continuously_and_audit_expired_transfer() {
             .without_id_index()
             .execute_operation(write),
     );
-    assert!(outcome.unwrap_err().to_string().contains("too_old"));
+    assert_eq!(outcome.unwrap().result.as_str(), "id_conflict");
 
     let exporter = BackgroundCommand::start_program(
         &root,

@@ -117,7 +117,7 @@ impl Decider<'_> {
         let parties = self.find_parties(transfer);
         let verdict = self.decide_transfer(transfer, parties);
         require_condition(
-            original.record_index >= self.tables.get_first_retained_index(),
+            original.record_index >= self.first_id_index,
             ResultCode::BeyondIdWindow,
         )?;
         let credit_bank_id = verdict?;

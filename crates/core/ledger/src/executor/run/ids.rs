@@ -1,8 +1,8 @@
 //! The operations that name an id: writes and look-ups.
 
 use heronfield_protocol::{
-    BankId, Command, Compact, Event, OperationId, Outcome, Record, ResultCode, Timestamp, Write,
-    WriteEvent,
+    BankId, Command, Compact, Detail, Event, OperationId, Outcome, Record, ResultCode, Timestamp,
+    Write, WriteEvent,
 };
 
 use super::Runner;
@@ -11,7 +11,7 @@ use crate::executor::decide::Sender;
 use crate::executor::decoded_block::Step;
 use crate::executor::proposals::get_earliest_date;
 use crate::executor::recorder::Recorder;
-use crate::executor::repeats::{IdRecord, needs_record};
+use crate::executor::repeats::{IdRecord, needs_record, record_tombstone};
 
 impl Runner<'_, '_> {
     pub(super) fn run_write(
@@ -45,12 +45,28 @@ impl Runner<'_, '_> {
                 let created_at = Some(get_earliest_date(rules, self.genesis_time, &write));
                 match self.check_unused(sender, created_at, operation_index) {
                     Ok(()) => return self.run_new_write(sender, write, operation_index),
+                    Err(ResultCode::IdUsed) if !self.is_too_old(sender, Some(write.created_at)) => {
+                        let verdict = self.build_decider(sender).check_repeat(&write);
+                        if verdict.is_ok() {
+                            record_tombstone(self.recorder, sender.header.bank_id, &write)?;
+                        }
+                        verdict.and(Err(ResultCode::IdUsed))
+                    }
                     Err(result) => Err(result),
                 }
             }
             Err(result) => Err(result),
         };
-        Ok(verdict.unwrap_or_else(|result| self.build_outcome(result)))
+        Ok(verdict.unwrap_or_else(|result| self.build_refusal(result, operation_index)))
+    }
+
+    /// Returns the outcome of an operation whose id gives it no stored result.
+    pub(super) fn build_refusal(&self, result: ResultCode, operation_index: usize) -> Outcome {
+        let mut outcome = self.build_outcome(result);
+        if result == ResultCode::IdUsed {
+            outcome.detail = Detail::RecordIndex(self.expired_records[&operation_index]);
+        }
+        outcome
     }
 
     fn run_new_write(
@@ -122,12 +138,15 @@ impl Runner<'_, '_> {
                 Ok(()) => record
                     .first
                     .answer_lookup(self.recorder.get_tables().get_sequence()),
-                Err(result) => self.build_outcome(result),
+                Err(result) => self.build_refusal(result, operation_index),
             },
             Ok(None) => {
                 let created_at = Some(created_at).filter(|time| time.0 != 0);
                 let verdict = self.check_unused(sender, created_at, operation_index);
-                self.build_outcome(verdict.err().unwrap_or(ResultCode::NotFound))
+                self.build_refusal(
+                    verdict.err().unwrap_or(ResultCode::NotFound),
+                    operation_index,
+                )
             }
             Err(result) => self.build_outcome(result),
         }
@@ -153,7 +172,7 @@ impl Runner<'_, '_> {
         }
     }
 
-    /// Fails for a tombstone, because only the bank's id index has the outcome of its id.
+    /// Fails for a tombstone, because the outcome of its id has left the state.
     fn check_not_expired(
         &self,
         record: &IdRecord<'_>,
@@ -162,6 +181,9 @@ impl Runner<'_, '_> {
         match record.first.write.command {
             Command::Tombstone if operation_index < self.unindexed_end => {
                 Err(ResultCode::IndexBehind)
+            }
+            Command::Tombstone if self.expired_records.contains_key(&operation_index) => {
+                Err(ResultCode::IdUsed)
             }
             Command::Tombstone => Err(ResultCode::TooOld),
             _ => Ok(()),
@@ -177,6 +199,8 @@ impl Runner<'_, '_> {
     ) -> Result<(), ResultCode> {
         if operation_index < self.unindexed_end {
             Err(ResultCode::IndexBehind)
+        } else if self.expired_records.contains_key(&operation_index) {
+            Err(ResultCode::IdUsed)
         } else if self.is_too_old(sender, created_at) {
             Err(ResultCode::TooOld)
         } else {
@@ -194,7 +218,7 @@ pub(super) fn find_record<'a>(
     step: Step,
 ) -> Result<Option<IdRecord<'a>>, ResultCode> {
     match step {
-        Step::Absent(hash, _) => {
+        Step::Absent(hash, _) | Step::Expired(hash) => {
             let records = &*recorder.records;
             let indexes = records.first_record_index..recorder.get_tables().get_record_count();
             let match_record =

@@ -24,7 +24,10 @@ impl Runner<'_, '_> {
             step,
         )?
         .and_then(|record| record.first.to_payment())
-        .ok_or(ResultCode::UnknownPayment)?;
+        .ok_or(match self.expired_records.contains_key(&operation_index) {
+            true => ResultCode::IdUsed,
+            false => ResultCode::UnknownPayment,
+        })?;
         if bank_id != key.debit_bank_id && Some(bank_id) != payment.credit_bank_id {
             return Err(match payment.original {
                 Some(original) if original.key.debit_bank_id == bank_id => {

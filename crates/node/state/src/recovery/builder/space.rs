@@ -1,5 +1,6 @@
 //! Makes room for the target on a volume that cannot hold the previously stored state too.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use heronfield_state_files::certified::{get_withdrawn_checkpoint_path, read_certificate_file};
@@ -30,7 +31,7 @@ impl StateBuilder {
         {
             return Ok(false);
         }
-        if self.remove_dropped_files(resources)? {
+        if self.remove_dropped_files(resources)? || self.remove_dropped_id_files(resources)? {
             return Ok(true);
         }
         let summary = &self.target.summary;
@@ -91,6 +92,39 @@ impl StateBuilder {
         Ok(true)
     }
 
+    /// Removes the files of earlier id indexes, and returns whether there were any. Those of the stored
+    /// state stay unless the target's index needs their space.
+    fn remove_dropped_id_files(&self, resources: &mut Resources) -> Result<bool, IoError> {
+        let Some(manifest) = &self.id_load.manifest else {
+            return Ok(false);
+        };
+        let store = Arc::clone(&resources.context.store);
+        let mut files = store.directory.list_files()?;
+        files.retain(|&file| manifest.has_dropped_file(file));
+        if let Some(stored) = resources.stored_summary {
+            let end_segment = store.ids.get_end_segment(stored.first_retained_index);
+            let is_later = |file: &StateFile| match *file {
+                StateFile::IdPartition(name) => name.step >= end_segment,
+                _ => *file > StateFile::IdManifest(end_segment),
+            };
+            let free_bytes = store
+                .directory
+                .file_system
+                .get_free_space(&store.directory.path)?;
+            match files.iter().all(is_later) || free_bytes >= self.id_load.count_missing_bytes() {
+                true => files.retain(is_later),
+                false => resources.invalidate_stored_state()?,
+            }
+        }
+        if resources.stored_summary.is_none() {
+            store.ids.remove_earlier_indexes(manifest);
+        }
+        files
+            .iter()
+            .try_for_each(|&file| store.directory.remove_file(file))?;
+        Ok(!files.is_empty())
+    }
+
     /// Returns whether the space that the expiry of `files` frees is worth the stored state.
     fn should_remove_stored_state(
         &self,
@@ -123,6 +157,7 @@ impl StateBuilder {
         let (completed_count, record_count) = self.count_records(context);
         let history_bytes = (record_count - completed_count) * get_mean_record_size(summary);
         let missing_bytes = history_bytes
+            + self.id_load.count_missing_bytes()
             + if context.has_any_image(&summary.images) {
                 0
             } else {

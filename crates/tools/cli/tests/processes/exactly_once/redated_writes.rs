@@ -3,16 +3,17 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
-use heronfield_client::{CallResult, Client, WriteId};
+use heronfield_client::{CallResult, Client, OutcomeUnknown, WriteId};
 use heronfield_console::system::run_async;
 use heronfield_protocol::request::MAX_REQUEST_OPERATIONS;
 use heronfield_protocol::{
-    AccountId, Amount, Command, Operation, OperationId, Reference, ResultCode, Timestamp, Transfer,
+    AccountId, Amount, Command, Detail, Operation, OperationId, Reference, ResultCode, Timestamp,
+    Transfer,
 };
 use heronfield_submission::execution::{get_first_created_at, get_result_code, get_sequence};
 use pollster::block_on;
 
-use super::expired_ids::{expire_records, start_cluster};
+use super::expired_ids::{expire_records, start_cluster, wait_for_segment_removal};
 use crate::sdk_calls::submit_operations;
 use crate::support::{TIMEOUT, TestCluster, wait_until};
 
@@ -60,6 +61,75 @@ fn pay_no_expired_uuid_v7_under_later_date() {
     assert_eq!(cluster.read_balance(2), "1000000000.80");
 }
 
+/// The client has no index, and `execute_submission` sends exactly its operations.
+#[test]
+fn pay_no_expired_id_of_a_client_without_an_index() {
+    for (archive_policy, expected_results) in [
+        (
+            "keep",
+            [ResultCode::Ok, ResultCode::IdConflict, ResultCode::Ok],
+        ),
+        ("discard", [ResultCode::TooOld; 3]),
+    ] {
+        let mut cluster = start_cluster(archive_policy);
+        let client = cluster.connect_bank(1).without_id_index();
+        let (id, first_created_at) = (OperationId::from_u128(7), Timestamp::read_clock());
+        let first =
+            block_on(client.execute_operation(build_transfer(id, first_created_at, 1))).unwrap();
+        let lookup = Operation::GetTransfer {
+            id,
+            created_at: first_created_at,
+        };
+        let Detail::StoredWrite(stored) = block_on(client.execute_operation(lookup.clone()))
+            .unwrap()
+            .detail
+        else {
+            panic!("the transfer is retained");
+        };
+        let build_operations = || {
+            let now = Timestamp::read_clock();
+            [
+                build_transfer(id, now, 1),
+                build_transfer(id, now, 2),
+                lookup.clone(),
+            ]
+        };
+        expire_records(&cluster);
+        let has_segment = |index| {
+            cluster
+                .directory
+                .get_data_directory(index)
+                .join("state/segment-0000000000.v1")
+                .exists()
+        };
+        wait_for_segment_removal(&cluster, || !(0..7).any(has_segment));
+        // Replica 0 fetches the index from its peers, and the others load it from their files.
+        cluster.kill_replicas(0..7);
+        std::fs::remove_dir_all(cluster.directory.get_data_directory(0).join("state")).unwrap();
+        cluster.restart_replicas(0..7);
+
+        let id_used = Err(OutcomeUnknown::IdUsed {
+            record_index: stored.record_index,
+        }
+        .into());
+        for operation in build_operations() {
+            assert_eq!(
+                block_on(client.execute_submission(&[operation], None)),
+                std::slice::from_ref(&id_used)
+            );
+        }
+        let answers = block_on(client.execute_batch(&build_operations()));
+        assert_eq!(list_results(&answers), expected_results);
+        assert!(
+            answers
+                .iter()
+                .flatten()
+                .all(|outcome| outcome.sequence == first.sequence)
+        );
+        assert_eq!(cluster.read_balance(2), "1000000000.01");
+    }
+}
+
 #[test]
 fn pay_no_write_that_the_index_has_answered() {
     let mut cluster = start_cluster("keep");
@@ -90,17 +160,15 @@ fn pay_no_write_that_the_index_has_answered() {
     );
     expire_records(&cluster);
     let redated_writes = build_writes(Timestamp::read_clock(), [1, 2]);
+    let expected_results = [ResultCode::Ok, ResultCode::IdConflict];
     for _ in 0..2 {
         let answers = send_with_new_index(&redated_writes);
-        assert_eq!(
-            list_results(&answers),
-            [ResultCode::Ok, ResultCode::IdConflict]
-        );
+        assert_eq!(list_results(&answers), expected_results);
         assert_eq!(get_first_created_at(&answers[0]), Some(first_created_at));
-        assert_eq!(send_plain(&redated_writes), [ResultCode::TooOld; 2]);
+        assert_eq!(send_plain(&redated_writes), expected_results);
     }
     expire_records(&cluster);
-    assert_eq!(send_plain(&redated_writes), [ResultCode::TooOld; 2]);
+    assert_eq!(send_plain(&redated_writes), expected_results);
     // The ledger cannot record this date, so a final answer would not stay true.
     let future = Timestamp::read_clock().saturating_add(Duration::from_secs(3600));
     let answers = send_with_new_index(&build_writes(future, [1, 2]));
@@ -186,8 +254,12 @@ fn give_every_call_the_first_outcome_of_a_uuid_v7_dated_before_its_id() {
     let first_answers = block_on(client.execute_batch(&payments));
     assert_eq!(list_results(&first_answers), [ResultCode::Ok; 4]);
     expire_records(&cluster);
-    let unindexed = block_on(client.without_id_index().execute_batch(&payments));
-    assert_eq!(list_results(&unindexed), [ResultCode::TooOld; 4]);
+    let unindexed = block_on(
+        client
+            .without_id_index()
+            .execute_submission(&payments, None),
+    );
+    assert_eq!(list_results(&unindexed), [ResultCode::IdUsed; 4]);
     // Each call has its own id, so that none is protected by the tombstone of another.
     let calls: [&dyn Fn(Operation<'static>) -> CallResult; 4] = [
         &|write| block_on(client.execute_operation(write)),
@@ -237,7 +309,7 @@ fn record_the_later_date_of_an_indexed_id_that_is_still_retained() {
     assert_eq!(repeat.unwrap().sequence, first.sequence);
     expire_records(&cluster);
     let unindexed = execute_transfer(&client.without_id_index(), 1, later_created_at);
-    assert_eq!(list_results(&[unindexed]), [ResultCode::TooOld]);
+    assert_eq!(unindexed.unwrap().sequence, first.sequence);
     assert_eq!(cluster.read_balance(2), "1000000000.01");
 }
 

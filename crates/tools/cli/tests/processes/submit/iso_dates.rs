@@ -86,6 +86,7 @@ fn redate_no_payment_after_the_index_has_skipped_records() {
         std::fs::write(path, config.replace("\"discard\"", "\"keep\"")).unwrap();
     }
     cluster.restart_replicas(0..7);
-    cluster.expect_status_report(&payment, 3, &["too_old"]);
+    // The record is now in a gap of the archives, which may yet be filled.
+    cluster.expect_status_report(&payment, 3, &["id_used"]);
     assert_eq!(cluster.read_balance(2), format_balance(850));
 }

@@ -1,0 +1,26 @@
+//! The id index: the ids of the records that have left the retention, in immutable files.
+//!
+//! The index is a function of the history. The expiry of a segment is one *step*, which
+//!
+//! 1. adds a *run* of level 0: one entry per id of the segment, sorted by the id's hash;
+//! 2. at each level, writes one more *partition* of the run that merges four runs of the level below;
+//! 3. drops the oldest *span*, the segments of one run of the top level, if it is old enough.
+//!
+//! So a step does a bounded amount of work, no file is ever rewritten, and no merge outlives a crash
+//! unfinished. The summary's `ids_root` is the hash of the manifest, which has the digest of each
+//! partition, which covers the digest of each of its pages. `docs/state.md` describes the files.
+
+mod entry;
+mod filter;
+mod index;
+mod manifest;
+mod partition;
+mod step;
+mod store;
+
+pub use entry::IdKey;
+pub use index::IdIndex;
+pub use manifest::{IdManifest, PartitionName, PartitionRef};
+pub use partition::{DamagedPartition, PAGE_BYTES, Partition};
+pub use step::{IdGeometry, SegmentIds};
+pub use store::{BuildError, IdStore};

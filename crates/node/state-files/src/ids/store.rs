@@ -1,0 +1,280 @@
+//! The indexes and partitions of a running replica, shared by all stages.
+
+use std::collections::BTreeMap;
+use std::ops::RangeBounds;
+use std::sync::Arc;
+
+use heronfield_protocol::{Digest, StateSummary};
+use heronfield_storage::IoError;
+use parking_lot::{Mutex, MutexGuard, RwLock};
+
+use super::{IdGeometry, IdIndex, IdManifest, Partition, PartitionName, PartitionRef, SegmentIds};
+use crate::directory::{Directory, StateFile};
+use crate::history::{HistoryStore, ReadError};
+
+/// Beyond this, a step writes its partitions itself, instead of leaving that to the storing of a checkpoint.
+const MAX_UNWRITTEN_BYTES: usize = 32 << 20;
+
+/// Why a step was not made.
+#[derive(Debug, thiserror::Error)]
+pub enum BuildError {
+    /// The replica lacks records of this segment.
+    #[error("segment {0} is incomplete")]
+    MissingSegment(u64),
+    /// The segment or a partition is damaged.
+    #[error("{} is damaged", .0.get_name())]
+    Damaged(StateFile),
+    /// A write failed.
+    #[error(transparent)]
+    Io(#[from] IoError),
+}
+
+/// Holds every index from that of the stored state to the newest, which may be ahead of execution.
+#[derive(Debug)]
+pub struct IdStore {
+    geometry: IdGeometry,
+    directory: Directory,
+    /// By `end_segment`.
+    indexes: RwLock<BTreeMap<u64, Arc<IdIndex>>>,
+    /// Those of `indexes`, and those that a load has verified.
+    partitions: RwLock<BTreeMap<PartitionName, Arc<Partition>>>,
+    /// The index that the next step extends, or `None` during a load. Locked during a step.
+    newest_index: Mutex<Option<Arc<IdIndex>>>,
+}
+
+impl IdStore {
+    /// Performs no I/O.
+    pub fn new(geometry: IdGeometry, directory: Directory) -> Self {
+        Self {
+            geometry,
+            directory,
+            indexes: RwLock::default(),
+            partitions: RwLock::default(),
+            newest_index: Mutex::default(),
+        }
+    }
+
+    /// Returns the `end_segment` of the index of a state that starts at `first_retained_index`.
+    pub fn get_end_segment(&self, first_retained_index: u64) -> u64 {
+        first_retained_index / self.geometry.segment_record_count
+    }
+
+    /// Returns the index with `end_segment` and `root`, if it is loaded.
+    pub fn find_index(&self, end_segment: u64, root: Digest) -> Option<Arc<IdIndex>> {
+        let index = self.indexes.read().get(&end_segment).cloned();
+        index.filter(|index| index.get_root() == Some(root))
+    }
+
+    /// Returns the index of the state with `summary`, if it has one and that is loaded.
+    pub fn find_certified_index(&self, summary: &StateSummary) -> Option<Arc<IdIndex>> {
+        self.find_index(
+            self.get_end_segment(summary.first_retained_index),
+            summary.ids_root?,
+        )
+    }
+
+    /// Returns the first loaded partition with a name in `names`.
+    pub fn find_partition(&self, names: impl RangeBounds<PartitionName>) -> Option<Arc<Partition>> {
+        let partitions = self.partitions.read();
+        partitions
+            .range(names)
+            .next()
+            .map(|(_, partition)| Arc::clone(partition))
+    }
+
+    /// Returns the partition of `reference`, if it is loaded.
+    pub fn get_partition(&self, reference: &PartitionRef) -> Option<Arc<Partition>> {
+        self.find_partition(reference.name..=reference.name)
+            .filter(|partition| partition.reference == *reference)
+    }
+
+    /// Declares that the file of `partition` is verified and synced.
+    pub fn publish_partition(&self, partition: Partition) {
+        self.partitions
+            .write()
+            .insert(partition.reference.name, Arc::new(partition));
+    }
+
+    /// Writes and publishes the partition of `reference`, in place of a damaged one. `contents` must be verified.
+    pub fn store_partition(&self, reference: PartitionRef, contents: &[u8]) -> Result<(), IoError> {
+        if let Some(partition) = self.get_partition(&reference) {
+            return partition.repair_file(contents);
+        }
+        self.directory
+            .replace_file(reference.get_file(), contents)?;
+        let partition = Partition::from_contents(&self.directory, reference, contents);
+        self.publish_partition(partition.expect("the contents are verified"));
+        Ok(())
+    }
+
+    /// Completes the load of `manifest`.
+    ///
+    /// # Panics
+    ///
+    /// If one of its partitions is not published.
+    pub fn publish_index(&self, manifest: &IdManifest) {
+        let get_partition = |reference: &_| self.get_partition(reference).expect("it is published");
+        let runs = manifest
+            .runs
+            .iter()
+            .map(|run| run.map_partitions(get_partition));
+        let end_segment = manifest.end_segment;
+        let index = IdIndex::from_runs(
+            self.geometry,
+            manifest.first_segment,
+            end_segment,
+            runs.collect(),
+        );
+        self.indexes.write().insert(end_segment, Arc::new(index));
+    }
+
+    /// Frees the indexes before `manifest`, and the partitions that only they have.
+    pub fn remove_earlier_indexes(&self, manifest: &IdManifest) {
+        self.indexes
+            .write()
+            .retain(|&end_segment, _| end_segment >= manifest.end_segment);
+        let is_dropped = |name| manifest.has_dropped_file(StateFile::IdPartition(name));
+        self.partitions.write().retain(|&name, _| !is_dropped(name));
+    }
+
+    /// Allows steps from the state that starts at `first_retained_index`, and returns its index.
+    ///
+    /// # Panics
+    ///
+    /// If `root` is not that of a loaded index.
+    pub fn start_steps(&self, first_retained_index: u64, root: Option<Digest>) -> Arc<IdIndex> {
+        let end_segment = self.get_end_segment(first_retained_index);
+        let index = match root {
+            Some(root) => self
+                .find_index(end_segment, root)
+                .expect("the index is loaded"),
+            None => Arc::new(IdIndex::new_empty(self.geometry, end_segment)),
+        };
+        let mut newest_index = self.newest_index.lock();
+        // Later ones may stem from records that no certificate covers.
+        self.indexes
+            .write()
+            .retain(|&end, _| root.is_some() && end <= end_segment);
+        self.partitions
+            .write()
+            .retain(|name, _| root.is_some() && name.step < end_segment);
+        Arc::clone(newest_index.insert(index))
+    }
+
+    /// Waits for the current step and allows no other, so that a load can replace files.
+    pub fn stop_steps(&self) {
+        *self.newest_index.lock() = None;
+    }
+
+    /// Makes the next step if the newest index ends before `end_segment`, and returns whether it did.
+    pub fn make_step(&self, history: &HistoryStore, end_segment: u64) -> Result<bool, BuildError> {
+        let mut newest_index = self.newest_index.lock();
+        let result = match &mut *newest_index {
+            Some(index) if index.manifest.end_segment < end_segment => {
+                self.extend_index(index, history).map(|()| true)
+            }
+            _ => Ok(false),
+        };
+        // Execution may be waiting for the index of this step.
+        MutexGuard::unlock_fair(newest_index);
+        result
+    }
+
+    /// During a load, makes the step after the newest index that ends before `end_segment`. Returns
+    /// false if there is none, one ends there, or `history` lacks a segment of the steps up to there.
+    ///
+    /// The result may stem from records that no certificate covers, so the caller must compare its root.
+    pub fn replay_step(
+        &self,
+        history: &HistoryStore,
+        end_segment: u64,
+    ) -> Result<bool, BuildError> {
+        let newest = self
+            .indexes
+            .read()
+            .range(..=end_segment)
+            .next_back()
+            .map(|(_, index)| Arc::clone(index));
+        let is_sealed = |number| {
+            history
+                .get_segment(number)
+                .is_some_and(|segment| segment.is_sealed())
+        };
+        match newest {
+            Some(mut index)
+                if index.manifest.end_segment < end_segment
+                    && (index.manifest.end_segment..end_segment).all(is_sealed) =>
+            {
+                self.extend_index(&mut index, history).map(|()| true)
+            }
+            _ => Ok(false),
+        }
+    }
+
+    /// Returns the index of the state that starts at `first_retained_index`, after any steps that it lacks.
+    ///
+    /// # Panics
+    ///
+    /// Unless [`Self::start_steps`] was called with an earlier state, and [`Self::stop_steps`] not since.
+    pub fn build_index(
+        &self,
+        history: &HistoryStore,
+        first_retained_index: u64,
+    ) -> Result<Arc<IdIndex>, BuildError> {
+        let end_segment = self.get_end_segment(first_retained_index);
+        let get_index = || self.indexes.read().get(&end_segment).cloned();
+        while get_index().is_none() && self.make_step(history, end_segment)? {}
+        Ok(get_index().expect("steps are allowed"))
+    }
+
+    fn extend_index(
+        &self,
+        index: &mut Arc<IdIndex>,
+        history: &HistoryStore,
+    ) -> Result<(), BuildError> {
+        let (step, size) = (
+            index.manifest.end_segment,
+            self.geometry.segment_record_count,
+        );
+        let damaged = BuildError::Damaged(StateFile::Segment(step));
+        let segment = match history.read_executed_records(step * size..(step + 1) * size) {
+            Ok(records) => SegmentIds::from_records(&records).or(Err(damaged))?,
+            Err(ReadError::Damaged(_)) => return Err(damaged),
+            Err(ReadError::Missing(_)) => return Err(BuildError::MissingSegment(step)),
+        };
+        *index = index
+            .add_segment(&self.directory, &segment)
+            .map_err(|error| BuildError::Damaged(StateFile::IdPartition(error.0)))?
+            .into();
+        let new_partitions = index
+            .iterate_partitions()
+            .filter(|part| part.reference.name.step == step);
+        self.partitions
+            .write()
+            .extend(new_partitions.map(|part| (part.reference.name, Arc::clone(part))));
+        self.indexes.write().insert(step + 1, Arc::clone(index));
+        let mut unwritten = Vec::from_iter(self.partitions.read().values().cloned());
+        unwritten.retain(|partition| partition.count_unwritten_bytes() > 0);
+        if unwritten
+            .iter()
+            .map(|part| part.count_unwritten_bytes())
+            .sum::<usize>()
+            > MAX_UNWRITTEN_BYTES
+        {
+            unwritten
+                .iter()
+                .try_for_each(|partition| partition.write_file())?;
+        }
+        Ok(())
+    }
+}
+
+impl IdIndex {
+    /// Makes the partitions and the manifest durable in `directory`, which is that of the steps.
+    pub fn write_files(&self, directory: &Directory) -> Result<(), IoError> {
+        self.iterate_partitions()
+            .try_for_each(|partition| partition.write_file())?;
+        self.manifest.write_file(directory)?;
+        directory.sync_entries()
+    }
+}

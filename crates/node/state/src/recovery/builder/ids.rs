@@ -1,0 +1,176 @@
+//! Loads the id index of a target: its manifest, and then each partition from memory, from its file or
+//! from peers.
+//!
+//! A replica that has an earlier index and the segments since makes the steps itself, so catching up fetches
+//! only records.
+//!
+//! Partitions never change, so a new target keeps all that it shares with the last. A run outlives the
+//! step that completes it by at least as many steps as it has segments, and its files are a fifth of their
+//! size. So a link that keeps up with the history fetches the runs, newest first, before peers drop them.
+
+use std::collections::VecDeque;
+
+use heronfield_protocol::{Digest, StateSummary};
+use heronfield_state_files::bulk_io::IoSize;
+use heronfield_state_files::ids::{BuildError, IdManifest, Partition, PartitionRef};
+use heronfield_storage::IoError;
+
+use crate::recovery::Resources;
+use crate::{StateAction, StateCounter};
+
+/// One call makes the steps of this many records, or one step.
+const STEP_RECORD_COUNT: u64 = 4096;
+/// The files that one call opens, about 30 MB of filters.
+const OPENED_PARTITION_COUNT: usize = 16;
+/// No further download starts beyond this many partitions, or this many bytes of them.
+const MAX_DOWNLOAD_COUNT: usize = 64;
+const MAX_DOWNLOAD_BYTES: usize = 128 << 20;
+
+/// The progress of the load.
+#[derive(Default)]
+pub struct IdLoad {
+    /// The `end_segment` and the root of the index, while local steps may lead to it.
+    step_target: Option<(u64, Digest)>,
+    /// `None` until it is read or has arrived.
+    pub manifest: Option<IdManifest>,
+    /// The partitions whose files have not been tried.
+    unopened: VecDeque<PartitionRef>,
+    /// The partitions whose downloads have not started.
+    missing: VecDeque<PartitionRef>,
+    /// Whether the index is published, or the target has none.
+    pub is_complete: bool,
+}
+
+impl IdLoad {
+    /// Starts on the state with `summary`.
+    pub fn new(resources: &mut Resources, summary: &StateSummary) -> Self {
+        let end_segment = resources
+            .context
+            .store
+            .ids
+            .get_end_segment(summary.first_retained_index);
+        resources
+            .downloads
+            .retain_id_partitions(|_| summary.ids_root.is_some());
+        Self {
+            step_target: summary.ids_root.map(|root| (end_segment, root)),
+            is_complete: summary.ids_root.is_none(),
+            ..Self::default()
+        }
+    }
+
+    /// Makes a few steps towards `step_target`. When there is none left to make, it looks for the manifest.
+    fn replay_steps(
+        &mut self,
+        resources: &mut Resources,
+        end_segment: u64,
+        root: Digest,
+    ) -> Result<(), IoError> {
+        let (store, size) = (
+            &resources.context.store,
+            resources.context.geometry.get_segment_size(),
+        );
+        let step_count = STEP_RECORD_COUNT.div_ceil(size);
+        match (0..step_count)
+            .map(|_| store.ids.replay_step(&store.history, end_segment))
+            .find(|result| !matches!(result, Ok(true)))
+        {
+            None => return Ok(()),
+            Some(Err(BuildError::Io(error))) => return Err(error),
+            // Peers supply whatever a damaged file has prevented.
+            Some(_) => self.step_target = None,
+        }
+        let manifest = match store.ids.find_index(end_segment, root) {
+            Some(index) => Some(index.manifest.clone()),
+            None => IdManifest::read_file(&store.directory, end_segment, root)?,
+        };
+        match manifest {
+            Some(manifest) => self.set_manifest(resources, manifest),
+            None => resources.downloads.start_id_manifest(end_segment, root),
+        }
+        Ok(())
+    }
+
+    fn set_manifest(&mut self, resources: &mut Resources, manifest: IdManifest) {
+        let (ids, downloads) = (&resources.context.store.ids, &mut resources.downloads);
+        downloads.retain_id_partitions(|reference| {
+            manifest
+                .iterate_partitions()
+                .any(|other| other == reference)
+        });
+        for &reference in manifest.iterate_partitions() {
+            match ids.get_partition(&reference) {
+                _ if downloads
+                    .ids
+                    .iterate_partitions()
+                    .any(|other| *other == reference) => {}
+                // Its file may open, because a damaged page is found only when it is read.
+                Some(partition) if partition.is_damaged() => self.missing.push_back(reference),
+                Some(_) => {}
+                None => self.unopened.push_back(reference),
+            }
+        }
+        self.manifest = Some(manifest);
+    }
+
+    /// Returns the size of the partitions that no intact file holds, as far as that is known.
+    pub fn count_missing_bytes(&self) -> u64 {
+        self.missing
+            .iter()
+            .map(|reference| reference.get_file_length() as u64)
+            .sum()
+    }
+
+    /// Does a bounded amount of work, and returns whether there was any.
+    pub fn advance_load(
+        &mut self,
+        resources: &mut Resources,
+        actions: &mut Vec<StateAction>,
+    ) -> Result<bool, IoError> {
+        if let Some((end_segment, root)) = self.step_target {
+            self.replay_steps(resources, end_segment, root)?;
+            return Ok(true);
+        }
+        if let Some(manifest) = resources.downloads.ids.manifest.take() {
+            self.set_manifest(resources, manifest);
+        }
+        let Some(manifest) = self.manifest.as_ref().filter(|_| !self.is_complete) else {
+            return Ok(false);
+        };
+        let (context, downloads) = (&*resources.context, &mut resources.downloads);
+        let (ids, directory) = (
+            &context.store.ids,
+            context.store.directory.with_io_size(IoSize::Medium),
+        );
+        let fetched = downloads.take_id_partitions();
+        let opened = Vec::from_iter(
+            self.unopened
+                .drain(..OPENED_PARTITION_COUNT.min(self.unopened.len())),
+        );
+        let mut has_advanced = !fetched.is_empty() || !opened.is_empty();
+        for result in context.map_all(fetched, |download| download.finish_download(context)) {
+            result?;
+            actions.push(StateAction::Count(StateCounter::IdPartitionFetched));
+        }
+        let open_file = |reference| (reference, Partition::open_file(&directory, reference));
+        for (reference, result) in context.map_all(opened, open_file) {
+            match result? {
+                Some(partition) => ids.publish_partition(partition),
+                None => self.missing.push_back(reference),
+            }
+        }
+        while let (count, byte_count) = downloads.ids.measure_partitions()
+            && count < MAX_DOWNLOAD_COUNT
+            && byte_count < MAX_DOWNLOAD_BYTES
+            && let Some(reference) = self.missing.pop_front()
+        {
+            downloads.start_id_partition(reference)?;
+            has_advanced = true;
+        }
+        if self.unopened.is_empty() && downloads.ids.measure_partitions().0 == 0 {
+            ids.publish_index(manifest);
+            self.is_complete = true;
+        }
+        Ok(has_advanced || self.is_complete)
+    }
+}

@@ -1,0 +1,361 @@
+//! The id index through damage, state transfer, an upgrade and the offline tools.
+//!
+//! Every cluster of these tests has one, so the other modules cut the power at each of its writes too.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use heronfield_admin::{OfflineError, SplitState, StateInventory};
+use heronfield_ledger::HashSeed;
+use heronfield_protocol::outcome::decode_outcomes;
+use heronfield_protocol::{Parameters, ResultCode, RulesVersion};
+use heronfield_state::{IdRequest, StateCounter};
+use heronfield_state_files::directory::Directory;
+use heronfield_state_files::ids::IdManifest;
+
+use crate::cluster::Cluster;
+use crate::damage::{Damage, damage_file, start_idle_cluster};
+use crate::offline::open_state;
+use crate::replica::{Behavior, read_synced_file};
+use crate::workload::{ARCHIVE_PATH, STATE_PATH, build_parameters};
+
+/// After 200 blocks, the records of this many writes have expired.
+const EXPIRED_COUNT: usize = 300;
+
+/// Returns the paths and lengths of the partitions in the stored state of replica 1, and then its manifest.
+fn list_id_files(cluster: &Cluster) -> Vec<(PathBuf, u64)> {
+    let (summary, replica) = (
+        *open_state(cluster, STATE_PATH, &[]).get_summary(),
+        &cluster.replicas[1],
+    );
+    let directory = Directory::new(replica.disk.mount_file_system(), Path::new(STATE_PATH));
+    let end_segment =
+        summary.first_retained_index / cluster.genesis.parameters.segment_record_count;
+    let manifest = IdManifest::read_file(&directory, end_segment, summary.ids_root.unwrap())
+        .unwrap()
+        .unwrap();
+    let mut files = Vec::from_iter(manifest.iterate_partitions().map(|partition| {
+        (
+            directory.get_path(partition.get_file()),
+            partition.get_file_length() as u64,
+        )
+    }));
+    files.extend(replica.list_files(STATE_PATH, &format!("ids-{end_segment:010}.v1")));
+    files
+}
+
+/// Returns what replica 1 answers to the first `write_count` writes under a new date.
+fn resend_writes(cluster: &mut Cluster, write_count: usize) -> Vec<ResultCode> {
+    let digest = cluster.chain.append_redated_writes(write_count);
+    cluster.run_until(|cluster| cluster.replicas[1].replies.contains_key(&digest));
+    let outcomes = decode_outcomes(&cluster.replicas[1].replies[&digest], write_count).unwrap();
+    outcomes.iter().map(|outcome| outcome.result).collect()
+}
+
+#[test]
+fn answer_no_id_from_a_damaged_page() {
+    for damage in Damage::ALL {
+        let mut cluster = start_idle_cluster(4);
+        let mut files = list_id_files(&cluster);
+        files.pop();
+        for (path, length) in files {
+            damage_file(&cluster.replicas[1].disk, &path, length, damage);
+        }
+        // The peers wait, so that replica 1 has to execute the block itself.
+        for index in [0, 2, 3] {
+            cluster.replicas[index].is_connected = false;
+        }
+        assert_eq!(
+            resend_writes(&mut cluster, EXPIRED_COUNT),
+            [ResultCode::IdUsed; EXPIRED_COUNT],
+            "{damage:?}"
+        );
+        assert!(
+            cluster.replicas[1].get_count(StateCounter::IdPartitionFetched) > 0,
+            "{damage:?}"
+        );
+    }
+}
+
+#[test]
+fn merge_no_damaged_page() {
+    let mut cluster = start_idle_cluster(4);
+    for (path, length) in list_id_files(&cluster) {
+        damage_file(
+            &cluster.replicas[1].disk,
+            &path,
+            length,
+            Damage::FlipFirstBit,
+        );
+    }
+    // The cluster compares each root of replica 1 with that of replica 0.
+    cluster.has_load = true;
+    cluster.run_blocks(300);
+    cluster.wait_until_caught_up(1);
+    assert_eq!(cluster.replicas[1].get_count(StateCounter::Diverged), 0);
+    open_state(&cluster, STATE_PATH, &[])
+        .verify_loadable()
+        .unwrap();
+}
+
+#[test]
+fn scrub_and_repair_each_file_without_a_reload() {
+    let mut cluster = start_idle_cluster(4);
+    cluster.replicas[1].kill_process();
+    cluster.replicas[1].config.scrub_bytes_per_second = 1 << 30;
+    cluster.start_replica(1);
+    cluster.wait_until_caught_up(1);
+    let feed = cluster.replicas[1].feed;
+    for (path, length) in list_id_files(&cluster) {
+        let expected = read_synced_file(&cluster.replicas[0].disk, &path);
+        for bit_index in [0, length * 8 - 1] {
+            cluster.replicas[1].disk.flip_bit(&path, bit_index);
+            cluster.run_until(|cluster| {
+                let replica = &cluster.replicas[1];
+                read_synced_file(&replica.disk, &path) == expected && replica.alarms.is_empty()
+            });
+        }
+    }
+    assert_eq!(cluster.replicas[1].feed, feed);
+}
+
+#[test]
+fn store_no_piece_that_a_peer_has_altered() {
+    let selections: [fn(IdRequest) -> bool; 3] = [
+        |request| matches!(request, IdRequest::Manifest { .. }),
+        |request| matches!(request, IdRequest::PageDigests(..)),
+        |request| matches!(request, IdRequest::Pages(..)),
+    ];
+    for is_selected in selections {
+        let mut cluster = start_idle_cluster(4);
+        for index in [0, 2, 3] {
+            cluster.replicas[index].behavior = Behavior::CorruptingIds(is_selected);
+        }
+        cluster.replicas[1].replace_disk();
+        cluster.start_replica(1);
+        cluster.run_until(|cluster| {
+            cluster.replicas[1].get_count(StateCounter::InvalidAnswer) >= 3
+                || cluster.replicas[1].feed.is_some()
+        });
+        assert_eq!(cluster.replicas[1].feed, None, "altered ids were loaded");
+        cluster.replicas[3].behavior = Behavior::Honest;
+        cluster.wait_until_caught_up(1);
+        for (path, _) in list_id_files(&cluster) {
+            let read_file = |index: usize| read_synced_file(&cluster.replicas[index].disk, &path);
+            assert!(
+                read_file(1) == read_file(3),
+                "altered ids were stored in {path:?}"
+            );
+        }
+        assert_eq!(
+            resend_writes(&mut cluster, EXPIRED_COUNT),
+            [ResultCode::IdUsed; EXPIRED_COUNT]
+        );
+    }
+}
+
+#[test]
+fn repair_each_other_when_every_replica_starts_with_another_damaged_file() {
+    let mut cluster = start_idle_cluster(4);
+    for (index, (path, length)) in list_id_files(&cluster)
+        .into_iter()
+        .rev()
+        .take(4)
+        .enumerate()
+    {
+        cluster.replicas[index].lose_power();
+        damage_file(&cluster.replicas[index].disk, &path, length, Damage::Remove);
+        cluster.start_replica(index);
+    }
+    (0..4).for_each(|index| cluster.wait_until_caught_up(index));
+    assert_eq!(
+        resend_writes(&mut cluster, EXPIRED_COUNT),
+        [ResultCode::IdUsed; EXPIRED_COUNT]
+    );
+}
+
+/// The transfer takes longer than the peers keep a dropped file.
+#[test]
+fn refill_a_large_index_while_the_peers_merge_and_drop_its_partitions() {
+    let parameters = Parameters {
+        checkpoint_operation_count: 64,
+        ..build_parameters()
+    };
+    let mut cluster = Cluster::start_with(4, parameters, 0);
+    cluster.replicas[1].replace_disk();
+    cluster.run_blocks(4000);
+    cluster.replicas[1].downlink_bytes_per_second = Some(170_000);
+    cluster.replicas[1].config.archive_directory = None;
+    cluster.start_replica(1);
+    let started_at = cluster.now.monotonic;
+    cluster.run_with_timeout(Duration::from_secs(60), |cluster| {
+        cluster.replicas[1].durable_number.is_some()
+    });
+    assert!(cluster.now.monotonic - started_at > Duration::from_secs(3));
+    assert!(cluster.replicas[1].get_count(StateCounter::Retargeted) > 0);
+    cluster.wait_until_caught_up(1);
+    let index_bytes: u64 = list_id_files(&cluster)
+        .iter()
+        .map(|(_, length)| length)
+        .sum();
+    let peer_files = cluster.replicas[0].list_files(STATE_PATH, "ids-");
+    let peer_bytes: u64 = peer_files
+        .iter()
+        .filter(|(path, _)| path.to_str().unwrap().contains(".l"))
+        .map(|(_, length)| length)
+        .sum();
+    assert!(
+        peer_bytes < index_bytes * 5 / 4,
+        "peer_bytes={peer_bytes}, index_bytes={index_bytes}"
+    );
+    assert_eq!(
+        resend_writes(&mut cluster, EXPIRED_COUNT),
+        [ResultCode::IdUsed; EXPIRED_COUNT]
+    );
+}
+
+#[test]
+fn catch_up_within_the_retention_without_fetching_the_index() {
+    let mut cluster = Cluster::start_replicas(4);
+    cluster.run_blocks(300);
+    cluster.replicas[1].is_connected = false;
+    cluster.run_blocks(50);
+    cluster.replicas[1].is_connected = true;
+    cluster.run_blocks(1);
+    cluster.wait_until_caught_up(1);
+    assert_eq!(
+        cluster.replicas[1].get_count(StateCounter::SynchronizedInMemory),
+        1
+    );
+    assert_eq!(
+        cluster.replicas[1].get_count(StateCounter::IdPartitionFetched),
+        0
+    );
+}
+
+#[test]
+fn remove_the_files_of_dropped_spans() {
+    let parameters = Parameters {
+        id_retention_us: 1_000_000,
+        id_span_segment_count: 16,
+        ..build_parameters()
+    };
+    let mut cluster = Cluster::start_with(4, parameters, 0);
+    let count_files = |cluster: &mut Cluster| {
+        cluster.run_blocks(500);
+        cluster.replicas[1].list_files(STATE_PATH, "ids-").len()
+    };
+    let file_counts = [(); 3].map(|()| count_files(&mut cluster));
+    assert!(
+        file_counts[2] < file_counts[0] * 5 / 4,
+        "file_counts={file_counts:?}"
+    );
+    assert!(!resend_writes(&mut cluster, 10).contains(&ResultCode::IdUsed));
+}
+
+#[test]
+fn index_the_records_that_are_retained_at_the_upgrade() {
+    let mut cluster = Cluster::start_replicas(4);
+    cluster.chain.rules = RulesVersion::V3;
+    cluster.run_blocks(200);
+    let summary = *open_state(&cluster, STATE_PATH, &[]).get_summary();
+    assert!(summary.first_retained_index > 0 && summary.ids_root.is_none());
+    assert_eq!(cluster.replicas[1].list_files(STATE_PATH, "ids-"), []);
+    // Replica 1 replays blocks of both rules from its log.
+    cluster.replicas[1].lose_power();
+    cluster.log_length = 1000;
+    cluster.run_blocks(10);
+    let retained_writes = cluster.chain.writes.len() - 200..cluster.chain.writes.len();
+    cluster.chain.rules = RulesVersion::V4;
+    cluster.run_blocks(200);
+    cluster.start_replica(1);
+    cluster.wait_until_caught_up(1);
+    assert_eq!(cluster.replicas[1].received_bytes, 0);
+    cluster.chain.writes = cluster.chain.writes[retained_writes].to_vec();
+    assert_eq!(resend_writes(&mut cluster, 200), [ResultCode::IdUsed; 200]);
+}
+
+#[test]
+fn name_each_damaged_file_in_an_audit_a_backup_and_a_report() {
+    let mut cluster = start_idle_cluster(4);
+    cluster.replicas[1].kill_process();
+    let (snapshot, files) = (
+        cluster.replicas[1].disk.take_snapshot(),
+        list_id_files(&cluster),
+    );
+    let read_inventory = |cluster: &Cluster, index: usize| {
+        let file_system = cluster.replicas[index].disk.mount_file_system();
+        StateInventory::read_directory(
+            &file_system,
+            &cluster.genesis,
+            &cluster.committee,
+            Path::new(STATE_PATH),
+        )
+        .unwrap()
+    };
+    let peer_inventory = read_inventory(&cluster, 0);
+    for (path, length) in files {
+        let disk = &cluster.replicas[1].disk;
+        disk.restore_snapshot(&snapshot);
+        damage_file(disk, &path, length, Damage::FlipMiddleBit);
+        let state = open_state(&cluster, STATE_PATH, &[Path::new(ARCHIVE_PATH)]);
+        let results = [
+            state
+                .audit_history(None, HashSeed([1; 16]), |_, _| {})
+                .map(drop),
+            state.write_backup(Path::new("/backup"), |_, _| {}),
+            state.verify_loadable(),
+        ];
+        for result in results {
+            assert!(
+                matches!(&result, Err(OfflineError::BadFile(bad_path)) if *bad_path == path),
+                "{path:?}: {result:?}"
+            );
+        }
+        let (genesis, committee, inventory) = (
+            &cluster.genesis,
+            &cluster.committee,
+            read_inventory(&cluster, 1),
+        );
+        let name = path.file_name().unwrap().to_str().unwrap();
+        assert_eq!(
+            inventory.find_loadable_checkpoint(genesis, committee),
+            Err(name.to_owned())
+        );
+        assert!(SplitState::find_newest_state(genesis, committee, &[&inventory]).is_none());
+        let split_state =
+            SplitState::find_newest_state(genesis, committee, &[&inventory, &peer_inventory])
+                .unwrap();
+        let part = split_state
+            .open_directory(
+                &disk.mount_file_system(),
+                genesis,
+                committee,
+                Path::new(STATE_PATH),
+            )
+            .unwrap();
+        let missing_names = Vec::from_iter(part.sync_intact_files().unwrap().id_partitions);
+        assert_eq!(
+            missing_names,
+            Vec::from_iter(name.contains(".l").then_some(name))
+        );
+    }
+}
+
+#[test]
+fn keep_only_the_files_of_the_last_index_in_a_backup() {
+    let mut cluster = Cluster::start_replicas(4);
+    for _ in 0..3 {
+        cluster.run_blocks(150);
+        open_state(&cluster, STATE_PATH, &[])
+            .write_backup(Path::new("/backup"), |_, _| {})
+            .unwrap();
+        open_state(&cluster, "/backup", &[])
+            .verify_loadable()
+            .unwrap();
+        assert_eq!(
+            cluster.replicas[1].list_files("/backup", "ids-").len(),
+            list_id_files(&cluster).len()
+        );
+    }
+}

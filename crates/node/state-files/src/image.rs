@@ -219,6 +219,11 @@ impl PartialImage {
         Ok(())
     }
 
+    /// Returns about how many bytes are still to be written.
+    pub fn count_missing_bytes(&self) -> usize {
+        self.layout.get_file_length() - self.layout.offsets[self.written_count]
+    }
+
     /// Returns whether every chunk is written.
     pub fn is_complete(&self) -> bool {
         self.written_count == self.layout.get_chunk_count()
@@ -241,6 +246,8 @@ pub struct NewImage {
     /// The identity of the image.
     pub image: ImageRef,
     snapshot: Snapshot,
+    /// The file and the unwritten bytes of a suspended [`ImageWriter`].
+    progress: Option<Box<(PartialImage, AlignedBuffer)>>,
 }
 
 impl NewImage {
@@ -257,10 +264,19 @@ impl NewImage {
                 .compute_root()
                 .expect("a snapshot's manifest is consistent"),
         };
-        Self { image, snapshot }
+        Self {
+            image,
+            snapshot,
+            progress: None,
+        }
     }
 
-    /// Writes the whole image to a new file.
+    /// Returns the size of the manifest, which must not exceed [`MAX_MANIFEST_BYTES`].
+    pub fn count_manifest_bytes(&self) -> usize {
+        encode_value(self.snapshot.get_manifest()).len()
+    }
+
+    /// Writes the whole image, or the rest of it.
     pub fn write_file(self, directory: &Directory) -> Result<ImageLayout, IoError> {
         ImageWriter::start_image(directory, &SpareFiles::new(0), self)?.finish_image(directory)
     }
@@ -276,24 +292,43 @@ pub struct ImageWriter {
 }
 
 impl ImageWriter {
-    /// Creates the partial file, from one of `spare_files` if there is one.
+    /// Continues a suspended image, or creates the partial file, from one of `spare_files` if there is one.
     pub fn start_image(
         directory: &Directory,
         spare_files: &SpareFiles,
         new_image: NewImage,
     ) -> Result<Self, IoError> {
-        let manifest = new_image.snapshot.get_manifest().clone();
-        let layout = ImageLayout::new(manifest).expect("a snapshot's manifest is consistent");
-        let name = StateFile::PartialImage(layout.image.record_count);
-        let file = spare_files.create_file(directory, name)?;
-        let mut unwritten = AlignedBuffer::default();
-        unwritten.extend_from_slice(&layout.encode_header());
+        let (partial, unwritten) = match new_image.progress {
+            Some(progress) => *progress,
+            None => {
+                let manifest = new_image.snapshot.get_manifest().clone();
+                let layout =
+                    ImageLayout::new(manifest).expect("a snapshot's manifest is consistent");
+                let name = StateFile::PartialImage(layout.image.record_count);
+                let file = spare_files.create_file(directory, name)?;
+                let mut unwritten = AlignedBuffer::default();
+                unwritten.extend_from_slice(&layout.encode_header());
+                (
+                    PartialImage::overwrite_file(directory, layout, file)?,
+                    unwritten,
+                )
+            }
+        };
         Ok(Self {
             snapshot: new_image.snapshot,
-            partial: PartialImage::overwrite_file(directory, layout, file)?,
+            partial,
             chunk: Vec::new(),
             unwritten,
         })
+    }
+
+    /// Returns the image, for a later [`Self::start_image`].
+    pub fn suspend_writing(self) -> NewImage {
+        NewImage {
+            image: self.partial.layout.image,
+            snapshot: self.snapshot,
+            progress: Some(Box::new((self.partial, self.unwritten))),
+        }
     }
 
     /// Writes the next chunk and returns its size, or `None` if all are written.

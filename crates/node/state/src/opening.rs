@@ -15,7 +15,7 @@ use heronfield_protocol::{ClusterId, Digest, ImageRef, Parameters, StateSummary,
 use heronfield_state_files::certified::{CheckpointWriter, ClaimedState};
 use heronfield_state_files::directory::{Directory, StateFile};
 use heronfield_state_files::history::{Geometry, HistoryStore, HistoryWriter, ReadError};
-use heronfield_state_files::image::NewImage;
+use heronfield_state_files::image::{MAX_MANIFEST_BYTES, NewImage};
 use heronfield_storage::{FileSystem, IoError};
 
 use self::indexes::OpeningIndexer;
@@ -40,6 +40,15 @@ pub enum OpeningWriteError {
     /// History was requested without an account to make it with.
     #[error("cannot prefill history: the opening state has no account")]
     NoAccount,
+    /// The chunks of an image shrink with the segments, and no replica could read the list of so many.
+    #[error(
+        "segment_record_count {segment_record_count} is too small for a base image of {account_count} accounts; raise it, or the retention"
+    )]
+    #[expect(missing_docs, reason = "the message names the fields")]
+    SmallSegments {
+        segment_record_count: u64,
+        account_count: u64,
+    },
     /// A prefill block cannot be executed.
     #[error(transparent)]
     Execution(#[from] ExecutionError<ReadError>),
@@ -196,6 +205,12 @@ impl OpeningWriter {
         tables.compute_root_in_parallel(rayon::current_num_threads());
         let image =
             NewImage::capture_snapshot(|height| tables.take_snapshot(height), self.geometry);
+        if image.count_manifest_bytes() > MAX_MANIFEST_BYTES {
+            return Err(OpeningWriteError::SmallSegments {
+                segment_record_count: self.parameters.segment_record_count,
+                account_count: tables.get_account_count(),
+            });
+        }
         self.image = Some(image.write_file(&self.directory)?.image);
         self.executor = Executor::new(tables, index, self.parameters, ClusterId::default())
             .expect("the index has every retained record");

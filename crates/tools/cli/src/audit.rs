@@ -9,7 +9,7 @@ use clap::Args;
 use heronfield_admin::archive::restrict_store;
 use heronfield_admin::{OfflineError, ReplicaFiles, StoredState};
 use heronfield_console::parsers::parse_id;
-use heronfield_console::progress::start_item_progress;
+use heronfield_console::progress::DeferredProgress;
 use heronfield_console::{Output, TextFormat, format_table};
 use heronfield_formats::time::format_time;
 use heronfield_ledger::{HashSeed, Tables};
@@ -134,13 +134,14 @@ fn audit_state(
     searched_id: Option<OperationId>,
 ) -> Result<Findings, OfflineError> {
     let (checkpoint, record_count) = (state.get_checkpoint(), state.get_summary().record_count);
-    let progress = start_item_progress("Verifying records", record_count);
+    let progress =
+        DeferredProgress::start_spinner("Verifying the base images", "Verifying records");
     let mut matches = Vec::new();
     let report = state.audit_history(
         opening_tables,
         HashSeed(rand::random()),
         |first_index, bytes| {
-            progress.set_position(first_index);
+            progress.set_counts(first_index, record_count);
             let Some(id) = searched_id else { return };
             for (index, record) in (first_index..).zip(decode_records(bytes).map_while(Result::ok))
             {

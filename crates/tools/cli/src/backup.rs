@@ -11,7 +11,7 @@ use clap::{Args, Subcommand};
 use heronfield_admin::archive::ensure_outside;
 use heronfield_admin::{OfflineError, ReplicaFiles, StoredState};
 use heronfield_console::Output;
-use heronfield_console::progress::start_item_progress;
+use heronfield_console::progress::DeferredProgress;
 use heronfield_files::restrict_directory;
 use heronfield_formats::time::format_time;
 use heronfield_protocol::Checkpoint;
@@ -163,11 +163,10 @@ fn copy_state(
     source: &ReplicaFiles,
     write_copy: impl Fn(&StoredState, &dyn Fn(u64, u64)) -> Result<(), OfflineError>,
 ) -> Result<Checkpoint> {
-    let progress = start_item_progress("Copying segments", 0);
+    let progress = DeferredProgress::start_spinner("Copying the base image", "Copying segments");
     source.read_state(&[], |state| {
         write_copy(&state, &|copied_count, segment_count| {
-            progress.set_length(segment_count);
-            progress.set_position(copied_count);
+            progress.set_counts(copied_count, segment_count)
         })?;
         Ok(state.get_checkpoint())
     })

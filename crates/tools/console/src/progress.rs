@@ -2,6 +2,7 @@
 //! when dropped.
 
 use std::borrow::Cow;
+use std::cell::OnceCell;
 use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
@@ -29,6 +30,34 @@ pub fn start_byte_progress(message: impl Into<Cow<'static, str>>, byte_count: u6
 /// Starts a spinner for work of unknown length.
 pub fn start_spinner(message: impl Into<Cow<'static, str>>) -> ProgressBar {
     start_progress(message, None, "{spinner} {msg} ({elapsed})")
+}
+
+/// A spinner for a first step of unknown length, which turns into a bar with the first count.
+pub struct DeferredProgress {
+    spinner: ProgressBar,
+    bar_message: &'static str,
+    bar: OnceCell<ProgressBar>,
+}
+
+impl DeferredProgress {
+    /// Starts the spinner.
+    pub fn start_spinner(spinner_message: &'static str, bar_message: &'static str) -> Self {
+        Self {
+            spinner: start_spinner(spinner_message),
+            bar_message,
+            bar: OnceCell::new(),
+        }
+    }
+
+    /// Shows that `completed_count` of `item_count` items are done.
+    pub fn set_counts(&self, completed_count: u64, item_count: u64) {
+        let bar = self.bar.get_or_init(|| {
+            self.spinner.finish_and_clear();
+            start_item_progress(self.bar_message, item_count)
+        });
+        bar.set_length(item_count);
+        bar.set_position(completed_count);
+    }
 }
 
 fn start_progress(

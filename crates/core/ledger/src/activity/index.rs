@@ -224,7 +224,9 @@ impl IndexWriter {
         let first_word = block_count | if has_senders { SENDERS_BIT } else { 0 };
         let header = [&first_word.to_le_bytes(), &self.fences[..]].concat();
         let checksum = self.salt.compute_checksum(usize::MAX, &header);
-        [&header[..], &checksum, &self.blocks].concat()
+        // The blocks of a large span take 7 bytes per account, so they are not copied.
+        self.blocks.splice(..0, header.into_iter().chain(checksum));
+        self.blocks
     }
 }
 

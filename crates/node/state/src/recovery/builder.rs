@@ -303,6 +303,10 @@ impl StateBuilder {
             context.images.write().remove(&image);
         }
         tracing::debug!("fetching an image");
+        // The fetched image is newer, and its download removes the partial file of this one.
+        if let Some(replay) = &mut self.replay {
+            replay.new_image = None;
+        }
         let image = images[self.unavailable_image_count % images.len()];
         self.fetched_image = Some(image);
         downloads.start_image(image);

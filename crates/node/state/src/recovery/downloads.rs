@@ -8,6 +8,7 @@ use bytes::Bytes;
 use heronfield_protocol::{Digest, ImageRef, ReplicaIndex};
 use heronfield_state_files::history::{Segment, SegmentIndex, SegmentTarget};
 use heronfield_state_files::ids::PartitionRef;
+use heronfield_state_files::image::PartialImage;
 use heronfield_state_files::pacer::Pacer;
 use heronfield_storage::IoError;
 
@@ -115,6 +116,11 @@ impl Downloads {
     /// Returns the image that is being fetched.
     pub(super) fn get_image(&self) -> Option<ImageRef> {
         self.image.as_ref().map(|download| download.image)
+    }
+
+    /// Returns the file of the image that is being fetched, once its manifest has arrived.
+    pub(super) fn get_partial_image(&self) -> Option<&PartialImage> {
+        self.image.as_ref()?.partial.as_ref()
     }
 
     /// Completes and publishes the image if every chunk has arrived, and returns whether it did.

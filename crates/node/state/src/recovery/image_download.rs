@@ -16,7 +16,7 @@ pub struct ImageDownload {
     /// The image.
     pub image: ImageRef,
     /// `None` until the manifest has arrived.
-    partial: Option<PartialImage>,
+    pub partial: Option<PartialImage>,
     unrequested_chunks: BTreeSet<usize>,
 }
 

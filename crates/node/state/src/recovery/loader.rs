@@ -19,7 +19,7 @@ use heronfield_protocol::status::{Phase, RecoveryProgress};
 use heronfield_protocol::{BlockRef, Checkpoint, Height, ReplicaIndex, Statement};
 use heronfield_state_files::certified::{CertifiedState, read_certified_state};
 use heronfield_state_files::history::HistoryWriter;
-use heronfield_state_files::image::NewImage;
+use heronfield_state_files::image::{NewImage, PartialImage};
 
 use super::Resources;
 use super::builder::{StateBuilder, Step};
@@ -51,6 +51,8 @@ pub struct Loader {
     builder: Option<StateBuilder>,
     poll: CheckpointPoll,
     progress: ProgressMeter,
+    /// The size of the last image that was requested, which counts toward the progress.
+    fetched_image_bytes: u64,
     stall_alarm: StallAlarm,
     /// Whether local files have proved insufficient.
     needs_peers: bool,
@@ -85,14 +87,19 @@ impl Loader {
         })
     }
 
-    /// Starts from what the other stages have handed back.
-    pub fn from_suspension(context: &RecoveryContext, suspension: Suspension) -> Self {
+    /// Starts from what the other stages have handed back, and the `new_image` of their tables that is not yet written.
+    pub fn from_suspension(
+        context: &RecoveryContext,
+        suspension: Suspension,
+        new_image: Option<NewImage>,
+    ) -> Self {
         let parts = suspension.tables.zip(suspension.index);
         Self {
             own_state: context.store.get_certified(),
             candidate: context.store.get_certified(),
             min_height: suspension.min_height,
-            replay: parts.map(|(tables, index)| Replay::from_execution(context, tables, index)),
+            replay: parts
+                .map(|(tables, index)| Replay::from_execution(context, tables, index, new_image)),
             ..Self::default()
         }
     }
@@ -204,7 +211,7 @@ impl Loader {
             self.stall_alarm
                 .update_alarm(resources, remaining_count, now, actions);
         }
-        self.report_progress(&resources.context, now, actions);
+        self.report_progress(resources, now, actions);
         // Requests leave only when this call returns, so they never share one with disk work.
         self.has_just_sent = !self.has_just_sent && resources.downloads.send_requests(now, actions);
         if self.has_just_sent {
@@ -282,18 +289,27 @@ impl Loader {
 
     fn report_progress(
         &mut self,
-        context: &RecoveryContext,
+        resources: &Resources,
         now: Duration,
         actions: &mut Vec<StateAction>,
     ) {
         let (completed, total) = self.builder.as_ref().map_or((0, 0), |builder| {
             let summary = &builder.target.summary;
             let record_size = summary.history_bytes as f64 / summary.record_count.max(1) as f64;
-            let (completed, total) = builder.count_records(context);
+            let (completed, total) = builder.count_records(&resources.context);
             [completed, total]
                 .map(|count| (count as f64 * record_size) as u64)
                 .into()
         });
+        if let Some(partial) = resources.downloads.get_partial_image() {
+            self.fetched_image_bytes = partial.layout.get_file_length() as u64;
+        }
+        let missing_bytes = resources
+            .downloads
+            .get_partial_image()
+            .map_or(0, PartialImage::count_missing_bytes);
+        let completed = completed + self.fetched_image_bytes - missing_bytes as u64;
+        let total = total + self.fetched_image_bytes;
         let phase = if self.needs_peers {
             Phase::Transferring
         } else {

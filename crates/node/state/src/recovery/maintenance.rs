@@ -100,6 +100,12 @@ impl Maintenance {
         self.repair.list_files()
     }
 
+    /// Returns the newest image that is not yet written.
+    pub fn take_unwritten_image(&mut self) -> Option<NewImage> {
+        let started_image = self.image_writer.take().map(ImageWriter::suspend_writing);
+        self.next_image.take().or(started_image)
+    }
+
     /// Queues `image` for writing.
     pub fn add_image(&mut self, image: NewImage) {
         self.next_image = Some(image);

@@ -36,7 +36,7 @@ pub struct Replay {
     pub deferred_numbers: Range<u64>,
     /// Whether the tables come from execution, so that a mismatch is this replica's fault.
     pub is_from_execution: bool,
-    /// A certified image that the tables passed and that is not on disk.
+    /// An image that the tables passed and that is not on disk. With a target, it is one of the target's.
     pub new_image: Option<NewImage>,
     /// The root of the executed part of the segment at `next_index`, until it is verified.
     unverified_root: Option<Digest>,
@@ -57,7 +57,12 @@ impl Replay {
     }
 
     /// Continues from the state of a suspended execution, whose records are all written.
-    pub fn from_execution(context: &RecoveryContext, tables: Tables, index: HistoryIndex) -> Self {
+    pub fn from_execution(
+        context: &RecoveryContext,
+        tables: Tables,
+        index: HistoryIndex,
+        new_image: Option<NewImage>,
+    ) -> Self {
         let next_index = tables.get_record_count();
         let open_number = context.geometry.get_segment_number(next_index);
         let open_segment = context.store.history.get_segment(open_number);
@@ -66,7 +71,7 @@ impl Replay {
             index,
             next_index,
             is_from_execution: true,
-            new_image: None,
+            new_image,
             deferred_numbers: 0..0,
             unverified_root: open_segment.map(|segment| segment.compute_root()),
         }

@@ -83,7 +83,9 @@ impl RecoveryStage {
                 self.resources.damaged_files = maintenance.list_damaged_files();
                 self.resources.downloads.cancel_all();
                 self.resources.archive_downloads.cancel_all();
-                let loader = Loader::from_suspension(&self.resources.context, suspension);
+                let new_image = maintenance.take_unwritten_image();
+                let loader =
+                    Loader::from_suspension(&self.resources.context, suspension, new_image);
                 self.mode = Mode::Loading(Box::new(loader));
             }
             _ => unreachable!("the message is not for the recovery stage"),

@@ -98,6 +98,26 @@ fn remove_the_files_of_an_interrupted_backup_before_the_next_copy() {
 }
 
 #[test]
+fn copy_the_image_of_an_earlier_backup_again_only_if_it_is_damaged() {
+    let mut cluster = Cluster::start_replicas(4);
+    cluster.run_blocks(50);
+    let (replica, state) = (&cluster.replicas[1], open_state(&cluster, STATE_PATH, &[]));
+    let count_written_bytes = || {
+        let byte_count = replica.disk.get_statistics().written_bytes;
+        state.write_backup(Path::new("/backup"), |_, _| {}).unwrap();
+        replica.disk.get_statistics().written_bytes - byte_count
+    };
+    count_written_bytes();
+    let (path, image_bytes) = replica.list_files("/backup", "image-").remove(0);
+    let unchanged_bytes = count_written_bytes();
+    replica.disk.flip_bit(&path, 8 * image_bytes - 1);
+    assert_eq!(count_written_bytes(), unchanged_bytes + image_bytes);
+    open_state(&cluster, "/backup", &[])
+        .verify_loadable()
+        .unwrap();
+}
+
+#[test]
 fn replay_the_archive_from_genesis_and_name_a_damaged_segment() {
     let mut cluster = Cluster::start_replicas(4);
     cluster.run_blocks(300);

@@ -120,6 +120,34 @@ fn write_a_slow_image_under_load_after_a_kill_before_or_during_its_first_write()
 }
 
 #[test]
+fn finish_a_slow_image_that_a_catch_up_has_interrupted() {
+    let parameters = Parameters {
+        image_record_count: 1500,
+        ..build_parameters()
+    };
+    let mut cluster = Cluster::start_with(4, parameters, 0);
+    cluster.replicas[1].kill_process();
+    cluster.replicas[1].config.image_bytes_per_second = 3_000;
+    cluster.start_replica(1);
+    cluster.run_until(|cluster| cluster.replicas[1].list_files(STATE_PATH, "image-").len() == 2);
+    cluster.run_blocks(20);
+    cluster.replicas[1].is_connected = false;
+    cluster.run_blocks(cluster.log_length + 1);
+    cluster.replicas[1].is_connected = true;
+    cluster.run_until(|cluster| {
+        cluster.replicas[1].get_count(StateCounter::SynchronizedInMemory) == 1
+    });
+    assert_eq!(cluster.replicas[1].get_count(StateCounter::ImageWritten), 0);
+
+    cluster.run_until(|cluster| cluster.replicas[1].get_count(StateCounter::ImageWritten) == 1);
+    let state = open_state(&cluster, STATE_PATH, &[]);
+    assert_eq!(state.get_summary().images[1].record_count, 0);
+    state
+        .audit_history(None, HashSeed([1; 16]), |_, _| {})
+        .unwrap();
+}
+
+#[test]
 fn finish_a_transfer_after_a_power_loss_at_any_point() {
     // Within the retention, behind it, and from nothing.
     for (block_count, is_wiped) in [(50, false), (200, false), (0, true)] {

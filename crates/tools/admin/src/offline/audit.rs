@@ -74,7 +74,12 @@ impl StoredState {
                 }
             }
         }
-        let (actual, summary) = (report.tables.compute_root(), self.get_summary());
+        let (actual, summary) = (
+            report
+                .tables
+                .compute_root_in_parallel(rayon::current_num_threads()),
+            self.get_summary(),
+        );
         if actual != summary.tables_root {
             return Err(OfflineError::TablesRoot {
                 actual,

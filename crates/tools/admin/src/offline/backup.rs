@@ -15,6 +15,7 @@ use heronfield_state_files::image::{PartialImage, open_image};
 
 use super::ids::read_manifest;
 use super::inventory::{build_open_target, list_stored_segments};
+use super::verification::has_intact_image;
 use super::{OfflineError, StoredState};
 
 impl StoredState {
@@ -201,7 +202,7 @@ impl StoredState {
         }))
     }
 
-    /// Copies the newest image that is on disk, and returns its name.
+    /// Copies the newest image that is on disk, unless `destination` has it intact, and returns its name.
     fn copy_image(&self, destination: &Directory) -> Result<StateFile, OfflineError> {
         let images = self.get_summary().images;
         for image in images {
@@ -209,6 +210,13 @@ impl StoredState {
                 continue;
             };
             let name = StateFile::Image(image.record_count);
+            if has_intact_image(destination, self.geometry, image)?
+                && let Some(intact_file) = destination.open_file(name)?
+            {
+                // Another program may have left it unsynced.
+                intact_file.sync_data()?;
+                return Ok(name);
+            }
             let mut partial = PartialImage::create_file(destination, layout)?;
             for index in 0..partial.layout.get_chunk_count() {
                 let bytes = self

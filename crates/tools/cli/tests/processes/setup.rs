@@ -483,3 +483,11 @@ fn write_equal_networks_from_one_seed_and_audit_the_records_after_their_image() 
         "{report}"
     );
 }
+
+#[test]
+fn refuse_more_accounts_than_an_image_of_tiny_segments_can_list() {
+    let directory = tempfile::tempdir().unwrap();
+    let init = "cluster init network --replicas 4 --banks 1 --accounts 530000 --parameter segment_record_count=16";
+    run_command(directory.path(), init)
+        .expect_failure("too small for a base image of 530000 accounts");
+}

@@ -151,7 +151,9 @@ impl Replica {
                 self.inputs
                     .extend(events.into_iter().map(OrderingInput::State));
             }
-            OrderingAction::Refuse(_) | OrderingAction::NotifyBanks(_) => {}
+            OrderingAction::EnterEpoch(_)
+            | OrderingAction::Refuse(_)
+            | OrderingAction::NotifyBanks(_) => {}
             OrderingAction::Exit => output.has_exited = true,
         }
     }

@@ -57,7 +57,7 @@ impl StateModel {
                 }
             }
             StateCommand::Stable(certificate) => self.unmatched = Some(certificate),
-            StateCommand::Reset(_) => {}
+            StateCommand::Reset(_) | StateCommand::EnterEpoch(_) => {}
             StateCommand::Synchronize { .. } => self.is_synchronizing = true,
         }
         let is_reachable = |certificate: &mut StableCertificate| {

@@ -9,7 +9,7 @@ use futures_channel::oneshot;
 use heronfield_protocol::{
     BankId, Committee, Genesis, Operation, OperationId, ReplicaIndex, ResultCode, Timestamp,
 };
-use heronfield_transport::DialOptions;
+
 use parking_lot::Mutex;
 
 use crate::id_index::IdIndex;
@@ -49,7 +49,7 @@ struct ClientState {
     bank_id: BankId,
     time_zone: Option<String>,
     limits: Limits,
-    replicas: Vec<DialOptions>,
+
     subscription_timer: Mutex<RenewalTimer>,
     query_limiter: QueryLimiter,
     known_cursor: Mutex<Option<u64>>,
@@ -71,7 +71,6 @@ impl Client {
         shared: Arc<SharedSession>,
         config: &BankConfig,
         limits: Limits,
-        replicas: Vec<DialOptions>,
         keyring: Keyring,
     ) -> Self {
         let state = Arc::new(ClientState {
@@ -86,7 +85,6 @@ impl Client {
             bank_id: config.bank_id,
             time_zone: config.time_zone.clone(),
             limits,
-            replicas,
             subscription_timer: Mutex::default(),
             query_limiter: QueryLimiter::default(),
             known_cursor: Mutex::default(),
@@ -369,14 +367,33 @@ impl Client {
         self.state.pool.get_genesis()
     }
 
-    /// Returns the replica set of the cluster, which verifies receipts.
+    /// Returns the newest committee that the client has verified. It follows each change of the replicas by itself.
+    pub fn get_current_committee(&self) -> Committee {
+        self.state.pool.get_current_committee()
+    }
+
+    /// Like [`Self::get_current_committee`], but first asks the replicas for later epochs. It blocks while it does.
+    pub fn fetch_current_committee(&self) -> Committee {
+        self.state
+            .pool
+            .get_follower()
+            .fetch_committee(&self.state.shared.targets);
+        self.get_current_committee()
+    }
+
+    /// Returns the committee of the genesis file, which verifies receipts of any epoch.
     pub fn get_committee(&self) -> &Committee {
         self.state.pool.get_committee()
     }
 
     /// Returns whether 2f+1 replicas state that they keep no archive. It blocks while it asks them.
     pub fn is_archive_discarded(&self) -> bool {
-        crate::archive_policy::is_archive_discarded(&self.state.replicas)
+        let replicas = self
+            .state
+            .shared
+            .targets
+            .list_dial_options(&self.get_current_committee());
+        crate::archive_policy::is_archive_discarded(&replicas)
     }
 
     /// Returns how many replicas are connected now.

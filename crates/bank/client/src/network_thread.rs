@@ -4,6 +4,8 @@
 //! batch, so a busy bank costs one wake-up per request, not per operation. Signing, sending and
 //! callbacks happen here, outside the queue's lock.
 
+mod epochs;
+
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -18,8 +20,10 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use crate::CallResult;
+use crate::epoch_follower::EpochFollower;
 use crate::query::{QueryCommand, QueryTable};
 use crate::session::{Action, BatchQueue, Input, Session, can_queue_request};
+use crate::targets::ReplicaTargets;
 
 /// A thread with this many clients reads its sockets at intervals, which saves a fifth of its CPU time.
 const MIN_CLIENTS_FOR_INPUT_INTERVAL: usize = 32;
@@ -30,6 +34,9 @@ const MIN_INPUT_INTERVAL: Duration = Duration::from_micros(200);
 const MAX_INPUT_INTERVAL: Duration = Duration::from_millis(1);
 /// The time until a query is sent again to a replica that was not ready for it.
 const QUERY_RESEND_DELAY: Duration = Duration::from_millis(100);
+
+/// The connection error of a replica before the first attempt has ended.
+pub(crate) const NOT_CONNECTED: &str = "not connected yet";
 
 /// Receives the results of one submission.
 pub(crate) type Callback = Box<dyn FnOnce(&[CallResult]) + Send>;
@@ -45,6 +52,7 @@ pub(crate) struct SharedSession {
     pub query_reset_number: AtomicU64,
     /// Why each replica is not connected.
     pub connection_errors: Mutex<Vec<Option<String>>>,
+    pub targets: ReplicaTargets,
 }
 
 /// What a client asks of its network thread. A client is named by its index within the pool.
@@ -53,7 +61,7 @@ pub(crate) enum Command {
         client_index: u32,
         session: Box<Session<Callback>>,
         shared: Arc<SharedSession>,
-        replicas: Vec<DialOptions>,
+
         queries: Box<QueryTable>,
     },
     Wake {
@@ -66,6 +74,8 @@ pub(crate) enum Command {
     Close {
         client_index: u32,
     },
+    /// The pool has verified a later committee.
+    FollowCommittee,
 }
 
 struct ClientEntry {
@@ -81,6 +91,7 @@ struct ClientEntry {
 pub(crate) struct NetworkThread {
     /// The zero of monotonic time.
     origin: Instant,
+    follower: Arc<EpochFollower>,
     clients: HashMap<u32, ClientEntry>,
     timers: BTreeSet<(Duration, u32)>,
     /// When and where to resend each refused query, earliest first.
@@ -102,9 +113,10 @@ fn split_tag(id: ConnectionId) -> (u32, ReplicaIndex) {
 }
 
 impl NetworkThread {
-    pub(crate) fn new(origin: Instant) -> Self {
+    pub(crate) fn new(origin: Instant, follower: Arc<EpochFollower>) -> Self {
         Self {
             origin,
+            follower,
             clients: HashMap::new(),
             timers: BTreeSet::new(),
             query_resends: VecDeque::new(),
@@ -269,9 +281,9 @@ impl Handler for NetworkThread {
                 client_index,
                 session,
                 shared,
-                replicas,
                 queries,
             } => {
+                let replicas = shared.targets.list_dial_options(session.get_committee());
                 let dial_replica = |(index, options)| {
                     connections.dial_destination(DialOptions {
                         tag: build_tag(client_index, index),
@@ -289,6 +301,12 @@ impl Handler for NetworkThread {
                         deadline: None,
                     },
                 );
+                self.follow_committee(connections, client_index);
+            }
+            Command::FollowCommittee => {
+                for client_index in Vec::from_iter(self.clients.keys().copied()) {
+                    self.follow_committee(connections, client_index);
+                }
             }
             Command::Wake { client_index } => {
                 self.apply_input(connections, client_index, Input::Tick)
@@ -336,6 +354,7 @@ impl Handler for NetworkThread {
                 self.query_resends
                     .push_back((resend_at, id, request_digest));
             }
+            Ok(BankMessage::EpochProof(proof)) => self.handle_proof(connections, id, *proof),
             Ok(message) => {
                 self.apply_input(connections, client_index, Input::Message(replica, message))
             }
@@ -359,6 +378,7 @@ impl Handler for NetworkThread {
 
     fn handle_dial_failed(&mut self, _: &mut Connections, id: ConnectionId, reason: &CloseReason) {
         self.set_connection_error(id, Some(reason));
+        self.look_for_epochs(id, reason);
     }
 
     fn get_input_interval(&self) -> Duration {

@@ -4,27 +4,18 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
-use heronfield_protocol::authenticator::SessionKey;
-use heronfield_protocol::outcome::MAX_OUTCOME_BYTES;
-use heronfield_protocol::request::{BANK_WINDOW_BYTES, MAX_REQUEST_OPERATIONS};
-use heronfield_protocol::{Committee, Genesis, ReplicaIndex, SessionId, SigningKey};
-use heronfield_transport::{
-    ConnectionKind, ConnectionLimits, DialOptions, Dialer, EventLoop, Hello, Identity, LoopHandle,
-    Secret, ThreadGuard,
-};
+use heronfield_protocol::{Committee, Genesis, SessionId, SigningKey};
+use heronfield_transport::{Dialer, EventLoop, LoopHandle, ThreadGuard};
 use parking_lot::Mutex;
 
+use crate::epoch_follower::EpochFollower;
 use crate::id_index::list_default_directories;
-use crate::network_thread::{Command, NetworkThread, SharedSession};
+use crate::network_thread::{Command, NOT_CONNECTED, NetworkThread, SharedSession};
 use crate::payments::Keyring;
 use crate::query::QueryTable;
 use crate::session::ClusterParameters;
+use crate::targets::ReplicaTargets;
 use crate::{BankConfig, Client, ConfigError, Limits, Session};
-
-const CONNECTION_LIMITS: ConnectionLimits = ConnectionLimits {
-    max_frame_size: MAX_REQUEST_OPERATIONS * MAX_OUTCOME_BYTES + 1024,
-    max_queued_size: BANK_WINDOW_BYTES,
-};
 
 /// Network threads for the clients of one cluster. They stop when the pool and all of its clients
 /// have been dropped.
@@ -44,6 +35,7 @@ pub struct ClientPool(Arc<PoolState>);
 struct PoolState {
     genesis: Genesis,
     cluster: ClusterParameters,
+    follower: Arc<EpochFollower>,
     origin: Instant,
     threads: Vec<(LoopHandle<Command>, ThreadGuard)>,
     client_count: AtomicU32,
@@ -53,22 +45,30 @@ impl ClientPool {
     /// Starts `thread_count` network threads (at least one), and as many for TLS handshakes.
     pub fn start_threads(genesis: Genesis, thread_count: usize) -> Result<Self, ConfigError> {
         let origin = Instant::now();
+        let cluster = ClusterParameters::from(&genesis);
+        let follower = Arc::new(EpochFollower::new(cluster.committee.clone()));
         let dialer = Dialer::start_threads(thread_count)?;
         let start_thread = |index| {
             let event_loop = EventLoop::new(&dialer)?;
             let handle = event_loop.get_handle();
             Ok((
                 handle,
-                event_loop.spawn_thread(&format!("client-{index}"), NetworkThread::new(origin))?,
+                event_loop.spawn_thread(
+                    &format!("client-{index}"),
+                    NetworkThread::new(origin, follower.clone()),
+                )?,
             ))
         };
-        let threads = (0..thread_count.max(1))
+        let threads: Vec<(LoopHandle<Command>, _)> = (0..thread_count.max(1))
             .map(start_thread)
             .collect::<Result<_, ConfigError>>()?;
-        let cluster = ClusterParameters::from(&genesis);
+        follower
+            .threads
+            .get_or_init(|| threads.iter().map(|(handle, _)| handle.clone()).collect());
         Ok(Self(Arc::new(PoolState {
             genesis,
             cluster,
+            follower,
             origin,
             threads,
             client_count: AtomicU32::new(0),
@@ -83,10 +83,15 @@ impl ClientPool {
             limits.clamp_timeout(),
         );
         let session_id = SessionId(rand::random());
-        let replicas = self.build_dial_options(config, &key, session_id)?;
+        let targets = ReplicaTargets::new(config, &self.0.genesis, key.clone(), session_id)?;
+        self.0.follower.add_key_file(&config.key_file);
+        let committee = self.get_current_committee();
         let keyring = Keyring::new(&config.key_file, config.bank_id, &key);
         let session = Box::new(Session::new(
-            self.0.cluster.clone(),
+            ClusterParameters {
+                committee: committee.clone(),
+                ..self.0.cluster
+            },
             config.bank_id,
             session_id,
             key,
@@ -99,9 +104,10 @@ impl ClientPool {
             reset_number: 0.into(),
             query_reset_number: 0.into(),
             connection_errors: Mutex::new(vec![
-                Some("not connected yet".to_owned());
-                replicas.len()
+                Some(NOT_CONNECTED.to_owned());
+                committee.get_replica_count()
             ]),
+            targets,
         });
         let client_index = self.0.client_count.fetch_add(1, Ordering::Relaxed);
         self.send_command(
@@ -110,73 +116,13 @@ impl ClientPool {
                 client_index,
                 session,
                 shared: shared.clone(),
-                queries: Box::new(QueryTable::new(
-                    self.get_committee().clone(),
-                    config.spare_feed_replica_count,
-                )),
-                replicas: replicas.clone(),
+                queries: Box::new(QueryTable::new(committee, config.spare_feed_replica_count)),
             },
         );
-        let client = Client::new(
-            self.clone(),
-            client_index,
-            shared,
-            config,
-            limits,
-            replicas,
-            keyring,
-        );
+        let client = Client::new(self.clone(), client_index, shared, config, limits, keyring);
         let (directories, policy_client) =
             (list_default_directories(&config.key_file), client.clone());
         Ok(client.with_id_index(directories, move || policy_client.is_archive_discarded()))
-    }
-
-    fn build_dial_options(
-        &self,
-        config: &BankConfig,
-        key: &SigningKey,
-        session_id: SessionId,
-    ) -> Result<Vec<DialOptions>, ConfigError> {
-        let (configured_count, expected_count) = (
-            config.replicas.len(),
-            self.get_committee().get_replica_count(),
-        );
-        if configured_count != expected_count {
-            return Err(ConfigError::ReplicaCount {
-                configured_count,
-                expected_count,
-            });
-        }
-        let identity = Identity::from_seed(&key.expose_seed())?;
-        let kind = ConnectionKind::Bank {
-            bank_id: config.bank_id.0,
-            session_id: session_id.0,
-        };
-        let hello = Hello::new(self.get_committee().get_cluster_id().0.0, kind);
-        let replicas = config.replicas.iter().zip(&self.0.genesis.replicas);
-        Ok(Vec::from_iter((0..).map(ReplicaIndex).zip(replicas).map(
-            |(index, (endpoint, replica))| {
-                let session_key = SessionKey::derive_from_bank_key(
-                    key,
-                    self.get_committee().get_cluster_id(),
-                    session_id,
-                    index,
-                );
-                let hello = Hello {
-                    secret: Some(Secret(session_key.0)),
-                    ..hello
-                };
-                DialOptions {
-                    address: endpoint.address.clone(),
-                    identity: identity.clone(),
-                    remote_key: replica.tls_key.0,
-                    hello: hello.with_injected_delay(Duration::from_micros(endpoint.delay_us)),
-                    limits: CONNECTION_LIMITS,
-                    tag: 0,
-                    gate: None,
-                }
-            },
-        )))
     }
 
     /// Returns the genesis file of the cluster.
@@ -184,7 +130,16 @@ impl ClientPool {
         &self.0.genesis
     }
 
-    /// Returns the replica set of the cluster.
+    /// Returns the newest committee that any client of the pool has verified.
+    pub fn get_current_committee(&self) -> Committee {
+        self.0.follower.get_committee()
+    }
+
+    pub(crate) fn get_follower(&self) -> &EpochFollower {
+        &self.0.follower
+    }
+
+    /// Returns the committee of the genesis file.
     pub fn get_committee(&self) -> &Committee {
         &self.0.cluster.committee
     }

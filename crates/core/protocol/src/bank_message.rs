@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::credit::{Allowance, Grant};
-use crate::{BankId, Digest, Request, SessionId, View};
+use crate::{BankId, Digest, EpochProof, Request, SessionId, View};
 
 /// A message from a replica to a bank. The connection authenticates the replica.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -26,6 +26,8 @@ pub enum BankMessage {
     Grant(Grant),
     /// What the session may send without a grant from now on.
     Allowance(Allowance),
+    /// The proof that has opened the replica's epoch. It sends it when it enters that, and first on every later connection.
+    EpochProof(Box<EpochProof>),
 }
 
 /// The outcomes of a request. Honest replicas send identical bytes for one execution.

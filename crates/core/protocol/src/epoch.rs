@@ -27,4 +27,14 @@ impl EpochConfig {
             parameters: genesis.parameters,
         }
     }
+
+    /// Returns the configuration of the epoch of `committee`, which is a later one.
+    pub fn build_successor(&self, committee: &Committee) -> Self {
+        let seal = committee.get_opening_seal();
+        Self {
+            committee: committee.clone(),
+            start_timestamp: seal.map_or(self.start_timestamp, |seal| seal.timestamp),
+            ..*self
+        }
+    }
 }

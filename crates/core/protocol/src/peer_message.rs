@@ -4,9 +4,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::view_start::{ReportMessage, ViewStart};
 use crate::{
-    Block, BlockRef, Certificate, Checkpoint, Commit, Digest, Evidence, FastVote, Height,
-    InlineRequests, Prepare, Request, Signed, SignedStatement, StableCertificate, Suspect, Timeout,
-    TimeoutCertificate, TimeoutMessage, Timestamp, View,
+    Block, BlockRef, Certificate, Checkpoint, Commit, Digest, Epoch, EpochProof, Evidence,
+    FastVote, Height, InlineRequests, Prepare, Request, Signed, SignedStatement, StableCertificate,
+    Suspect, Timeout, TimeoutCertificate, TimeoutMessage, Timestamp, View,
 };
 
 /// The largest encoded [`PeerMessage`].
@@ -108,6 +108,10 @@ pub enum PeerMessage {
         /// proposal has named.
         short_ids: Vec<u64>,
     },
+    /// The sender's further messages on this connection belong to this epoch. Until then they belong to epoch 0.
+    Epoch(Epoch),
+    /// The proof that ends the receiver's epoch.
+    EpochProof(Box<EpochProof>),
 }
 
 /// A block of the sender's view. It carries no new signature, so it leaves before the leader's WAL

@@ -40,6 +40,8 @@ pub enum Phase {
     NotExecuting,
     /// It finds no fault of its own, but has seen no block commit recently.
     NoCommits,
+    /// An epoch has begun in which its keys belong to no replica. It only serves the proof of that.
+    Retired,
 }
 
 impl Phase {
@@ -58,6 +60,7 @@ impl Phase {
             Self::NotVoting => "not_voting",
             Self::NotExecuting => "not_executing",
             Self::NoCommits => "no_commits",
+            Self::Retired => "retired",
         }
     }
 }

@@ -33,8 +33,8 @@ fn build_committee(replica_count: u16) -> Committee {
 fn build_change(epoch: u32, replica_count: u16, members: &[NewMember]) -> ReplicaChange {
     let members = std::array::from_fn(|index| members.get(index).copied());
     ReplicaChange {
-        epoch: Epoch(epoch),
-        replica_count,
+        epoch: Some(Epoch(epoch)),
+        replica_count: Some(replica_count),
         members,
     }
 }

@@ -12,6 +12,7 @@
 //! rule: it signs only after the sync.
 
 mod compat;
+mod epochs;
 mod pending_record;
 mod record;
 mod signer;
@@ -22,6 +23,7 @@ mod vote;
 #[cfg(test)]
 mod tests;
 
+pub use epochs::EpochRefusal;
 pub use pending_record::{DurableLog, PendingRecord};
 pub use record::VotingRecord;
 pub use signer::{Anchor, RuleViolation, Signer};

@@ -22,7 +22,7 @@ pub(crate) enum Coverage {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct VotingRecord {
     pub(crate) coverage: Coverage,
-    /// Opens the current view; `None` in view 0.
+    /// Opens the current view; `None` in the epoch's first view.
     pub(crate) view_proof: Option<TimeoutCertificate>,
     /// Never decreases, and changes only to a certificate of the current view, before its timeout.
     pub(crate) high_certificate: Certificate<Prepare>,
@@ -69,10 +69,13 @@ impl VotingRecord {
     /// Returns the current view.
     pub fn get_view(&self) -> View {
         let view_proof = self.view_proof.as_ref();
-        view_proof.map_or(View(0), TimeoutCertificate::get_opened_view)
+        view_proof.map_or(
+            self.high_certificate.statement.0.view,
+            TimeoutCertificate::get_opened_view,
+        )
     }
 
-    /// Returns the certificate that opened the current view; `None` in view 0.
+    /// Returns the certificate that opened the current view; `None` in the epoch's first view.
     pub fn get_view_proof(&self) -> Option<&TimeoutCertificate> {
         self.view_proof.as_ref()
     }

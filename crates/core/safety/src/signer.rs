@@ -25,7 +25,7 @@ use crate::{PendingRecord, Verified, VotingRecord};
 pub enum Anchor<'a> {
     /// The replica's last vote in this view.
     LastVote,
-    /// The block that follows from q reports of the previous view; genesis in view 0.
+    /// The block that follows from q reports of the previous view; the start block in the epoch's first view.
     ViewStart(Option<&'a Verified<ViewStart>>),
     /// A block with a prepare certificate from this view.
     Prepared(&'a Verified<Certificate<Prepare>>),
@@ -341,7 +341,8 @@ impl Signer {
             Anchor::LastVote => last_vote.is_some_and(|last_vote| first.is_child_of(&last_vote)),
             Anchor::ViewStart(_) if last_vote.is_some() => false,
             Anchor::ViewStart(None) => {
-                view == View(0) && first.is_child_of(&self.identity.committee.get_start_block())
+                let start_block = self.identity.committee.get_start_block();
+                view == start_block.view && first.is_child_of(&start_block)
             }
             Anchor::ViewStart(Some(proof)) => {
                 let blocks = proof.derive_blocks(&self.identity.committee);

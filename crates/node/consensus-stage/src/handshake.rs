@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use heronfield_consensus::Consensus;
-use heronfield_protocol::{Committee, ReplicaIndex};
+use heronfield_protocol::{Committee, ReplicaIndex, ReplicaMask};
 
 /// After enough answers, the other peers have this long to show a forgotten signature.
 const GRACE_PERIOD: Duration = Duration::from_millis(300);
@@ -23,6 +23,8 @@ pub(crate) struct Handshake {
     is_own_record_lost: bool,
     required_count: usize,
     grace_ends_at: Option<Duration>,
+    /// The peers for which no grace period is spent.
+    absent_peers: ReplicaMask,
     next_request_at: Duration,
     is_complete: bool,
 }
@@ -43,9 +45,15 @@ impl Handshake {
             is_own_record_lost,
             required_count: committee.get_quorum_peer_count() + usize::from(is_own_record_lost),
             grace_ends_at: None,
+            absent_peers: ReplicaMask::default(),
             next_request_at: Duration::ZERO,
             is_complete: false,
         }
+    }
+
+    /// Spends no grace period on `peers`, which a process that has run for longer than that has not reached.
+    pub(crate) fn set_absent_peers(&mut self, peers: ReplicaMask) {
+        self.absent_peers = peers;
     }
 
     pub(crate) fn get_nonce(&self) -> u64 {
@@ -101,7 +109,11 @@ impl Handshake {
             return false;
         }
         let grace_ends_at = *self.grace_ends_at.get_or_insert(now + GRACE_PERIOD);
-        self.is_complete = now >= grace_ends_at || self.answers.values().all(Option::is_some);
+        let mut answers = self.answers.iter();
+        self.is_complete = now >= grace_ends_at
+            || answers.all(|(&peer, answer)| {
+                answer.is_some() || self.absent_peers.contains_replica(peer)
+            });
         self.is_complete
     }
 

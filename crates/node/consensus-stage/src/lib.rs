@@ -2,7 +2,7 @@
 //!
 //! [`OrderingStage`] wraps the consensus protocol with the decisions that make a restart safe: when
 //! the replica may sign, when it may answer banks, and when it needs a state transfer. [`WalStage`]
-//! makes its output durable and releases the signatures.
+//! makes its output durable and releases the signatures. [`EpochStage`] replaces the ordering stage at each epoch.
 
 mod execution_feed;
 mod handshake;
@@ -13,8 +13,9 @@ mod wal_stage;
 pub use heronfield_consensus::{
     ConsensusConfig, ConsensusSetup, InvalidSetting, VerificationJob, VerificationResult,
 };
+pub use heronfield_safety::EpochRefusal;
 pub use ordering_interface::{OrderingAction, OrderingInput};
-pub use ordering_stage::OrderingStage;
+pub use ordering_stage::{EpochStage, OrderingStage};
 pub use wal_stage::{
     Persisted, RecoveredLog, WalCommand, WalStage, WalStageError, create_voting_record,
     encode_unused_record,

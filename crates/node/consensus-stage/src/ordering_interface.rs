@@ -4,7 +4,9 @@ use heronfield_consensus::{VerificationJob, VerificationResult};
 use heronfield_pipeline::{StateCommand, StateEvent};
 use heronfield_protocol::authenticator::SessionCredential;
 use heronfield_protocol::bank_message::AddressedMessage;
-use heronfield_protocol::{BankId, BankMessage, PeerMessage, ReplicaIndex, VerifiedRequest};
+use heronfield_protocol::{
+    BankId, BankMessage, Committee, PeerMessage, ReplicaIndex, VerifiedRequest,
+};
 
 use crate::{Persisted, WalCommand};
 
@@ -34,6 +36,8 @@ pub enum OrderingInput {
     Verified(VerificationResult),
     /// An event from the state stages.
     State(StateEvent),
+    /// A verified committee that the runtime has fetched or read. It may be known already.
+    Committee(Committee),
     /// The operator has asked the replica to stop.
     Shutdown,
 }
@@ -60,6 +64,9 @@ pub enum OrderingAction {
     Wal(Box<WalCommand>),
     /// Queue a command for the state stages.
     State(StateCommand),
+    /// Store the proofs of this committee durably before any further action, and close the connections of the
+    /// replicas that it does not share with the last one.
+    EnterEpoch(Committee),
     /// The planned stop is complete.
     Exit,
 }

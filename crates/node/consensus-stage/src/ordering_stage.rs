@@ -7,6 +7,8 @@
 //! that was already ready.
 
 mod catch_up;
+mod epoch_stage;
+mod peer_epochs;
 mod status;
 mod storage_lag;
 mod sync_stall;
@@ -24,6 +26,7 @@ use heronfield_protocol::{
 };
 
 use self::catch_up::CatchUp;
+pub use self::epoch_stage::EpochStage;
 use self::storage_lag::StorageLag;
 use self::sync_stall::SyncStall;
 use crate::execution_feed::ExecutionFeed;
@@ -113,6 +116,7 @@ impl OrderingStage {
                 self.consensus.handle_bank_disconnection(bank_id)
             }
             OrderingInput::State(event) => self.handle_state_event(event, now),
+            OrderingInput::Committee(_) => {}
             OrderingInput::Shutdown => {
                 self.stop_deadline
                     .get_or_insert(now.monotonic + HANDOVER_TIMEOUT);
@@ -274,7 +278,8 @@ impl OrderingStage {
                     .record_execution(feed.get_executed_height(), now);
             }
             (StateEvent::Matched(checkpoint), Some(feed)) => feed.record_match(checkpoint),
-            (StateEvent::Executed { .. } | StateEvent::Matched(_), None) => {}
+            (StateEvent::Executed { .. } | StateEvent::Matched(_), None)
+            | (StateEvent::Sealed(_), _) => {}
             (StateEvent::CheckpointReady(checkpoint), _) => {
                 self.consensus.handle_local_checkpoint(checkpoint);
             }

@@ -12,7 +12,7 @@ use heronfield_protocol::encoding::encode_into;
 use heronfield_protocol::{
     BlockRef, Committee, DecodeError, Height, PeerMessage, decode_value, encode_value,
 };
-use heronfield_safety::{DurableLog, PendingRecord, VotingRecord};
+use heronfield_safety::{DurableLog, EpochRefusal, PendingRecord, VotingRecord};
 use heronfield_storage::{FileSystem, Wal, WalConfig, WalError, WalRecovery};
 
 /// Starts an append of format version 2. One of version 1 starts with its record, and so with 0, 1 or 2.
@@ -61,6 +61,8 @@ impl WalCommand {
 #[derive(Debug, Default)]
 pub struct Persisted {
     pub(crate) messages: Vec<PeerMessage>,
+    /// The number of [`WalCommand`]s that this acknowledges.
+    pub(crate) command_count: usize,
     pub(crate) byte_count: usize,
 }
 
@@ -83,6 +85,16 @@ pub struct RecoveredLog {
 }
 
 impl RecoveredLog {
+    /// Continues in the epoch of `committee`. The blocks and votes of an earlier one are dropped.
+    pub fn enter_epoch(&mut self, committee: &Committee) -> Result<(), EpochRefusal> {
+        let record = self.record.enter_epoch(committee)?;
+        if record.get_epoch() != self.record.get_epoch() {
+            self.entry = LogEntry::default();
+        }
+        self.record = record;
+        Ok(())
+    }
+
     /// Returns the voting record.
     pub fn get_record(&self) -> &VotingRecord {
         &self.record
@@ -165,6 +177,9 @@ impl WalStage {
             } => {
                 for append in appends {
                     let (record, entry) = decode_append(&append.bytes)?;
+                    if record.get_epoch() != log.record.get_epoch() {
+                        log.entry = LogEntry::default();
+                    }
                     log.record = record;
                     positions.push_back(get_max_position(&entry));
                     log.entry.merge_entry(entry);
@@ -195,6 +210,7 @@ impl WalStage {
         &mut self,
         commands: Vec<WalCommand>,
     ) -> Result<Persisted, WalStageError> {
+        let command_count = commands.len();
         let Some(command) = commands.into_iter().reduce(WalCommand::merge_command) else {
             return Ok(Persisted::default());
         };
@@ -212,6 +228,7 @@ impl WalStage {
             .persist_and_sign(self.build_append(&command.entry))?;
         Ok(Persisted {
             messages,
+            command_count,
             byte_count: command.byte_count,
         })
     }

@@ -6,7 +6,8 @@
 
 use heronfield_protocol::status::RecoveryProgress;
 use heronfield_protocol::{
-    Block, BlockRef, Checkpoint, Height, ReplicaIndex, Request, StableCertificate,
+    Block, BlockRef, Checkpoint, Committee, EpochProof, Height, ReplicaIndex, Request,
+    StableCertificate,
 };
 
 /// A committed block with its requests.
@@ -35,6 +36,9 @@ pub enum StateCommand {
     Stable(StableCertificate),
     /// A certified block of the current view reset. No state that it proves dropped may be fetched.
     Reset(BlockRef),
+    /// Ordering has stored the proofs of this committee, and orders its epoch from now on. The state reports
+    /// [`StateEvent::Loaded`] once it is at the start block or beyond, after a state transfer if it lacks the seal.
+    EnterEpoch(Committee),
     /// The next block is no longer available: reach the newest stable certificate by state
     /// transfer, then report [`StateEvent::Loaded`]. No more blocks of this generation follow.
     Synchronize {
@@ -48,12 +52,12 @@ pub enum StateCommand {
 pub enum StateEvent {
     /// The state is verified and durable at `checkpoint`, and expects the next height.
     Loaded {
-        /// Higher than every earlier generation in this process.
+        /// Higher than every earlier generation in this process, unless only the epoch has changed.
         generation: u64,
         /// The checkpoint that the state is at.
         checkpoint: Checkpoint,
         /// Its verified certificate. `None` only for the opening state, verified against the
-        /// genesis file; ordering then signs checkpoint 0.
+        /// genesis file; ordering then signs checkpoint 0. At the start block of a later epoch it is that of the epoch's proof.
         certificate: Option<StableCertificate>,
     },
     /// Execution has finished every block up to this height. Ordering bounds the bytes in flight by
@@ -71,6 +75,8 @@ pub enum StateEvent {
     Matched(Checkpoint),
     /// The matched certificate is on disk too: a restart needs no block at or below its height.
     Durable(Checkpoint),
+    /// The stored state is sealed, and this proves it.
+    Sealed(Box<EpochProof>),
     /// The state has diverged or is damaged. It sends no more replies, repairs itself, and then
     /// reports [`Self::Loaded`].
     Unavailable,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use heronfield_admission::ARCHIVE_CHUNK_SIZE;
 use heronfield_protocol::{
-    Committee, DecodeError, Digest, Genesis, ReplicaIndex, SigningKey, decode_value, encode_value,
+    Committee, DecodeError, Digest, ReplicaIndex, SigningKey, decode_value, encode_value,
 };
 use heronfield_transport::{
     ConnectionKind, ConnectionLimits, DialOptions, Hello, Identity, QueryConnection, QueryError,
@@ -61,7 +61,6 @@ pub struct PeerArchive(QueryConnection);
 impl PeerArchive {
     /// Connects to replica `index` at `address`, with the TLS key of another replica.
     pub fn connect_peer(
-        genesis: &Genesis,
         committee: &Committee,
         index: ReplicaIndex,
         address: impl Into<ReplicaAddress>,
@@ -71,7 +70,7 @@ impl PeerArchive {
         Ok(Self(QueryConnection::start_dial(DialOptions {
             address: replica.address.clone(),
             identity: Identity::from_seed(&tls_key.expose_seed())?,
-            remote_key: genesis.replicas[usize::from(index)].tls_key.0,
+            remote_key: committee.get_members()[usize::from(index)].tls_key.0,
             hello: Hello::new(committee.get_cluster_id().0.0, ConnectionKind::Archive)
                 .with_injected_delay(replica.get_injected_delay()),
             limits: LIMITS,

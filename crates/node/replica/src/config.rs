@@ -8,7 +8,10 @@ use std::time::Duration;
 
 use heronfield_consensus_stage::{ConsensusConfig, InvalidSetting};
 use heronfield_files::{Access, replace_file};
-use heronfield_protocol::{Genesis, ReplicaIndex, SigningKey};
+use heronfield_membership::{Location, read_saved_committee};
+use heronfield_protocol::{Committee, Epoch, Genesis, ReplicaIndex, SigningKey};
+use heronfield_state_files::epochs::read_committee;
+use heronfield_storage::{DataDirectory, OsFileSystem};
 use heronfield_transport::MAX_INJECTED_DELAY;
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +21,7 @@ use crate::{StateTuning, WalTuning};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ReplicaConfig {
-    /// This replica's index in the genesis file.
+    /// This replica's index, which never changes.
     pub index: ReplicaIndex,
     /// The genesis file.
     pub genesis_file: PathBuf,
@@ -53,7 +56,7 @@ pub struct ReplicaConfig {
     /// Up to f peers, such as one whose keys are stolen, with which this replica exchanges nothing but its status.
     #[serde(default, skip_serializing_if = "is_default")]
     pub blocked_peers: BTreeSet<ReplicaIndex>,
-    /// Every replica in index order, this one included.
+    /// Every replica of the genesis file in index order. An address that governance has set replaces its entry.
     pub replicas: Vec<ReplicaAddress>,
     /// The limits of the ordering stage.
     #[serde(default, skip_serializing_if = "is_default")]
@@ -125,7 +128,7 @@ pub enum ConfigError {
     },
     #[error("injected_delay_us={0} exceeds the limit of {MAX_INJECTED_DELAY:?}")]
     InjectedDelay(u64),
-    #[error("key file {} does not hold the key that the genesis file lists for replica {index}", path.display())]
+    #[error("key file {} does not hold the key that the genesis file or an epoch proof lists for replica {index}", path.display())]
     KeyMismatch { path: PathBuf, index: ReplicaIndex },
     #[error(transparent)]
     KeyFile(io::Error),
@@ -137,6 +140,8 @@ pub struct ReplicaKeys {
     pub consensus_key: SigningKey,
     /// Authenticates connections.
     pub tls_key: SigningKey,
+    /// The newest known committee in which the replica has these keys.
+    pub committee: Committee,
 }
 
 impl ReplicaConfig {
@@ -202,12 +207,16 @@ impl ReplicaConfig {
             })
     }
 
-    /// Checks `replicas` and `blocked_peers` for a network of `replica_count`.
-    pub(crate) fn check_peers(&self, replica_count: usize) -> Result<(), ConfigError> {
-        if self.replicas.len() != replica_count {
+    /// Checks `replicas` and `blocked_peers` for the network of `committee`.
+    pub(crate) fn check_peers(&self, committee: &Committee) -> Result<(), ConfigError> {
+        let replica_count = committee.get_replica_count();
+        let expected_count = committee
+            .find_committee(Epoch(0))
+            .map_or(replica_count, Committee::get_replica_count);
+        if self.replicas.len() != expected_count {
             return Err(ConfigError::ReplicaCount {
                 actual_count: self.replicas.len(),
-                expected_count: replica_count,
+                expected_count,
             });
         }
         if let Some(replica) = self
@@ -232,31 +241,61 @@ impl ReplicaConfig {
         Ok(())
     }
 
-    /// Checks the configuration against `genesis`, then reads the key files and checks them too.
+    /// Returns the newest committee whose proofs are saved beside the TLS key or in the state directory.
+    pub fn read_committee(&self, genesis: &Genesis) -> Committee {
+        let saved = read_saved_committee(&self.tls_key_file, &genesis.build_committee());
+        // Whatever opens the state reports its errors.
+        let state_path = DataDirectory::locate_state(&self.data_directory);
+        read_committee(&OsFileSystem, &state_path, &saved).unwrap_or(saved)
+    }
+
+    /// Returns the configured locations of the replicas.
+    pub fn list_locations(&self) -> Vec<Location> {
+        self.replicas.iter().map(Location::from).collect()
+    }
+
+    /// Checks the configuration against the newest saved committee, then reads the key files and checks that they
+    /// are this replica's in that epoch or an earlier one.
     pub fn load_keys(&self, genesis: &Genesis) -> Result<ReplicaKeys, ConfigError> {
-        let (index, replica_count) = (self.index, genesis.replicas.len());
-        self.check_peers(replica_count)?;
+        self.load_keys_for(&self.read_committee(genesis))
+    }
+
+    pub(crate) fn load_keys_for(&self, newest: &Committee) -> Result<ReplicaKeys, ConfigError> {
+        let (index, replica_count) = (self.index, newest.get_replica_count());
+        self.check_peers(newest)?;
         self.consensus.validate_settings()?;
-        let public_keys = genesis
-            .replicas
-            .get(usize::from(index))
-            .ok_or(ConfigError::Index {
+        let members = Vec::from_iter(
+            newest
+                .list_committees()
+                .filter_map(|committee| Some((committee, committee.get_member(index)?))),
+        );
+        if members.is_empty() {
+            return Err(ConfigError::Index {
                 index,
                 replica_count,
-            })?;
-        let read_key = |path: &Path, expected_key| {
-            let key = SigningKey::read_file(path).map_err(ConfigError::KeyFile)?;
-            if key.get_public_key() != expected_key {
-                return Err(ConfigError::KeyMismatch {
-                    path: path.to_owned(),
-                    index,
-                });
-            }
-            Ok(key)
+            });
+        }
+        let read_key = |path| SigningKey::read_file(path).map_err(ConfigError::KeyFile);
+        let report_mismatch = |path: &Path| ConfigError::KeyMismatch {
+            path: path.to_owned(),
+            index,
         };
+        let consensus_key = read_key(&self.consensus_key_file)?;
+        let mut candidates = members
+            .into_iter()
+            .filter(|(_, member)| member.consensus_key == consensus_key.get_public_key())
+            .peekable();
+        candidates
+            .peek()
+            .ok_or_else(|| report_mismatch(&self.consensus_key_file))?;
+        let tls_key = read_key(&self.tls_key_file)?;
+        let (committee, _) = candidates
+            .find(|(_, member)| member.tls_key == tls_key.get_public_key())
+            .ok_or_else(|| report_mismatch(&self.tls_key_file))?;
         Ok(ReplicaKeys {
-            consensus_key: read_key(&self.consensus_key_file, public_keys.consensus_key)?,
-            tls_key: read_key(&self.tls_key_file, public_keys.tls_key)?,
+            consensus_key,
+            tls_key,
+            committee: committee.clone(),
         })
     }
 
@@ -273,5 +312,23 @@ impl ReplicaAddress {
     /// Returns the injected one-way delay.
     pub fn get_injected_delay(&self) -> Duration {
         Duration::from_micros(self.injected_delay_us)
+    }
+}
+
+impl From<&ReplicaAddress> for Location {
+    fn from(replica: &ReplicaAddress) -> Self {
+        Self {
+            address: replica.address.clone(),
+            delay: replica.get_injected_delay(),
+        }
+    }
+}
+
+impl From<Location> for ReplicaAddress {
+    fn from(location: Location) -> Self {
+        Self {
+            address: location.address,
+            injected_delay_us: location.delay.as_micros() as u64,
+        }
     }
 }

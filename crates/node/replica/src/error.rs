@@ -31,6 +31,12 @@ pub enum ReplicaError {
         "this replica has approved view reset {0}; run `heronfield view-reset apply` before starting it"
     )]
     UnappliedReset(u64),
+    #[error(
+        "cannot continue: {0}; `heronfield status --config replica.toml` fetches missing proofs"
+    )]
+    Epoch(#[from] heronfield_consensus_stage::EpochRefusal),
+    #[error("cannot read or store the epoch proofs: {0}")]
+    EpochFile(StateError),
     #[error("state stage {stage_name} failed: {cause}")]
     State {
         stage_name: &'static str,

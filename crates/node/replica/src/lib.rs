@@ -27,6 +27,7 @@ mod dial_options;
 mod error;
 mod heap_reserve;
 mod monitoring;
+mod peer_table;
 mod process;
 mod runtime;
 mod status_query;

@@ -62,7 +62,7 @@ fn reload_peers(config: &ReplicaConfig, replica: &Replica) -> Result<(), String>
     };
     let current = ReplicaConfig::read_file(path).map_err(|error| error.to_string())?;
     current
-        .check_peers(config.replicas.len())
+        .check_peers(&replica.get_committee())
         .map_err(|error| format!("{}: {error}", path.display()))?;
     replica.update_peers(current);
     Ok(())

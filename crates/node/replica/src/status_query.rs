@@ -2,9 +2,7 @@
 
 use std::time::Duration;
 
-use heronfield_protocol::{
-    Committee, DecodeError, Genesis, ReplicaStatus, SigningKey, decode_value,
-};
+use heronfield_protocol::{Committee, DecodeError, ReplicaStatus, SigningKey, decode_value};
 use heronfield_transport::{
     ConnectionKind, ConnectionLimits, DialOptions, Hello, QueryError, TransportError, query_each,
 };
@@ -30,6 +28,17 @@ pub enum StatusQueryError {
     Malformed(#[from] DecodeError),
 }
 
+impl StatusQueryError {
+    /// Returns whether a listener has answered, but one end has another key than the other expects.
+    pub fn may_follow_key_change(&self) -> bool {
+        use heronfield_transport::CloseReason::{ClosedByRemote, Tls};
+        matches!(
+            self,
+            Self::Unreachable(QueryError::Closed(Tls(_) | ClosedByRemote))
+        )
+    }
+}
+
 impl From<&str> for ReplicaAddress {
     fn from(address: &str) -> Self {
         Self {
@@ -44,20 +53,15 @@ impl From<&str> for ReplicaAddress {
 /// `addresses` and the results are in index order. `key` is a bank's key, an operator's key or a
 /// replica's TLS key.
 pub fn query_statuses(
-    genesis: &Genesis,
     committee: &Committee,
     addresses: impl IntoIterator<Item = impl Into<ReplicaAddress>>,
     key: &SigningKey,
     timeout: Duration,
 ) -> Result<Vec<Result<ReplicaStatus, StatusQueryError>>, TransportError> {
-    query_targets(
-        list_status_targets(genesis, committee, addresses, key)?,
-        timeout,
-    )
+    query_targets(list_status_targets(committee, addresses, key)?, timeout)
 }
 
 pub(crate) fn list_status_targets(
-    genesis: &Genesis,
     committee: &Committee,
     addresses: impl IntoIterator<Item = impl Into<ReplicaAddress>>,
     key: &SigningKey,
@@ -65,7 +69,7 @@ pub(crate) fn list_status_targets(
     let replicas = Vec::from_iter(addresses.into_iter().map(Into::into));
     let hello = Hello::new(committee.get_cluster_id().0.0, ConnectionKind::Status);
     let addresses = replicas.iter().map(|replica| &replica.address);
-    let mut targets = list_dial_options(genesis, addresses, key, hello, LIMITS)?;
+    let mut targets = list_dial_options(committee, addresses, key, hello, LIMITS)?;
     for (target, replica) in targets.iter_mut().zip(&replicas) {
         target.hello = hello.with_injected_delay(replica.get_injected_delay());
     }

@@ -13,6 +13,7 @@ use heronfield_storage::{
 
 use crate::StateError;
 use crate::directory::{Directory, StateFile};
+use crate::epochs::read_committee;
 
 /// Every version has the layout of version 1, and marks a state that may hold records of the rules up
 /// to the same version.
@@ -47,7 +48,8 @@ impl ClaimedState {
     ) -> Option<CertifiedState> {
         let checkpoint = match &self.certificate {
             Some(certificate) => {
-                certificate.verify_signatures(committee).ok()?;
+                let signers = committee.find_committee(certificate.statement.get_epoch())?;
+                certificate.verify_signatures(signers).ok()?;
                 certificate.statement
             }
             None => *opening,
@@ -108,14 +110,25 @@ pub fn read_certificate_file(
     committee: &Committee,
     opening: &Checkpoint,
 ) -> Result<Option<CertifiedState>, StateError> {
-    let verify_claim = |claim: ClaimedState| {
-        claim
-            .verify_certificate(committee, opening)
-            .ok_or_else(|| StateError::ForeignState(path.to_owned()))
+    let Some(claim) = ClaimedState::read_file(directory, path.to_owned())? else {
+        return Ok(None);
     };
-    ClaimedState::read_file(directory, path.to_owned())?
-        .map(verify_claim)
-        .transpose()
+    let epoch = claim
+        .certificate
+        .as_ref()
+        .map(|certificate| certificate.statement.get_epoch());
+    let mut committee = committee.clone();
+    if epoch > Some(committee.get_epoch()) {
+        committee = read_committee(&*directory.file_system, &directory.path, &committee)?;
+    }
+    if epoch > Some(committee.get_epoch()) {
+        // The file `epochs` is missing or damaged.
+        return Ok(None);
+    }
+    let state = claim.verify_certificate(&committee, opening);
+    state
+        .map(Some)
+        .ok_or_else(|| StateError::ForeignState(path.to_owned()))
 }
 
 /// Returns the path that the checkpoint file has after a transfer has removed files of its state.

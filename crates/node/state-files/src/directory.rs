@@ -173,8 +173,10 @@ impl Directory {
     pub fn prepare_directory(&self) -> Result<(), IoError> {
         create_directory_durably(&*self.file_system, &self.path)?;
         for name in self.file_system.list_directory(&self.path)? {
+            // Ordering may be replacing that file now.
+            let is_in_use = name.starts_with(crate::epochs::FILE_NAME);
             let path = self.path.join(name);
-            if path.extension().is_some_and(|e| e == TEMPORARY_EXTENSION) {
+            if path.extension().is_some_and(|e| e == TEMPORARY_EXTENSION) && !is_in_use {
                 match self.file_system.remove_file(&path) {
                     // An export removes its own files, and a replica creates no subdirectory.
                     Err(error)

@@ -7,6 +7,7 @@ pub mod bulk_io;
 pub mod certified;
 pub mod details;
 pub mod directory;
+pub mod epochs;
 mod error;
 pub mod history;
 pub mod ids;

@@ -6,6 +6,7 @@
 //! | The id indexes in [`StateStore`] | Recovery during a load, then execution and ids | Server, recovery |
 //! | [`ArchiveState`] | Recovery | Server, query |
 //! | `images` | Recovery | Server |
+//! | `committee` | Execution | Recovery |
 //! | `has_queued_certificates` | History | Recovery |
 //! | `served_bytes` | Server adds | Index takes |
 
@@ -39,7 +40,7 @@ type StoredImages = RwLock<BTreeMap<ImageRef, Arc<ImageLayout>>>;
 
 pub struct ExecutionContext {
     pub parameters: Parameters,
-    pub committee: Committee,
+    pub committee: Arc<RwLock<Committee>>,
     pub opening: Checkpoint,
     pub geometry: Geometry,
     pub history: Arc<HistoryStore>,
@@ -103,7 +104,7 @@ pub fn build_stages(
     vec![
         Box::new(stages::ExecutionStage::new(ExecutionContext {
             parameters,
-            committee: committee.clone(),
+            committee: Arc::clone(&recovery.committee),
             opening,
             geometry,
             history: Arc::clone(&store.history),
@@ -152,7 +153,7 @@ pub struct RecoveryContext {
     pub config: StateConfig,
     pub parameters: Parameters,
     pub geometry: Geometry,
-    pub committee: Committee,
+    pub committee: Arc<RwLock<Committee>>,
     /// Checkpoint 0, from the genesis file.
     pub opening: Checkpoint,
     pub store: Arc<StateStore>,
@@ -181,7 +182,7 @@ impl RecoveryContext {
         Self {
             parameters: genesis.parameters,
             geometry,
-            committee: committee.clone(),
+            committee: Arc::new(RwLock::new(committee.clone())),
             opening: genesis.build_checkpoint(committee),
             store: Arc::new(StateStore::new(
                 &genesis.parameters,
@@ -221,9 +222,14 @@ impl RecoveryContext {
         images.insert(layout.image, Arc::new(layout));
     }
 
+    /// Returns the committee of the epoch that ordering has entered.
+    pub fn get_committee(&self) -> Committee {
+        self.committee.read().clone()
+    }
+
     /// Returns the other replicas.
     pub fn list_peers(&self) -> Vec<ReplicaIndex> {
-        let replicas = self.committee.list_replicas();
+        let replicas = self.get_committee().list_replicas();
         replicas
             .filter(|&index| index != self.config.replica_index)
             .collect()

@@ -49,6 +49,10 @@ pub enum Message {
     WriteImage(NewImage),
     /// History ─► recovery: the synced state has matched a certificate.
     Matched(Arc<CertifiedState>),
+    /// Recovery ─► execution: the checkpoint file names this sealed state.
+    SealStored(Arc<CertifiedState>),
+    /// Execution ─► recovery: the shared committee is that of a new epoch.
+    EpochEntered,
     /// Execution ─► ids: the segments before this one are complete, and may soon expire.
     IndexIds { end_segment: u64 },
     /// Server, query or ids ─► recovery: a file failed verification.

@@ -148,7 +148,9 @@ pub trait StateStage: Send {
 /// Returns the stage that handles `command`, and its input.
 pub fn route_command(command: StateCommand) -> (StageId, StateInput) {
     let stage_id = match command {
-        StateCommand::Execute { .. } | StateCommand::Synchronize { .. } => StageId::Execution,
+        StateCommand::Execute { .. }
+        | StateCommand::Synchronize { .. }
+        | StateCommand::EnterEpoch(_) => StageId::Execution,
         StateCommand::Stable(_) => StageId::History,
         StateCommand::Reset(_) => StageId::Recovery,
     };

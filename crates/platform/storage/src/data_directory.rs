@@ -203,6 +203,11 @@ impl DataDirectory {
         })
     }
 
+    /// Returns the state directory of the data directory `path`, which need not be open.
+    pub fn locate_state(path: &Path) -> PathBuf {
+        path.join(STATE_NAME)
+    }
+
     /// Returns the directory of the write-ahead log.
     pub fn get_wal_path(&self) -> PathBuf {
         self.path.join(WAL_NAME)

@@ -38,4 +38,4 @@ pub use link::{ConnectionLimits, LinkGate, Peer};
 pub use mailbox::ThreadGuard;
 pub use query::{QueryConnection, QueryError, query_each};
 pub use queueing_delay::{QueueingDelay, WindowedMinimum};
-pub use tls::{Identity, RawPublicKey};
+pub use tls::{ANY_REMOTE_KEY, Identity, RawPublicKey};

@@ -19,6 +19,10 @@ use crate::TransportError;
 /// An Ed25519 public key in the encoding of RFC 8032.
 pub type RawPublicKey = [u8; 32];
 
+/// As [`crate::DialOptions::remote_key`], accepts any listener. It is a point of small order, which is nobody's key.
+/// Use it only for answers that verify themselves.
+pub const ANY_REMOTE_KEY: RawPublicKey = [0; 32];
+
 /// The DER prefix of an Ed25519 `SubjectPublicKeyInfo` (RFC 8410, section 4).
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 /// The DER prefix of an Ed25519 PKCS #8 private key (RFC 8410, section 7).
@@ -155,7 +159,7 @@ impl ServerCertVerifier for PinnedKeyVerifier {
         _: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
         let actual_key = decode_public_key(encoded_key)?;
-        if actual_key != self.remote_key {
+        if ![actual_key, ANY_REMOTE_KEY].contains(&self.remote_key) {
             return Err(Error::General(format!(
                 "the listener has public_key={}, expected_key={}",
                 hex::encode(actual_key),

@@ -36,7 +36,7 @@ impl Monitor {
         let weak = Arc::downgrade(&shared);
         thread::spawn(move || {
             while let Some(subscriptions) = Weak::upgrade(&weak) {
-                poll_statuses(&subscriptions, &config, &genesis, &committee, &key);
+                poll_statuses(&subscriptions, &config, &committee, &key);
                 thread::sleep(POLL_INTERVAL);
             }
         });
@@ -60,7 +60,7 @@ impl Monitor {
 fn poll_statuses(
     subscriptions: &Mutex<Vec<Subscription>>,
     config: &ReplicaConfig,
-    genesis: &Genesis,
+
     committee: &Committee,
     key: &SigningKey,
 ) {
@@ -72,7 +72,7 @@ fn poll_statuses(
         .zip(&config.replicas)
         .map(|(subscription, replica)| subscription.valid_since.map_or("", |_| &replica.address))
         .collect();
-    match query_statuses(genesis, committee, addresses, key, QUERY_TIMEOUT) {
+    match query_statuses(committee, addresses, key, QUERY_TIMEOUT) {
         Ok(answers) => {
             for (subscription, answer) in subscriptions.lock().iter_mut().zip(answers) {
                 if answer.is_ok()

@@ -44,22 +44,24 @@ impl Model {
 impl LedgerState {
     pub fn change_replicas(&mut self, change: &ReplicaChange) -> Verdict {
         let old = self.replicas.clone();
-        require_condition(old.epoch == Some(change.epoch), WrongEpoch)?;
-        let count = usize::from(change.replica_count);
+        let epoch = old.epoch.ok_or(WrongEpoch)?;
+        require_condition(change.epoch.unwrap_or(epoch) == epoch, WrongEpoch)?;
+        let replica_count = change.replica_count.unwrap_or(old.keys.len() as u16);
+        let count = usize::from(replica_count);
         let changed = BTreeMap::from_iter(
             change
                 .list_members()
                 .map(|member| (member.index.0, member.list_keys())),
         );
         let mut keys = old.keys.clone();
-        keys.split_off(&change.replica_count);
+        keys.split_off(&replica_count);
         keys.extend(&changed);
         require_condition(
             (4..=MAX_REPLICA_COUNT)
                 .step_by(3)
                 .any(|valid_count| valid_count == count)
                 && changed.len() == change.list_members().count()
-                && keys.keys().copied().eq(0..change.replica_count),
+                && keys.keys().copied().eq(0..replica_count),
             InvalidCommittee,
         )?;
         let mut new_keys = Vec::new();
@@ -114,7 +116,7 @@ impl LedgerState {
             .retired_keys
             .extend(old.keys.into_values().flatten());
         (self.replicas.keys, self.replicas.epoch) = (keys, None);
-        self.replicas.next_epoch = Some(change.epoch.get_next());
+        self.replicas.next_epoch = Some(epoch.get_next());
         Ok(())
     }
 }

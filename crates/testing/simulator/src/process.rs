@@ -10,7 +10,7 @@ use heronfield_admission::{
     compute_bank_loop_count,
 };
 use heronfield_consensus_stage::{
-    ConsensusSetup, OrderingAction, OrderingInput, OrderingStage, Persisted, VerificationJob,
+    ConsensusSetup, EpochStage, OrderingAction, OrderingInput, Persisted, VerificationJob,
     VerificationResult, WalCommand, WalStage,
 };
 use heronfield_protocol::authenticator::SessionCredential;
@@ -98,7 +98,7 @@ pub struct Process {
     pub bank_keys: KeyDirectory,
     pub credit_scheduler: SharedCreditScheduler,
     pub transfer: TransferStage<NodeId>,
-    pub ordering: OrderingStage,
+    pub ordering: EpochStage,
     pub wal: WalStage,
     state_stages: Vec<Box<dyn StateStage>>,
     pub ordering_inputs: Vec<OrderingInput>,
@@ -181,7 +181,7 @@ impl Process {
             credit_scheduler,
             bank_keys: KeyDirectory::from_genesis(&keys.genesis),
             transfer: TransferStage::new(settings.replica_count),
-            ordering: OrderingStage::new(setup, log, nonce, machine.read_clocks(now)),
+            ordering: EpochStage::new(setup, log, nonce, machine.read_clocks(now))?,
             wal,
             state_stages: build_stages(state_config, &keys.genesis, &keys.committee, file_system),
             ordering_charges: Vec::new(),

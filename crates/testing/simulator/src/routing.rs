@@ -151,10 +151,15 @@ impl Simulation {
                     StateCommand::Synchronize { .. } => {
                         self.coverage.count_path("state_synchronization");
                     }
-                    StateCommand::Stable(_) | StateCommand::Reset(_) => {}
+                    StateCommand::Stable(_)
+                    | StateCommand::Reset(_)
+                    | StateCommand::EnterEpoch(_) => {}
                 }
                 let (stage_id, input) = route_command(command);
                 self.queue_state_input(machine, (stage_id, input), None);
+            }
+            OrderingAction::EnterEpoch(_) => {
+                unreachable!("no simulated operator changes the replicas")
             }
             OrderingAction::Exit => {
                 self.coverage.count_path("graceful_exit");

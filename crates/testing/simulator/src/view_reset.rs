@@ -86,8 +86,7 @@ impl Simulation {
         let contents = report
             .expect("the disk has no faults")
             .sign_report(committee, key);
-        Report::verify_report(&contents, genesis, committee)
-            .expect("the report has just been signed")
+        Report::verify_report(&contents, committee).expect("the report has just been signed")
     }
 
     /// Tells the checks that a view reset has dropped the blocks above `height`, so that others may

@@ -25,6 +25,7 @@ use heronfield_state_files::certified::{
     read_certificate_file, read_segment_roots, remove_expired_checkpoint,
 };
 use heronfield_state_files::directory::{Directory, StateFile};
+use heronfield_state_files::epochs::read_committee;
 use heronfield_state_files::history::{Geometry, Segment, SegmentIndex, SegmentTarget};
 use heronfield_state_files::ids::IdManifest;
 use heronfield_storage::{FileSystem, IoError, OpenMode};
@@ -186,7 +187,7 @@ impl StoredState {
                 })?;
         let archives = Vec::from_iter(archive_paths.iter().map(|path| open_directory(path)));
         Ok(Self {
-            committee: committee.clone(),
+            committee: read_committee(&**file_system, state_path, committee)?,
             opening,
             geometry,
             directory,

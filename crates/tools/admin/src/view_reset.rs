@@ -7,6 +7,7 @@
 //! `journal/decisions/view-reset.md` has the safety argument.
 
 mod fast_votes;
+mod pending_epoch;
 mod plan;
 mod report;
 mod reported_tree;

@@ -107,7 +107,7 @@ impl Banks {
                 progress_at = Instant::now();
             }
             match self.clients.iter().find(|client| {
-                client.get_connected_count() < client.get_committee().get_weak_quorum_size()
+                client.get_connected_count() < client.get_current_committee().get_weak_quorum_size()
             }) {
                 None if progress_at.elapsed() >= CONNECT_IDLE_TIMEOUT => break,
                 Some(client) if progress_at.elapsed() >= CONNECT_TIMEOUT => {

@@ -12,6 +12,7 @@ use heronfield_console::parsers::parse_seconds;
 use heronfield_files::Access;
 use heronfield_formats::governance::{Action, ProposalFile, build_approved_write, is_operator};
 use heronfield_formats::time::format_time;
+use heronfield_membership::{read_saved_committee, update_committee};
 use heronfield_protocol::{Approval, BankId, Genesis, Proposal, SigningKey};
 use serde_json::json;
 
@@ -117,7 +118,7 @@ impl GovernanceCommand {
                 let write = build_approved_write(
                     &proposal,
                     approvals.clone(),
-                    connection.client.get_genesis(),
+                    &connection.client.fetch_current_committee(),
                 )?;
                 for (_, approval) in &approvals {
                     save_approval(&config_path, &file, approval);
@@ -142,12 +143,16 @@ fn sign_approval(proposal: &Proposal, config_path: &Path) -> Result<Approval> {
         Genesis::read_file(&config.genesis_file)?,
         SigningKey::read_file(&config.key_file)?,
     );
+    let mut committee = read_saved_committee(&config.key_file, &genesis.build_committee());
+    if !committee.list_used_keys().contains(&key.get_public_key()) {
+        committee = update_committee(&committee, &config.list_locations(), &key, &config.key_file);
+    }
     ensure!(
-        is_operator(&genesis, key.get_public_key()),
+        is_operator(&committee, key.get_public_key()),
         "{} is not an operator's key",
         config.key_file.display()
     );
-    Ok(proposal.sign_approval(genesis.compute_cluster_id(), &key))
+    Ok(proposal.sign_approval(committee.get_cluster_id(), &key))
 }
 
 /// Returns each approval with its path.

@@ -22,6 +22,12 @@ pub enum ReplicaCommand {
         --accounts-file accounts.csv --addresses a.example:7400,b.example:7400,c.example:7400,d.example:7400"
     )]
     Init(heronfield_setup::ReplicaInitArguments),
+    /// Set up a replica that the operators have admitted to a running network; it takes its state from its peers
+    #[command(
+        after_help = "Example:\n  heronfield replica join /var/lib/heronfield --genesis genesis.json --fingerprint 5f1c... \\\n    \
+--addresses a.example:7400,b.example:7400,c.example:7400,d.example:7400 --listen 0.0.0.0:7400"
+    )]
+    Join(heronfield_setup::ReplicaJoinArguments),
     /// Run one replica; SIGTERM hands over the leadership and stops it
     #[command(
         after_help = "Example:\n  heronfield replica run --config network/replica-0/replica.toml"
@@ -43,6 +49,7 @@ impl ReplicaCommand {
     pub fn run_command(self, output: &Output) -> Result<()> {
         match self {
             Self::Init(arguments) => heronfield_setup::run_replica_init(&arguments, output),
+            Self::Join(arguments) => heronfield_setup::run_replica_join(&arguments, output),
             Self::Run { config } => {
                 ignore_reload_signals()?;
                 let config = ReplicaConfig::read_file(&config)?;
@@ -62,5 +69,9 @@ impl ReplicaCommand {
 pub(crate) fn locate_replica_files(config_path: &Path) -> Result<ReplicaFiles> {
     let config = ReplicaConfig::read_file(config_path)?;
     let genesis = Genesis::read_file(&config.genesis_file)?;
-    Ok(ReplicaFiles::new(genesis, config.data_directory))
+    Ok(ReplicaFiles {
+        committee: config.read_committee(&genesis),
+        genesis,
+        directory: config.data_directory,
+    })
 }

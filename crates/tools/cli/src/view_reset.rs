@@ -158,14 +158,20 @@ impl LockedReplica {
         let config = ReplicaConfig::read_file(config_path)?;
         let genesis = Genesis::read_file(&config.genesis_file)?;
         let keys = config.load_keys(&genesis)?;
-        let committee = genesis.build_committee();
+        let committee = config.read_committee(&genesis);
+        ensure!(
+            keys.committee.get_epoch() == committee.get_epoch(),
+            "these keys have retired, and take no part in a view reset of epoch {}",
+            committee.get_epoch()
+        );
         let directory = open_data_directory(&OsFileSystem, &config, &committee)?;
-        let wal = WalStage::open_log(
+        let mut wal = WalStage::open_log(
             Arc::new(OsFileSystem),
             &directory.get_wal_path(),
             config.wal.build_config(),
             &committee,
         )?;
+        wal.1.enter_epoch(&committee)?;
         Ok(Self {
             index: config.index,
             replica: StoppedReplica::new(committee, config.index, keys.consensus_key, wal),
@@ -238,7 +244,9 @@ fn read_inventory(files: &ReplicaFiles) -> Result<(StateInventory, Option<Checkp
                 path.join(name).display()
             )
         });
-    Ok((inventory, loadable.ok().flatten()))
+    // The reset starts from a state of the present epoch.
+    let is_present = |checkpoint: &Checkpoint| checkpoint.get_epoch() == committee.get_epoch();
+    Ok((inventory, loadable.ok().flatten().filter(is_present)))
 }
 
 impl PlanArguments {
@@ -247,13 +255,7 @@ impl PlanArguments {
         let ReplicaFiles {
             genesis, committee, ..
         } = locate_replica_files(&self.config)?;
-        let read_report = |path| {
-            anyhow::Ok(Report::verify_report(
-                &fs::read(path)?,
-                &genesis,
-                &committee,
-            )?)
-        };
+        let read_report = |path| anyhow::Ok(Report::verify_report(&fs::read(path)?, &committee)?);
         let reports = self.report_files.iter().map(|path| {
             read_report(path).with_context(|| format!("cannot use report {}", path.display()))
         });

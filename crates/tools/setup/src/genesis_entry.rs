@@ -7,7 +7,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use heronfield_console::json_file::read_json_file;
-use heronfield_protocol::{BankId, Genesis, GenesisBank, PublicKey, SigningKey};
+use heronfield_protocol::{BankId, Committee, Genesis, GenesisBank, PublicKey, SigningKey};
 use serde_json::json;
 
 use crate::Descriptor;
@@ -17,17 +17,19 @@ use crate::keys::{
     BANK_KEY_NAME, CONSENSUS_KEY_NAME, DESCRIPTOR_NAME, OPERATOR_KEY_NAME, TLS_KEY_NAME,
 };
 
-/// Returns the index of the replica in `genesis` that has all three keys in `directory`.
-pub(super) fn verify_replica_entry(directory: &Path, genesis: &Genesis) -> Result<usize> {
+/// Returns the index of the replica in `committee` that has all three keys in `directory`.
+pub(super) fn verify_replica_entry(directory: &Path, committee: &Committee) -> Result<usize> {
+    let source = match committee.get_epoch().0 {
+        0 => "the genesis file".to_owned(),
+        epoch => format!("epoch {epoch}"),
+    };
     let public_key = read_public_key(directory, CONSENSUS_KEY_NAME)?;
-    let index = genesis
-        .replicas
+    let index = committee
+        .get_members()
         .iter()
         .position(|replica| replica.consensus_key == public_key)
-        .with_context(|| {
-            format!("the genesis file has no replica with consensus key {public_key}")
-        })?;
-    let entry = &genesis.replicas[index];
+        .with_context(|| format!("{source} has no replica with consensus key {public_key}"))?;
+    let entry = &committee.get_members()[index];
     for (field, listed_key, file_name) in [
         ("tls_key", entry.tls_key, TLS_KEY_NAME),
         ("operator_key", entry.operator_key, OPERATOR_KEY_NAME),
@@ -43,7 +45,7 @@ pub(super) fn verify_replica_entry(directory: &Path, genesis: &Genesis) -> Resul
         };
         ensure!(
             listed_key == own_key,
-            "the genesis file gives replica {index} the {field} {listed_key}, but this operator's is {own_key}"
+            "{source} gives replica {index} the {field} {listed_key}, but this operator's is {own_key}"
         );
     }
     Ok(index)

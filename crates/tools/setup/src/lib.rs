@@ -20,8 +20,8 @@ mod unfinished_run;
 pub use genesis::{GenesisCommand, ParameterOptions, assemble_genesis};
 pub use keys::{Descriptor, KeysCommand, generate_bank_keys, generate_replica_keys};
 pub use member::{
-    BankInitArguments, ReplicaInitArguments, run_bank_init, run_replica_init, write_bank_config,
-    write_replica_configs,
+    BankInitArguments, ReplicaInitArguments, ReplicaJoinArguments, run_bank_init, run_replica_init,
+    run_replica_join, write_bank_config, write_replica_configs,
 };
 pub use opening_state::{Prefill, build_opening_tables, write_opening_state};
 pub use overrides::{apply_overrides, parse_override};

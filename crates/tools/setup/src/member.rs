@@ -1,5 +1,7 @@
 //! `replica init` and `bank init`: joining the network of an agreed genesis file.
 
+mod join;
+
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -15,6 +17,7 @@ use heronfield_replica::{
 use heronfield_storage::OsFileSystem;
 use serde_json::json;
 
+pub use self::join::{ReplicaJoinArguments, run_replica_join};
 use super::genesis::refuse_existing_file;
 use super::genesis_entry::{
     read_bank_descriptor, verify_bank_entry, verify_replica_entry, verify_settlement_accounts,
@@ -83,7 +86,7 @@ pub struct BankInitArguments {
 }
 
 impl JoinOptions {
-    fn read_genesis(&self) -> Result<Genesis> {
+    fn read_agreed_genesis(&self) -> Result<Genesis> {
         let genesis = Genesis::read_file(&self.genesis)?;
         let fingerprint = genesis.compute_cluster_id().to_string();
         ensure!(
@@ -92,6 +95,11 @@ impl JoinOptions {
             self.genesis.display(),
             self.fingerprint
         );
+        Ok(genesis)
+    }
+
+    fn read_genesis(&self) -> Result<Genesis> {
+        let genesis = self.read_agreed_genesis()?;
         let (address_count, replica_count) = (self.addresses.len(), genesis.replicas.len());
         ensure!(
             address_count == replica_count,
@@ -119,7 +127,7 @@ pub fn run_replica_init(arguments: &ReplicaInitArguments, output: &Output) -> Re
     refuse_existing_file(&config_path)
         .context("a replica is initialized only once; one that lost its data directory recovers when started")?;
     let genesis = arguments.join.read_genesis()?;
-    let index = verify_replica_entry(directory, &genesis)?;
+    let index = verify_replica_entry(directory, &genesis.build_committee())?;
     let replicas = addresses.iter().map(|address| ReplicaAddress {
         address: address.clone(),
         injected_delay_us: 0,

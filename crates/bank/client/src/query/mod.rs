@@ -234,13 +234,16 @@ impl Client {
         let mut receiver = QueryReceiver::register_query(self, false);
         let (mut send_at, mut retry_timeout) = (Instant::now(), INITIAL_RETRY_TIMEOUT);
         let mut throttle_delay = THROTTLE_DELAY;
-        let replica_count = self.get_committee().get_replica_count();
-        let weak_quorum_size = self.get_committee().get_weak_quorum_size();
-        let required_count = match query {
-            ActivityQuery::GetReceipt { .. } => 1,
-            _ => weak_quorum_size,
-        };
         while Instant::now() < deadline {
+            let committee = self.get_current_committee();
+            let (replica_count, weak_quorum_size) = (
+                committee.get_replica_count(),
+                committee.get_weak_quorum_size(),
+            );
+            let required_count = match query {
+                ActivityQuery::GetReceipt { .. } => 1,
+                _ => weak_quorum_size,
+            };
             if Instant::now() >= send_at {
                 receiver.send_query(query);
                 send_at = Instant::now() + retry_timeout;
@@ -269,8 +272,8 @@ impl Client {
                     lacking_count,
                     too_old_count,
                 }) if lacking_count >= weak_quorum_size => {
-                    let remaining_count = replica_count - lacking_count;
-                    let is_too_old = replica_count - too_old_count < weak_quorum_size;
+                    let remaining_count = replica_count.saturating_sub(lacking_count);
+                    let is_too_old = replica_count.saturating_sub(too_old_count) < weak_quorum_size;
                     error = if is_too_old {
                         QueryError::Refused(ResultCode::TooOld)
                     } else if remaining_count < weak_quorum_size {

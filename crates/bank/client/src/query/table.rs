@@ -104,6 +104,7 @@ pub(crate) struct QueryTable {
     entries: Vec<Entry>,
     sources: FeedSources,
     has_new_sources: bool,
+    spare_feed_replica_count: usize,
 }
 
 impl QueryTable {
@@ -119,7 +120,25 @@ impl QueryTable {
             ),
             committee,
             has_new_sources: false,
+            spare_feed_replica_count,
         }
+    }
+
+    /// Forgets every reply, and counts those of `committee` from now on. All replicas start as disconnected.
+    pub(crate) fn enter_epoch(&mut self, committee: Committee) {
+        let mut entries = std::mem::take(&mut self.entries);
+        for entry in &mut entries {
+            entry.tally = Tally::new(&committee);
+            (entry.lacking_replicas, entry.too_old_replicas) = Default::default();
+            for attempt in &mut entry.attempts {
+                (attempt.answering_replicas, attempt.refusing_replicas) = Default::default();
+            }
+        }
+        *self = Self {
+            entries,
+            has_new_sources: true,
+            ..Self::new(committee, self.spare_feed_replica_count)
+        };
     }
 
     /// Applies `command`, and returns a request from `sign_query` that every replica must get.

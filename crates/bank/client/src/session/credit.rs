@@ -69,6 +69,10 @@ impl CreditTracker {
         tracker
     }
 
+    pub(super) fn set_replica_count(&mut self, replica_count: usize) {
+        self.allowances.resize(replica_count, Allowance::default());
+    }
+
     fn decay_counters(&self, now: Duration) -> (f64, f64) {
         let elapsed = now.saturating_sub(self.sent_at);
         let decay_value = |value: f64, period| value * (-elapsed.div_duration_f64(period)).exp();

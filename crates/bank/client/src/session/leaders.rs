@@ -27,8 +27,8 @@ impl LeaderTracker {
     pub(super) fn new(committee: Committee) -> Self {
         Self {
             connected: ReplicaMask::default(),
-            views: vec![View::default(); committee.get_replica_count()],
-            confirmed_view: View::default(),
+            views: vec![committee.get_start_block().view; committee.get_replica_count()],
+            confirmed_view: committee.get_start_block().view,
             leader: None,
             leader_changed_at: Duration::ZERO,
             committee,

@@ -12,6 +12,7 @@
 //! `docs/protocol.md` states the bounds.
 
 mod credit;
+mod epoch;
 mod in_flight;
 mod interface;
 mod leaders;
@@ -180,7 +181,8 @@ impl<Token> Session<Token> {
             Input::Message(replica, BankMessage::Allowance(allowance)) => self
                 .credit
                 .record_allowance(replica, allowance, &self.leaders),
-            Input::Tick => {}
+            // The driver verifies the proof, and calls `enter_epoch`.
+            Input::Message(_, BankMessage::EpochProof(_)) | Input::Tick => {}
         }
         self.expire_batches(now.monotonic, actions);
         self.retry_batches(now, actions);

@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::openapi::{ObjectBuilder, OneOfBuilder, Type};
 use utoipa::{PartialSchema, ToSchema};
 
+use super::ProposalError;
+use super::replicas::{Replacement, Resizing};
 use crate::identity::{parse_bank_id, parse_public_key};
 
 /// Both the subcommands of `governance propose` and the `action` of a proposal file.
@@ -108,6 +110,16 @@ pub enum Action {
         #[schema(schema_with = build_optional_account_schema)]
         settlement_account: Option<AccountId>,
     },
+    /// Give a replica new keys, a new operator or a new address, in a new epoch
+    #[command(
+        after_help = "Example:\n  heronfield governance propose p.json replace-replica --index 3 --descriptor descriptor.json --address d.example:7400"
+    )]
+    ReplaceReplica(#[schema(inline)] Box<Replacement>),
+    /// Add three replicas, or remove the last three, in a new epoch
+    #[command(
+        after_help = "Example:\n  heronfield governance propose p.json resize --epoch 4 --replica-count 7"
+    )]
+    Resize(#[schema(inline)] Resizing),
 }
 
 /// An account number is a JSON number or, as it must be from 2^53 on, a string.
@@ -155,7 +167,7 @@ pub struct DecimalAmount {
 
 impl Action {
     /// Converts to the action that operators sign.
-    pub fn to_governance_action(&self) -> Result<GovernanceAction, MoneyError> {
+    pub fn to_governance_action(&self) -> Result<GovernanceAction, ProposalError> {
         Ok(match *self {
             Self::AdmitBank(BankKey {
                 bank_id,
@@ -188,6 +200,10 @@ impl Action {
                 bank_id,
                 public_key,
             },
+            Self::ReplaceReplica(ref replacement) => {
+                GovernanceAction::ChangeReplicas(replacement.to_change())
+            }
+            Self::Resize(ref resizing) => GovernanceAction::ChangeReplicas(resizing.to_change()?),
             Self::AddCurrency { currency } => GovernanceAction::AddCurrency(currency),
             Self::SetCreditLimit(ref limit) => {
                 GovernanceAction::SetCreditLimit(limit.parse_amount()?)

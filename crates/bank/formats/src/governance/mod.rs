@@ -4,10 +4,11 @@
 //! takes effect.
 
 mod action;
+mod replicas;
 
 use heronfield_protocol::money::MoneyError;
 use heronfield_protocol::operation::compute_approval_quorum;
-use heronfield_protocol::{Approval, Genesis, OperationId, Proposal, PublicKey, Write};
+use heronfield_protocol::{Approval, Committee, OperationId, Proposal, PublicKey, Write};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -40,6 +41,16 @@ pub enum ProposalError {
     /// The amount of the action does not fit its currency.
     #[error(transparent)]
     Amount(#[from] MoneyError),
+    /// A resizing lists other than zero or three added replicas.
+    #[error(
+        "a resizing has {key_count} descriptors and {address_count} addresses, expected three of each or none"
+    )]
+    AddedReplicas {
+        /// The number of descriptors.
+        key_count: usize,
+        /// The number of addresses.
+        address_count: usize,
+    },
 }
 
 /// Why approvals do not enact a proposal.
@@ -77,12 +88,21 @@ impl ProposalFile {
 pub fn build_approved_write(
     proposal: &Proposal,
     named_approvals: impl IntoIterator<Item = (String, Approval)>,
-    genesis: &Genesis,
+    newest: &Committee,
 ) -> Result<Write<'static>, ApprovalError> {
-    let cluster_id = genesis.compute_cluster_id();
+    // An enacted change of the replicas may be submitted again, although it has retired some of its approvers.
+    let (cluster_id, digest) = (newest.get_cluster_id(), proposal.compute_digest());
+    let mut pairs = newest
+        .list_committees()
+        .zip(newest.list_committees().skip(1));
+    let enactment = pairs.find(|(next, _)| {
+        next.get_opening_seal()
+            .is_some_and(|seal| seal.proposal_digest == digest)
+    });
+    let committee = enactment.map_or(newest, |(_, previous)| previous);
     let mut approvals = Vec::new();
     for (name, approval) in named_approvals {
-        if !is_operator(genesis, approval.public_key)
+        if !is_operator(committee, approval.public_key)
             || !proposal.verify_approval(cluster_id, &approval)
         {
             return Err(ApprovalError::Invalid(name));
@@ -91,7 +111,7 @@ pub fn build_approved_write(
     }
     approvals.sort_by_key(|approval| approval.public_key);
     approvals.dedup_by_key(|approval| approval.public_key);
-    let quorum_size = compute_approval_quorum(genesis.replicas.len());
+    let quorum_size = compute_approval_quorum(committee.get_replica_count());
     if approvals.len() < quorum_size {
         return Err(ApprovalError::NoQuorum {
             approval_count: approvals.len(),
@@ -106,10 +126,10 @@ pub fn build_approved_write(
     ))
 }
 
-/// Returns whether `public_key` is an operator key of `genesis`.
-pub fn is_operator(genesis: &Genesis, public_key: PublicKey) -> bool {
-    genesis
-        .replicas
+/// Returns whether `public_key` is an operator key of `committee`.
+pub fn is_operator(committee: &Committee, public_key: PublicKey) -> bool {
+    committee
+        .get_members()
         .iter()
         .any(|replica| replica.operator_key == public_key)
 }

@@ -79,8 +79,10 @@ pub(super) async fn submit_proposal(
         .iter()
         .enumerate()
         .map(|(index, file)| (format!("approvals[{index}]"), file.content));
-    let write = build_approved_write(&proposal, named_approvals, client.get_genesis())
-        .map_err(|error| Problem::new(StatusCode::UNPROCESSABLE_ENTITY, "not_approved", error))?;
+    let write = build_approved_write(&proposal, named_approvals, &client.get_current_committee())
+        .map_err(|error| {
+        Problem::new(StatusCode::UNPROCESSABLE_ENTITY, "not_approved", error)
+    })?;
     let write_id = WriteId {
         id: write.id,
         created_at: write.created_at,

@@ -18,7 +18,10 @@ impl Agreement {
 
     pub(crate) fn get_stable_height(&self) -> Height {
         self.get_stable_checkpoint()
-            .map_or(Height(0), |stable| stable.block.height)
+            .map_or(self.epoch.committee.get_start_block(), |stable| {
+                stable.block
+            })
+            .height
     }
 
     /// Signs a checkpoint whose state is synced, as soon as the handshake allows.

@@ -163,6 +163,14 @@ pub(crate) struct BlockTree {
 }
 
 impl BlockTree {
+    /// Creates an empty tree above the committed block at `floor`.
+    pub(super) fn new(floor: Height) -> Self {
+        Self {
+            floor,
+            ..Self::default()
+        }
+    }
+
     pub(crate) fn get_node(&self, key: &BlockKey) -> Option<&Node> {
         self.nodes.get(key)
     }

@@ -4,7 +4,7 @@
 use std::collections::VecDeque;
 
 use hashbrown::HashMap;
-use heronfield_protocol::{BlockContext, BlockRef, Digest, Height, Timestamp};
+use heronfield_protocol::{BlockContext, BlockRef, Digest, EpochConfig, Height, Timestamp};
 
 use crate::FullBlock;
 use crate::config::WAL_BYTES_PER_BLOCK;
@@ -38,6 +38,16 @@ impl CommittedTail {
             heights: HashMap::new(),
             end_offset: 0,
         }
+    }
+
+    /// Starts at the start block of `epoch`. Its child may revive no request that had expired at the seal.
+    pub(super) fn for_epoch(epoch: &EpochConfig) -> Self {
+        let mut tail = Self::new(epoch.committee.get_start_block(), epoch.start_timestamp);
+        if let Some(seal) = epoch.committee.get_opening_seal() {
+            (tail.tip_context.rules, tail.tip_context.calendar_time) =
+                (epoch.rules, seal.calendar_time);
+        }
+        tail
     }
 
     /// Forgets all blocks and continues after `tip`.

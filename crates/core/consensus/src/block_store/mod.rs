@@ -94,8 +94,8 @@ impl BlockStore {
         let start_block = epoch.committee.get_start_block();
         Self {
             config,
-            tree: BlockTree::default(),
-            tail: CommittedTail::new(start_block, epoch.start_timestamp),
+            tree: BlockTree::new(start_block.height),
+            tail: CommittedTail::for_epoch(epoch),
             commit_target: start_block,
         }
     }
@@ -189,7 +189,7 @@ impl BlockStore {
         self.commit_target = epoch.committee.get_start_block();
         self.tail
             .reset_to_tip(self.commit_target, epoch.start_timestamp);
-        self.tree = BlockTree::default();
+        self.tree = BlockTree::new(self.commit_target.height);
     }
 
     /// Returns the committed block at `height`, and logs it unless a vote already has. Returns `None`

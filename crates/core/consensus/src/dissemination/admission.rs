@@ -90,7 +90,10 @@ impl Dissemination {
     /// The windows count payloads, so further MACs would take links and memory for free.
     fn has_valid_authenticator_count(&self, request: &Request) -> bool {
         let authenticator_count = request.get_header().route.get_authenticator_count();
-        [0, self.committee.get_replica_count()].contains(&authenticator_count)
+        // A bank may not yet know that the number of replicas has changed.
+        let mut committees = self.committee.list_committees();
+        authenticator_count == 0
+            || committees.any(|committee| committee.get_replica_count() == authenticator_count)
     }
 
     /// Admits the requests that a follower has announced, or that the leader sends ahead of a proposal.

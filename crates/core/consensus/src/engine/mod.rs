@@ -32,7 +32,7 @@ use crate::wal_queue::WalQueue;
 use crate::{ConsensusConfig, LogEntry, Outbox, Participation};
 
 /// The identity and settings of one replica.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct ConsensusSetup {
     /// The epoch whose blocks it orders.
     pub epoch: EpochConfig,

@@ -26,8 +26,8 @@ fn build_member(index: u16, seed: u8) -> NewMember {
 fn build_action(epoch: u32, replica_count: u16, members: &[NewMember]) -> GovernanceAction {
     let members = std::array::from_fn(|index| members.get(index).copied());
     GovernanceAction::ChangeReplicas(ReplicaChange {
-        epoch: Epoch(epoch),
-        replica_count,
+        epoch: Some(Epoch(epoch)),
+        replica_count: Some(replica_count),
         members,
     })
 }

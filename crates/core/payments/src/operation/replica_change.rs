@@ -115,10 +115,10 @@ impl NewMember {
 /// The difference between the replicas of two consecutive epochs. A replica that stays keeps its index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ReplicaChange {
-    /// The epoch that ends. In any other the change is `wrong_epoch`.
-    pub epoch: Epoch,
-    /// The next number of replicas. A lower one removes the highest indexes.
-    pub replica_count: u16,
+    /// If given, the change is `wrong_epoch` unless it ends this epoch.
+    pub epoch: Option<Epoch>,
+    /// The next number of replicas, if it differs. A lower one removes the highest indexes.
+    pub replica_count: Option<u16>,
     /// The members that differ.
     pub members: [Option<NewMember>; MAX_CHANGED_MEMBER_COUNT],
 }

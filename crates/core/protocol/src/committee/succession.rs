@@ -7,7 +7,7 @@ use std::sync::Arc;
 use super::{Committee, Member};
 use crate::{
     ApprovedProposal, BlockRef, Checkpoint, Compact, Digest, Epoch, EpochProof, EpochProofError,
-    GovernanceAction, MAX_REPLICA_COUNT, PublicKey, ReplicaChange, ResultCode, Seal,
+    GovernanceAction, MAX_REPLICA_COUNT, PublicKey, ReplicaChange, ReplicaIndex, ResultCode, Seal,
 };
 
 /// Where a committee after the first comes from.
@@ -20,7 +20,7 @@ pub(super) struct Origin {
 impl Committee {
     /// Returns the members after `change`, or the result with which the ledger rejects it.
     pub fn apply_change(&self, change: &ReplicaChange) -> Result<Vec<Member>, ResultCode> {
-        if change.epoch != self.epoch || self.epoch >= Epoch::MAX {
+        if change.epoch.is_some_and(|epoch| epoch != self.epoch) || self.epoch >= Epoch::MAX {
             return Err(ResultCode::WrongEpoch);
         }
         let members = self
@@ -38,7 +38,7 @@ impl Committee {
     }
 
     fn merge_members(&self, change: &ReplicaChange) -> Option<Vec<Member>> {
-        let replica_count = usize::from(change.replica_count);
+        let replica_count = change.replica_count.map_or(self.members.len(), usize::from);
         if replica_count % 3 != 1 || !(4..=MAX_REPLICA_COUNT).contains(&replica_count) {
             return None;
         }
@@ -69,10 +69,30 @@ impl Committee {
         Ok(())
     }
 
+    /// Returns whether `replica` has the same consensus key and TLS key in both committees, so that one process serves both.
+    pub fn shares_replica(&self, other: &Self, replica: ReplicaIndex) -> bool {
+        let members = self.get_member(replica).zip(other.get_member(replica));
+        members.is_some_and(|(first, second)| {
+            (first.consensus_key, first.tls_key) == (second.consensus_key, second.tls_key)
+        })
+    }
+
+    /// Returns whether this committee is `earlier` or follows it.
+    pub fn descends_from(&self, earlier: &Self) -> bool {
+        self.find_committee(earlier.epoch)
+            .is_some_and(|ancestor| ancestor.start_block == earlier.start_block)
+    }
+
     /// Returns every key of this committee and of its predecessors.
     pub fn list_used_keys(&self) -> BTreeSet<PublicKey> {
         let members = self.list_committees().flat_map(Self::get_members);
         members.flat_map(Member::list_keys).collect()
+    }
+
+    /// Returns whether 2f+1 of this committee's operators have approved the proposal.
+    pub fn is_approved(&self, approved: &ApprovedProposal) -> bool {
+        let operator_keys = Vec::from_iter(self.members.iter().map(|member| member.operator_key));
+        approved.is_approved(self.cluster_id, &operator_keys)
     }
 
     /// Verifies that `proof` ends this committee's epoch, and returns the next committee.
@@ -85,10 +105,10 @@ impl Committee {
             });
         }
         proof.certificate.verify_signatures(self)?;
-        let operator_keys = Vec::from_iter(self.members.iter().map(|member| member.operator_key));
+
         let proposal = ApprovedProposal::decode_exact(&proof.proposal)
             .ok()
-            .filter(|approved| approved.is_approved(self.cluster_id, &operator_keys))
+            .filter(|approved| self.is_approved(approved))
             .ok_or(EpochProofError::Proposal)?
             .proposal;
         let GovernanceAction::ChangeReplicas(change) = &proposal.action else {
@@ -177,6 +197,16 @@ impl Committee {
         let mut proofs = Vec::from_iter(committees.filter_map(Self::get_opening_proof).cloned());
         proofs.reverse();
         proofs
+    }
+
+    /// Returns whether a valid certificate of `checkpoint` proves it even if all retired keys have leaked: it is of this
+    /// epoch, or of a state that one of the proofs has sealed.
+    pub fn trusts_checkpoint(&self, checkpoint: &Checkpoint) -> bool {
+        let next = self.find_committee(checkpoint.get_epoch().get_next());
+        checkpoint.get_epoch() == self.epoch
+            || next.and_then(Self::get_opening_proof).is_some_and(|proof| {
+                proof.certificate.statement.state_root == checkpoint.state_root
+            })
     }
 
     /// Returns the checkpoint at the start block, which stands for the sealed state; `None` in epoch 0. Nobody signs it.

@@ -80,10 +80,11 @@ impl OrderingStage {
             (Phase::Fenced, 0, 0)
         } else {
             let target_height = self.consensus.get_commit_target_height();
+            let start_height = self.consensus.get_committee().get_start_block().height;
             (
                 Phase::CatchingUp,
-                feed.get_executed_height().0,
-                target_height.0,
+                feed.get_executed_height().count_since(start_height),
+                target_height.count_since(start_height),
             )
         };
         RecoveryProgress {

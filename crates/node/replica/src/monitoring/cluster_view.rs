@@ -6,16 +6,17 @@ use std::time::{Duration, Instant};
 
 use heronfield_protocol::status::{Percentiles, RecoveryProgress};
 use heronfield_protocol::{
-    ClusterId, Committee, Digest, Height, ReplicaIndex, ReplicaStatus, View,
+    ClusterId, Committee, Digest, Height, ReplicaIndex, ReplicaStatus, SigningKey, View,
 };
 use heronfield_transport::{DialOptions, TransportError};
-use parking_lot::RwLock;
+
 use serde::Serialize;
 use tokio::sync::{Mutex, watch};
 
 use super::MonitoringSources;
+use crate::peer_table::PeerTable;
 use crate::status_query::{list_status_targets, query_targets};
-use crate::{ReplicaAddress, STATUS_TIMEOUT, find_leader_index};
+use crate::{STATUS_TIMEOUT, find_leader_index};
 
 /// All viewers share one answer of a replica within this time.
 const ANSWER_LIFETIME: Duration = Duration::from_millis(500);
@@ -154,44 +155,68 @@ impl ReplicaPoller {
     }
 }
 
+/// A poller for each replica of one epoch.
+struct EpochPollers {
+    committee: Committee,
+    replicas: Vec<ReplicaPoller>,
+}
+
+impl EpochPollers {
+    fn new(peers: &PeerTable, tls_key: &SigningKey) -> Result<Arc<Self>, TransportError> {
+        let committee = peers.get_committee();
+        let targets = list_status_targets(&committee, peers.list_locations(&committee), tls_key)?;
+        let replicas = Vec::from_iter(targets.into_iter().map(|target| ReplicaPoller {
+            target,
+            query_lock: Arc::default(),
+            last_answer: watch::Sender::default(),
+        }));
+        Ok(Arc::new(Self {
+            committee,
+            replicas,
+        }))
+    }
+}
+
 /// Queries the replicas while somebody views the page.
 pub(super) struct ClusterPoller {
-    committee: Committee,
     local_index: ReplicaIndex,
-    replicas: Vec<ReplicaPoller>,
-    addresses: Arc<RwLock<Vec<ReplicaAddress>>>,
+    peers: Arc<PeerTable>,
+    tls_key: SigningKey,
+    pollers: parking_lot::Mutex<Arc<EpochPollers>>,
 }
 
 impl ClusterPoller {
     pub(super) fn new(sources: &MonitoringSources) -> Result<Self, TransportError> {
-        let MonitoringSources {
-            genesis,
-            committee,
-            config,
-            tls_key,
-            ..
-        } = sources;
-        let targets = list_status_targets(genesis, committee, config.replicas.clone(), tls_key)?;
         Ok(Self {
-            committee: committee.clone(),
-            local_index: config.index,
-            addresses: sources.replica_addresses.clone(),
-            replicas: Vec::from_iter(targets.into_iter().map(|target| ReplicaPoller {
-                target,
-                query_lock: Arc::default(),
-                last_answer: watch::Sender::default(),
-            })),
+            local_index: sources.config.index,
+            peers: sources.peers.clone(),
+            tls_key: sources.tls_key.clone(),
+            pollers: EpochPollers::new(&sources.peers, &sources.tls_key)?.into(),
         })
     }
 
+    fn get_pollers(&self) -> Arc<EpochPollers> {
+        let mut pollers = self.pollers.lock();
+        if pollers.committee.get_epoch() != self.peers.get_epoch()
+            && let Ok(current) = EpochPollers::new(&self.peers, &self.tls_key)
+        {
+            *pollers = current;
+        }
+        pollers.clone()
+    }
+
     pub(super) async fn fetch_view(&self) -> ClusterView {
-        let requested_at = Instant::now();
-        for (replica, entry) in self.replicas.iter().zip(self.addresses.read().iter()) {
-            replica.start_query(&entry.address);
+        let (requested_at, pollers) = (Instant::now(), self.get_pollers());
+        let EpochPollers {
+            committee,
+            replicas,
+        } = &*pollers;
+        for (replica, location) in replicas.iter().zip(self.peers.list_locations(committee)) {
+            replica.start_query(&location.address);
         }
         let collect_answers = async |max_age| {
             let mut answers = Vec::new();
-            for replica in &self.replicas {
+            for replica in replicas {
                 answers.push(replica.wait_for_answer(requested_at, max_age).await);
             }
             answers
@@ -202,12 +227,9 @@ impl ClusterPoller {
                 Err(_) => collect_answers(MAX_ANSWER_AGE).await,
             };
         let statuses = Vec::from_iter(answers.iter().map(|answer| answer.as_ref().ok()));
-        let leader_index = find_leader_index(&statuses, &self.committee);
-        let latency = ClusterLatency::from_statuses(
-            &statuses,
-            leader_index,
-            self.committee.get_fault_limit(),
-        );
+        let leader_index = find_leader_index(&statuses, committee);
+        let latency =
+            ClusterLatency::from_statuses(&statuses, leader_index, committee.get_fault_limit());
         let rows = answers
             .into_iter()
             .enumerate()
@@ -220,9 +242,9 @@ impl ClusterPoller {
                 Err(error) => ReplicaRow::Unreachable { error },
             });
         ClusterView {
-            cluster_id: self.committee.get_cluster_id(),
+            cluster_id: committee.get_cluster_id(),
             local_index: self.local_index,
-            quorum_size: self.committee.get_quorum_size(),
+            quorum_size: committee.get_quorum_size(),
             replicas: rows.collect(),
             latency,
         }

@@ -7,18 +7,18 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::Duration;
 
+use crate::peer_table::PeerTable;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::http::header::{CONTENT_SECURITY_POLICY, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get};
 use axum::{Json, Router};
-use heronfield_protocol::{Committee, Genesis, SigningKey};
+use heronfield_protocol::SigningKey;
 use heronfield_storage::FileSystem;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use parking_lot::RwLock;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
@@ -28,7 +28,7 @@ use super::cluster_view::ClusterPoller;
 use super::free_space::FreeSpaceMeter;
 use super::status_metrics::register_status;
 use super::{Metrics, SharedStatus};
-use crate::{ReplicaAddress, ReplicaConfig, ReplicaError};
+use crate::{ReplicaConfig, ReplicaError};
 
 /// Keeps HTTP clients from using up the replica's file descriptors.
 const MAX_CONNECTION_COUNT: usize = 64;
@@ -45,13 +45,12 @@ const OPEN_METRICS_TYPE: &str = "application/openmetrics-text; version=1.0.0; ch
 pub(crate) struct MonitoringSources {
     pub metrics: Arc<Metrics>,
     pub status: Arc<SharedStatus>,
-    pub replica_addresses: Arc<RwLock<Vec<ReplicaAddress>>>,
+    pub peers: Arc<PeerTable>,
     pub file_system: Arc<dyn FileSystem>,
     /// The subdirectories of the data directory, by name. Each may have its own file system.
     pub directories: [(&'static str, PathBuf); 3],
     pub config: ReplicaConfig,
-    pub genesis: Genesis,
-    pub committee: Committee,
+
     pub tls_key: SigningKey,
 }
 

@@ -4,23 +4,24 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use heronfield_transport::{ConnectionId, Connections, DialOptions};
+use heronfield_transport::{ConnectionId, Connections};
 
+use super::peer_links::PeerDialer;
 use super::router::Router;
 
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(super) struct Announcer {
-    targets: Vec<DialOptions>,
+    dialer: PeerDialer,
     /// The announcements in progress, at most one for each target.
     ids: BTreeSet<ConnectionId>,
     due_at: Instant,
 }
 
 impl Announcer {
-    pub fn new(targets: Vec<DialOptions>) -> Self {
+    pub fn new(dialer: PeerDialer) -> Self {
         Self {
-            targets,
+            dialer,
             ids: BTreeSet::new(),
             due_at: Instant::now() + ANNOUNCEMENT_INTERVAL,
         }
@@ -34,15 +35,10 @@ impl Announcer {
     ) -> Instant {
         if connections.get_time() >= self.due_at {
             self.due_at = connections.get_time() + ANNOUNCEMENT_INTERVAL;
-            for (target, replica) in self
-                .targets
-                .iter_mut()
-                .zip(&*router.replica_addresses.read())
-            {
-                target.address.clone_from(&replica.address);
+            let targets = self.dialer.list_targets(&router.peers.get_committee());
+            for target in targets.into_iter().take(router.index.into()) {
                 if self.ids.iter().all(|id| id.get_tag() != target.tag) {
-                    self.ids
-                        .insert(connections.dial_destination(target.clone()));
+                    self.ids.insert(connections.dial_destination(target));
                 }
             }
         }

@@ -49,7 +49,8 @@ impl Router {
 
 impl Authorizer for Router {
     fn is_known_key(&self, public_key: &RawPublicKey) -> bool {
-        self.is_known_key(&PublicKey(*public_key))
+        let key = PublicKey(*public_key);
+        self.is_known_key(&key) || self.peers.has_listed_key(&key)
     }
 
     fn admit_peer(&self, peer: &Peer) -> Result<Admission, Refusal> {

@@ -37,10 +37,7 @@ pub(super) struct BankLoop {
 impl BankLoop {
     pub fn new(config: &ReplicaConfig, router: Arc<Router>) -> Self {
         Self {
-            stage: BankStage::new(
-                router.committee.get_cluster_id(),
-                router.credit_scheduler.clone(),
-            ),
+            stage: BankStage::new(router.cluster_id, router.credit_scheduler.clone()),
             input_interval: InputInterval::new(config.max_input_interval_us, Instant::now()),
             io: FilteredIo::new(router.traffic_filter.clone()),
             frame: Vec::new(),
@@ -120,6 +117,17 @@ impl Handler for BankLoop {
         };
         self.stage
             .add_session(connections, id, session, &self.router.bank_keys.read());
+        if let Some(proof) = self.router.peers.get_committee().get_opening_proof() {
+            let message = BankMessage::EpochProof(Box::new(proof.clone()));
+            self.send_messages(
+                connections,
+                vec![AddressedMessage {
+                    bank_id,
+                    session_id,
+                    message,
+                }],
+            );
+        }
         if let Some(secret) = peer.hello.secret {
             self.router
                 .ordering_loop

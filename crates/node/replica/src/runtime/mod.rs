@@ -5,6 +5,7 @@ mod archive_loop;
 mod authorizer;
 mod bank_loop;
 mod busy_polling;
+mod epochs;
 mod filtered_io;
 mod ordering_loop;
 mod peer_links;
@@ -21,7 +22,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::Receiver;
-use heronfield_protocol::{ReplicaStatus, Timestamp};
+use heronfield_protocol::{Committee, ReplicaStatus, Timestamp};
 use heronfield_storage::{DataDirectory, FileSystem, OsFileSystem, TimeoutFileSystem};
 use heronfield_transport::{Listener, ThreadGuard};
 use ordering_loop::OrderingCommand;
@@ -113,7 +114,12 @@ impl Replica {
     /// Applies `blocked_peers`, and the addresses at which peers are dialled after their next failed attempt.
     pub(crate) fn update_peers(&self, config: ReplicaConfig) {
         self.router.set_blocked_peers(&config.blocked_peers);
-        *self.router.replica_addresses.write() = config.replicas;
+        *self.router.peers.configured_locations.write() = config.list_locations();
+    }
+
+    /// Returns the committee of the newest epoch that the replica has entered, or has retired at.
+    pub fn get_committee(&self) -> Committee {
+        self.router.peers.get_committee()
     }
 
     /// Waits up to `timeout` for a fatal error. After one, the replica must be dropped.

@@ -8,16 +8,19 @@ use std::time::{Duration, Instant};
 
 use heronfield_admission::{Charge, can_queue_peer_message};
 use heronfield_consensus_stage::{
-    OrderingAction, OrderingInput, OrderingStage, Persisted, VerificationResult,
+    EpochStage, OrderingAction, OrderingInput, Persisted, VerificationResult,
 };
 use heronfield_pipeline::{StateCommand, StateEvent};
 use heronfield_protocol::authenticator::SessionCredential;
 use heronfield_protocol::encoding::encode_into;
 use heronfield_protocol::peer_message::MAX_PEER_MESSAGE_BYTES;
-use heronfield_protocol::{BankId, PeerMessage, ReplicaIndex, VerifiedRequest, decode_value};
+use heronfield_protocol::{
+    BankId, Committee, PeerMessage, ReplicaIndex, VerifiedRequest, decode_value,
+};
 use heronfield_transport::{CloseReason, ConnectionId, Connections, Handler, Peer};
 
 use super::busy_polling::BusyPolling;
+use super::epochs::EpochFiles;
 use super::filtered_io::FilteredIo;
 use super::peer_links::{PeerLinks, get_peer_index};
 use super::router::Router;
@@ -37,11 +40,13 @@ pub(super) enum OrderingCommand {
     Persisted(Persisted),
     Verified(VerificationResult),
     State(StateEvent),
+    Committee(Committee),
     Shutdown,
 }
 
 pub(super) struct OrderingLoop {
-    stage: OrderingStage,
+    stage: EpochStage,
+    epoch_files: EpochFiles,
     router: Arc<Router>,
     links: PeerLinks,
     io: FilteredIo,
@@ -50,6 +55,8 @@ pub(super) struct OrderingLoop {
     next_status_at: Instant,
     was_ready: bool,
     was_leader: bool,
+    /// Whether the proofs of an epoch could not be stored, so that no further action may be performed.
+    has_failed: bool,
     latency_sampler: LatencySampler,
     busy_polling: BusyPolling,
     iteration_seconds: Histogram,
@@ -57,13 +64,16 @@ pub(super) struct OrderingLoop {
 
 impl OrderingLoop {
     pub fn new(
-        stage: OrderingStage,
+        stage: EpochStage,
+        epoch_files: EpochFiles,
         links: PeerLinks,
         busy_polling: BusyPolling,
         router: Arc<Router>,
     ) -> Self {
         Self {
             stage,
+            epoch_files,
+            has_failed: false,
             links,
             io: FilteredIo::new(router.traffic_filter.clone()),
             actions: Vec::new(),
@@ -110,12 +120,12 @@ impl OrderingLoop {
     }
 
     fn broadcast_message(&mut self, connections: &mut Connections, message: &PeerMessage) {
-        let peers = (0..).map(ReplicaIndex).take(self.router.replica_keys.len());
-        self.send_message(connections, peers, message);
+        self.send_message(connections, self.links.list_replicas(), message);
     }
 
     fn perform_action(&mut self, connections: &mut Connections, action: OrderingAction) {
         match action {
+            _ if self.has_failed => {}
             OrderingAction::Send { peer, message } => {
                 self.send_message(connections, [peer], &message)
             }
@@ -132,6 +142,18 @@ impl OrderingLoop {
                 }
                 self.router
                     .send_to_state(heronfield_state::route_command(command), None)
+            }
+            OrderingAction::EnterEpoch(committee) => {
+                match self.epoch_files.store_committee(&committee) {
+                    Ok(()) => {
+                        self.router.peers.set_committee(&committee);
+                        self.links.follow_committee(connections);
+                    }
+                    Err(error) => {
+                        self.has_failed = true;
+                        self.router.report_outcome(Err(error));
+                    }
+                }
             }
             OrderingAction::Exit => self.router.report_outcome(Ok(())),
         }
@@ -188,14 +210,18 @@ impl Handler for OrderingLoop {
                 }
                 self.handle_input(OrderingInput::State(event))
             }
+            OrderingCommand::Committee(committee) => {
+                self.handle_input(OrderingInput::Committee(committee))
+            }
             OrderingCommand::Shutdown => self.handle_input(OrderingInput::Shutdown),
         }
     }
 
     fn handle_connected(&mut self, connections: &mut Connections, id: ConnectionId, peer: &Peer) {
         self.router.record_peer_process(connections, id, peer);
-        self.links.record_connect(connections, id);
-        self.handle_input(OrderingInput::PeerConnected(get_peer_index(id)));
+        if self.links.record_connect(connections, id) {
+            self.handle_input(OrderingInput::PeerConnected(get_peer_index(id)));
+        }
     }
 
     fn handle_frame(&mut self, connections: &mut Connections, id: ConnectionId, frame: &[u8]) {

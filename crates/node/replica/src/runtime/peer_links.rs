@@ -4,17 +4,19 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use heronfield_admission::get_limits;
-use heronfield_protocol::ReplicaIndex;
+use heronfield_protocol::{Committee, ReplicaIndex};
 use heronfield_transport::{
     CloseReason, ConnectionId, ConnectionKind, Connections, DialOptions, Hello, Identity, Secret,
 };
 
 use super::router::Router;
-use crate::ReplicaConfig;
 
 pub(super) struct PeerLinks {
     kind: ConnectionKind,
     router: Arc<Router>,
+    dialer: PeerDialer,
+    /// The committee that `links` connect.
+    committee: Committee,
     /// How each peer with a higher index is dialled.
     dial_options: BTreeMap<ReplicaIndex, DialOptions>,
     links: Vec<Link>,
@@ -36,58 +38,102 @@ pub(super) fn get_peer_index(id: ConnectionId) -> ReplicaIndex {
     ReplicaIndex(id.get_tag() as u16)
 }
 
-/// Returns how this process opens a connection of `kind` to each replica, in index order.
-pub(super) fn list_peer_targets(
-    kind: ConnectionKind,
-    config: &ReplicaConfig,
-    identity: &Identity,
-    router: &Arc<Router>,
-) -> Vec<DialOptions> {
-    // Lets a peer distinguish a second process with this key from a reconnection.
-    let process_id = Secret(rand::random());
-    config
-        .replicas
-        .iter()
-        .enumerate()
-        .map(|(index, replica)| DialOptions {
-            address: replica.address.clone(),
+/// How this process opens connections of one kind.
+pub(super) struct PeerDialer {
+    identity: Identity,
+    hello: Hello,
+    router: Arc<Router>,
+}
+
+impl PeerDialer {
+    pub fn new(kind: ConnectionKind, identity: &Identity, router: &Arc<Router>) -> Self {
+        // Lets a peer distinguish a second process with this key from a reconnection.
+        let process_id = Secret(rand::random());
+        let hello = Hello {
+            secret: Some(process_id),
+            ..Hello::new(router.cluster_id.0.0, kind)
+        };
+        Self {
             identity: identity.clone(),
-            remote_key: router.replica_keys[index].0,
-            hello: Hello {
-                secret: Some(process_id),
-                ..Hello::new(router.committee.get_cluster_id().0.0, kind)
-                    .with_injected_delay(replica.get_injected_delay())
-            },
-            limits: get_limits(kind),
-            tag: index as u64,
-            gate: router.get_link_gate(),
-        })
-        .collect()
+            hello,
+            router: Arc::clone(router),
+        }
+    }
+
+    /// Returns a connection to each replica of `committee`, in index order, or none if this replica has retired.
+    pub fn list_targets(&self, committee: &Committee) -> Vec<DialOptions> {
+        let own_key = committee
+            .get_member(self.router.index)
+            .map(|member| member.tls_key.0);
+        let locations = self.router.peers.list_locations(committee);
+        let replicas = (0..).zip(committee.get_members()).zip(locations);
+        let targets = replicas.map(|((tag, member), location)| DialOptions {
+            address: location.address,
+            identity: self.identity.clone(),
+            remote_key: member.tls_key.0,
+            hello: self.hello.with_injected_delay(location.delay),
+            limits: get_limits(self.hello.kind),
+            tag,
+            gate: self.router.get_link_gate(),
+        });
+        targets
+            .filter(|_| own_key == Some(self.identity.get_public_key()))
+            .collect()
+    }
 }
 
 impl PeerLinks {
-    pub fn new(
-        kind: ConnectionKind,
-        config: &ReplicaConfig,
-        identity: &Identity,
-        router: &Arc<Router>,
-    ) -> Self {
-        let dial_options = list_peer_targets(kind, config, identity, router)
-            .into_iter()
-            .skip(usize::from(config.index) + 1);
-        let dial_options = BTreeMap::from_iter(
-            dial_options.map(|options| (ReplicaIndex(options.tag as u16), options)),
-        );
-        Self {
+    pub fn new(kind: ConnectionKind, identity: &Identity, router: &Arc<Router>) -> Self {
+        let mut links = Self {
             kind,
             router: Arc::clone(router),
-            dial_options,
-            links: vec![Link::default(); config.replicas.len()],
+            dialer: PeerDialer::new(kind, identity, router),
+            committee: router.peers.get_committee(),
+            dial_options: BTreeMap::new(),
+            links: Vec::new(),
+        };
+        links.update_targets();
+        links
+    }
+
+    fn update_targets(&mut self) {
+        let targets = self
+            .committee
+            .list_replicas()
+            .zip(self.dialer.list_targets(&self.committee));
+        self.dial_options = targets
+            .filter(|&(peer, _)| peer > self.router.index)
+            .collect();
+        self.links
+            .resize(self.committee.get_replica_count(), Link::default());
+    }
+
+    /// Removes the connections of the replicas that a new epoch has replaced or removed, without a call to the handler.
+    pub fn follow_committee(&mut self, connections: &mut Connections) {
+        if self.committee.get_epoch() == self.router.peers.get_epoch() {
+            return;
         }
+        let previous = std::mem::replace(&mut self.committee, self.router.peers.get_committee());
+        for (peer, link) in previous.list_replicas().zip(&mut self.links) {
+            if !self.committee.shares_replica(&previous, peer) {
+                let Link { id, dial_id, .. } = std::mem::take(link);
+                id.into_iter()
+                    .chain(dial_id)
+                    .for_each(|id| connections.remove_connection(id));
+            }
+            link.has_address_changed = true;
+        }
+        self.update_targets();
+    }
+
+    /// Returns the indexes of all replicas.
+    pub fn list_replicas(&self) -> impl Iterator<Item = ReplicaIndex> + use<> {
+        self.committee.list_replicas()
     }
 
     /// Makes the connections follow the configuration: closes those of blocked peers, and dials the others.
     pub fn update_connections(&mut self, connections: &mut Connections) {
+        self.follow_committee(connections);
         for (peer, link) in (0..).map(ReplicaIndex).zip(&mut self.links) {
             let is_blocked = self.router.is_peer_blocked(peer);
             if let Some(id) = link.id {
@@ -128,9 +174,19 @@ impl PeerLinks {
         self.links.get(usize::from(peer))?.id
     }
 
-    /// Makes `id` the peer's connection and closes the one it replaces.
-    pub fn record_connect(&mut self, connections: &mut Connections, id: ConnectionId) {
+    /// Makes `id` the peer's connection and closes the one it replaces. Removes `id` instead, and returns
+    /// `false`, if its key has retired since the handshake.
+    pub fn record_connect(&mut self, connections: &mut Connections, id: ConnectionId) -> bool {
         let peer = get_peer_index(id);
+        self.follow_committee(connections);
+        let keys = self
+            .committee
+            .get_member(peer)
+            .zip(connections.get_peer(id));
+        if keys.is_none_or(|(member, remote)| member.tls_key.0 != remote.public_key) {
+            connections.remove_connection(id);
+            return false;
+        }
         let address = connections
             .get_remote_address(id)
             .map(tracing::field::display);
@@ -140,6 +196,7 @@ impl PeerLinks {
         if let Some(old_id) = link.id.replace(id).filter(|old_id| *old_id != id) {
             connections.remove_connection(old_id);
         }
+        true
     }
 
     pub fn record_disconnect(&mut self, id: ConnectionId, reason: &CloseReason) {
@@ -155,8 +212,11 @@ impl PeerLinks {
             tracing::info!(%peer, kind = ?self.kind, %reason, "cannot connect to peer");
             link.failure_text = failure_text;
         }
-        let address = &self.router.replica_addresses.read()[usize::from(peer)].address;
-        if let Some(options) = self.dial_options.get_mut(&peer)
+        let address = &self.router.peers.list_locations(&self.committee)[usize::from(peer)].address;
+        if !self.dial_options.contains_key(&peer) {
+            // This replica has retired.
+            link.has_address_changed = true;
+        } else if let Some(options) = self.dial_options.get_mut(&peer)
             && options.address != *address
         {
             tracing::info!(%peer, kind = ?self.kind, address, "dialling the new address of a peer");

@@ -9,7 +9,7 @@ use crossbeam_channel::Sender;
 use heronfield_admission::{Charge, KeyDirectory, SharedCreditScheduler, get_bank_loop_index};
 use heronfield_consensus_stage::WalCommand;
 use heronfield_protocol::bank_message::AddressedMessage;
-use heronfield_protocol::{BankId, BankMessage, Committee, Now, PublicKey, ReplicaIndex};
+use heronfield_protocol::{BankId, BankMessage, ClusterId, Now, PublicKey, ReplicaIndex};
 use heronfield_state::{BankKeys, FeedInput, StageId, StateInput};
 use heronfield_transport::LoopHandle;
 use parking_lot::RwLock;
@@ -20,19 +20,17 @@ use super::transfer_loop::TransferCommand;
 use super::verifier::VerifierQueue;
 use super::worker::WorkerMessage;
 use crate::monitoring::{Metrics, SharedStatus};
-use crate::{ReplicaAddress, ReplicaError, TrafficFilter};
+use crate::peer_table::PeerTable;
+use crate::{ReplicaError, TrafficFilter};
 
 /// The input of a state thread. The charge is released once the input is handled.
 pub(super) type ChargedStateInput = (StateInput, Option<Charge>);
 
 pub(super) struct Router {
     pub index: ReplicaIndex,
-    pub committee: Committee,
-    /// The TLS keys of all replicas, in index order.
-    pub replica_keys: Vec<PublicKey>,
-    /// The addresses of all replicas, as the configuration file lists them now.
-    pub replica_addresses: Arc<RwLock<Vec<ReplicaAddress>>>,
-    /// For each replica, whether the configuration file lists it in `blocked_peers` now.
+    pub cluster_id: ClusterId,
+    pub peers: Arc<PeerTable>,
+    /// For each possible replica index, whether the configuration file lists it in `blocked_peers` now.
     pub blocked_flags: Vec<AtomicBool>,
     pub bank_keys: RwLock<KeyDirectory>,
     pub credit_scheduler: SharedCreditScheduler,
@@ -68,10 +66,7 @@ impl Router {
     }
 
     pub fn find_replica(&self, tls_key: &PublicKey) -> Option<ReplicaIndex> {
-        (0..)
-            .zip(&self.replica_keys)
-            .find(|(_, key)| *key == tls_key)
-            .map(|(index, _)| ReplicaIndex(index))
+        self.peers.find_replica(tls_key)
     }
 
     pub fn is_peer_blocked(&self, peer: ReplicaIndex) -> bool {

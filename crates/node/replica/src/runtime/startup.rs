@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, bounded, unbounded};
 use heronfield_admission::{CreditScheduler, KeyDirectory, compute_bank_loop_count};
-use heronfield_consensus_stage::{ConsensusSetup, OrderingStage, WalCommand, WalStage};
-use heronfield_protocol::{Committee, EpochConfig, Genesis, SigningKey};
+use heronfield_consensus_stage::{ConsensusSetup, EpochStage, WalCommand, WalStage};
+use heronfield_protocol::{Committee, EpochConfig, Genesis, MAX_REPLICA_COUNT};
 use heronfield_state::{FeedInput, StageId, StateConfig};
 use heronfield_storage::{DataDirectory, FileSystem, TimeoutFileSystem};
 use heronfield_transport::{
@@ -19,8 +19,9 @@ use super::announcer::Announcer;
 use super::archive_loop::ArchiveLoop;
 use super::bank_loop::{BankCommand, BankLoop};
 use super::busy_polling::BusyPolling;
+use super::epochs::{EpochFiles, load_identity, start_proof_polling};
 use super::ordering_loop::{OrderingCommand, OrderingLoop};
-use super::peer_links::{PeerLinks, list_peer_targets};
+use super::peer_links::{PeerDialer, PeerLinks};
 use super::router::{ChargedStateInput, Router};
 use super::status_loop::StatusLoop;
 use super::transfer_loop::{TransferCommand, TransferLoop};
@@ -30,7 +31,8 @@ use super::worker::{
 };
 use super::{Environment, Replica};
 use crate::monitoring::{Metrics, MonitoringServer, MonitoringSources, SharedStatus};
-use crate::{ArchivePolicy, ReplicaConfig, ReplicaError, open_data_directory};
+use crate::peer_table::PeerTable;
+use crate::{ArchivePolicy, ReplicaConfig, ReplicaError, ReplicaKeys, open_data_directory};
 
 /// File descriptors for everything but banks: files, pollers, peers and status queries.
 const RESERVED_FILE_COUNT: u64 = 512;
@@ -48,8 +50,8 @@ pub(super) fn start_replica(
     environment: Environment,
 ) -> Result<Replica, ReplicaError> {
     let genesis = Genesis::read_file(&config.genesis_file)?;
-    let committee = genesis.build_committee();
-    let keys = config.load_keys(&genesis)?;
+    let (keys, newest) = load_identity(config, &genesis)?;
+    let committee = keys.committee.clone();
     let identity = Identity::from_seed(&keys.tls_key.expose_seed())?;
     let file_limit = raise_file_limit(genesis.banks.len() as u64 + RESERVED_FILE_COUNT)?;
     let (router, inputs) = build_router(config, &genesis, &committee, &environment)?;
@@ -67,7 +69,7 @@ pub(super) fn start_replica(
     let monitoring_server = MonitoringServer::start_server(MonitoringSources {
         metrics: router.metrics.clone(),
         status: router.status.clone(),
-        replica_addresses: router.replica_addresses.clone(),
+        peers: router.peers.clone(),
         file_system: file_system.clone(),
         directories: [
             ("wal", directory.get_wal_path()),
@@ -75,14 +77,11 @@ pub(super) fn start_replica(
             ("archive", directory.get_archive_path()),
         ],
         config: config.clone(),
-        genesis: genesis.clone(),
-        committee,
-        tls_key: keys.tls_key,
+        tls_key: keys.tls_key.clone(),
     })?;
     let listener = start_listener(config, &identity, file_limit, &router)?;
-    let mut lower_peers = list_peer_targets(ConnectionKind::Status, config, &identity, &router);
-    lower_peers.truncate(config.index.into());
-    let status_loop = StatusLoop::new(router.clone(), Announcer::new(lower_peers));
+    let dialer = PeerDialer::new(ConnectionKind::Status, &identity, &router);
+    let status_loop = StatusLoop::new(router.clone(), Announcer::new(dialer));
     let mut replica = Replica {
         event_loops: vec![
             inputs.status_loop.spawn_thread("status", status_loop)?,
@@ -104,18 +103,23 @@ pub(super) fn start_replica(
         router: router.clone(),
         outcome_queue: inputs.outcome_queue,
     };
-    let stage = replica.start_wal_stage(
-        config,
-        &genesis,
-        keys.consensus_key,
-        file_system.clone(),
-        inputs.wal_queue,
-    )?;
+    let epoch_files = EpochFiles {
+        file_system: file_system.clone(),
+        state_path: replica.data_directory.get_state_path(),
+        key_file: config.tls_key_file.clone(),
+    };
+    let stage = replica.start_wal_stage(config, &genesis, &keys, &epoch_files, inputs.wal_queue)?;
+    let committee = stage.get_committee().clone();
+    router.peers.set_committee(&committee);
+    router
+        .ordering_loop
+        .send_command(OrderingCommand::Committee(newest));
     replica.start_feed_stage(inputs.feed_queue)?;
     replica.start_verifiers(inputs.verifier_queues)?;
-    let build_links = |kind| PeerLinks::new(kind, config, &identity, &router);
+    let build_links = |kind| PeerLinks::new(kind, &identity, &router);
     let ordering_loop = OrderingLoop::new(
         stage,
+        epoch_files,
         build_links(ConnectionKind::Consensus),
         BusyPolling::new(config.busy_poll_us, get_core_count()),
         router.clone(),
@@ -138,7 +142,14 @@ pub(super) fn start_replica(
             BankLoop::new(config, router.clone()),
         )?);
     }
-    replica.start_state_stages(config, &genesis, file_system, inputs.state_queues)?;
+    replica.start_state_stages(
+        config,
+        &genesis,
+        &committee,
+        file_system,
+        inputs.state_queues,
+    )?;
+    start_proof_polling(Arc::downgrade(&router), keys.tls_key)?;
     tracing::info!(index = %config.index, address = config.listen_address, "replica started");
     Ok(replica)
 }
@@ -192,14 +203,9 @@ fn build_router(
     status.is_archive_discarded = config.archive == ArchivePolicy::Discard;
     let router = Router {
         index: config.index,
-        committee: committee.clone(),
-        replica_keys: genesis
-            .replicas
-            .iter()
-            .map(|replica| replica.tls_key)
-            .collect(),
-        replica_addresses: Arc::new(RwLock::new(config.replicas.clone())),
-        blocked_flags: config.replicas.iter().map(|_| false.into()).collect(),
+        cluster_id: committee.get_cluster_id(),
+        peers: Arc::new(PeerTable::new(committee.clone(), config.list_locations())),
+        blocked_flags: (0..MAX_REPLICA_COUNT).map(|_| false.into()).collect(),
         credit_scheduler: CreditScheduler::new_shared(Instant::now()),
         bank_keys: RwLock::new(KeyDirectory::from_genesis(genesis)),
         status: Arc::new(status),
@@ -239,7 +245,7 @@ fn start_listener(
     let options = ListenerOptions {
         address: config.listen_address.clone(),
         identity: identity.clone(),
-        cluster_id: router.committee.get_cluster_id().0.0,
+        cluster_id: router.cluster_id.0.0,
         thread_count: (get_core_count() / 8).clamp(1, 2),
         max_handshake_count: MAX_HANDSHAKE_COUNT,
         descriptor_limit: file_limit - EXCLUSIVE_FILE_COUNT,
@@ -255,16 +261,16 @@ impl Replica {
         &mut self,
         config: &ReplicaConfig,
         genesis: &Genesis,
-        consensus_key: SigningKey,
-        file_system: Arc<dyn FileSystem>,
+        keys: &ReplicaKeys,
+        epoch_files: &EpochFiles,
         queue: Receiver<WorkerMessage<WalCommand>>,
-    ) -> Result<OrderingStage, ReplicaError> {
+    ) -> Result<EpochStage, ReplicaError> {
         let (router, wal_path) = (&self.router, self.data_directory.get_wal_path());
         let (wal_stage, recovered_log) = WalStage::open_log(
-            file_system,
+            epoch_files.file_system.clone(),
             &wal_path,
             config.wal.build_config(),
-            &router.committee,
+            &keys.committee,
         )
         .map_err(ReplicaError::Wal)?;
         if let Some(block) = recovered_log.get_record().get_unapplied_reset() {
@@ -277,18 +283,21 @@ impl Replica {
             router.wal_queue.clone(),
             run,
         )?);
+        let committee =
+            epoch_files.choose_committee(config, keys, recovered_log.get_record().get_epoch())?;
+        epoch_files.store_committee(&committee)?;
         let setup = ConsensusSetup {
-            epoch: EpochConfig::from_genesis(genesis, &router.committee),
+            epoch: EpochConfig::from_genesis(genesis, &committee),
             index: router.index,
-            consensus_key,
+            consensus_key: keys.consensus_key.clone(),
             config: config.consensus,
         };
-        Ok(OrderingStage::new(
+        Ok(EpochStage::new(
             setup,
             recovered_log,
             rand::random(),
             router.read_clocks(),
-        ))
+        )?)
     }
 
     fn start_verifiers(
@@ -328,6 +337,7 @@ impl Replica {
         &mut self,
         config: &ReplicaConfig,
         genesis: &Genesis,
+        committee: &Committee,
         file_system: Arc<dyn FileSystem>,
         queues: Vec<Receiver<WorkerMessage<ChargedStateInput>>>,
     ) -> Result<(), ReplicaError> {
@@ -341,12 +351,7 @@ impl Replica {
         );
         state_config.wal_directory = Some(self.data_directory.get_wal_path());
         config.state.apply_to(&mut state_config);
-        let stages = heronfield_state::build_stages(
-            state_config,
-            genesis,
-            &self.router.committee,
-            file_system,
-        );
+        let stages = heronfield_state::build_stages(state_config, genesis, committee, file_system);
         for ((stage_id, stage), queue) in StageId::ALL.into_iter().zip(stages).zip(queues) {
             let sender = self.router.state_queues[stage_id as usize].clone();
             let run = move |router: &Router| run_state_stage(stage_id, stage, &queue, router);

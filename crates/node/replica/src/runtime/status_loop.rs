@@ -1,10 +1,11 @@
-//! Answers status queries from the published snapshot, so they never wait for a stage.
+//! Answers status queries from the published snapshot, so they never wait for a stage. It also serves the epoch proofs.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use heronfield_admission::PauseSchedule;
+use heronfield_membership::answer_question;
 use heronfield_protocol::{PublicKey, encode_value};
 use heronfield_transport::{CloseReason, ConnectionId, Connections, Handler, Peer};
 
@@ -62,19 +63,20 @@ impl Handler for StatusLoop {
     }
 
     fn handle_frame(&mut self, connections: &mut Connections, id: ConnectionId, frame: &[u8]) {
-        if !connections
-            .get_peer(id)
-            .is_some_and(|peer| self.router.is_known_key(&PublicKey(peer.public_key)))
-        {
+        let status = self.router.status.get_status();
+        let answer = answer_question(frame, &self.router.peers.get_committee(), &status);
+        let is_member = |peer: &Peer| self.router.is_known_key(&PublicKey(peer.public_key));
+        if answer.is_none() && !connections.get_peer(id).is_some_and(is_member) {
             return connections.close_connection(id);
         }
         if self.io.accept_frame(Endpoint::Status, frame) {
-            self.io.send_frame(
-                connections,
-                id,
-                Endpoint::Status,
-                &encode_value(&*self.router.status.get_status()),
-            );
+            match answer {
+                Some(answer) => _ = connections.send_frame(id, &answer),
+                None => {
+                    self.io
+                        .send_frame(connections, id, Endpoint::Status, &encode_value(&*status))
+                }
+            }
             self.pauses
                 .pause_connection(connections, id, QUERY_INTERVAL);
         }

@@ -129,7 +129,6 @@ fn serve_archived_segments_of_several_chunks() {
     let single = SingleReplica::start_replica();
     let (address, key) = (single.replica.get_listen_address(), build_tls_key(0));
     let archive = PeerArchive::connect_peer(
-        &single.genesis,
         &single.genesis.build_committee(),
         single.config.index,
         address.to_string().as_str(),

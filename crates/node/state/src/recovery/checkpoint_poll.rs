@@ -33,7 +33,7 @@ impl CheckpointPoll {
     /// Returns whether more than f peers have shown a checkpoint, so that an honest one has, or 2f have
     /// answered at all. The others may be down, so no further answer can be expected.
     pub fn has_honest_answer(&self, context: &RecoveryContext) -> bool {
-        let committee = &context.committee;
+        let committee = context.get_committee();
         committee.is_weak_quorum(self.answered_peers.len())
             || self.count_answers() >= committee.get_quorum_peer_count()
     }
@@ -41,7 +41,7 @@ impl CheckpointPoll {
     /// Returns whether f peers have answered. With this replica they are more than can have missed a
     /// view reset, so ordering can learn of any reset from one of them.
     pub fn has_reset_witness(&self, context: &RecoveryContext) -> bool {
-        self.count_answers() >= context.committee.get_fault_limit()
+        self.count_answers() >= context.get_committee().get_fault_limit()
     }
 
     fn count_answers(&self) -> usize {
@@ -90,6 +90,11 @@ impl CheckpointPoll {
         {
             return None;
         }
-        claim.verify_certificate(&context.committee, &context.opening)
+        // Retired keys may have leaked, so of an earlier epoch only the state with the proven seal counts.
+        let committee = context.get_committee();
+        let state = claim.verify_certificate(&committee, &context.opening)?;
+        committee
+            .trusts_checkpoint(&state.checkpoint)
+            .then_some(state)
     }
 }

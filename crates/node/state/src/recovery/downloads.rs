@@ -63,6 +63,15 @@ pub struct Downloads {
 }
 
 impl Downloads {
+    /// Continues with the peers of a new epoch.
+    pub fn update_peers(&mut self) {
+        let fault_limit = self.context.get_committee().get_fault_limit();
+        self.fetcher
+            .replace_peers(&self.context.list_peers(), fault_limit);
+        self.unverified.clear();
+        self.has_changed = true;
+    }
+
     /// The request ids start within 2^32 above `request_id_base`.
     pub fn new(context: Arc<RecoveryContext>, request_id_base: u64) -> Self {
         // An answer to an earlier process must not be taken for a lie.
@@ -73,7 +82,7 @@ impl Downloads {
         Self {
             fetcher: Fetcher::new(
                 &context.list_peers(),
-                context.committee.get_fault_limit(),
+                context.get_committee().get_fault_limit(),
                 timeout,
                 first_request_id,
             ),

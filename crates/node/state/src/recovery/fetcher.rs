@@ -129,6 +129,14 @@ impl Fetcher {
         }
     }
 
+    /// Forgets all about the present peers, and asks `peers` for every needed piece.
+    pub fn replace_peers(&mut self, peers: &[ReplicaIndex], fault_limit: usize) {
+        let fetcher = Self::new(peers, fault_limit, self.timeout, self.next_request_id);
+        for request in std::mem::replace(self, fetcher).needed.into_keys() {
+            self.add_request(request);
+        }
+    }
+
     /// Fetches `request` until it has a valid answer or is cancelled.
     pub fn add_request(&mut self, request: TransferRequest) {
         if self.needed.is_empty() {

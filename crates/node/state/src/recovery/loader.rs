@@ -69,7 +69,7 @@ impl Loader {
         context.archive.prepare_directory()?;
         let Some(stored) = read_certified_state(
             &context.store.directory,
-            &context.committee,
+            &context.get_committee(),
             &context.opening,
         )?
         else {

@@ -21,7 +21,8 @@ use super::id_maintenance::IdMaintenance;
 use super::repair::Repair;
 use super::scrubber::Scrubber;
 use crate::context::RecoveryContext;
-use crate::{StateAction, StateCounter, StateError};
+use crate::internal::Message;
+use crate::{StageId, StateAction, StateCounter, StateError};
 
 /// See the module documentation.
 pub struct Maintenance {
@@ -113,6 +114,10 @@ impl Maintenance {
 
     /// Queues `state` for storing.
     pub fn set_matched(&mut self, state: Arc<CertifiedState>) {
+        if state.summary.seal.is_some() {
+            // The next epoch waits for this state to be stored.
+            self.next_store = Duration::ZERO;
+        }
         self.matched = state;
         self.is_stored = false;
     }
@@ -214,6 +219,11 @@ impl Maintenance {
             self.ids.set_stored_state(&self.context, &summary, now);
             let event = StateEvent::Durable(self.matched.checkpoint);
             actions.push(StateAction::Event(event));
+            if summary.seal.is_some() {
+                actions.push(
+                    Message::SealStored(Arc::clone(&self.matched)).address_to(StageId::Execution),
+                );
+            }
         }
         match self.scrubber.scrub_next(&self.context, now) {
             // A new writer replaces the file with the roots in memory.

@@ -1,11 +1,13 @@
 //! Executes committed blocks, replies to banks and decides where checkpoints fall.
 
+mod epochs;
+
 use std::time::Duration;
 
 use bytes::Bytes;
 use heronfield_ledger::{ExecutionError, Executor};
 use heronfield_pipeline::{CommittedBlock, StateCommand, StateEvent};
-use heronfield_protocol::{Height, Now, StateSummary, Timestamp};
+use heronfield_protocol::{Height, Now, Seal, StateSummary, Timestamp};
 use heronfield_state_files::ids::BuildError;
 
 use crate::block_reader::{BatchMap, BlockReadError, BlockReader};
@@ -37,6 +39,9 @@ struct Execution {
     reported_key_version: Option<u64>,
     synced_number: u64,
     interval: CheckpointInterval,
+    /// Present from the block that ends an epoch until the next epoch begins.
+    seal: Option<Seal>,
+    is_seal_stored: bool,
 }
 
 /// Why execution cannot continue from its state.
@@ -87,7 +92,7 @@ impl ExecutionStage {
             details.start_generation(tables.get_record_count(), tables.get_details_indexes());
         actions.push(Message::CheckDetails(unverified_numbers).address_to(StageId::Details));
         let checkpoint = state.certified.checkpoint;
-        let cluster_id = self.context.committee.get_cluster_id();
+        let cluster_id = self.context.committee.read().get_cluster_id();
         let execution = self.loaded.insert(Execution {
             generation: state.generation,
             executor: Executor::new(tables, index, self.context.parameters, cluster_id)
@@ -99,16 +104,27 @@ impl ExecutionStage {
             reported_height: checkpoint.block.height,
             reported_key_version: None,
             synced_number: checkpoint.number,
+            seal: state.certified.summary.seal,
+            is_seal_stored: false,
             interval: CheckpointInterval::new(checkpoint.number + 1, checkpoint.timestamp),
         });
         execution.report_bank_keys(actions);
-        actions.push(StateAction::Event(StateEvent::Loaded {
-            generation: state.generation,
-            checkpoint,
-            certificate: state.certified.certificate.clone(),
-        }));
+        let (committee, certified) = (
+            self.context.committee.read().clone(),
+            state.certified.clone(),
+        );
+        if checkpoint.get_epoch() == committee.get_epoch() {
+            execution.executor.set_committee(committee);
+            actions.push(StateAction::Event(StateEvent::Loaded {
+                generation: state.generation,
+                checkpoint,
+                certificate: state.certified.certificate.clone(),
+            }));
+        }
         report_loaded(true, actions);
         actions.push(Message::Resume(state).address_to(StageId::Checkpoint));
+        self.report_stored_seal(&certified, actions);
+        self.follow_committee(actions);
     }
 
     fn handle_block(
@@ -132,7 +148,7 @@ impl ExecutionStage {
     }
 
     /// Hands the tables and the index to recovery, to be advanced by state transfer.
-    fn suspend_for_transfer(&mut self, actions: &mut Vec<StateAction>) {
+    fn suspend_for_transfer(&mut self, min_height: Option<Height>, actions: &mut Vec<StateAction>) {
         let mut execution = self.loaded.take().expect("the generation was checked");
         self.context.store.ids.stop_steps();
         let batch = Batch {
@@ -144,7 +160,7 @@ impl ExecutionStage {
         let suspension = Suspension {
             index: Some(index),
             tables: Some(tables),
-            min_height: execution.height.get_next(),
+            min_height: min_height.unwrap_or(execution.height.get_next()),
         };
         actions.push(Message::Batch(batch).address_to(StageId::Checkpoint));
         report_loaded(false, actions);
@@ -170,10 +186,12 @@ impl ExecutionStage {
             Message::Resume(state) => self.resume_execution(state, actions),
             Message::Synced { generation, number } => {
                 if let Some(execution) = get_current(&mut self.loaded, generation) {
-                    execution.synced_number = number;
+                    // A checkpoint of the previous epoch may be synced late.
+                    execution.synced_number = execution.synced_number.max(number);
                     execution.report_height(actions);
                 }
             }
+            Message::SealStored(certified) => self.report_stored_seal(&certified, actions),
             Message::Diverged { generation, height } => {
                 if get_current(&mut self.loaded, generation).is_some() {
                     self.discard_state(height, actions);
@@ -198,12 +216,25 @@ impl Execution {
     ) -> Result<(), BlockError> {
         let block = &committed.block;
         assert_eq!(block.height, self.height.get_next(), "heights have a gap");
+        if self.seal.is_some() {
+            // The block only yields checkpoints, of which any can prove the seal.
+            self.height = block.height;
+            self.advance_interval(context, committed, actions);
+            self.report_height(actions);
+            return Ok(());
+        }
         let requests = list_request_contents(committed);
         let reader = BlockReader::new(context, &self.recent_batches, &self.expired_ids.index);
         let output = self
             .executor
             .execute_requests(block.get_context(), &requests, &reader)?;
         self.height = block.height;
+        self.seal = output.replica_change.as_ref().map(|change| Seal {
+            block: block.get_ref(),
+            timestamp: block.timestamp,
+            calendar_time: block.calendar_time,
+            proposal_digest: change.proposal.compute_digest(),
+        });
         // A bank that has seen the reply to a key change may connect with the new key at once.
         self.report_bank_keys(actions);
         if !output.replies.is_empty() {
@@ -255,7 +286,10 @@ impl Execution {
             interval.operation_count += request.get_operation_count() as u64;
             interval.request_bytes += request.as_bytes().len();
         }
-        if interval.operation_count < parameters.checkpoint_operation_count
+        if self
+            .seal
+            .is_none_or(|seal| seal.block.height != self.height)
+            && interval.operation_count < parameters.checkpoint_operation_count
             && interval.request_bytes < CHECKPOINT_REQUEST_BYTES
             && interval.block_count < parameters.checkpoint_block_count
             && timestamp.0.saturating_sub(interval.start.0) < parameters.checkpoint_interval_us
@@ -273,11 +307,12 @@ impl Execution {
                 timestamp,
                 summary: StateSummary {
                     ids_root: self.expired_ids.index.get_root(),
+                    seal: self.seal,
                     ..StateSummary::default()
                 },
                 tables_checksum: self.executor.get_tables().compute_checksum(finished.number),
                 is_corrupt: false,
-                is_skippable: committed.replier.is_some(),
+                is_skippable: committed.replier.is_some() && self.seal.is_none(),
                 image: None,
             }),
         };
@@ -322,7 +357,10 @@ impl StateStage for ExecutionStage {
             StateInput::Command(StateCommand::Synchronize { generation })
                 if get_current(&mut self.loaded, generation).is_some() =>
             {
-                self.suspend_for_transfer(actions);
+                self.suspend_for_transfer(None, actions);
+            }
+            StateInput::Command(StateCommand::EnterEpoch(committee)) => {
+                self.enter_epoch(committee, actions)
             }
             StateInput::Internal(message) => self.handle_message(*message.0, actions),
             _ => {}

@@ -69,7 +69,11 @@ impl RecoveryStage {
     }
 
     fn handle_message(&mut self, message: Message, actions: &mut Vec<StateAction>) {
-        // Only a report of damage can arrive during a load. The next read repeats it if it still holds.
+        if let Message::EpochEntered = message {
+            self.resources.downloads.update_peers();
+            return self.resources.archive_downloads.update_peers();
+        }
+        // Otherwise only a report of damage can arrive during a load. The next read repeats it if it still holds.
         let Mode::Maintaining(maintenance) = &mut self.mode else {
             return;
         };

@@ -218,6 +218,7 @@ impl Cluster {
     fn handle_event(&mut self, index: usize, event: StateEvent) {
         let replica = &mut self.replicas[index];
         match event {
+            StateEvent::Sealed(_) => unreachable!("no block changes the replicas"),
             StateEvent::Loaded {
                 generation,
                 checkpoint,

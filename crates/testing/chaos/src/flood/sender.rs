@@ -55,7 +55,13 @@ pub(super) fn build_stream(
     key: &SigningKey,
     hello: Hello,
 ) -> Result<Stream> {
-    Ok(list_dial_options(genesis, addresses, key, hello, LIMITS)?)
+    Ok(list_dial_options(
+        &genesis.build_committee(),
+        addresses,
+        key,
+        hello,
+        LIMITS,
+    )?)
 }
 
 /// Sends each of `streams` the frames that `build_frame` returns for its index.

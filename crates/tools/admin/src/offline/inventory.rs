@@ -17,6 +17,7 @@ use heronfield_state_files::certified::{
     read_certified_state, read_segment_roots, read_unverified_roots,
 };
 use heronfield_state_files::directory::{Directory, StateFile};
+use heronfield_state_files::epochs::store_committee;
 use heronfield_state_files::history::{Geometry, Segment, SegmentTarget, complete_seal};
 use heronfield_state_files::ids::IdManifest;
 use heronfield_state_files::image::ImageLayout;
@@ -196,6 +197,13 @@ impl StateInventory {
         self.claim.as_ref()?.certificate.as_ref()
     }
 
+    /// Returns whether the checkpoint file names the state with `state_root`, and that ends its epoch.
+    pub fn has_sealed_state(&self, state_root: Digest) -> bool {
+        self.claim.as_ref().is_some_and(|claim| {
+            claim.summary.seal.is_some() && claim.summary.compute_root() == state_root
+        })
+    }
+
     /// Returns the stored checkpoint if the replica can load it without a peer, `None` if its state is
     /// intact but withdrawn, and otherwise the name of a file that is missing or damaged.
     pub fn find_loadable_checkpoint(
@@ -261,7 +269,10 @@ impl SplitState {
         let assemble_state = |holder: &&StateInventory| {
             let claim = holder.claim.clone()?;
             let state = claim.clone().verify_certificate(committee, &opening)?;
-            state.certificate.as_ref()?;
+            state
+                .certificate
+                .as_ref()
+                .filter(|_| state.checkpoint.get_epoch() == committee.get_epoch())?;
             let sealed_roots = assemble_roots(geometry, &state.summary, holder, inventories)?;
             let id_inventories = Vec::from_iter(inventories.iter().map(|inventory| &inventory.ids));
             let id_manifest =
@@ -376,13 +387,22 @@ impl StoredState {
             manifest.write_file(directory)?;
         }
         withdraw_checkpoint(&*directory.file_system, &directory.path)?;
-        Ok(self.write_checkpoint(directory)?)
+        self.write_checkpoint(directory)
     }
 
-    /// Writes `segment-roots` and the checkpoint file to `destination`.
-    pub(super) fn write_checkpoint(&self, destination: &Directory) -> Result<(), IoError> {
+    /// Writes `epochs`, `segment-roots` and the checkpoint file to `destination`.
+    pub(super) fn write_checkpoint(&self, destination: &Directory) -> Result<(), OfflineError> {
+        store_committee(
+            &*destination.file_system,
+            &destination.path,
+            &self.committee,
+        )?;
         let get_roots = |start| self.sealed_roots[start..].to_vec();
-        CheckpointWriter::default().write_state(destination, &self.certified.to_claim(), get_roots)
+        Ok(CheckpointWriter::default().write_state(
+            destination,
+            &self.certified.to_claim(),
+            get_roots,
+        )?)
     }
 }
 

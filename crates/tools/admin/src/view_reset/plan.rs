@@ -8,6 +8,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use super::pending_epoch::is_epoch_ending;
 use heronfield_consensus::validation::get_min_timestamp;
 use heronfield_consensus::{FullBlock, LogEntry};
 use heronfield_protocol::peer_message::LatestCertificates;
@@ -47,6 +48,11 @@ pub enum PlanError {
          --reset-number, or the next one if its report is false"
     )]
     UnconfirmedReset(ReplicaIndex, u32),
+    #[error(
+        "the kept history includes a change of the replicas whose epoch has not begun on any of them; \
+a view reset does not support that, so use the original disks"
+    )]
+    PendingEpoch,
 }
 
 /// What a view reset keeps.
@@ -158,6 +164,10 @@ impl Plan {
 
         let last_context = tree.get_context(&last_block.digest);
         let mut blocks = tree.list_chain(&last_block);
+        // The reset block would follow the seal, and never be executed.
+        if is_epoch_ending(committee, reports, checkpoint, &blocks) {
+            return Err(PlanError::PendingEpoch);
+        }
         let is_kept = |block: &BlockRef| {
             *block == checkpoint.block || blocks.iter().any(|full| full.block.get_ref() == *block)
         };
@@ -190,14 +200,9 @@ impl Plan {
         let calendar_lag = last_context.timestamp.duration_since(calendar_time);
         let (restrictions, omitted_restrictions) = match is_lossless {
             true => Default::default(),
-            false => collect_restrictions(
-                genesis,
-                committee,
-                reports,
-                last_timestamp,
-                calendar_lag,
-                is_kept,
-            ),
+            false => {
+                collect_restrictions(committee, reports, last_timestamp, calendar_lag, is_kept)
+            }
         };
         let request = build_reset_request(&restrictions, committee.get_cluster_id(), calendar_time);
         let reset = build_reset_block(&epoch, reset_view, last_block, &last_context, request);

@@ -8,7 +8,7 @@ use heronfield_protocol::keys::{Message, SignatureClaim};
 use heronfield_protocol::peer_message::LatestCertificates;
 use heronfield_protocol::view_start::FastChain;
 use heronfield_protocol::{
-    BlockRef, Certificate, CertificateError, Committee, Digest, Genesis, Prepare, ReplicaIndex,
+    BlockRef, Certificate, CertificateError, Committee, Digest, Epoch, Prepare, ReplicaIndex,
     Signature, SigningKey, StableCertificate, TimeoutCertificate, decode_value, encode_value,
 };
 
@@ -58,11 +58,20 @@ pub enum ReportError {
     FormatVersion(u32),
     #[error("the signature is not that of replica {0} of this cluster")]
     Signature(ReplicaIndex),
+    #[error(
+        "it is of epoch {0}, and this replica is in epoch {1}; copy the epochs.json of the later one to the \
+other replica's keys, and report again there"
+    )]
+    Epoch(Epoch, Epoch),
     #[error("it holds an invalid certificate: {0}")]
     Certificate(#[from] CertificateError),
 }
 
 impl Report {
+    fn get_epoch(&self) -> Epoch {
+        self.high_certificate.statement.0.height.get_epoch()
+    }
+
     /// Returns the contents of the report's file.
     pub fn sign_report(&self, committee: &Committee, tls_key: &SigningKey) -> Vec<u8> {
         let signature = tls_key.sign_message(&self.build_message(committee));
@@ -85,11 +94,7 @@ impl Report {
     }
 
     /// Decodes a report's file, and verifies its signature and its certificates.
-    pub fn verify_report(
-        contents: &[u8],
-        genesis: &Genesis,
-        committee: &Committee,
-    ) -> Result<Self, ReportError> {
+    pub fn verify_report(contents: &[u8], committee: &Committee) -> Result<Self, ReportError> {
         let (version, body) = contents
             .strip_prefix(DOMAIN.as_bytes())
             .and_then(<[u8]>::split_first_chunk)
@@ -100,7 +105,13 @@ impl Report {
         }
         let (signature, report): (Signature, Self) =
             decode_value(body).map_err(|_| ReportError::Malformed)?;
-        let signer = genesis.replicas.get(usize::from(report.index));
+        if report.get_epoch() != committee.get_epoch() {
+            return Err(ReportError::Epoch(
+                report.get_epoch(),
+                committee.get_epoch(),
+            ));
+        }
+        let signer = committee.get_member(report.index);
         let claim = signer.map(|signer| SignatureClaim {
             public_key: signer.tls_key,
             message: report.build_message(committee),
@@ -141,10 +152,11 @@ impl Report {
 
     /// Returns the certificates of checkpoints.
     pub(crate) fn list_stable_certificates(&self) -> impl Iterator<Item = &StableCertificate> {
-        self.stored
-            .iter()
-            .chain(&self.certificates.stable)
-            .chain(self.inventory.get_certificate())
+        self.stored.iter().chain(&self.certificates.stable).chain(
+            self.inventory
+                .get_certificate()
+                .filter(|stored| stored.statement.get_epoch() == self.get_epoch()),
+        )
     }
 
     fn verify_certificates(&self, committee: &Committee) -> Result<(), CertificateError> {

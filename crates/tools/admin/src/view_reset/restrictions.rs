@@ -13,9 +13,9 @@ use heronfield_consensus::FullBlock;
 use heronfield_protocol::operation::decode_operations;
 use heronfield_protocol::reset::{ImposedRestriction, MAX_RESTRICTION_COUNT};
 use heronfield_protocol::{
-    BankId, BlockRef, CarriedRestriction, ClusterId, Command, Committee, Compact, Event, Genesis,
-    Operation, OperationId, Proposal, Record, ReplicaIndex, Request, RequestHeader, ResetPayload,
-    Restriction, ResultCode, Route, SessionId, SigningKey, Timestamp, Write,
+    BankId, BlockRef, CarriedRestriction, ClusterId, Command, Committee, Compact, Event, Operation,
+    OperationId, Proposal, Record, ReplicaIndex, Request, RequestHeader, ResetPayload, Restriction,
+    ResultCode, Route, SessionId, SigningKey, Timestamp, Write,
 };
 
 use super::Report;
@@ -101,7 +101,6 @@ pub type ReportedRestrictions = BTreeMap<CarriedRestriction, BTreeSet<ReplicaInd
 /// those that the reset imposes, and those that it omits.
 /// `calendar_lag` is how far the calendar time, by which proposals expire, was behind the block time.
 pub(crate) fn collect_restrictions(
-    genesis: &Genesis,
     committee: &Committee,
     reports: &[Report],
     kept_time: Timestamp,
@@ -165,7 +164,10 @@ pub(crate) fn collect_restrictions(
     }
     let mut omitted = ReportedRestrictions::new();
     for (carried, public_keys) in approvers {
-        let operator_keys = genesis.replicas.iter().map(|replica| replica.operator_key);
+        let operator_keys = committee
+            .get_members()
+            .iter()
+            .map(|member| member.operator_key);
         let approval_count = operator_keys
             .filter(|key| public_keys.contains(key))
             .count();

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use heronfield_admin::StoredState;
+use heronfield_membership::resolve_locations;
 use heronfield_protocol::{Committee, Genesis, ReplicaIndex};
 use heronfield_replica::{ArchiveQueryError, PeerArchive, ReplicaConfig};
 
@@ -23,20 +24,17 @@ impl PeerSources {
     ) -> Result<Self> {
         let tls_key = config.load_keys(genesis)?.tls_key;
         let mut peers = VecDeque::new();
-        for (index, replica) in (0..).map(ReplicaIndex).zip(&config.replicas) {
+        for (index, location) in committee
+            .list_replicas()
+            .zip(resolve_locations(committee, &config.list_locations()))
+        {
             if index != config.index {
-                let archive = PeerArchive::connect_peer(
-                    genesis,
-                    committee,
-                    index,
-                    replica.clone(),
-                    &tls_key,
-                )?;
+                let archive = PeerArchive::connect_peer(committee, index, location, &tls_key)?;
                 peers.push_back((index, archive));
             }
         }
         // Each replica starts at its successor, so that no peer serves everyone.
-        peers.rotate_left(config.index.into());
+        peers.rotate_left(peers.len().min(config.index.into()));
         Ok(Self(peers))
     }
 

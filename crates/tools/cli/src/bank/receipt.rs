@@ -10,6 +10,7 @@ use heronfield_console::parsers::parse_id;
 use heronfield_console::progress::start_spinner;
 use heronfield_console::{Output, UnknownOutcome};
 use heronfield_files::{Access, replace_file};
+use heronfield_membership::read_proof_file;
 use heronfield_protocol::{Detail, Genesis, Operation, OperationId, Receipt, ResultCode};
 use serde_json::{Value, json};
 
@@ -36,6 +37,9 @@ pub enum ReceiptCommand {
         /// The genesis file
         #[arg(long, value_name = "FILE")]
         genesis: PathBuf,
+        /// An epochs.json that you trust; refuse a receipt that only the keys of an earlier epoch have signed
+        #[arg(long = "epochs", value_name = "FILE")]
+        epochs_file: Option<PathBuf>,
     },
     /// Check a receipt of the bank, and ask the ledger whether a view reset has dropped its record
     #[command(
@@ -82,10 +86,16 @@ impl ReceiptCommand {
             Self::Verify {
                 receipt_file,
                 genesis,
-            } => output.print_fields(&verify_receipt(
-                &read_receipt(&receipt_file)?,
-                &Genesis::read_file(&genesis)?,
-            )?),
+                epochs_file,
+            } => {
+                let (receipt, genesis) =
+                    (read_receipt(&receipt_file)?, Genesis::read_file(&genesis)?);
+                let fields = verify_receipt(&receipt, &genesis)?;
+                if let Some(path) = epochs_file {
+                    check_epoch(&receipt, &genesis, &path)?;
+                }
+                output.print_fields(&fields)
+            }
         }
     }
 }
@@ -152,11 +162,30 @@ fn read_receipt(path: &Path) -> Result<Receipt> {
     parse_file().with_context(|| format!("cannot read receipt {}", path.display()))
 }
 
+/// Fails unless the verified `receipt` holds even if the keys that the proofs at `path` retire have leaked.
+fn check_epoch(receipt: &Receipt, genesis: &Genesis, path: &Path) -> Result<()> {
+    let trusted = read_proof_file(path, &genesis.build_committee())
+        .with_context(|| format!("cannot use {}", path.display()))?;
+    let (newest, checkpoint) = (
+        trusted.follow_proofs(&receipt.epoch_proofs)?,
+        receipt.certificate.statement,
+    );
+    receipt.verify_proof(&newest, &genesis.parameters)?;
+    ensure!(
+        newest.trusts_checkpoint(&checkpoint),
+        "superseded: the receipt's certificate is of epoch {}, but epoch {} has begun; `receipt get` gives a new receipt of the record",
+        checkpoint.get_epoch(),
+        newest.get_epoch()
+    );
+    Ok(())
+}
+
 fn verify_receipt(receipt: &Receipt, genesis: &Genesis) -> Result<Value> {
     let committee = genesis.build_committee();
     let record = receipt.verify_proof(&committee, &genesis.parameters)?;
     let mut fields = describe_record(receipt.record_index, &record);
     fields["checkpoint"] = receipt.certificate.statement.number.into();
+    fields["epoch"] = json!(receipt.certificate.statement.get_epoch());
     fields["fingerprint"] = json!(committee.get_cluster_id());
     fields["is_valid"] = true.into();
     Ok(fields)

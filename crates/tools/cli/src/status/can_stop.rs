@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use clap::Args;
@@ -12,6 +12,7 @@ use heronfield_protocol::Committee;
 use heronfield_replica::ReplicaConfig;
 use serde::Serialize;
 
+use super::handover::wait_for_handover;
 use super::{ClusterMonitor, ReplicaReport, StatusReport};
 
 /// The arguments of `replica can-stop`.
@@ -47,13 +48,19 @@ pub fn run_can_stop(arguments: &CanStopArguments, output: &Output) -> Result<()>
     let monitor = ClusterMonitor::open_replica(&config)?;
     let evaluate_report = |report: &StatusReport| {
         compute_verdict(
-            monitor.get_committee(),
+            &monitor.get_committee(),
             report,
             index,
             arguments.spare.into(),
         )
     };
-    let report = monitor.poll_until(arguments.wait, |report| evaluate_report(report).can_stop)?;
+    let deadline = Instant::now() + arguments.wait;
+    let report = monitor.poll_until(arguments.wait, |report| {
+        monitor.is_key_retired() || evaluate_report(report).can_stop
+    })?;
+    if monitor.is_key_retired() {
+        return wait_for_handover(&monitor, arguments.spare.into(), deadline, output);
+    }
     let verdict = evaluate_report(&report);
     let Verdict {
         can_stop,

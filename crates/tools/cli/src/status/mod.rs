@@ -1,6 +1,7 @@
 //! `status` and `replica can-stop`: what the replicas report about themselves.
 
 mod can_stop;
+mod handover;
 mod monitor;
 mod report;
 mod table;

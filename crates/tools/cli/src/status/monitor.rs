@@ -1,15 +1,20 @@
 //! Status queries to all replicas of one cluster.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use anyhow::{Context, Result};
 use heronfield_client::BankConfig;
 use heronfield_console::progress::start_spinner;
-use heronfield_protocol::{Committee, Genesis, SigningKey};
+use heronfield_membership::{
+    Location, list_complete_replicas, read_saved_committee, resolve_locations, update_committee,
+};
+use heronfield_protocol::status::Phase;
+use heronfield_protocol::{Committee, Genesis, ReplicaIndex, ReplicaStatus, SigningKey};
 use heronfield_replica::{
-    ReplicaAddress, ReplicaConfig, STATUS_TIMEOUT, find_leader_index, query_statuses,
+    ReplicaConfig, STATUS_TIMEOUT, StatusQueryError, find_leader_index, query_statuses,
 };
 use heronfield_setup::cluster::ClusterDirectory;
 
@@ -17,19 +22,25 @@ use super::{ReplicaReport, StatusReport};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-/// The addresses of a cluster's replicas, and a member's key with which to query them.
+/// The replicas of a cluster, and a member's key with which to query them. It follows the changes of the replicas.
 #[derive(Debug)]
 pub struct ClusterMonitor {
-    genesis: Genesis,
-    committee: Committee,
-    addresses: Vec<ReplicaAddress>,
+    committee: Mutex<Committee>,
+    configured: Vec<Location>,
     key: SigningKey,
+    key_file: PathBuf,
+    /// Used once `key` has retired.
+    fallback_key: Option<SigningKey>,
 }
 
 impl ClusterMonitor {
     /// Monitors a test network.
     pub fn open_cluster(directory: &ClusterDirectory) -> Result<Self> {
-        Self::open_config(&directory.get_replica_config_path(0))
+        let bank = BankConfig::load_file(directory.get_bank_config_path(1)).ok();
+        Ok(Self {
+            fallback_key: bank.and_then(|bank| SigningKey::read_file(&bank.key_file).ok()),
+            ..Self::open_config(&directory.get_replica_config_path(0))?
+        })
     }
 
     /// Monitors the cluster of the `replica.toml` or `bank.toml` at `path`.
@@ -40,11 +51,11 @@ impl ClusterMonitor {
             return Self::open_replica(&ReplicaConfig::read_file(path)?);
         }
         let config = BankConfig::load_file(path)?;
-        let addresses = config.replicas.into_iter().map(|replica| ReplicaAddress {
-            address: replica.address,
-            injected_delay_us: replica.delay_us,
-        });
-        Self::read_files(&config.genesis_file, &config.key_file, addresses.collect())
+        Self::read_files(
+            &config.genesis_file,
+            &config.key_file,
+            config.list_locations(),
+        )
     }
 
     /// Monitors the cluster of the replica `config`.
@@ -52,52 +63,92 @@ impl ClusterMonitor {
         Self::read_files(
             &config.genesis_file,
             &config.tls_key_file,
-            config.replicas.clone(),
+            config.list_locations(),
         )
     }
 
-    fn read_files(
-        genesis_path: &Path,
-        key_path: &Path,
-        addresses: Vec<ReplicaAddress>,
-    ) -> Result<Self> {
+    fn read_files(genesis_path: &Path, key_file: &Path, configured: Vec<Location>) -> Result<Self> {
         let genesis = Genesis::read_file(genesis_path)?;
         anyhow::ensure!(
-            addresses.len() == genesis.replicas.len(),
+            configured.len() == genesis.replicas.len(),
             "the configuration lists {} replicas, but the genesis file has {}",
-            addresses.len(),
+            configured.len(),
             genesis.replicas.len()
         );
-        let key = SigningKey::read_file(key_path)?;
         Ok(Self {
-            committee: genesis.build_committee(),
-            genesis,
-            addresses,
-            key,
+            committee: read_saved_committee(key_file, &genesis.build_committee()).into(),
+            configured,
+            key: SigningKey::read_file(key_file)?,
+            key_file: key_file.to_owned(),
+            fallback_key: None,
         })
     }
 
-    /// Returns the replica set.
-    pub fn get_committee(&self) -> &Committee {
-        &self.committee
+    /// Returns the newest known committee.
+    pub fn get_committee(&self) -> Committee {
+        self.committee
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
+            .clone()
     }
 
-    /// Queries every replica once, in parallel.
+    /// Returns whether the key has been a replica's TLS key, and is not one in the newest known epoch.
+    pub fn is_key_retired(&self) -> bool {
+        let (committee, key) = (self.get_committee(), self.key.get_public_key());
+        let has_key = |committee: &Committee| {
+            committee
+                .get_members()
+                .iter()
+                .any(|member| member.tls_key == key)
+        };
+        !has_key(&committee) && committee.list_committees().any(has_key)
+    }
+
+    /// Returns the present replicas that are ready and have their whole archive. A retired key may ask for that.
+    pub fn list_successors(&self) -> Vec<ReplicaIndex> {
+        self.fetch_later_committee();
+        list_complete_replicas(&self.get_committee(), &self.configured, &self.key)
+    }
+
+    /// Returns whether the replicas have proven a later epoch.
+    fn fetch_later_committee(&self) -> bool {
+        let committee = self.get_committee();
+        let newest = update_committee(&committee, &self.configured, &self.key, &self.key_file);
+        let is_later = newest.get_epoch() > committee.get_epoch();
+        *self
+            .committee
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner) = newest;
+        is_later
+    }
+
+    /// Queries every replica once, in parallel, and again if they have changed.
     pub fn fetch_report(&self) -> Result<StatusReport> {
-        let answers = query_statuses(
-            &self.genesis,
-            &self.committee,
-            self.addresses.clone(),
-            &self.key,
-            STATUS_TIMEOUT,
-        )?;
+        let committee = self.get_committee();
+        let locations = resolve_locations(&committee, &self.configured);
+        let key = self
+            .fallback_key
+            .as_ref()
+            .filter(|_| self.is_key_retired())
+            .unwrap_or(&self.key);
+        let answers = query_statuses(&committee, locations.clone(), key, STATUS_TIMEOUT)?;
+        let suggests_change = |answer: &Result<ReplicaStatus, StatusQueryError>| match answer {
+            Ok(status) => {
+                status.height.get_epoch() > committee.get_epoch()
+                    || status.progress.phase == Phase::Retired
+            }
+            Err(error) => error.may_follow_key_change(),
+        };
+        if answers.iter().any(suggests_change) && self.fetch_later_committee() {
+            return self.fetch_report();
+        }
         let statuses = Vec::from_iter(answers.iter().map(|answer| answer.as_ref().ok()));
-        let leader_index = find_leader_index(&statuses, &self.committee);
-        let replicas = answers.into_iter().zip(&self.addresses).enumerate().map(
-            |(index, (answer, ReplicaAddress { address, .. }))| match answer {
+        let leader_index = find_leader_index(&statuses, &committee);
+        let replicas = answers.into_iter().zip(&locations).enumerate().map(
+            |(index, (answer, Location { address, .. }))| match answer {
                 Ok(status) => ReplicaReport {
                     is_leader: leader_index == Some(index),
-                    ..ReplicaReport::from_status(index, address, status, &self.committee)
+                    ..ReplicaReport::from_status(index, address, status, &committee)
                 },
                 Err(error) => ReplicaReport::from_error(index, address, error),
             },

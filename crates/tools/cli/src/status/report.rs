@@ -6,13 +6,13 @@ use std::fmt::Display;
 use heronfield_protocol::statement::Equivocation;
 use heronfield_protocol::status::DetailsStatus;
 use heronfield_protocol::status::{ArchiveStatus, PeerStatus, Phase, RecoveryProgress};
-use heronfield_protocol::{Committee, Digest, ReplicaIndex, ReplicaStatus, encode_value};
+use heronfield_protocol::{Committee, Digest, Epoch, ReplicaIndex, ReplicaStatus, encode_value};
 use serde::Serialize;
 
 /// The status of every replica, in index order.
 #[derive(Clone, Debug, Serialize)]
 pub struct StatusReport {
-    /// One entry per replica of the genesis file.
+    /// One entry per replica of the newest epoch.
     pub replicas: Vec<ReplicaReport>,
 }
 
@@ -29,15 +29,30 @@ pub enum ReplicaState {
     Unreachable,
 }
 
+/// A replica's part in the network.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReplicaRole {
+    /// It counts in every quorum.
+    #[default]
+    Voter,
+}
+
 /// One replica's own account of its status. The optional fields are absent if it is unreachable.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct ReplicaReport {
-    /// The index in the genesis file.
+    /// Its index.
     pub index: usize,
     /// The queried `host:port`.
     pub address: String,
     /// Whether it takes part.
     pub state: ReplicaState,
+    /// The epoch that it orders.
+    pub epoch: Option<Epoch>,
+    /// The fingerprint of that epoch, if this program has verified its proof.
+    pub epoch_fingerprint: Option<Digest>,
+    /// Its part in the network.
+    pub role: ReplicaRole,
     /// Its view.
     pub view: Option<u64>,
     /// Whether it is ready and leads that view.
@@ -128,6 +143,7 @@ impl ReplicaReport {
         status: ReplicaStatus,
         committee: &Committee,
     ) -> Self {
+        let epoch = status.height.get_epoch();
         let evidence = status
             .equivocations
             .iter()
@@ -140,6 +156,11 @@ impl ReplicaReport {
             } else {
                 ReplicaState::NotReady
             },
+            epoch: Some(epoch),
+            epoch_fingerprint: committee
+                .find_committee(epoch)
+                .map(Committee::get_fingerprint),
+            role: ReplicaRole::Voter,
             view: Some(status.view.0),
             is_leader: status.is_ready && status.is_leader,
             height: Some(status.height.0),

@@ -60,6 +60,13 @@ impl Display for StatusReport {
             header,
             self.replicas.iter().map(ReplicaReport::format_row),
         ))?;
+        let epochs = self
+            .replicas
+            .iter()
+            .filter_map(|replica| replica.epoch.zip(replica.epoch_fingerprint));
+        if let Some((epoch, fingerprint)) = epochs.max().filter(|(epoch, _)| epoch.0 > 0) {
+            write!(formatter, "\nEpoch {epoch}, fingerprint {fingerprint}")?;
+        }
         for ReplicaReport {
             index,
             alarms,
@@ -100,6 +107,7 @@ fn describe_progress(progress: RecoveryProgress) -> String {
         Phase::Fenced => "voting record lost, waiting for a new view",
         Phase::Ready => "ready",
         Phase::Stopping => "stopping",
+        Phase::Retired => "retired: its keys belong to an earlier epoch",
         Phase::ClockSkewed => "not voting: its clock is wrong",
         Phase::NotVoting => "not voting: blocks commit without it",
         Phase::NotExecuting => "not executing: it is behind the commits",

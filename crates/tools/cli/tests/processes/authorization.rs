@@ -82,7 +82,14 @@ impl RawClient {
             max_frame_size: 1 << 20,
             max_queued_size: 1 << 20,
         };
-        let targets = list_dial_options(&self.genesis, addresses, tls_key, hello, limits).unwrap();
+        let targets = list_dial_options(
+            &self.genesis.build_committee(),
+            addresses,
+            tls_key,
+            hello,
+            limits,
+        )
+        .unwrap();
         let answers = query_each(targets, frame, Duration::from_secs(5)).unwrap();
         let answers = answers.into_iter().map(|answer| {
             Some(match answer.map(|bytes| decode_value(&bytes).unwrap()) {

@@ -9,6 +9,7 @@ mod bench;
 mod command_line;
 mod crashes;
 mod demo;
+mod epochs;
 mod exactly_once;
 mod file_limit;
 mod formats;

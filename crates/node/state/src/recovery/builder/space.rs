@@ -76,7 +76,7 @@ impl StateBuilder {
         });
         let path = get_withdrawn_checkpoint_path(&directory.path);
         if files.is_empty()
-            || read_certificate_file(directory, &path, &context.committee, &context.opening)?
+            || read_certificate_file(directory, &path, &context.get_committee(), &context.opening)?
                 .is_none_or(|withdrawn| withdrawn.summary.record_count <= record_count)
         {
             return Ok(false);

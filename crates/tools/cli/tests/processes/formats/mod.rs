@@ -17,7 +17,9 @@ const REMEDY: &str = "a format changed; see crates/tools/cli/tests/fixtures/READ
 #[test]
 fn reproduce_certified_root_of_fixture() {
     let fixture = Fixture::copy_files();
-    let expected = fixture.read_json("expected.json");
+    let mut expected = fixture.read_json("expected.json");
+    // The release that wrote the fixture printed no epoch.
+    expected["receipt"]["epoch"] = json!(0);
     for (command, name) in [(AUDIT, "audit"), (VERIFY_RECEIPT, "receipt")] {
         let result = run_command(fixture.get_root(), command);
         assert_eq!(result.exit_code, Some(0), "{REMEDY}: {result:#?}");

@@ -79,7 +79,12 @@ impl Load {
 
     /// Stops the load and asserts that the ledger holds exactly the saved transfers: each under its
     /// original sequence number, with no gap or repetition, and with the balances that follow.
-    pub fn verify_ledger(mut self) {
+    pub fn verify_ledger(self) {
+        self.verify_ledger_with(&[]);
+    }
+
+    /// Like [`Self::verify_ledger`], after other writes that have `other_sequences` and move no money.
+    pub fn verify_ledger_with(mut self, other_sequences: &[u64]) {
         self.shared.is_stopped.store(true, Ordering::Relaxed);
         let banks = Vec::from_iter(
             self.banks
@@ -88,6 +93,7 @@ impl Load {
         );
         let all_transfers = || banks.iter().flat_map(|(_, transfers)| transfers);
         let mut sequences = Vec::from_iter(all_transfers().map(|saved| saved.sequence));
+        sequences.extend(other_sequences);
         sequences.sort_unstable();
         let mismatch = sequences
             .into_iter()

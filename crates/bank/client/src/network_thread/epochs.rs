@@ -1,0 +1,97 @@
+//! Moves the connections, the session and the queries of a client to a later committee.
+
+use heronfield_protocol::{Epoch, EpochProof, Now};
+use heronfield_transport::{CloseReason, ConnectionId, Connections, DialOptions};
+
+use super::{NOT_CONNECTED, NetworkThread, build_tag, split_tag};
+use crate::session::Input;
+
+impl NetworkThread {
+    pub(super) fn handle_proof(
+        &mut self,
+        connections: &mut Connections,
+        id: ConnectionId,
+        proof: EpochProof,
+    ) {
+        let (client_index, _) = split_tag(id);
+        let client = self.clients.get(&client_index);
+        if client.is_some_and(|client| !self.follower.handle_proof(proof, &client.shared.targets)) {
+            connections.close_connection(id);
+        }
+        // The replica's next frames belong to the new epoch.
+        self.follow_committee(connections, client_index);
+    }
+
+    /// Fetches proofs if the failed dial `id` suggests that the replicas have changed: the listener has another key,
+    /// or none is left at the addresses that governance has set.
+    pub(super) fn look_for_epochs(&self, id: ConnectionId, reason: &CloseReason) {
+        let Some(client) = self.clients.get(&split_tag(id).0) else {
+            return;
+        };
+        let is_isolated = || {
+            client
+                .shared
+                .connection_errors
+                .lock()
+                .iter()
+                .all(Option::is_some)
+        };
+        if matches!(reason, CloseReason::Tls(_))
+            || client.session.get_committee().get_epoch() > Epoch(0) && is_isolated()
+        {
+            self.follower.start_fetch(&client.shared.targets);
+        }
+    }
+
+    pub(super) fn follow_committee(&mut self, connections: &mut Connections, client_index: u32) {
+        let committee = self.follower.get_committee();
+        let client = self.clients.get_mut(&client_index);
+        let Some(client) = client
+            .filter(|client| client.session.get_committee().get_epoch() < committee.get_epoch())
+        else {
+            return;
+        };
+        let (previous, now) = (
+            client.session.get_committee().clone(),
+            Now::read_clocks(self.origin),
+        );
+        let old_ids = std::mem::take(&mut client.connection_ids);
+        let mut errors = client.shared.connection_errors.lock();
+        errors.resize(committee.get_replica_count(), None);
+        client.queries.enter_epoch(committee.clone());
+        for (replica, options) in committee
+            .list_replicas()
+            .zip(client.shared.targets.list_dial_options(&committee))
+        {
+            let index = usize::from(replica);
+            let id = if committee.get_member(replica) == previous.get_member(replica) {
+                old_ids[index]
+            } else {
+                errors[index] = Some(NOT_CONNECTED.to_owned());
+                connections.dial_destination(DialOptions {
+                    tag: build_tag(client_index, index),
+                    ..options
+                })
+            };
+            client.connection_ids.push(id);
+            client
+                .queries
+                .set_connected(replica, errors[index].is_none(), now.monotonic);
+            for request in client.queries.list_unanswered_requests() {
+                connections.send_frame(id, request.as_bytes());
+            }
+        }
+        drop(errors);
+        for id in old_ids
+            .into_iter()
+            .filter(|id| !client.connection_ids.contains(id))
+        {
+            connections.remove_connection(id);
+        }
+        client
+            .session
+            .enter_epoch(committee, now, &mut self.actions);
+        self.apply_input(connections, client_index, Input::Tick);
+        self.update_queries(connections, client_index, |_, _| ());
+    }
+}

@@ -1,0 +1,109 @@
+//! The epoch in which a replica starts, the storage of each new one, and the search for missed proofs.
+
+use std::path::PathBuf;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use heronfield_membership::{fetch_committee, save_committee, update_committee};
+use heronfield_protocol::status::Phase;
+use heronfield_protocol::{Committee, Epoch, Genesis, SigningKey};
+use heronfield_state_files::epochs::{read_committee, store_committee};
+use heronfield_storage::FileSystem;
+
+use super::ordering_loop::OrderingCommand;
+use super::router::Router;
+use crate::{ConfigError, ReplicaConfig, ReplicaError, ReplicaKeys};
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Returns the keys and the newest known committee. Keys that none lists may belong to a later one, which is fetched.
+pub(super) fn load_identity(
+    config: &ReplicaConfig,
+    genesis: &Genesis,
+) -> Result<(ReplicaKeys, Committee), ConfigError> {
+    let mut newest = config.read_committee(genesis);
+    if let Err(ConfigError::KeyMismatch { .. } | ConfigError::Index { .. }) =
+        config.load_keys_for(&newest)
+        && let Ok(key) = SigningKey::read_file(&config.tls_key_file)
+    {
+        newest = update_committee(
+            &newest,
+            &config.list_locations(),
+            &key,
+            &config.tls_key_file,
+        );
+    }
+    Ok((config.load_keys_for(&newest)?, newest))
+}
+
+/// The two copies of the proofs. That beside the keys outlives the data directory.
+pub(super) struct EpochFiles {
+    pub file_system: Arc<dyn FileSystem>,
+    pub state_path: PathBuf,
+    pub key_file: PathBuf,
+}
+
+impl EpochFiles {
+    /// Returns the committee in which ordering starts: the oldest with the replica's `keys` that is not before the data
+    /// directory. The WAL of that epoch may be needed to reach its seal.
+    pub fn choose_committee(
+        &self,
+        config: &ReplicaConfig,
+        keys: &ReplicaKeys,
+        record_epoch: Epoch,
+    ) -> Result<Committee, ReplicaError> {
+        let last = &keys.committee;
+        let first = last.find_committee(Epoch(0)).unwrap_or(last);
+        let stored = read_committee(&*self.file_system, &self.state_path, first)
+            .map_err(ReplicaError::EpochFile)?;
+        let min_epoch = record_epoch.max(stored.get_epoch());
+        let is_usable = |committee: &&Committee| {
+            committee.get_epoch() >= min_epoch && committee.shares_replica(last, config.index)
+        };
+        Ok(last
+            .list_committees()
+            .take_while(is_usable)
+            .last()
+            .unwrap_or(last)
+            .clone())
+    }
+
+    pub fn store_committee(&self, committee: &Committee) -> Result<(), ReplicaError> {
+        store_committee(&*self.file_system, &self.state_path, committee)
+            .map_err(ReplicaError::EpochFile)?;
+        save_committee(&self.key_file, committee);
+        Ok(())
+    }
+}
+
+/// Asks for later proofs while too few peers are in this replica's epoch. They may all have keys that it does not know.
+/// The thread ends after the replica, and is not awaited because a fetch blocks.
+pub(super) fn start_proof_polling(
+    router: Weak<Router>,
+    tls_key: SigningKey,
+) -> Result<(), ReplicaError> {
+    let poll_once = move || {
+        std::thread::sleep(POLL_INTERVAL);
+        let (status, peers) = router
+            .upgrade()
+            .map(|router| (router.status.get_status(), router.peers.clone()))?;
+        let (committee, phase) = (peers.get_committee(), status.progress.phase);
+        let connected_count = status.peers.iter().filter(|peer| peer.is_connected).count();
+        if phase == Phase::NoCommits
+            || phase != Phase::Retired && connected_count < committee.get_quorum_peer_count()
+        {
+            let locations = peers.configured_locations.read().clone();
+            let newest = fetch_committee(&committee, &locations, &tls_key);
+            router
+                .upgrade()?
+                .ordering_loop
+                .send_command(OrderingCommand::Committee(newest));
+        }
+        Some(())
+    };
+    let thread = std::thread::Builder::new().name("epochs".into());
+    thread
+        .spawn(move || while poll_once().is_some() {})
+        .map(drop)
+        .map_err(ReplicaError::System)
+}

@@ -1,0 +1,67 @@
+//! Execution between the seal of one epoch and the first block of the next.
+
+use heronfield_pipeline::StateEvent;
+use heronfield_protocol::{Committee, EpochProof};
+use heronfield_state_files::certified::CertifiedState;
+
+use super::{CheckpointInterval, ExecutionStage};
+use crate::internal::Message;
+use crate::{StageId, StateAction};
+
+impl ExecutionStage {
+    /// Gives ordering the proof of the next epoch, if the stored state `certified` has the seal of the executed one.
+    pub(super) fn report_stored_seal(
+        &mut self,
+        certified: &CertifiedState,
+        actions: &mut Vec<StateAction>,
+    ) {
+        if let Some(execution) = &mut self.loaded
+            && let Some(seal) = execution
+                .seal
+                .filter(|&seal| Some(seal) == certified.summary.seal)
+            && let Some(certificate) = certified.certificate.clone()
+            && let Some(proposal) = execution.executor.find_replica_change(seal.proposal_digest)
+        {
+            execution.is_seal_stored = true;
+            let proof = EpochProof::new(certificate, certified.summary, &proposal);
+            actions.push(StateAction::Event(StateEvent::Sealed(Box::new(proof))));
+        }
+    }
+
+    pub(super) fn enter_epoch(&mut self, committee: Committee, actions: &mut Vec<StateAction>) {
+        *self.context.committee.write() = committee;
+        actions.push(Message::EpochEntered.address_to(StageId::Recovery));
+        self.follow_committee(actions);
+    }
+
+    /// Moves a state of an earlier epoch to the start block of the present one, or starts a transfer if it lacks the seal.
+    pub(super) fn follow_committee(&mut self, actions: &mut Vec<StateAction>) {
+        let committee = self.context.committee.read().clone();
+        let (Some(execution), Some(checkpoint), Some(proof)) = (
+            &mut self.loaded,
+            committee.build_start_checkpoint(),
+            committee.get_opening_proof(),
+        ) else {
+            return;
+        };
+        if execution.height >= checkpoint.block.height {
+            return;
+        }
+        if !execution.is_seal_stored || execution.seal != proof.summary.seal {
+            let seal_height = proof.summary.seal.map(|seal| seal.block.height);
+            actions.push(StateAction::Event(StateEvent::Unavailable));
+            return self.suspend_for_transfer(seal_height, actions);
+        }
+        (execution.seal, execution.is_seal_stored) = (None, false);
+        (execution.height, execution.reported_height) =
+            (checkpoint.block.height, checkpoint.block.height);
+        execution.synced_number = checkpoint.number;
+        execution.interval = CheckpointInterval::new(checkpoint.number + 1, checkpoint.timestamp);
+        actions.push(StateAction::Event(StateEvent::Loaded {
+            generation: execution.generation,
+            checkpoint,
+            certificate: Some(proof.certificate.clone()),
+        }));
+        execution.executor.set_committee(committee);
+    }
+}

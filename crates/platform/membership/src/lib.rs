@@ -1,0 +1,242 @@
+//! How a replica, a bank or a command finds the present replicas from the unchanged genesis file.
+//!
+//! Epoch proofs verify themselves, so they may come from any listener. Each party saves those that it has verified
+//! beside its key, and so never again trusts the keys that they retire.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use heronfield_files::{Access, replace_file};
+use heronfield_protocol::status::{ArchiveStatus, DetailsStatus};
+use heronfield_protocol::{
+    Committee, Epoch, EpochProof, ReplicaIndex, ReplicaStatus, SigningKey, decode_value,
+    encode_value,
+};
+use heronfield_transport::{
+    ANY_REMOTE_KEY, ConnectionKind, ConnectionLimits, DialOptions, Hello, Identity, RawPublicKey,
+    query_each,
+};
+
+const SAVED_FILE_NAME: &str = "epochs.json";
+/// On a status connection, this byte and an epoch ask for the proofs from that epoch on.
+const PROOFS_TAG: u8 = 1;
+/// This byte and an epoch ask whether the replica is ready in that epoch and has its whole archive, with payment details.
+const COMPLETENESS_TAG: u8 = 2;
+/// This many proofs of the largest committee fit in a frame.
+const MAX_ANSWER_PROOF_COUNT: usize = 64;
+const LIMITS: ConnectionLimits = ConnectionLimits {
+    max_frame_size: 1 << 20,
+    max_queued_size: 1 << 10,
+};
+const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Where to reach one replica.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Location {
+    /// `host:port`.
+    pub address: String,
+    /// The injected one-way delay of a test network.
+    pub delay: Duration,
+}
+
+/// Returns the location of each replica of `committee`. An address that governance has set replaces the `configured`
+/// one, of which there is one for each replica of the genesis file.
+pub fn resolve_locations(committee: &Committee, configured: &[Location]) -> Vec<Location> {
+    Vec::from_iter(
+        committee
+            .get_members()
+            .iter()
+            .enumerate()
+            .map(|(index, member)| {
+                let mut location = configured
+                    .get(index)
+                    .or(configured.last())
+                    .cloned()
+                    .unwrap_or_default();
+                if let Some(address) = member.address {
+                    location.address = address.into();
+                }
+                location
+            }),
+    )
+}
+
+/// Returns the file in which the holder of `key_file` saves the proofs.
+pub fn get_saved_path(key_file: &Path) -> PathBuf {
+    key_file.with_file_name(SAVED_FILE_NAME)
+}
+
+/// Follows the proofs in the JSON file `path` from `committee`.
+pub fn read_proof_file(path: &Path, committee: &Committee) -> io::Result<Committee> {
+    let proofs: Vec<EpochProof> = serde_json::from_slice(&std::fs::read(path)?)?;
+    Ok(committee.follow_proofs(&proofs)?)
+}
+
+/// Returns the newest committee that `committee` and the proofs beside `key_file` show. The replicas can supply
+/// the proofs again, so a file that cannot be used is only reported.
+pub fn read_saved_committee(key_file: &Path, committee: &Committee) -> Committee {
+    let path = get_saved_path(key_file);
+    read_proof_file(&path, committee).unwrap_or_else(|error| {
+        if error.kind() != io::ErrorKind::NotFound {
+            tracing::warn!(%error, path = %path.display(), "ignoring the saved epoch proofs");
+        }
+        committee.clone()
+    })
+}
+
+/// Saves the proofs of `committee` beside `key_file`, unless a later epoch is saved. That directory may be read-only,
+/// so a failure is only reported.
+pub fn save_committee(key_file: &Path, committee: &Committee) {
+    let (path, proofs) = (
+        get_saved_path(key_file),
+        committee.list_proofs_since(Epoch(0)),
+    );
+    if proofs.is_empty()
+        || read_proof_file(&path, committee)
+            .is_ok_and(|saved| saved.get_epoch() > committee.get_epoch())
+    {
+        return;
+    }
+    let text = serde_json::to_vec_pretty(&proofs).map_err(io::Error::from);
+    if let Err(error) = text.and_then(|text| replace_file(&path, Access::Public, text)) {
+        tracing::warn!(%error, path = %path.display(), "cannot save the epoch proofs");
+    }
+}
+
+/// Returns the newest committee that any replica proves to follow `committee`. It asks those of each committee and
+/// the `configured` ones with the key of a bank, an operator or a replica, and blocks for a few seconds at most per round.
+pub fn fetch_committee(
+    committee: &Committee,
+    configured: &[Location],
+    key: &SigningKey,
+) -> Committee {
+    let mut newest = committee.clone();
+    loop {
+        let answers = ask_for_proofs(&newest, configured, key).unwrap_or_default();
+        let follow_answer = |answer: &Vec<u8>| {
+            newest
+                .follow_proofs(&decode_value::<Vec<EpochProof>>(answer).ok()?)
+                .ok()
+        };
+        match answers
+            .iter()
+            .filter_map(follow_answer)
+            .max_by_key(Committee::get_epoch)
+        {
+            Some(later) if later.get_epoch() > newest.get_epoch() => newest = later,
+            _ => return newest,
+        }
+    }
+}
+
+/// Like [`fetch_committee`], and saves a later committee beside `key_file`.
+pub fn update_committee(
+    committee: &Committee,
+    configured: &[Location],
+    key: &SigningKey,
+    key_file: &Path,
+) -> Committee {
+    let newest = fetch_committee(committee, configured, key);
+    if newest.get_epoch() > committee.get_epoch() {
+        save_committee(key_file, &newest);
+    }
+    newest
+}
+
+/// Returns the replicas of `committee` that state that they are ready in its epoch, and that their archive has no gap.
+pub fn list_complete_replicas(
+    committee: &Committee,
+    configured: &[Location],
+    key: &SigningKey,
+) -> Vec<ReplicaIndex> {
+    let replicas = resolve_locations(committee, configured)
+        .into_iter()
+        .zip(committee.get_members());
+    let targets = replicas.map(|(location, member)| (location.address, member.tls_key.0));
+    let answers = send_question(committee, targets, key, COMPLETENESS_TAG).unwrap_or_default();
+    let answers = committee.list_replicas().zip(answers);
+    answers
+        .filter(|(_, answer)| *answer == Some(encode_value(&true)))
+        .map(|(index, _)| index)
+        .collect()
+}
+
+fn ask_for_proofs(
+    committee: &Committee,
+    configured: &[Location],
+    key: &SigningKey,
+) -> Option<Vec<Vec<u8>>> {
+    let locations = resolve_locations(committee, configured);
+    let addresses = BTreeSet::from_iter(
+        locations
+            .iter()
+            .chain(configured)
+            .map(|location| location.address.clone()),
+    );
+    let targets = addresses
+        .into_iter()
+        .map(|address| (address, ANY_REMOTE_KEY));
+    Some(
+        send_question(committee, targets, key, PROOFS_TAG)?
+            .into_iter()
+            .flatten()
+            .collect(),
+    )
+}
+
+fn send_question(
+    committee: &Committee,
+    targets: impl Iterator<Item = (String, RawPublicKey)>,
+    key: &SigningKey,
+    tag: u8,
+) -> Option<Vec<Option<Vec<u8>>>> {
+    let identity = Identity::from_seed(&key.expose_seed()).ok()?;
+    let targets = targets.map(|(address, remote_key)| DialOptions {
+        address,
+        identity: identity.clone(),
+        remote_key,
+        hello: Hello::new(committee.get_cluster_id().0.0, ConnectionKind::Status),
+        limits: LIMITS,
+        tag: 0,
+        gate: None,
+    });
+    let answers = query_each(
+        targets.collect(),
+        &encode_value(&(tag, committee.get_epoch())),
+        FETCH_TIMEOUT,
+    )
+    .ok()?;
+    Some(answers.into_iter().map(Result::ok).collect())
+}
+
+/// Returns the answer of a replica with `committee` and `status`, if `frame` is a question of this crate.
+/// A retired key may ask those, and nothing else.
+pub fn answer_question(
+    frame: &[u8],
+    committee: &Committee,
+    status: &ReplicaStatus,
+) -> Option<Vec<u8>> {
+    match decode_value(frame).ok()? {
+        (PROOFS_TAG, epoch) => {
+            let mut proofs = committee.list_proofs_since(epoch);
+            proofs.truncate(MAX_ANSWER_PROOF_COUNT);
+            Some(encode_value(&proofs))
+        }
+        (COMPLETENESS_TAG, epoch) => {
+            let has_archive = status.is_archive_discarded
+                || status
+                    .archive
+                    .as_ref()
+                    .is_some_and(ArchiveStatus::is_complete);
+            let has_details = status
+                .details
+                .as_ref()
+                .is_some_and(DetailsStatus::is_complete);
+            let is_ready = status.is_ready && status.height.get_epoch() == epoch;
+            Some(encode_value(&(is_ready && has_archive && has_details)))
+        }
+        _ => None,
+    }
+}

@@ -1,0 +1,335 @@
+//! The procedures of `docs/epochs.md`, run as written.
+
+use std::path::Path;
+use std::process::Command;
+use std::{env, fs};
+
+use heronfield_protocol::status::Phase;
+use heronfield_protocol::{Epoch, Genesis};
+use heronfield_replica::ReplicaConfig;
+use serde_json::Value;
+
+use crate::support::{BackgroundCommand, CommandResult, Load, PROGRAM, TestCluster, wait_until};
+use crate::view_reset::reset_view;
+
+const PAGE: &str = include_str!("../../../../../docs/epochs.md");
+/// It prints the outcome to `outcome.json`.
+const ENACT_PROPOSAL: &str = r#"enact_proposal() {
+  for index in $APPROVERS; do
+    heronfield governance approve "$1.json" --config "replica-$index/operator.toml" --output "$1-$index.json"
+  done
+  heronfield --json governance submit "$1.json" "$1"-?.json --config "replica-$index/operator.toml" > outcome.json
+  mv "$1.json" last-proposal.json && rm -rf approvals && mkdir approvals && mv "$1"-?.json approvals
+}
+"#;
+
+struct Network {
+    cluster: TestCluster,
+    /// The sequence of each proposal.
+    sequences: Vec<u64>,
+}
+
+impl Network {
+    fn format_address(&self, offset: u16) -> String {
+        format!("127.0.0.1:{}", self.cluster.base_port + offset)
+    }
+
+    fn rename_path(&self, from: &str, to: &str) {
+        let root = self.cluster.directory.get_root();
+        fs::rename(root.join(from), root.join(to)).unwrap();
+    }
+
+    /// Writes the descriptor of the genesis replica `index` into `directory`. `cluster init` writes none.
+    fn write_descriptor(&self, directory: &str, index: usize) {
+        let genesis = Genesis::read_file(&self.cluster.directory.get_genesis_path()).unwrap();
+        let root = self.cluster.directory.get_root();
+        self.cluster
+            .run_command("keys replica template")
+            .expect_success();
+        let mut descriptor: Value =
+            serde_json::from_str(&self.cluster.read_file("template/descriptor.json")).unwrap();
+        descriptor["content"]["replica"] = serde_json::to_value(&genesis.replicas[index]).unwrap();
+        fs::write(
+            root.join(directory).join("descriptor.json"),
+            descriptor.to_string(),
+        )
+        .unwrap();
+    }
+
+    /// Runs the script of the section `title`, with the space-separated `NAME=value` of `variables`.
+    fn run_section(&self, title: &str, approvers: &str, variables: &str) -> CommandResult {
+        let section = PAGE
+            .split("\n## ")
+            .find(|section| section.starts_with(title))
+            .unwrap();
+        let script = section
+            .split("```sh\n")
+            .nth(1)
+            .unwrap()
+            .split_once("```")
+            .unwrap()
+            .0;
+        let genesis = Genesis::read_file(&self.cluster.directory.get_genesis_path()).unwrap();
+        let program_directory = Path::new(PROGRAM).parent().unwrap().display();
+        let mut command = Command::new("sh");
+        command
+            .args(["-euxc", &format!("{ENACT_PROPOSAL}{script}")])
+            .current_dir(self.cluster.directory.get_root())
+            .env(
+                "PATH",
+                format!("{program_directory}:{}", env::var("PATH").unwrap()),
+            )
+            .env("FINGERPRINT", genesis.compute_cluster_id().to_string())
+            .env("ADDRESSES", self.cluster.fetch_addresses())
+            .env("APPROVERS", approvers)
+            .envs(
+                variables
+                    .split_whitespace()
+                    .map(|pair| pair.split_once('=').unwrap()),
+            );
+        BackgroundCommand::start_command(&mut command).wait_for_exit()
+    }
+
+    #[track_caller]
+    fn enact_section(&mut self, title: &str, approvers: &str, variables: &str) {
+        let result = self.run_section(title, approvers, variables);
+        assert_eq!(result.exit_code, Some(0), "{result:#?}");
+        self.record_outcome("ok");
+    }
+
+    #[track_caller]
+    fn record_outcome(&mut self, expected_result: &str) {
+        let outcome: Value = serde_json::from_str(&self.cluster.read_file("outcome.json")).unwrap();
+        assert_eq!(outcome["result"], expected_result);
+        self.sequences.push(outcome["sequence"].as_u64().unwrap());
+    }
+
+    /// Waits until the replicas `indexes` are ready in `epoch`.
+    #[track_caller]
+    fn wait_for_epoch(&mut self, epoch: u32, indexes: impl IntoIterator<Item = usize> + Clone) {
+        self.cluster.wait_for_status(
+            &format!("the replicas are ready in epoch {epoch}"),
+            |report| {
+                indexes.clone().into_iter().all(|index| {
+                    report.replicas.get(index).is_some_and(|replica| {
+                        replica.is_ready() && replica.epoch == Some(Epoch(epoch))
+                    })
+                })
+            },
+        );
+    }
+
+    /// Gives the joined replica in `directory` the small sizes of the test cluster.
+    fn copy_settings(&self, directory: &str) {
+        let template =
+            ReplicaConfig::read_file(&self.cluster.directory.get_replica_config_path(5)).unwrap();
+        let path = self
+            .cluster
+            .directory
+            .get_root()
+            .join(directory)
+            .join("replica.toml");
+        let mut config: ReplicaConfig =
+            toml::from_str(&fs::read_to_string(&path).unwrap()).unwrap();
+        (config.wal, config.bank_thread_count) = (template.wal, template.bank_thread_count);
+        config.write_file(&path).unwrap();
+    }
+
+    fn start_joined_replica(&self, directory: &str) -> BackgroundCommand {
+        self.copy_settings(directory);
+        let arguments = format!("replica run --config {directory}/replica.toml");
+        BackgroundCommand::start_program(self.cluster.directory.get_root(), &arguments)
+    }
+
+    /// Moves the stopped replica `index` to `old-N`, and starts the one in `new` instead.
+    fn swap_replica(&mut self, index: usize) {
+        self.copy_settings("new");
+        self.rename_path(&format!("replica-{index}"), &format!("old-{index}"));
+        self.rename_path("new", &format!("replica-{index}"));
+        self.cluster.start_replicas([index]);
+    }
+
+    #[track_caller]
+    fn write_receipt(&self, name: &str) -> Value {
+        let arguments =
+            format!("receipt get --record-index 0 --output {name} --config bank-1/bank.toml");
+        self.cluster.run_command(&arguments).expect_success()
+    }
+}
+
+/// Returns the network and its load. The first write, at record 0, is one of bank 1 that moves no money.
+fn start_network() -> (Network, Load) {
+    let cluster = TestCluster::start_cluster("");
+    let opening = "account open 9001 --currency EUR --config bank-1/bank.toml";
+    cluster.run_command(opening).expect_success();
+    let load = Load::start_load(&cluster);
+    load.wait_for_transfers(500);
+    (
+        Network {
+            cluster,
+            sequences: vec![1],
+        },
+        load,
+    )
+}
+
+#[test]
+fn replace_replicas_and_rotate_keys_under_load_while_one_replica_sleeps() {
+    let (mut network, load) = start_network();
+    assert_eq!(network.write_receipt("old-receipt.json")["epoch"], 0);
+    network.cluster.kill_replicas([6]);
+
+    let variables = format!("NEW=new INDEX=1 ADDRESS={}", network.format_address(51));
+    network.enact_section("Replace a replica", "0 1 2 3 4", &variables);
+    wait_until("the replaced replica has retired", || {
+        network
+            .cluster
+            .fetch_monitoring_path(1, "/metrics")
+            .contains(&format!(
+                "heronfield_phase{{phase=\"{}\"}} 1",
+                Phase::Retired.get_name()
+            ))
+    });
+    load.wait_for_transfers(500);
+    let repeat = "governance submit last-proposal.json approvals/replace-0.json approvals/replace-1.json \
+        approvals/replace-2.json approvals/replace-3.json approvals/replace-4.json --config replica-2/operator.toml";
+    assert_eq!(
+        network.cluster.run_command(repeat).expect_success()["sequence"],
+        network.sequences[1]
+    );
+    network.cluster.stop_replica(1);
+    network.swap_replica(1);
+    network.wait_for_epoch(1, 0..6);
+
+    // The old replica is dead, and the new one has its address.
+    network.cluster.kill_replicas([0]);
+    let variables = format!("NEW=new INDEX=0 ADDRESS={}", network.format_address(0));
+    network.enact_section("Replace a replica", "1 2 3 4 5", &variables);
+    load.wait_for_transfers(500);
+    let can_stop = "replica can-stop --config replica-0/replica.toml --spare 1";
+    network
+        .cluster
+        .run_command(can_stop)
+        .expect_failure("keep the data directory");
+    network.swap_replica(0);
+    network.wait_for_epoch(2, 0..6);
+
+    let variables = format!(
+        "NEW=keys OLD=replica-2 INDEX=2 ADDRESS={}",
+        network.format_address(2)
+    );
+    network.enact_section("Rotate keys", "0 1 3 4 5", &variables);
+    network.cluster.kill_replicas([2]);
+    network.cluster.start_replicas([2, 6]);
+    network.wait_for_epoch(3, 0..7);
+    let result = network.run_section("Retire the old replica", "", "OLD=old-1");
+    assert_eq!(result.exit_code, Some(0), "{result:#?}");
+
+    // Retired keys approve nothing, read nothing and cannot return.
+    let cluster = &network.cluster;
+    cluster
+        .run_command(
+            "governance approve last-proposal.json --config old-1/operator.toml --output late.json",
+        )
+        .expect_failure("not an operator's key");
+    let report = cluster
+        .run_command("status --config old-1/replica.toml")
+        .expect_success();
+    assert!(
+        report["replicas"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .all(|replica| replica["state"] == "unreachable"),
+        "{report}"
+    );
+    network.write_descriptor("old-1", 1);
+    let variables = format!("OLD=old-1 INDEX=1 ADDRESS={}", network.format_address(51));
+    assert_ne!(
+        network
+            .run_section("Move a replica", "0 1 2 3 4", &variables)
+            .exit_code,
+        Some(0)
+    );
+    network.record_outcome("key_in_use");
+
+    // A quorum now needs the three replicas with new keys and the one that has slept.
+    network.cluster.kill_replicas([3, 4]);
+    load.wait_for_transfers(500);
+    network.cluster.restart_replicas([3, 4]);
+    load.verify_ledger_with(&network.sequences);
+
+    fs::remove_file(
+        network
+            .cluster
+            .directory
+            .get_bank_directory(1)
+            .join("epochs.json"),
+    )
+    .unwrap();
+    assert_eq!(network.write_receipt("new-receipt.json")["epoch"], 3);
+    let cluster = &mut network.cluster;
+    for name in ["old-receipt.json", "new-receipt.json"] {
+        cluster
+            .run_command(&format!("receipt verify {name} --genesis genesis.json"))
+            .expect_success();
+    }
+    let verify = "receipt verify --genesis genesis.json --epochs bank-1/epochs.json";
+    cluster
+        .run_command(&format!("{verify} new-receipt.json"))
+        .expect_success();
+    cluster
+        .run_command(&format!("{verify} old-receipt.json"))
+        .expect_failure("superseded");
+    cluster
+        .run_command("backup create saved --config replica-0/replica.toml")
+        .expect_success();
+    cluster
+        .run_command("audit saved --genesis genesis.json")
+        .expect_success();
+
+    cluster.wait_for_new_checkpoint();
+    reset_view(cluster);
+    cluster
+        .run_command("transfer --config bank-1/bank.toml --from 1 --to 2 --amount 1")
+        .expect_success();
+}
+
+#[test]
+fn grow_to_ten_replicas_shrink_to_seven_and_move_one_under_load() {
+    let (mut network, load) = start_network();
+    let [h, i, j] = [57, 58, 59].map(|offset| network.format_address(offset));
+    network.enact_section(
+        "Add three replicas",
+        "0 1 2 3 4",
+        &format!("EPOCH=0 ADDRESS_H={h} ADDRESS_I={i} ADDRESS_J={j}"),
+    );
+    load.wait_for_transfers(500);
+    let _added = ["h", "i", "j"].map(|directory| network.start_joined_replica(directory));
+    network.wait_for_epoch(1, 0..10);
+    network.cluster.kill_replicas(4..7);
+    load.wait_for_transfers(500);
+    network.cluster.restart_replicas(4..7);
+
+    network.enact_section("Remove three replicas", "0 1 2 3 4 5 6", "EPOCH=1");
+    network.wait_for_epoch(2, 0..7);
+    assert_eq!(network.cluster.fetch_report().replicas.len(), 7);
+
+    network.write_descriptor("replica-3", 3);
+    let address = network.format_address(53);
+    network.enact_section(
+        "Move a replica",
+        "0 1 2 3 4",
+        &format!("OLD=replica-3 INDEX=3 ADDRESS={address}"),
+    );
+    network.cluster.stop_replica(3);
+    let path = network.cluster.directory.get_replica_config_path(3);
+    let mut config = ReplicaConfig::read_file(&path).unwrap();
+    config.listen_address = address;
+    config.write_file(&path).unwrap();
+    network.cluster.start_replicas([3]);
+    network.wait_for_epoch(3, 0..7);
+    network.cluster.kill_replicas([0, 1]);
+    load.wait_for_transfers(500);
+    load.verify_ledger_with(&network.sequences);
+}

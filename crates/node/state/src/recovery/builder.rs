@@ -393,8 +393,22 @@ impl StateBuilder {
         Ok(Step::Finished(Box::new(writer)))
     }
 
+    /// Returns the bytes of history and of the id index that are loaded, and those in all. The second
+    /// value tells whether the total is final for this target.
+    pub fn count_bytes(&self, resources: &Resources) -> ((u64, u64), bool) {
+        let record_size = get_mean_record_size(&self.target.summary);
+        let (completed_count, total_count) = self.count_records(&resources.context);
+        let id_bytes = self.id_load.count_bytes(resources);
+        let (completed_bytes, total_bytes) = id_bytes.unwrap_or_default();
+        let bytes = (
+            completed_count * record_size + completed_bytes,
+            total_count * record_size + total_bytes,
+        );
+        (bytes, self.replay.is_some() && id_bytes.is_some())
+    }
+
     /// Returns the records replayed and the records in all, counted from the oldest stored one.
-    pub fn count_records(&self, context: &RecoveryContext) -> (u64, u64) {
+    fn count_records(&self, context: &RecoveryContext) -> (u64, u64) {
         let summary = &self.target.summary;
         let first_index = get_first_stored_index(context, summary);
         let next_index = self.replay.as_ref().map_or(first_index, |replay| {

@@ -16,6 +16,9 @@ const WARNING_TIME: Duration = Duration::from_secs(24 * 3600);
 /// Growth is averaged over at least this time, so that a burst raises no alarm.
 const MIN_AVERAGING_TIME: Duration = Duration::from_secs(3600);
 
+/// What each expired record adds to the id index.
+const ID_INDEX_BYTES_PER_RECORD: u64 = 18;
+
 /// The WAL reuses its files, and needs room only for a burst.
 const MAX_WAL_RESERVE_BYTES: u64 = 256 << 20;
 
@@ -63,19 +66,20 @@ impl DiskMonitor {
         if now < self.next_check {
             return Ok(());
         }
-        // The retention bounds the state. The archive may share its file system, so it is charged
+        // The retention bounds the state, apart from its id index. The archive may share its file system, so it is charged
         // the whole growth.
         let (reserve, growth) = (
             context.config.low_disk_bytes,
             self.predict_growth(summary, now),
         );
-        let max_state_growth = match has_backlog {
-            true => growth,
-            false => context
+        let retained_growth = growth.min(
+            context
                 .parameters
                 .retention_bytes
                 .saturating_sub(summary.history_bytes),
-        };
+        );
+        let id_growth = predict_id_growth(context, summary, growth, growth - retained_growth);
+        let state_growth = id_growth + if has_backlog { growth } else { retained_growth };
         let archive_text = match &context.archive.directory {
             Some(archive) => match describe_shortage(context, &archive.path, reserve + growth) {
                 // That has an alarm of its own.
@@ -88,7 +92,7 @@ impl DiskMonitor {
         let state_text = describe_shortage(
             context,
             &context.store.directory.path,
-            reserve + growth.min(max_state_growth),
+            reserve + state_growth,
         )?;
         let wal_text = match &context.config.wal_directory {
             Some(path) => describe_shortage(context, path, reserve.min(MAX_WAL_RESERVE_BYTES))?,
@@ -113,6 +117,32 @@ impl DiskMonitor {
         let past_growth = (summary.history_bytes - self.start_history_bytes) as f64;
         (past_growth * WARNING_TIME.div_duration_f64(averaging_time)) as u64
     }
+}
+
+/// Returns the bytes that the id index will gain within [`WARNING_TIME`], while the history grows by `growth`
+/// bytes and `expired_bytes` leave it. It grows until it has `id_retention_us` of such traffic and one span.
+fn predict_id_growth(
+    context: &RecoveryContext,
+    summary: &StateSummary,
+    growth: u64,
+    expired_bytes: u64,
+) -> u64 {
+    let (parameters, record_size) = (
+        &context.parameters,
+        (summary.history_bytes / summary.record_count.max(1)).max(1),
+    );
+    let period_count =
+        Duration::from_micros(parameters.id_retention_us).div_duration_f64(WARNING_TIME);
+    let final_count = (((growth / record_size) as f64 * period_count) as u64)
+        .saturating_add(parameters.id_span_segment_count * parameters.segment_record_count);
+    let index = context.store.ids.find_certified_index(summary);
+    let record_count = index.map_or(0, |index| {
+        summary.first_retained_index - index.get_first_record_index()
+    });
+    final_count
+        .saturating_sub(record_count)
+        .min(expired_bytes / record_size)
+        * ID_INDEX_BYTES_PER_RECORD
 }
 
 /// Returns the text of the alarm if the directory `path` has less than `required_bytes` free.

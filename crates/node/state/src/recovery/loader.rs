@@ -202,14 +202,14 @@ impl Loader {
         self.needs_peers |= self.builder.is_none() || resources.downloads.is_active();
         if self.needs_peers {
             self.poll.send_poll(&resources.context, now, actions);
-            let builder = self
+            let progress = self
                 .builder
                 .as_ref()
-                .filter(|builder| builder.replay.is_some());
-            let counts = builder.map(|builder| builder.count_records(&resources.context));
-            let remaining_count = counts.map(|(completed, total)| total - completed);
+                .map(|builder| builder.count_bytes(resources));
+            let remaining_bytes = progress
+                .and_then(|((completed, total), is_final)| is_final.then_some(total - completed));
             self.stall_alarm
-                .update_alarm(resources, remaining_count, now, actions);
+                .update_alarm(resources, remaining_bytes, now, actions);
         }
         self.report_progress(resources, now, actions);
         // Requests leave only when this call returns, so they never share one with disk work.
@@ -293,14 +293,10 @@ impl Loader {
         now: Duration,
         actions: &mut Vec<StateAction>,
     ) {
-        let (completed, total) = self.builder.as_ref().map_or((0, 0), |builder| {
-            let summary = &builder.target.summary;
-            let record_size = summary.history_bytes as f64 / summary.record_count.max(1) as f64;
-            let (completed, total) = builder.count_records(&resources.context);
-            [completed, total]
-                .map(|count| (count as f64 * record_size) as u64)
-                .into()
-        });
+        let (completed, total) = self
+            .builder
+            .as_ref()
+            .map_or((0, 0), |builder| builder.count_bytes(resources).0);
         if let Some(partial) = resources.downloads.get_partial_image() {
             self.fetched_image_bytes = partial.layout.get_file_length() as u64;
         }

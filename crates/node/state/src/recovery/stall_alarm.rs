@@ -13,13 +13,13 @@ const TIMEOUT_FACTOR: u32 = 3;
 /// After this many retargets without a new minimum, the transfer is chasing the peers' retention.
 const MAX_RETARGET_COUNT: u64 = 3;
 
-/// Progress is a new minimum of the remaining records. Until [`MAX_RETARGET_COUNT`], a valid answer
+/// Progress is a new minimum of the remaining bytes. Until [`MAX_RETARGET_COUNT`], a valid answer
 /// or a replayed segment is progress too.
 #[derive(Debug, Default)]
 pub struct StallAlarm {
     last_progress_at: Option<Duration>,
-    min_remaining_count: Option<u64>,
-    /// The count of valid answers and that of remaining records, at the last update.
+    min_remaining_bytes: Option<u64>,
+    /// The count of valid answers and that of remaining bytes, at the last update.
     last_counts: (u64, Option<u64>),
     /// The retargets since the last minimum.
     retarget_count: u64,
@@ -32,23 +32,23 @@ impl StallAlarm {
         self.retarget_count += 1;
     }
 
-    /// Raises or clears the alarm. `remaining_count` is `None` until the replay has started.
+    /// Raises or clears the alarm. `remaining_bytes` is `None` until the replay has started and the size of the id index is known.
     pub fn update_alarm(
         &mut self,
         resources: &Resources,
-        remaining_count: Option<u64>,
+        remaining_bytes: Option<u64>,
         now: Duration,
         actions: &mut Vec<StateAction>,
     ) {
         let downloads = &resources.downloads;
-        let has_minimum = remaining_count.is_some_and(|count| {
-            self.min_remaining_count
+        let has_minimum = remaining_bytes.is_some_and(|count| {
+            self.min_remaining_bytes
                 .is_none_or(|minimum| count < minimum)
         });
         if has_minimum {
-            (self.min_remaining_count, self.retarget_count) = (remaining_count, 0);
+            (self.min_remaining_bytes, self.retarget_count) = (remaining_bytes, 0);
         }
-        let counts = (downloads.valid_answer_count, remaining_count);
+        let counts = (downloads.valid_answer_count, remaining_bytes);
         let has_changed = std::mem::replace(&mut self.last_counts, counts) != counts;
         if has_changed && self.retarget_count < MAX_RETARGET_COUNT {
             self.last_progress_at = Some(now);

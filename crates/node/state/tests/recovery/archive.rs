@@ -16,14 +16,17 @@ use crate::cluster::Cluster;
 use crate::damage::{Damage, damage_file};
 use crate::query::read_statement;
 use crate::replica::{Behavior, read_synced_file};
-use crate::workload::{ARCHIVE_PATH, STATE_PATH};
+use crate::workload::{ARCHIVE_PATH, STATE_PATH, build_bounded_parameters};
 
 const ALARM_KIND: &str = "archive_incomplete";
 
 /// Returns idle replicas that scrub and index, and have archived more than 32 segments.
 fn start_archiving_cluster(replica_count: usize) -> Cluster {
-    let mut cluster = Cluster::start_replicas(replica_count);
-    for index in 0..replica_count {
+    fill_archives(Cluster::start_replicas(replica_count))
+}
+
+fn fill_archives(mut cluster: Cluster) -> Cluster {
+    for index in 0..cluster.replicas.len() {
         let config = &mut cluster.replicas[index].config;
         (config.scrub_bytes_per_second, config.index_bytes_per_second) = (50_000_000, 100_000_000);
         restart_replica(&mut cluster, index);
@@ -503,7 +506,7 @@ fn refill_a_segment_that_expired_before_its_repair() {
 #[test]
 fn refill_whatever_the_free_space_of_a_separate_state_volume() {
     for (free_bytes, is_alarm_expected) in [(2000, false), (999, true)] {
-        let mut cluster = start_archiving_cluster(4);
+        let mut cluster = fill_archives(Cluster::start_with(4, build_bounded_parameters(), 0));
         cluster.replicas[1].config.low_disk_bytes = 1000;
         cluster.replicas[1]
             .disk

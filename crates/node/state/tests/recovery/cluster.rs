@@ -252,7 +252,10 @@ impl Cluster {
             ),
             StateEvent::Durable(checkpoint) => replica.durable_number = Some(checkpoint.number),
             StateEvent::Unavailable => replica.feed = None,
-            StateEvent::Progress(progress) => assert!(progress.completed <= progress.total),
+            StateEvent::Progress(progress) => {
+                assert!(progress.completed <= progress.total);
+                replica.total_load_bytes = progress.total;
+            }
             StateEvent::Alarm {
                 kind,
                 text: Some(text),

@@ -2,6 +2,7 @@
 //!
 //! Every cluster of these tests has one, so the other modules cut the power at each of its writes too.
 
+use std::cell::Cell;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -187,9 +188,11 @@ fn refill_a_large_index_while_the_peers_merge_and_drop_its_partitions() {
     cluster.replicas[1].downlink_bytes_per_second = Some(170_000);
     cluster.replicas[1].config.archive_directory = None;
     cluster.start_replica(1);
-    let started_at = cluster.now.monotonic;
+    let (started_at, max_total_bytes) = (cluster.now.monotonic, Cell::new(0));
     cluster.run_with_timeout(Duration::from_secs(60), |cluster| {
-        cluster.replicas[1].durable_number.is_some()
+        let replica = &cluster.replicas[1];
+        max_total_bytes.set(replica.total_load_bytes.max(max_total_bytes.get()));
+        replica.durable_number.is_some()
     });
     assert!(cluster.now.monotonic - started_at > Duration::from_secs(3));
     assert!(cluster.replicas[1].get_count(StateCounter::Retargeted) > 0);
@@ -198,6 +201,10 @@ fn refill_a_large_index_while_the_peers_merge_and_drop_its_partitions() {
         .iter()
         .map(|(_, length)| length)
         .sum();
+    assert!(
+        max_total_bytes.get() > index_bytes * 3 / 4,
+        "the progress omits the index"
+    );
     let peer_files = cluster.replicas[0].list_files(STATE_PATH, "ids-");
     let peer_bytes: u64 = peer_files
         .iter()
@@ -231,6 +238,25 @@ fn catch_up_within_the_retention_without_fetching_the_index() {
         cluster.replicas[1].get_count(StateCounter::IdPartitionFetched),
         0
     );
+}
+
+#[test]
+fn charge_the_state_volume_with_the_growth_of_the_index() {
+    for (free_bytes, has_alarm) in [(1_000_000, true), (10_000_000, false)] {
+        let mut cluster = Cluster::start_replicas(4);
+        cluster.replicas[1].kill_process();
+        cluster.replicas[1].config.archive_directory = None;
+        cluster.replicas[1]
+            .disk
+            .set_free_space(Path::new(STATE_PATH), free_bytes);
+        cluster.start_replica(1);
+        // The second check finds 2,800 records, and expects 24 times as many.
+        cluster.run_blocks(520);
+        assert_eq!(
+            cluster.replicas[1].alarms.contains_key("disk_space"),
+            has_alarm
+        );
+    }
 }
 
 #[test]

@@ -75,6 +75,8 @@ pub struct Replica {
     pub counters: BTreeMap<StateCounter, u64>,
     /// The traffic of loading and repairing the state, without that of refilling the archive.
     pub received_bytes: usize,
+    /// The `total` of the last progress report.
+    pub total_load_bytes: u64,
     pub replies: BTreeMap<Digest, Bytes>,
     pub error: Option<StateError>,
 }
@@ -113,6 +115,7 @@ impl Replica {
             details: None,
             counters: BTreeMap::new(),
             received_bytes: 0,
+            total_load_bytes: 0,
             replies: BTreeMap::new(),
             error: None,
         }

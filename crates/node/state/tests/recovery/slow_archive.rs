@@ -8,13 +8,13 @@ use heronfield_protocol::Parameters;
 use heronfield_state::StateCounter;
 
 use crate::cluster::Cluster;
-use crate::workload::{ARCHIVE_PATH, STATE_PATH, build_parameters};
+use crate::workload::{ARCHIVE_PATH, STATE_PATH, build_bounded_parameters};
 
 /// Returns a loaded cluster whose replica 1 needs `open_duration` to open a file of its archive.
 fn start_cluster_with_slow_archive(open_duration: Duration) -> Cluster {
     let parameters = Parameters {
         retention_bytes: 100_000,
-        ..build_parameters()
+        ..build_bounded_parameters()
     };
     let mut cluster = Cluster::start_with(4, parameters, 100_000);
     cluster.run_until(|cluster| {
@@ -109,10 +109,7 @@ fn stop_before_the_backlog_of_a_slow_archive_fills_the_state_volume() {
     replica.kill_process();
     cluster.start_replica(1);
     cluster.wait_until_caught_up(1);
-    // The id index keeps an entry for each record that has left.
-    let id_files = cluster.replicas[1].list_files(STATE_PATH, "ids-");
-    let id_bytes: u64 = id_files.iter().map(|(_, length)| length).sum();
-    assert!(measure_state(&cluster) - id_bytes < volume_bytes / 4);
+    assert!(measure_state(&cluster) < volume_bytes / 4);
 }
 
 #[test]

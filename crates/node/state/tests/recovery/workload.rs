@@ -34,6 +34,15 @@ pub fn build_parameters() -> Parameters {
     }
 }
 
+/// Like [`build_parameters`], with an id index of one segment, so that the state does not grow.
+pub fn build_bounded_parameters() -> Parameters {
+    Parameters {
+        id_retention_us: 0,
+        id_span_segment_count: 1,
+        ..build_parameters()
+    }
+}
+
 fn build_banks() -> Vec<GenesisBank> {
     vec![GenesisBank::new(
         BankId(1),

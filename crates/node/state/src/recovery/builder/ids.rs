@@ -33,6 +33,8 @@ pub struct IdLoad {
     step_target: Option<(u64, Digest)>,
     /// `None` until it is read or has arrived.
     pub manifest: Option<IdManifest>,
+    /// The size of its partitions.
+    total_bytes: u64,
     /// The partitions whose files have not been tried.
     unopened: VecDeque<PartitionRef>,
     /// The partitions whose downloads have not started.
@@ -110,15 +112,24 @@ impl IdLoad {
                 None => self.unopened.push_back(reference),
             }
         }
+        self.total_bytes = sum_lengths(manifest.iterate_partitions());
         self.manifest = Some(manifest);
     }
 
     /// Returns the size of the partitions that no intact file holds, as far as that is known.
     pub fn count_missing_bytes(&self) -> u64 {
-        self.missing
+        sum_lengths(self.missing.iter())
+    }
+
+    /// Returns the size of the partitions that are loaded and that of all, or `None` until the manifest is known.
+    pub fn count_bytes(&self, resources: &Resources) -> Option<(u64, u64)> {
+        let unloaded = self
+            .unopened
             .iter()
-            .map(|reference| reference.get_file_length() as u64)
-            .sum()
+            .chain(&self.missing)
+            .chain(resources.downloads.ids.iterate_partitions());
+        (self.is_complete || self.manifest.is_some())
+            .then(|| (self.total_bytes - sum_lengths(unloaded), self.total_bytes))
     }
 
     /// Does a bounded amount of work, and returns whether there was any.
@@ -173,4 +184,10 @@ impl IdLoad {
         }
         Ok(has_advanced || self.is_complete)
     }
+}
+
+fn sum_lengths<'a>(partitions: impl Iterator<Item = &'a PartitionRef>) -> u64 {
+    partitions
+        .map(|partition| partition.get_file_length() as u64)
+        .sum()
 }

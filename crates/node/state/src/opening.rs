@@ -1,5 +1,6 @@
 //! Writes the state directory that a new cluster starts from.
 
+mod ids;
 mod indexes;
 mod prefill;
 
@@ -15,9 +16,11 @@ use heronfield_protocol::{ClusterId, Digest, ImageRef, Parameters, StateSummary,
 use heronfield_state_files::certified::{CheckpointWriter, ClaimedState};
 use heronfield_state_files::directory::{Directory, StateFile};
 use heronfield_state_files::history::{Geometry, HistoryStore, HistoryWriter, ReadError};
+use heronfield_state_files::ids::BuildError;
 use heronfield_state_files::image::{MAX_MANIFEST_BYTES, NewImage};
 use heronfield_storage::{FileSystem, IoError};
 
+use self::ids::OpeningIds;
 use self::indexes::OpeningIndexer;
 pub use self::prefill::TRANSFER_INTERVAL_US as PREFILL_INTERVAL_US;
 use self::prefill::{GeneratedBlock, TRANSFER_INTERVAL_US, TransferGenerator};
@@ -49,6 +52,9 @@ pub enum OpeningWriteError {
         segment_record_count: u64,
         account_count: u64,
     },
+    /// An expired segment of a prefill cannot be added to the id index.
+    #[error(transparent)]
+    IdIndex(#[from] BuildError),
     /// A prefill block cannot be executed.
     #[error(transparent)]
     Execution(#[from] ExecutionError<ReadError>),
@@ -74,6 +80,7 @@ pub struct OpeningWriter {
     /// The base image, if it precedes the last records.
     image: Option<ImageRef>,
     indexer: OpeningIndexer,
+    ids: OpeningIds,
     /// The time of the last generated block.
     timestamp: Timestamp,
 }
@@ -112,6 +119,7 @@ impl OpeningWriter {
                 0,
             )?,
             indexer: OpeningIndexer::new(geometry, Arc::clone(&history), directory.clone()),
+            ids: OpeningIds::new(parameters, directory.clone()),
             image: None,
             timestamp: Timestamp(0),
             directory,
@@ -121,7 +129,7 @@ impl OpeningWriter {
         })
     }
 
-    /// Sizes the id index for prefills of `history_bytes` and `record_count`, which then never have to grow it.
+    /// Sizes the history index for prefills of `history_bytes` and `record_count`, which then never have to grow it.
     pub fn reserve_history(mut self, history_bytes: u64, record_count: u64) -> Self {
         let byte_count =
             history_bytes.saturating_add(record_count.saturating_mul(TYPICAL_RECORD_BYTES));
@@ -133,8 +141,8 @@ impl OpeningWriter {
 
     /// Executes random transfers, dated up to `end`, until the history has grown by `size`.
     ///
-    /// `end` must not be later than the genesis timestamp. Segments that expire meanwhile are
-    /// deleted. `report_progress` gets the growth so far, in the unit of `size`. Equal arguments give an equal state.
+    /// `end` must not be later than the genesis timestamp. Segments that expire meanwhile enter
+    /// the id index and are deleted. `report_progress` gets the growth so far, in the unit of `size`. Equal arguments give an equal state.
     pub fn prefill_history(
         &mut self,
         size: PrefillSize,
@@ -170,8 +178,14 @@ impl OpeningWriter {
                 let count = (batch_count - offset).min(MAX_BLOCK_OPERATIONS as u64);
                 generator.generate_block(self.timestamp, count)
             };
-            let (next_records, (next_blocks, write_result)) = rayon::join(
-                || execute_blocks(&mut self.executor, &self.history, &blocks),
+            let first_retained_index = self.executor.get_tables().get_first_retained_index();
+            let ((next_records, ids_result), (next_blocks, write_result)) = rayon::join(
+                || {
+                    rayon::join(
+                        || execute_blocks(&mut self.executor, &self.history, &blocks),
+                        || self.ids.add_segments(&self.history, first_retained_index),
+                    )
+                },
                 || {
                     rayon::join(
                         || offsets.map(generate_block).collect(),
@@ -186,6 +200,7 @@ impl OpeningWriter {
                 },
             );
             write_result?;
+            ids_result?;
             (blocks, records) = (next_blocks, next_records?);
             executed_count = generated_count;
             generated_count += batch_count;
@@ -218,7 +233,7 @@ impl OpeningWriter {
     }
 
     fn remove_expired_segments(&mut self) -> Result<(), IoError> {
-        let first_retained_index = self.executor.get_tables().get_first_retained_index();
+        let first_retained_index = self.ids.get_end_segment() * self.geometry.get_segment_size();
         let image_index = self.image.map_or(u64::MAX, |image| image.record_count);
         let end_index = first_retained_index
             .min(self.writer.get_record_count())
@@ -243,6 +258,7 @@ impl OpeningWriter {
         let mut summary = summarize_tables(&mut tables);
         summary.images = self.image.map_or(summary.images, |image| [image; 2]);
         self.writer.fill_summary(&mut summary);
+        summary.ids_root = self.ids.write_files()?;
         let state = ClaimedState {
             certificate: None,
             summary,

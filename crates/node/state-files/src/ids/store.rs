@@ -137,6 +137,16 @@ impl IdStore {
         self.partitions.write().retain(|&name, _| !is_dropped(name));
     }
 
+    /// Does [`Self::remove_earlier_indexes`], and removes every file that `manifest` has dropped.
+    pub fn remove_earlier_files(&self, manifest: &IdManifest) -> Result<(), IoError> {
+        self.remove_earlier_indexes(manifest);
+        let mut files = self.directory.list_files()?;
+        files.retain(|&file| manifest.has_dropped_file(file));
+        files
+            .into_iter()
+            .try_for_each(|file| self.directory.remove_file(file))
+    }
+
     /// Allows steps from the state that starts at `first_retained_index`, and returns its index.
     ///
     /// # Panics

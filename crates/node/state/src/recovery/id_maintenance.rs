@@ -118,13 +118,7 @@ impl IdMaintenance {
             return Ok(());
         };
         self.next_removal = now + MIN_REMOVAL_INTERVAL;
-        context.store.ids.remove_earlier_indexes(&index.manifest);
-        let directory = &context.store.directory;
-        let mut files = directory.list_files()?;
-        files.retain(|&file| index.manifest.has_dropped_file(file));
-        files
-            .into_iter()
-            .try_for_each(|file| directory.remove_file(file))
+        context.store.ids.remove_earlier_files(&index.manifest)
     }
 
     /// Verifies the manifest, which memory can replace, and starts the next cycle.

@@ -280,6 +280,25 @@ fn remove_the_files_of_dropped_spans() {
 }
 
 #[test]
+fn index_the_records_that_expire_during_a_prefill() {
+    let mut cluster = Cluster::start_with(4, build_parameters(), 200_000);
+    let summary = *open_state(&cluster, STATE_PATH, &[]).get_summary();
+    let files = list_id_files(&cluster);
+    assert_eq!(
+        cluster.replicas[1].list_files(STATE_PATH, "ids-").len(),
+        files.len()
+    );
+    let index_bytes: u64 = files.iter().map(|(_, length)| length).sum();
+    assert!(
+        index_bytes > 16 * summary.first_retained_index,
+        "index_bytes={index_bytes}"
+    );
+    cluster.run_blocks(50);
+    cluster.wait_until_caught_up(1);
+    assert_eq!(cluster.replicas[1].received_bytes, 0);
+}
+
+#[test]
 fn index_the_records_that_are_retained_at_the_upgrade() {
     let mut cluster = Cluster::start_replicas(4);
     cluster.chain.rules = RulesVersion::V3;

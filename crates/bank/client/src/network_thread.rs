@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use heronfield_protocol::bank_message::RefusalReason;
 use heronfield_protocol::{
-    BankMessage, Compact, Digest, Now, Operation, ReplicaIndex, Route, decode_value, encode_value,
+    BankMessage, Compact, Digest, Now, Operation, ReplicaIndex, decode_value, encode_value,
 };
 use heronfield_transport::{CloseReason, ConnectionId, Connections, DialOptions, Handler, Peer};
 use parking_lot::Mutex;
@@ -202,7 +202,7 @@ impl NetworkThread {
                 &Operation::Query(query).encode_to_vec(),
                 1,
                 None,
-                Route::BROADCAST,
+                crate::session::Path::BROADCAST,
                 Now::read_clocks(self.origin),
             )
         };

@@ -21,6 +21,8 @@ pub struct ConsensusConfig {
     pub window_block_count: u64,
     /// The shortest time between two blocks that are not full.
     pub min_block_interval_us: u64,
+    /// The Mbit/s of bodies and digests that this replica sends its peers, beyond which it redirects banks.
+    pub relay_budget_mbit: u64,
     /// The WAL bytes beyond the stable checkpoint at which a leader stops ordering requests.
     /// Followers accept requests up to 1.5 times this, and empty blocks up to twice this.
     pub run_ahead_bytes: usize,
@@ -52,6 +54,7 @@ impl ConsensusConfig {
         const MAX_BYTES: u64 = 1 << 48;
         let settings = [
             ("window_block_count", self.window_block_count, 1, 1 << 20),
+            ("relay_budget_mbit", self.relay_budget_mbit, 1, 1 << 20),
             ("run_ahead_bytes", self.run_ahead_bytes as u64, 0, MAX_BYTES),
             ("tail_bytes", self.tail_bytes as u64, 0, MAX_BYTES),
             ("catch_up_bytes", self.catch_up_bytes as u64, 0, MAX_BYTES),
@@ -77,6 +80,7 @@ impl Default for ConsensusConfig {
         Self {
             window_block_count: 64,
             min_block_interval_us: 800,
+            relay_budget_mbit: 700,
             run_ahead_bytes: 64 << 20,
             tail_bytes: 96 << 20,
             catch_up_bytes: 288 << 20,

@@ -10,7 +10,7 @@ use crate::VerificationJob;
 pub struct Outbox {
     /// Messages for one peer, or for all of them (`None`).
     pub messages: Vec<(Option<ReplicaIndex>, PeerMessage)>,
-    /// Refusals for banks.
+    /// Refusals and hints for banks.
     pub refusals: Vec<AddressedMessage>,
     /// Signatures to verify. Each result goes to [`crate::Consensus::handle_verification`].
     pub verification_jobs: Vec<VerificationJob>,

@@ -29,13 +29,12 @@ pub(crate) struct PeerReport {
     pub(crate) is_joining: bool,
     pub(crate) is_clock_skewed: bool,
     pub(crate) is_impaired: bool,
-    pub(crate) is_fetching: bool,
+    pub(crate) is_saturated: bool,
     pub(crate) tail_start: Height,
     pub(crate) view: View,
     pub(crate) complaint: Option<ComplaintSeverity>,
     pub(crate) sync_time: Duration,
     pub(crate) last_sync_time: Duration,
-    pub(crate) connected_bank_count: usize,
 }
 
 impl PeerReport {
@@ -98,13 +97,12 @@ impl Peer {
             is_joining: heartbeat.is_joining && !heartbeat.is_ready,
             is_clock_skewed,
             is_impaired: heartbeat.is_impaired,
-            is_fetching: heartbeat.is_fetching,
+            is_saturated: heartbeat.is_saturated,
             tail_start: heartbeat.tail_start,
             view: heartbeat.view,
             complaint: heartbeat.complaint,
             sync_time: Duration::from_micros(heartbeat.sync_time_us),
             last_sync_time: Duration::from_micros(heartbeat.last_sync_time_us),
-            connected_bank_count: heartbeat.connected_bank_count as usize,
         });
     }
 
@@ -234,6 +232,34 @@ impl Peers {
     /// Returns the 2f-th lowest sum of round trip and sync time among the peers that can vote.
     pub(crate) fn get_vote_delay(&self) -> Duration {
         self.vote_delay
+    }
+
+    /// Returns the round trip and the sync time of the f-th slowest follower of `leader`, or else of the quorum
+    /// or of this replica, whichever has the highest sum.
+    ///
+    /// The quorum needs slow followers while fast ones withhold their votes. If `leader` is faulty, fewer than f
+    /// followers are, so an honest replica is at least this slow.
+    pub(crate) fn find_needed_delays(
+        &self,
+        leader: ReplicaIndex,
+        own_sync_time: Duration,
+        committee: &Committee,
+        now: Duration,
+    ) -> (Duration, Duration) {
+        let followers = self.list_live(now).filter(|&(index, _)| index != leader);
+        let mut delays = Vec::from_iter(followers.filter_map(|(_, peer)| {
+            let (round_trip, report) = (peer.round_trip?, peer.report?);
+            let vote_delay = (round_trip + report.sync_time).min(MAX_DELAY);
+            report.can_vote().then_some((vote_delay, round_trip))
+        }));
+        delays.push((own_sync_time + self.round_trip, self.round_trip));
+        delays.sort_unstable();
+        let follower = delays
+            .iter()
+            .nth_back(committee.get_fault_limit().max(1) - 1);
+        let quorum = (self.vote_delay.max(own_sync_time), self.round_trip);
+        let (vote_delay, round_trip) = quorum.max(follower.copied().unwrap_or_default());
+        (round_trip, vote_delay.saturating_sub(round_trip))
     }
 
     /// Returns the time without a message after which a voter is silent.

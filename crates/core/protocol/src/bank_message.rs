@@ -28,6 +28,11 @@ pub enum BankMessage {
     Allowance(Allowance),
     /// The proof that has opened the replica's epoch. It sends it when it enters that, and first on every later connection.
     EpochProof(Box<EpochProof>),
+    /// This replica has exceeded its relay budget, so the session should use another route. Its requests are
+    /// still accepted. Only a request with [`crate::Delivery::Relayed`] causes it.
+    Redirect,
+    /// This follower has had to send the leader the overdue request with this digest. It is only a hint.
+    Forwarded(Digest),
 }
 
 /// The outcomes of a request. Honest replicas send identical bytes for one execution.
@@ -74,6 +79,11 @@ impl AddressedMessage {
             request_digest: request.get_digest(),
             reason,
         };
+        Self::address_to_sender(request, message)
+    }
+
+    /// Addresses `message` to the session that has sent `request`.
+    pub fn address_to_sender(request: &Request, message: BankMessage) -> Self {
         let header = request.get_header();
         Self {
             bank_id: header.bank_id,

@@ -43,7 +43,7 @@ pub use parameters::Parameters;
 pub use peer_message::PeerMessage;
 pub use receipt::{Receipt, ReceiptError};
 pub use request::{AuthenticatedRequest, InlineRequests, Request, RequestHeader, VerifiedRequest};
-pub use route::Route;
+pub use route::{Delivery, Route};
 pub use state_summary::{ImageRef, StateSummary};
 pub use statement::{
     Checkpoint, Commit, FastVote, Prepare, Signed, SignedStatement, Statement, Suspect, Timeout,

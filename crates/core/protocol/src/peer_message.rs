@@ -82,7 +82,7 @@ pub enum PeerMessage {
     HandshakeResponse(Box<HandshakeResponse>),
     /// The sender has lost its voting record and can vote again only after this view.
     ViewChangeRequest(View),
-    /// Bodies that the leader sends ahead of the proposal that names them.
+    /// Bodies that the leader, or a follower that relays them, sends ahead of the proposal that names them.
     InlineRequests(InlineRequests),
     /// A follower's overdue requests.
     Announcement {
@@ -150,22 +150,22 @@ pub struct Heartbeat {
     pub is_joining: bool,
     /// Whether its clock is skewed, or its votes or execution lag. Only the peers' status shows it.
     pub is_impaired: bool,
-    /// Whether it lacks uncommitted blocks that it needs to start `view` or to vote in it.
-    pub is_fetching: bool,
+    /// Whether it leads `view` and has more bodies to relay than its uplink carries.
+    pub is_saturated: bool,
     /// The sender's current complaint about the leader of `view`.
     pub complaint: Option<ComplaintSeverity>,
     /// The smoothed duration of the sender's WAL syncs.
     pub sync_time_us: u64,
     /// The duration of its last one, or the age of the current one if that is more.
     pub last_sync_time_us: u64,
-    /// The number of banks that have an open connection to the sender.
-    pub connected_bank_count: u32,
     /// The sender's clocks.
     pub clocks: ClockReport,
     /// The lowest height of the committed blocks that the sender still serves.
     pub tail_start: Height,
     /// The sender's newest certificates.
     pub certificates: LatestCertificates,
+    /// Its highest prepare certificate of `view`, unless it knows that the block has committed.
+    pub prepared: Option<Certificate<Prepare>>,
 }
 
 /// One reading of a replica's calendar clocks.
@@ -291,6 +291,8 @@ impl PeerMessage {
             }
             Self::Heartbeat(heartbeat) => {
                 statements.extend(heartbeat.certificates.list_votes());
+                let prepares = heartbeat.prepared.iter().flat_map(Certificate::list_votes);
+                statements.extend(prepares.map(SignedStatement::from));
                 (None, None)
             }
             Self::HandshakeResponse(response) => {

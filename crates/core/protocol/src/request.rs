@@ -15,8 +15,8 @@ pub use self::inline::InlineRequests;
 use crate::authenticator::{AUTHENTICATOR_BYTES, SessionCredential, SessionKey};
 use crate::keys::{self, Message, SignatureClaim};
 use crate::{
-    BankId, ClusterId, Digest, PublicKey, ReplicaIndex, Route, SessionId, Signature, SigningKey,
-    Timestamp,
+    BankId, ClusterId, Delivery, Digest, PublicKey, ReplicaIndex, Route, SessionId, Signature,
+    SigningKey, Timestamp,
 };
 
 /// The largest number of operations in one request.
@@ -36,6 +36,8 @@ pub const MAX_BANK_SESSION_COUNT: usize = 16;
 const HEADER_BYTES: usize = 67;
 const SIGNATURE_BYTES: usize = 64;
 const DOMAIN: &str = "heronfield/request";
+/// The low bits of a nonce, which count the requests of a session.
+const REQUEST_COUNT_BITS: u32 = 24;
 
 /// The part of a request that ordering reads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -49,7 +51,7 @@ pub struct RequestHeader {
     /// Which replicas receive the request from the bank, and which reply.
     pub route: Route,
     /// Distinguishes requests of one session that have equal payloads. Its high 32 bits are
-    /// [`Self::get_step_count`].
+    /// [`Self::get_step_count`], and the next 8 are [`Self::get_delivery`].
     pub nonce: u64,
     /// No block with a later calendar time may contain the request, nor may any of its descendants.
     pub expires_at: Timestamp,
@@ -63,10 +65,17 @@ impl RequestHeader {
         (self.nonce >> u32::BITS) as u32
     }
 
-    /// Returns the nonce that states `step_count`. It repeats after 2^32 values of `request_count`, when
-    /// the earlier request has long expired.
-    pub fn build_nonce(step_count: u32, request_count: u64) -> u64 {
-        u64::from(step_count) << u32::BITS | u64::from(request_count as u32)
+    /// Returns who brings the request to the replicas.
+    pub fn get_delivery(&self) -> Delivery {
+        Delivery::decode_byte((self.nonce >> REQUEST_COUNT_BITS) as u8, self.route)
+    }
+
+    /// Returns the nonce that states `step_count` and `delivery`. It repeats after 2^24 values of
+    /// `request_count`, when the earlier request has long expired.
+    pub fn build_nonce(step_count: u32, delivery: Delivery, request_count: u64) -> u64 {
+        (u64::from(step_count) << u32::BITS)
+            | (u64::from(delivery.encode_byte()) << REQUEST_COUNT_BITS)
+            | (request_count % (1 << REQUEST_COUNT_BITS))
     }
 
     /// Returns the size of the signature and the MACs.

@@ -6,10 +6,10 @@ use crate::ReplicaIndex;
 
 /// The route of a request.
 ///
-/// A *broadcast* request goes to every replica, and every replica replies. A *direct* request goes
-/// to the leader alone, which sends it on with its block, and only the named replicas reply. That
-/// takes about a third of the messages. It changes nothing that a bank relies on: every replica still
-/// authenticates and executes the request, and a bank without f+1 replies sends it to all replicas.
+/// A *broadcast* request goes to every replica, and every replica replies. To a *direct* request only the named
+/// replicas reply, and its [`Delivery`] says who receives it. If that is the leader alone, it takes about a third
+/// of the messages. That changes nothing that a bank relies on: every replica still authenticates and executes
+/// the request, and a bank without f+1 replies sends it to all replicas.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Route {
     /// Bit `i % 32` stands for replica `i`. All bits set means broadcast.
@@ -44,7 +44,7 @@ impl Route {
         self.authenticator_count.into()
     }
 
-    /// Returns whether the bank first sends the request to the leader alone.
+    /// Returns whether only some replicas reply.
     pub fn is_direct(self) -> bool {
         self.repliers != u32::MAX
     }
@@ -52,6 +52,38 @@ impl Route {
     /// Returns whether `replica` replies.
     pub fn has_replier(self, replica: ReplicaIndex) -> bool {
         self.repliers & get_bit(replica) != 0
+    }
+}
+
+/// Who brings a request to the replicas. It is one byte of the nonce.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Delivery {
+    /// The bank sends it to every replica.
+    Copied,
+    /// The bank sends it to the leader, and does not say which replica that is.
+    Unnamed,
+    /// The bank sends it to this replica, which relays it. Another replica gets it from the bank only if it is
+    /// overdue.
+    Relayed(ReplicaIndex),
+}
+
+impl Delivery {
+    pub(crate) fn encode_byte(self) -> u8 {
+        match self {
+            Self::Copied => u8::MAX,
+            Self::Unnamed => 0,
+            Self::Relayed(replica) => u8::try_from(u32::from(replica.0) + 1).unwrap_or(0),
+        }
+    }
+
+    pub(crate) fn decode_byte(byte: u8, route: Route) -> Self {
+        match byte {
+            _ if !route.is_direct() => Self::Copied,
+            // Only a relayed request needs MACs.
+            u8::MAX if route.authenticator_count == 0 => Self::Copied,
+            0 | u8::MAX => Self::Unnamed,
+            _ => Self::Relayed(ReplicaIndex(u16::from(byte) - 1)),
+        }
     }
 }
 

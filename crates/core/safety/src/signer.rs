@@ -66,7 +66,8 @@ pub enum RuleViolation {
 pub struct Signer {
     identity: Arc<Identity>,
     record: VotingRecord,
-    /// The highest view that an earlier process has recorded.
+    /// The highest view in which an earlier process may have proposed: that of its record, or the next one if it
+    /// had timed out.
     start_view: View,
     is_handshake_complete: bool,
     withheld: Vec<Withheld>,
@@ -85,7 +86,10 @@ impl Signer {
         record.report_nonce = None;
         Self {
             identity: Arc::new(Identity::new(index, committee, key)),
-            start_view: record.get_view(),
+            start_view: match record.timeout_evidence {
+                Some(_) => record.get_view().get_next(),
+                None => record.get_view(),
+            },
             record,
             is_handshake_complete: false,
             withheld: Vec::new(),
@@ -205,8 +209,9 @@ impl Signer {
         }
     }
 
-    /// Returns whether the replica leads the current view and no earlier process has recorded it. The
-    /// caller proposes only once the view is durable, so that no slot gets two proposals.
+    /// Returns whether the replica leads the current view and no earlier process may have proposed in it. The
+    /// caller proposes only once the view, or the timeout of the previous one, is durable, so that no slot gets
+    /// two proposals.
     pub fn can_propose(&self) -> bool {
         self.check_proposer().is_ok()
     }
@@ -275,6 +280,20 @@ impl Signer {
     pub fn suspect_leader(&mut self) -> Result<(), RuleViolation> {
         let suspect = Suspect(self.record.get_view());
         self.check_voting(suspect.0)?;
+        check_above(suspect, self.record.last_suspect)?;
+        self.record.last_suspect = Some(suspect);
+        self.withhold_statement(Withheld::Suspect(suspect));
+        Ok(())
+    }
+
+    /// Like [`Self::suspect_leader`], for the view after the one in which the replica has timed out.
+    pub fn suspect_next_leader(&mut self) -> Result<(), RuleViolation> {
+        let view = self.record.get_view();
+        match self.check_voting(view) {
+            Err(RuleViolation::TimedOut(_)) => {}
+            result => return result.and(Err(RuleViolation::WrongView(view.get_next()))),
+        }
+        let suspect = Suspect(view.get_next());
         check_above(suspect, self.record.last_suspect)?;
         self.record.last_suspect = Some(suspect);
         self.withhold_statement(Withheld::Suspect(suspect));

@@ -252,11 +252,6 @@ impl<Id: Copy + Ord> BankStage<Id> {
         resume_at.into_iter().chain(self.next_grant_at).min()
     }
 
-    /// Returns whether `bank_id` has an open connection.
-    pub fn has_sessions(&self, bank_id: BankId) -> bool {
-        !self.get_sessions(bank_id).is_empty()
-    }
-
     fn find_connection(&self, (bank_id, session_id): SessionKey) -> Option<Id> {
         let mut sessions = self.get_sessions(bank_id).iter();
         Some(

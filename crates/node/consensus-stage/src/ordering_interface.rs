@@ -4,9 +4,7 @@ use heronfield_consensus::{VerificationJob, VerificationResult};
 use heronfield_pipeline::{StateCommand, StateEvent};
 use heronfield_protocol::authenticator::SessionCredential;
 use heronfield_protocol::bank_message::AddressedMessage;
-use heronfield_protocol::{
-    BankId, BankMessage, Committee, PeerMessage, ReplicaIndex, VerifiedRequest,
-};
+use heronfield_protocol::{BankMessage, Committee, PeerMessage, ReplicaIndex, VerifiedRequest};
 
 use crate::{Persisted, WalCommand};
 
@@ -17,8 +15,6 @@ pub enum OrderingInput {
     Requests(Vec<VerifiedRequest>),
     /// A bank has opened an authenticated connection and shared a MAC key on it.
     BankSession(SessionCredential),
-    /// The last connection of a bank has closed.
-    BankDisconnected(BankId),
     /// A message from another replica.
     Peer {
         /// The authenticated sender.

@@ -104,16 +104,14 @@ impl OrderingStage {
                 self.handshake.send_request(peer, &mut self.consensus);
             }
             OrderingInput::PeerDisconnected(peer) => self.consensus.handle_disconnection(peer, now),
-            OrderingInput::Persisted(persisted) => {
+            OrderingInput::Persisted(mut persisted) => {
+                persisted.messages.append(&mut persisted.suspects);
                 self.consensus
                     .handle_persisted(persisted.messages, persisted.byte_count, now);
             }
             OrderingInput::Verified(result) => self.consensus.handle_verification(result, now),
             OrderingInput::BankSession(credential) => {
                 self.consensus.handle_bank_session(credential)
-            }
-            OrderingInput::BankDisconnected(bank_id) => {
-                self.consensus.handle_bank_disconnection(bank_id)
             }
             OrderingInput::State(event) => self.handle_state_event(event, now),
             OrderingInput::Committee(_) => {}

@@ -61,6 +61,7 @@ impl WalCommand {
 #[derive(Debug, Default)]
 pub struct Persisted {
     pub(crate) messages: Vec<PeerMessage>,
+    pub(crate) suspects: Vec<PeerMessage>,
     /// The number of [`WalCommand`]s that this acknowledges.
     pub(crate) command_count: usize,
     pub(crate) byte_count: usize,
@@ -70,6 +71,11 @@ impl Persisted {
     /// Returns the messages to broadcast.
     pub fn get_messages(&self) -> &[PeerMessage] {
         &self.messages
+    }
+
+    /// Returns the suspects. They are signed in advance, and only ordering may send them.
+    pub fn get_suspects(&self) -> &[PeerMessage] {
+        &self.suspects
     }
 }
 
@@ -223,10 +229,12 @@ impl WalStage {
                 self.positions.pop_front_if(is_obsolete).is_some()
             });
         }
-        let messages = command
+        let mut messages = command
             .record
             .persist_and_sign(self.build_append(&command.entry))?;
+        let is_suspect = |message: &mut PeerMessage| matches!(message, PeerMessage::Suspect(_));
         Ok(Persisted {
+            suspects: messages.extract_if(.., is_suspect).collect(),
             messages,
             command_count,
             byte_count: command.byte_count,

@@ -101,6 +101,12 @@ pub enum ByzantineBehavior {
     /// Understates its reports, and starts its views from the lowest reports, or from repeated, truncated
     /// or reordered ones.
     SelectReports,
+    /// Redirects every bank, claims to have forwarded their requests, and relays them only to the leader.
+    WithholdRelays,
+    /// Reports a saturated uplink, and delays each proposal by 300 ms.
+    FeignSaturation,
+    /// Hides its proposals from f peers, sends them no prepare vote and nobody a later vote or a certificate.
+    HideCertificates,
     /// As leader, sends each of f+1 followers its own chain of large blocks, and then only heartbeats.
     #[value(skip)]
     PrivateChains,

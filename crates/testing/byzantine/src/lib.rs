@@ -14,6 +14,7 @@ mod kind;
 mod lane_bursts;
 mod monitoring;
 mod private_chains;
+mod relaying;
 mod reports;
 #[cfg(test)]
 mod tests;
@@ -23,8 +24,8 @@ use std::time::Duration;
 
 use heronfield_protocol::peer_message::{LatestCertificates, WitnessedVotes};
 use heronfield_protocol::{
-    BankId, BankMessage, Certificate, Commit, Committee, Digest, FastVote, Height, PeerMessage,
-    Prepare, ReplicaIndex, Signed, SigningKey, Statement, Timeout, Timestamp, View,
+    BankId, BankMessage, Certificate, Commit, Committee, Digest, FastVote, Height, InlineRequests,
+    PeerMessage, Prepare, ReplicaIndex, Signed, SigningKey, Statement, Timeout, Timestamp, View,
 };
 use heronfield_state::TransferMessage;
 use rand::rngs::Xoshiro256PlusPlus;
@@ -55,7 +56,12 @@ pub fn is_censored(bank_id: BankId) -> bool {
 /// has made with their key. They would conclude that their voting record is lost, and stop voting.
 pub fn hide_own_signatures(message: &mut PeerMessage, index: ReplicaIndex) {
     let certificates = match message {
-        PeerMessage::Heartbeat(heartbeat) => &mut heartbeat.certificates,
+        PeerMessage::Heartbeat(heartbeat) => {
+            heartbeat
+                .prepared
+                .take_if(|prepared| prepared.list_votes().any(|vote| vote.signer == index));
+            &mut heartbeat.certificates
+        }
         PeerMessage::HandshakeResponse(response) => {
             response.witnessed = WitnessedVotes::default();
             &mut response.certificates
@@ -190,7 +196,11 @@ impl ByzantineReplica {
     ) -> Option<PeerMessage> {
         hide_own_signatures(&mut message, self.signer.index);
         match (self.behavior, &mut message) {
-            (ByzantineBehavior::Censor, PeerMessage::Requests(requests)) => {
+            (
+                ByzantineBehavior::Censor,
+                PeerMessage::Requests(requests)
+                | PeerMessage::InlineRequests(InlineRequests { requests, .. }),
+            ) => {
                 requests.retain(|request| !is_censored(request.get_header().bank_id));
             }
             (ByzantineBehavior::Equivocate, PeerMessage::Prepare(vote)) => {
@@ -265,6 +275,15 @@ impl ByzantineReplica {
             }
             (ByzantineBehavior::PrivateChains, message) => {
                 return self.send_private_chain(receiver, message);
+            }
+            (ByzantineBehavior::FeignSaturation, message) => {
+                return vec![relaying::feign_saturation(message)];
+            }
+            (ByzantineBehavior::WithholdRelays, message) => {
+                Vec::from_iter(self.withhold_relays(receiver, message))
+            }
+            (ByzantineBehavior::HideCertificates, message) => {
+                Vec::from_iter(self.hide_certificates(receiver, message))
             }
             (ByzantineBehavior::ThrottleLanes, message) => {
                 return vec![monitoring::delay_within_deadline(message)];
@@ -406,6 +425,9 @@ impl ByzantineReplica {
                 if self.relayed_requests.has_request(reply.request_digest) =>
             {
                 None
+            }
+            (ByzantineBehavior::WithholdRelays, BankMessage::Reply(reply)) => {
+                Some(self.misdirect_bank(reply))
             }
             (ByzantineBehavior::DenyLeadership, BankMessage::Reply(mut reply)) => {
                 reply.view = reply.view.get_next();

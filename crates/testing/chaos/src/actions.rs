@@ -275,6 +275,9 @@ fn is_signed_behavior(behavior: ByzantineBehavior) -> bool {
         | BadState
         | Censor
         | IgnoreBanks
+        | WithholdRelays
+        | FeignSaturation
+        | HideCertificates
         | SlowLeader
         | Silent
         | WithholdCheckpoints

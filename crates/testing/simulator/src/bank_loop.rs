@@ -84,7 +84,7 @@ impl BankLoop {
                     outputs.extend(self.open_session(connections, node, credential, directory));
                 }
                 BankLoopInput::Readable(_) => unreachable!("push_input does not queue it"),
-                BankLoopInput::Closed(node) => outputs.extend(self.close_session(node)),
+                BankLoopInput::Closed(node) => self.close_session(node),
                 BankLoopInput::Send(message) => {
                     outputs.extend(self.send_message(connections, message))
                 }
@@ -122,7 +122,7 @@ impl BankLoop {
         directory: &KeyDirectory,
     ) -> Option<StageOutput> {
         // A node's connections share one id, so the stage must not close the earlier one.
-        let disconnection = self.close_session(node);
+        self.close_session(node);
         let session = BankSession {
             bank_id: credential.bank_id,
             session_id: credential.session_id,
@@ -130,7 +130,7 @@ impl BankLoop {
         };
         if !directory.is_bank_key(session.bank_id, &session.public_key) {
             connections.close_connection(node);
-            return disconnection;
+            return None;
         }
         self.sessions.insert(node, session);
         self.stage
@@ -138,10 +138,10 @@ impl BankLoop {
         Some(StageOutput::BankSession(credential))
     }
 
-    fn close_session(&mut self, node: NodeId) -> Option<StageOutput> {
-        let bank_id = self.sessions.remove(&node)?.bank_id;
-        self.stage.remove_session(node, bank_id);
-        (!self.stage.has_sessions(bank_id)).then_some(StageOutput::BankDisconnected(bank_id))
+    fn close_session(&mut self, node: NodeId) {
+        if let Some(session) = self.sessions.remove(&node) {
+            self.stage.remove_session(node, session.bank_id);
+        }
     }
 
     fn send_message(

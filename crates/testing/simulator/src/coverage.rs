@@ -32,6 +32,7 @@ const REQUIRED_PATHS: &[&str] = &[
     "proposal_enacted",
     "quota_exceeded",
     "record_recovered",
+    "redirect",
     "repeat_recorded",
     "reported_block_fetch",
     "lane_requests",

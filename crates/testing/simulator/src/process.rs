@@ -15,7 +15,7 @@ use heronfield_consensus_stage::{
 };
 use heronfield_protocol::authenticator::SessionCredential;
 use heronfield_protocol::bank_message::AddressedMessage;
-use heronfield_protocol::{BankId, BankMessage, EpochConfig, Now, ReplicaIndex, VerifiedRequest};
+use heronfield_protocol::{BankMessage, EpochConfig, Now, ReplicaIndex, VerifiedRequest};
 use heronfield_safety::VotingRecord;
 use heronfield_state::{StageId, StateAction, StateConfig, StateInput, StateStage, build_stages};
 use heronfield_storage::DataDirectory;
@@ -67,7 +67,6 @@ impl Stage {
 pub enum StageOutput {
     Requests(Vec<VerifiedRequest>, Charge),
     BankSession(SessionCredential),
-    BankDisconnected(BankId),
     BankMessage(NodeId, BankMessage),
     /// For the banks of any bank loop.
     Credits(Vec<AddressedMessage>),

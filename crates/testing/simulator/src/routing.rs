@@ -41,9 +41,6 @@ impl Simulation {
             StageOutput::BankSession(credential) => {
                 self.queue_ordering_input(machine, OrderingInput::BankSession(credential));
             }
-            StageOutput::BankDisconnected(bank_id) => {
-                self.queue_ordering_input(machine, OrderingInput::BankDisconnected(bank_id));
-            }
             StageOutput::BankMessage(node, message) => self.send_to_bank(machine, node, message),
             StageOutput::Credits(credits) => self.send_to_banks(machine, credits),
             StageOutput::Ordering(action) => self.route_ordering_action(machine, action),
@@ -229,6 +226,10 @@ impl Simulation {
     }
 
     fn release_signatures(&mut self, machine: NodeId, persisted: Persisted) {
+        let suspects = persisted.get_suspects().iter();
+        for statement in suspects.filter_map(PeerMessage::get_statement) {
+            self.invariants.check_release(machine, statement, self.now);
+        }
         for message in persisted.get_messages() {
             let Some(statement) = message.get_statement() else {
                 continue;
@@ -356,6 +357,9 @@ impl Simulation {
     }
 
     fn send_to_bank(&mut self, machine: NodeId, node: NodeId, message: BankMessage) {
+        if message == BankMessage::Redirect {
+            self.coverage.count_path("redirect");
+        }
         if let BankMessage::Refusal { reason, .. } = message {
             self.coverage.count_path(match reason {
                 RefusalReason::NotReady => "not_ready_refusal",

@@ -263,14 +263,18 @@ impl Simulation {
     fn check_step(&mut self, machine: NodeId, outputs: &[StageOutput], sync_count: u64) {
         for output in outputs {
             match output {
-                StageOutput::Wal(persisted) if !persisted.get_messages().is_empty() => {
+                StageOutput::Wal(persisted) => {
+                    let messages = [persisted.get_messages(), persisted.get_suspects()].concat();
+                    if messages.is_empty() {
+                        continue;
+                    }
                     let disk = &self.machines[machine].disk;
                     if sync_count == 0 || disk.has_unsynced_writes(WAL_PATH.as_ref()) {
                         let message = "signatures were released with unsynced WAL writes";
                         let kind = ViolationKind::SignatureBeforeSync;
                         self.invariants.add_violation(kind, machine, message);
                     }
-                    self.probe_voting_record(machine, persisted.get_messages());
+                    self.probe_voting_record(machine, &messages);
                 }
                 StageOutput::Ordering(OrderingAction::Wal(command)) => {
                     if let Some(height) = command.get_truncation_height() {

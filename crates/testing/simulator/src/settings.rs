@@ -132,6 +132,7 @@ impl Settings {
             consensus: ConsensusConfig {
                 window_block_count: 4,
                 min_block_interval_us: 400,
+                relay_budget_mbit: ConsensusConfig::default().relay_budget_mbit,
                 run_ahead_bytes: 1,
                 tail_bytes: 16 << 10,
                 catch_up_bytes: 0,
@@ -293,6 +294,10 @@ impl Settings {
         parameters.min_retention_us = random.draw_item(&[0, 0, 2_000_000]);
         self.consensus.window_block_count = random.draw_item(&[2, 4, 16]);
         self.consensus.in_flight_bytes = random.draw_item(&[40 << 10, 1 << 20]);
+        // The banks with the most calls exceed this budget.
+        if self.max_calls_per_submission > 12 {
+            self.consensus.relay_budget_mbit = 1;
+        }
         self.wal.segment_size = random.draw_item(&[16 << 10, 128 << 10]);
         self.history_cache_bytes = random.draw_item(&[0, 4 << 10, 1 << 20]);
         self.scrub_bytes_per_second = random.draw_item(&[0, 10_000_000, 50_000_000]);

@@ -1,11 +1,11 @@
 //! Moves a session to the committee of a later epoch.
 
 use heronfield_protocol::authenticator::SessionKey;
-use heronfield_protocol::{Committee, Now, Route};
+use heronfield_protocol::{Committee, Now};
 
 use super::leaders::LeaderTracker;
 use super::reply_quorum::ReplyQuorum;
-use super::routing::Router;
+use super::routing::Path;
 use super::witnesses::Witnesses;
 use super::{Action, Session};
 
@@ -33,7 +33,7 @@ impl<Token> Session<Token> {
                 self.leaders.record_connection(replica, now.monotonic);
             }
         }
-        self.router = Router::new(self.session_id.0);
+        self.router.forget_replicas();
         self.credit.set_replica_count(committee.get_replica_count());
         let derive_key = |replica| {
             SessionKey::derive_from_bank_key(
@@ -52,7 +52,7 @@ impl<Token> Session<Token> {
                 payload,
                 count,
                 max_expires_at,
-                Route::BROADCAST,
+                Path::BROADCAST,
                 now,
                 actions,
             );

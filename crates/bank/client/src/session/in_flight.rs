@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use heronfield_protocol::request::REQUEST_OVERHEAD_BYTES;
 use heronfield_protocol::{
-    Digest, Now, RefusalReason, ReplicaIndex, ReplicaMask, Request, Route, Timestamp,
+    Delivery, Digest, Now, RefusalReason, ReplicaIndex, ReplicaMask, Request, Route, Timestamp,
 };
 
 use super::Action;
@@ -13,6 +13,7 @@ use super::queue::Submissions;
 use super::read_order::OrderCheck;
 use super::reply_quorum::ReplyQuorum;
 use super::retry_timer::MAX_RETRY_INTERVAL;
+use super::routing::{Path, Receiver};
 use super::witnesses::Witnesses;
 
 /// A request can be lost without evidence. So when nothing is answered for this long beyond the retry
@@ -24,19 +25,22 @@ pub(super) struct Attempt {
     /// Whether the ledger has answered `clock_stepped`.
     precedes_clock_step: bool,
     pub request: Request,
-    /// Whether the request is direct and was never overdue, so that followers need no copy.
-    pub is_for_leader: bool,
+    pub path: Path,
+    /// Whether one replica relays the request and it was never overdue, so that the others need no copy.
+    pub is_relayed: bool,
     /// The replicas to which the request was sent on their current connection.
     receivers: ReplicaMask,
     pub signed_at: Duration,
     /// The retry timeout at that time. A broadcast that waited for a view change inflates later ones.
     timeout: Duration,
     /// When the request was signed, or last sent again to more than f replicas.
-    queued_at: Duration,
+    pub queued_at: Duration,
     /// The replicas that have replied, or that may have executed the request while disconnected. A
     /// replica replies only once.
     finished_replicas: ReplicaMask,
     pub first_reply_at: Option<Duration>,
+    /// The followers that have had to send it to the leader.
+    pub forwarders: ReplicaMask,
     /// Whether the request may execute, or have executed, without a reply quorum.
     may_lack_replies: bool,
     /// The replicas that have refused the request since it was last sent to them.
@@ -44,9 +48,10 @@ pub(super) struct Attempt {
 }
 
 impl Attempt {
-    pub(super) fn new(request: Request, timeout: Duration, now: Duration) -> Self {
+    pub(super) fn new(request: Request, path: Path, timeout: Duration, now: Duration) -> Self {
         Self {
-            is_for_leader: request.get_header().route.is_direct(),
+            is_relayed: path.receiver != Receiver::All,
+            path,
             request,
             receivers: ReplicaMask::default(),
             signed_at: now,
@@ -54,6 +59,7 @@ impl Attempt {
             queued_at: now,
             finished_replicas: ReplicaMask::default(),
             first_reply_at: None,
+            forwarders: ReplicaMask::default(),
             may_lack_replies: false,
             precedes_clock_step: false,
             refusals: Vec::new(),
@@ -64,8 +70,8 @@ impl Attempt {
         self.request.get_header().route
     }
 
-    fn get_summary(&self) -> (Digest, Duration, Route) {
-        (self.request.get_digest(), self.signed_at, self.get_route())
+    fn get_summary(&self) -> (Digest, Duration, Path) {
+        (self.request.get_digest(), self.signed_at, self.path)
     }
 
     /// Records a refusal, and returns how many replicas refuse the request for `reason`.
@@ -87,7 +93,7 @@ impl Attempt {
 
     /// Makes the request due at the followers, and again at the replicas that have refused it.
     pub(super) fn record_retry(&mut self, weak_quorum_size: usize, now: Duration) {
-        if std::mem::take(&mut self.is_for_leader) || self.refusals.len() >= weak_quorum_size {
+        if std::mem::take(&mut self.is_relayed) || self.refusals.len() >= weak_quorum_size {
             self.queued_at = now;
         }
         for (replica, _) in self.refusals.drain(..) {
@@ -101,9 +107,14 @@ impl Attempt {
         leaders: &LeaderTracker,
         actions: &mut Vec<Action<Token>>,
     ) {
-        let targets = match self.is_for_leader {
-            true => leaders.find_direct_receivers(),
-            false => leaders.get_connected(),
+        let targets = match self.path.receiver {
+            Receiver::Leader if self.is_relayed => leaders.find_direct_receivers(),
+            Receiver::Follower(follower)
+                if self.is_relayed && leaders.get_connected().contains_replica(follower) =>
+            {
+                std::iter::once(follower).collect()
+            }
+            _ => leaders.get_connected(),
         };
         for replica in (targets - self.receivers).list_replicas() {
             self.receivers.insert_replica(replica);
@@ -111,13 +122,23 @@ impl Attempt {
         }
     }
 
-    /// Returns whether only the leader has the request, for less than its timeout, and has neither refused
+    /// Returns whether only its relayer has the request, for less than its timeout, and has neither refused
     /// it nor ordered a later one. The newest answered request was signed at `answered_until`.
     pub(super) fn is_on_time(&self, answered_until: Duration, now: Duration) -> bool {
-        self.is_for_leader
+        self.is_relayed
             && now < self.signed_at + self.timeout
             && self.refusals.is_empty()
             && answered_until <= self.signed_at
+    }
+
+    /// Returns whether the request depends on `replica` alone.
+    pub(super) fn is_relayer(&self, replica: ReplicaIndex, leaders: &LeaderTracker) -> bool {
+        self.is_relayed && self.path.get_delivery(leaders) == Delivery::Relayed(replica)
+    }
+
+    /// Returns whether nothing but its age suggests that the request is lost.
+    pub(super) fn is_merely_late(&self) -> bool {
+        self.is_relayed && self.refusals.is_empty() && !self.may_lack_replies
     }
 
     /// Returns whether the bank's clock or an honest replica finds the request's `expires_at` invalid.
@@ -131,8 +152,8 @@ impl Attempt {
 /// A batch with its requests.
 pub(super) struct InFlightBatch<Token> {
     pub attempt: Attempt,
-    /// The digests of earlier requests with the same operations, with signing times and routes. Oldest first.
-    pub earlier_attempts: Vec<(Digest, Duration, Route)>,
+    /// The digests of earlier requests with the same operations, with signing times and paths. Oldest first.
+    pub earlier_attempts: Vec<(Digest, Duration, Path)>,
     pub retry_at: Duration,
     pub deadline: Duration,
     /// The latest `expires_at` that its requests may have.
@@ -159,8 +180,8 @@ impl<Token> InFlightBatch<Token> {
         first.map_or(self.attempt.signed_at, |attempt| attempt.1)
     }
 
-    /// Returns the signing time and the route of the request with `digest`, if it belongs to this batch.
-    pub(super) fn find_attempt(&self, digest: Digest) -> Option<(Duration, Route)> {
+    /// Returns the signing time and the path of the request with `digest`, if it belongs to this batch.
+    pub(super) fn find_attempt(&self, digest: Digest) -> Option<(Duration, Path)> {
         let newest = self.attempt.get_summary();
         let mut attempts = std::iter::once(&newest).chain(&self.earlier_attempts);
         attempts
@@ -184,7 +205,7 @@ impl<Token> InFlightBatch<Token> {
             attempt.may_lack_replies = attempt.finished_replicas.count_replicas()
                 >= weak_quorum_size
                 || has_replied && route.is_direct();
-            if attempt.may_lack_replies && !attempt.is_for_leader {
+            if attempt.may_lack_replies && !attempt.is_relayed {
                 self.retry_at = now + attempt.get_first_interval() / 2;
             }
         }
@@ -229,7 +250,7 @@ impl<Token> InFlightBatch<Token> {
     ) -> bool {
         let attempt = &self.attempt;
         // Replicas order the requests that they accept from one bank first in, first out.
-        let is_overtaken = !attempt.is_for_leader
+        let is_overtaken = !attempt.is_relayed
             && attempt.queued_at < answered_until
             && attempt.refusals.len() < weak_quorum_size;
         is_overtaken

@@ -74,8 +74,7 @@ impl LeaderTracker {
         self.leader
     }
 
-    /// Returns whether the confirmed leader keeps its view although this session cannot use it. Only
-    /// broadcasts then show enough followers that it delays the bank.
+    /// Returns whether the confirmed leader keeps its view although this session cannot use it.
     pub(super) fn is_successor_overdue(&self, now: Duration) -> bool {
         self.leader != Some(self.get_confirmed_leader())
             && now >= self.leader_changed_at + SUCCESSOR_TIMEOUT

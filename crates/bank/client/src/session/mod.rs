@@ -38,7 +38,7 @@ use heronfield_protocol::outcome::peek_step_count;
 use heronfield_protocol::request::MAX_REQUEST_BYTES;
 use heronfield_protocol::{
     BankId, BankMessage, Digest, Now, PublicKey, RefusalReason, ReplicaIndex, ReplicaMask, Reply,
-    Request, RequestHeader, Route, SessionId, SigningKey, Timestamp, View,
+    Request, RequestHeader, SessionId, SigningKey, Timestamp, View,
 };
 use parking_lot::Mutex;
 
@@ -51,8 +51,9 @@ pub(crate) use self::queue::BatchQueue;
 use self::queue::MAX_OPEN_BYTES;
 use self::read_order::ConfirmedSequence;
 pub use self::read_order::discard_reordered_reads;
-use self::retry_timer::{MAX_RETRY_INTERVAL, RetryTimer};
-use self::routing::Router;
+use self::retry_timer::{MAX_PAUSE, MAX_RETRY_INTERVAL, RetryTimer};
+pub(crate) use self::routing::Path;
+use self::routing::{Receiver, Router};
 pub use self::submission::Batchable;
 use self::window::Window;
 pub use self::window::can_queue_request;
@@ -108,6 +109,8 @@ impl<Token> Session<Token> {
         let derive_key = |replica| {
             SessionKey::derive_from_bank_key(&key, committee.get_cluster_id(), session_id, replica)
         };
+        // Fibonacci hashing, so that even consecutive ids spread evenly.
+        let jitter = (f64::from((session_id.0 as u32) ^ bank_id.0) * 0.618_033_988_749_895).fract();
         Self {
             session_keys: committee.list_replicas().map(derive_key).collect(),
             leaders: LeaderTracker::new(committee.clone()),
@@ -120,12 +123,12 @@ impl<Token> Session<Token> {
             timeout: limits.timeout,
             step_count: 0,
             request_count: 0,
-            router: Router::new(session_id.0),
+            router: Router::new(session_id.0.wrapping_mul(bank_id.0.max(1).into()), jitter),
             queue: Arc::new(Mutex::new(BatchQueue::new(limits))),
             pacer: Pacer::default(),
             in_flight: Vec::new(),
             window: Window::new(limits.timeout),
-            retry_timer: RetryTimer::new(limits.timeout),
+            retry_timer: RetryTimer::new(limits.timeout, jitter),
             unanswered_since: None,
             answered_until: Duration::ZERO,
             confirmed_sequence: ConfirmedSequence::default(),
@@ -163,6 +166,18 @@ impl<Token> Session<Token> {
             }
             Input::Message(replica, BankMessage::LeaderChange(view)) => {
                 self.record_view(replica, view, now.monotonic, actions)
+            }
+            Input::Message(replica, BankMessage::Redirect) => {
+                self.router
+                    .record_redirect(replica, &self.leaders, now.monotonic)
+            }
+            Input::Message(replica, BankMessage::Forwarded(digest)) => {
+                let mut attempts = self.in_flight.iter_mut().map(|batch| &mut batch.attempt);
+                if let Some(attempt) =
+                    attempts.find(|attempt| attempt.request.get_digest() == digest)
+                {
+                    attempt.forwarders.insert_replica(replica);
+                }
             }
             Input::Message(replica, BankMessage::Reply(reply)) => {
                 self.record_view(replica, reply.view, now.monotonic, actions);
@@ -342,6 +357,7 @@ impl<Token> Session<Token> {
         if self.leaders.record_view(replica, view, now) {
             if self.leaders.get_confirmed_leader() != previous_leader {
                 self.router.replace_replier(previous_leader, &self.leaders);
+                self.router.record_leader_change();
             }
             self.send_copies(actions);
         }
@@ -368,7 +384,7 @@ impl<Token> Session<Token> {
             if refusal_count >= weak_quorum_size {
                 self.window.record_busy_refusal();
             }
-        } else if batch.attempt.is_for_leader && self.leaders.get_leader() == Some(replica) {
+        } else if batch.attempt.is_relayer(replica, &self.leaders) {
             batch.retry_at = now;
         }
     }
@@ -383,7 +399,7 @@ impl<Token> Session<Token> {
         let find_attempt = |(index, batch): (usize, &InFlightBatch<Token>)| {
             Some((index, batch.find_attempt(reply.request_digest)?))
         };
-        let Some((index, (signed_at, route))) =
+        let Some((index, (signed_at, path))) =
             self.in_flight.iter().enumerate().find_map(find_attempt)
         else {
             return;
@@ -418,16 +434,14 @@ impl<Token> Session<Token> {
         }
         let batch = self.in_flight.remove(index);
         let latency = now - signed_at;
-        let is_broadcast = !route.is_direct();
+        let is_broadcast = path.receiver == Receiver::All;
         // The wait for a new leader is no queue, and neither batches nor broadcasts would shorten it.
         let has_same_leader = !self.leaders.has_changed_since(signed_at);
-        if is_broadcast {
+        if !path.route.is_direct() {
             let repliers = batch.quorum.find_senders(&answer);
-            self.router
-                .record_broadcast(repliers, latency, &self.leaders, now);
+            self.router.record_broadcast(repliers, &self.leaders, now);
         } else if has_same_leader && latency < PROBE_DELAY {
             // A longer latency is that of an outage, which says nothing about the route.
-            self.router.record_direct_latency(latency);
             // A reply is not late before the usual latency, however near or faulty the first replier is.
             let first_reply_at = batch.attempt.first_reply_at.unwrap_or(now);
             let due_at = first_reply_at.max(signed_at + self.pacer.get_base_latency());
@@ -437,7 +451,24 @@ impl<Token> Session<Token> {
         self.answered_until = self.answered_until.max(signed_at);
         self.unanswered_since = (!self.in_flight.is_empty()).then_some(now);
         if has_same_leader {
-            self.pacer.record_latency(latency, now);
+            self.pacer
+                .record_latency(path.normalize_latency(latency), now);
+            let was_slow = match is_broadcast {
+                true => latency > 2 * self.pacer.get_base_latency() + MAX_PAUSE,
+                false => {
+                    !batch.attempt.is_relayed && self.retry_timer.is_slower_than_broadcast(latency)
+                }
+            };
+            self.router
+                .record_latency(path.receiver, was_slow, signed_at, &self.leaders, now);
+            let was_forwarded = batch.attempt.forwarders.count_replicas() >= weak_quorum_size;
+            self.router.record_forwarding(
+                path.receiver,
+                was_forwarded,
+                batch.attempt.queued_at,
+                &self.leaders,
+                now,
+            );
         }
         self.retry_timer.record_latency(latency, is_broadcast);
         // Only the age of a batch shows an outage: its last request may have been signed afterwards.
@@ -464,7 +495,7 @@ impl<Token> Session<Token> {
         for batch in Vec::from_iter(expired) {
             self.retry_timer.record_latency(
                 now - batch.get_first_signing_time(),
-                !batch.attempt.get_route().is_direct(),
+                batch.attempt.path.receiver == Receiver::All,
             );
             self.window.record_timeout(batch.get_request_bytes());
             self.credit.record_timeout();
@@ -500,10 +531,17 @@ impl<Token> Session<Token> {
         if batch.attempt.is_on_time(self.answered_until, now.monotonic) {
             // The latency is high. The oldest request suffices to expose a leader that drops them, and
             // copies of the others would keep a full link of the bank full.
-            if index > 0 {
+            if index > 0 && !self.router.is_path_broken() {
                 return;
             }
-        } else if batch.attempt.is_for_leader {
+        } else if batch.attempt.is_merely_late() {
+            // While nothing is answered, the cause is probably a stall, which copies would only lengthen. So the
+            // budget is one request, and the others follow once answers arrive.
+            if index > 0 && silence >= retry_timeout / 2 && !self.router.is_path_broken() {
+                batch.retry_at = now.monotonic + retry_timeout / 4;
+                return;
+            }
+        } else if batch.attempt.is_relayed {
             self.router.forget_route();
         }
         let needs_new_request = batch.is_lost(weak_quorum_size, self.answered_until, now)
@@ -523,7 +561,7 @@ impl<Token> Session<Token> {
                 payload,
                 count,
                 max_expires_at,
-                Route::BROADCAST,
+                Path::BROADCAST,
                 now,
                 actions,
             );
@@ -542,12 +580,13 @@ impl<Token> Session<Token> {
         payload: &[u8],
         operation_count: usize,
         max_expires_at: Option<Timestamp>,
-        route: Route,
+        path: Path,
         now: Now,
         actions: &mut Vec<Action<Token>>,
     ) -> Attempt {
-        let request = self.sign_request(payload, operation_count, max_expires_at, route, now);
-        let mut attempt = Attempt::new(request, self.retry_timer.get_timeout(), now.monotonic);
+        let request = self.sign_request(payload, operation_count, max_expires_at, path, now);
+        let mut attempt =
+            Attempt::new(request, path, self.retry_timer.get_timeout(), now.monotonic);
         attempt.send_copies(&self.leaders, actions);
         attempt
     }
@@ -558,7 +597,7 @@ impl<Token> Session<Token> {
         payload: &[u8],
         operation_count: usize,
         max_expires_at: Option<Timestamp>,
-        route: Route,
+        path: Path,
         now: Now,
     ) -> Request {
         let lifetime = REQUEST_LIFETIME.min(self.cluster.max_request_lifetime / 2);
@@ -567,8 +606,12 @@ impl<Token> Session<Token> {
             bank_id: self.bank_id,
             public_key: self.public_key,
             session_id: self.session_id,
-            route,
-            nonce: RequestHeader::build_nonce(self.step_count, self.request_count),
+            route: path.route,
+            nonce: RequestHeader::build_nonce(
+                self.step_count,
+                path.get_delivery(&self.leaders),
+                self.request_count,
+            ),
             expires_at: max_expires_at.map_or(expires_at, |time| time.min(expires_at)),
             operation_count: operation_count as u16,
         };

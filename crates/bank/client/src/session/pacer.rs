@@ -14,7 +14,7 @@ use super::retry_timer::MAX_PAUSE;
 /// The base latency is the lowest sample of the current and the previous window.
 const BASE_WINDOW: Duration = Duration::from_secs(60);
 /// The weight of a new sample in a smoothed latency.
-pub(super) const SAMPLE_WEIGHT: f64 = 0.25;
+const SAMPLE_WEIGHT: f64 = 0.25;
 /// A queue that outlasts [`MAX_PAUSE`] means too many requests, so it lengthens the interval by this
 /// multiple of its delay, up to [`MAX_PAUSE`]. Any other delay lengthens it by half.
 const STANDING_QUEUE_GAIN: u32 = 3;

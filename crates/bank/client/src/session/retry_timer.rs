@@ -17,18 +17,25 @@ pub(super) struct RetryTimer {
     timeout: Duration,
     /// Leaves time for a retry within the timeout of a call and the lifetime of a request.
     max_timeout: Duration,
+    /// From 1 to 1.25, so that a stall does not make all sessions retry at once.
+    jitter_factor: f64,
+    /// That of the last request that went to all replicas.
+    broadcast_latency: Duration,
 }
 
 impl RetryTimer {
-    pub(super) fn new(call_timeout: Duration) -> Self {
+    /// `jitter` is random, from 0 to 1.
+    pub(super) fn new(call_timeout: Duration, jitter: f64) -> Self {
         let max_timeout = (call_timeout / 2).clamp(MAX_PAUSE, REQUEST_LIFETIME / 4);
         Self {
             timeout: MAX_RETRY_INTERVAL.min(max_timeout),
             max_timeout,
+            jitter_factor: 1.0 + jitter / 4.0,
+            broadcast_latency: Duration::ZERO,
         }
     }
 
-    /// Returns twice the latency plus [`MAX_PAUSE`].
+    /// Returns twice the latency plus [`MAX_PAUSE`], with this session's jitter.
     pub(super) fn get_timeout(&self) -> Duration {
         self.timeout
     }
@@ -36,10 +43,17 @@ impl RetryTimer {
     /// Followers cannot see that a leader delays a direct request, so its `latency` never raises the
     /// timeout.
     pub(super) fn record_latency(&mut self, latency: Duration, is_broadcast: bool) {
-        let max_timeout = match is_broadcast {
-            true => self.max_timeout,
-            false => self.timeout,
-        };
-        self.timeout = (2 * latency + MAX_PAUSE).min(max_timeout);
+        let mut max_timeout = self.timeout;
+        if is_broadcast {
+            (max_timeout, self.broadcast_latency) = (self.max_timeout, latency);
+        }
+        self.timeout = (2 * latency + MAX_PAUSE)
+            .mul_f64(self.jitter_factor)
+            .min(max_timeout);
+    }
+
+    /// Returns whether a request that was relayed within `latency` would have been faster as a broadcast.
+    pub(super) fn is_slower_than_broadcast(&self, latency: Duration) -> bool {
+        latency > self.broadcast_latency + MAX_PAUSE
     }
 }

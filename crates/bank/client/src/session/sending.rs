@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
+use heronfield_protocol::Now;
 use heronfield_protocol::request::REQUEST_OVERHEAD_BYTES;
-use heronfield_protocol::{Now, Route};
 
 use super::in_flight::InFlightBatch;
 use super::queue::{Batch, BatchQueue};
 use super::reply_quorum::ReplyQuorum;
 use super::retry_timer::MAX_RETRY_INTERVAL;
+use super::routing::Path;
 use super::window::TARGET_LATENCY;
 use super::witnesses::Witnesses;
 use super::{Action, Session};
@@ -144,19 +145,20 @@ impl<Token> Session<Token> {
         actions: &mut Vec<Action<Token>>,
     ) {
         let (payload, count) = (batch.payload.as_bytes(), batch.operation_count);
-        let replica_count = self.cluster.committee.get_replica_count();
         let backlog_bytes = payload.len() + self.queue.lock().get_queued_bytes();
-        if self.leaders.is_successor_overdue(now.monotonic) {
-            self.router.forget_route();
-        }
         // A leader whose link is full cannot also carry a copy for each follower.
-        let route = match batch.has_ordered_reads || self.credit.is_congested() {
-            true => Route::BROADCAST,
-            false => self.router.choose_route(backlog_bytes, replica_count),
+        let path = match batch.has_ordered_reads || self.credit.is_congested() {
+            true => Path::BROADCAST,
+            false => self
+                .router
+                .choose_path(backlog_bytes, &self.leaders, now.monotonic),
         };
-        let attempt = self.send_request(payload, count, batch.max_expires_at, route, now, actions);
+        let attempt = self.send_request(payload, count, batch.max_expires_at, path, now, actions);
         let oldest_age = self.in_flight.first().map_or(Duration::ZERO, |oldest| {
-            now.monotonic - oldest.get_first_signing_time()
+            oldest
+                .attempt
+                .path
+                .normalize_latency(now.monotonic - oldest.get_first_signing_time())
         });
         self.pacer.record_send(count, oldest_age, now.monotonic);
         self.credit

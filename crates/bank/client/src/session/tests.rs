@@ -9,7 +9,9 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use heronfield_protocol::credit::Grant;
 use heronfield_protocol::request::{MAX_REQUEST_BYTES, MAX_REQUEST_OPERATIONS};
-use heronfield_protocol::{ClusterId, Committee, Compact, Outcome, ResultCode, VerifiedRequest};
+use heronfield_protocol::{
+    ClusterId, Committee, Compact, Outcome, ResultCode, Route, VerifiedRequest,
+};
 
 use super::*;
 

@@ -14,6 +14,7 @@ mod proposing;
 mod recovery;
 mod reported_blocks;
 mod run_ahead;
+mod shared_certificates;
 mod start_builder;
 mod view_change;
 mod view_start;
@@ -35,7 +36,6 @@ use self::checkpoint_tracker::CheckpointTracker;
 use self::dropped_history::ResetChain;
 use self::reported_blocks::ReportedBlocks;
 use self::start_builder::StartBuilder;
-pub(crate) use self::view_change::ViewEnd;
 use self::vote_log::VoteLog;
 use crate::block_clock::BlockClock;
 use crate::block_store::{BlockKey, BlockStore, BodySource, StartHolders};
@@ -90,10 +90,11 @@ pub(crate) struct Context<'a> {
 /// A change that other components depend on. The caller applies events in order, before its next call.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Event {
-    /// The replica has entered the view of `leader`. The previous view ended by `view_end`.
+    /// The replica has entered the view of `leader`. The previous one `has_failed` unless its leader, or a
+    /// replica that has lost its record, has asked for its end.
     ViewEntered {
         leader: ReplicaIndex,
-        view_end: ViewEnd,
+        has_failed: bool,
     },
     /// The commit target has risen to `height`. `is_current_view` is false for a block of an earlier view.
     CommitProven {
@@ -119,16 +120,14 @@ pub(crate) enum Event {
 /// What a replica forgets when it enters a view.
 #[derive(Debug, Default)]
 struct ViewState {
-    /// Where the WAL records that this replica has entered the view.
-    wal_offset: u64,
+    /// Where the WAL records that this replica has entered the view. `None` if its durable timeout implies that.
+    wal_offset: Option<u64>,
     /// When a block of this view was first and last proven committed.
     first_commit_at: Option<Duration>,
     last_commit_at: Option<Duration>,
     /// The reports on which the leader builds the first block, and what follows from them.
     start: Option<(Verified<ViewStart>, StartBlocks)>,
     start_builder: StartBuilder,
-    /// Whether this leader has q reports, of which fewer count.
-    is_awaiting_reported_blocks: bool,
     /// The proposals that await this replica's vote.
     proposals: BTreeMap<Height, Digest>,
     /// The highest proposal that has left `proposals`. Nothing signed stops a leader from sending
@@ -140,6 +139,8 @@ struct ViewState {
     /// The highest prepare certificate of this view.
     prepared: Option<Verified<Certificate<Prepare>>>,
     evidence: Option<Verified<Evidence>>,
+    /// Whether this replica wants the view to end.
+    is_suspecting: bool,
     /// Whether this replica suspects the leader only for a peer that has lost its record.
     is_end_requested: bool,
     /// The valid timeouts, and the highest certificate that came with them.
@@ -181,6 +182,8 @@ pub(crate) struct Agreement {
     /// `None` before the first view reset.
     reset_chain: Option<ResetChain>,
 
+    /// This replica's newest suspect, from its sync until it is sent.
+    held_suspect: Option<Signed<Suspect>>,
     /// The last signed message of each kind, by signature domain.
     last_sent: BTreeMap<&'static str, PeerMessage>,
     /// The earliest time at which `last_sent` is broadcast again.
@@ -218,6 +221,7 @@ impl Agreement {
             reported_blocks: ReportedBlocks::default(),
             view_change_budgets: BTreeMap::new(),
             reset_chain: None,
+            held_suspect: None,
             last_sent: BTreeMap::new(),
             next_resend_at: Duration::ZERO,
             epoch,
@@ -249,11 +253,6 @@ impl Agreement {
     /// Returns the voting record.
     pub(crate) fn get_record(&self) -> &VotingRecord {
         self.signer.get_record()
-    }
-
-    /// Returns when a block of the current view was first proven committed.
-    pub(crate) fn get_first_commit_time(&self) -> Option<Duration> {
-        self.view.first_commit_at
     }
 
     /// Returns the first pair of conflicting signatures of each replica that has sent one.

@@ -24,7 +24,10 @@ impl Agreement {
     pub(crate) fn find_proposal_slot(&mut self, context: &mut Context<'_>) -> Option<ProposalSlot> {
         let can_propose = self.participation == Participation::Voting
             && self.signer.can_propose()
-            && context.wal_queue.is_durable(self.view.wal_offset)
+            && self
+                .view
+                .wal_offset
+                .is_none_or(|offset| context.wal_queue.is_durable(offset))
             && !context.wal_queue.is_congested();
         if !can_propose {
             return None;

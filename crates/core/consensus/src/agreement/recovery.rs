@@ -29,6 +29,7 @@ impl Agreement {
         if !is_forced && !has_changes || context.wal_queue.should_defer_append() {
             return None;
         }
+        self.record_suspect();
         let replicas = self.epoch.committee.list_replicas().filter(|_| is_forced);
         let (blocks, byte_count) = context.wal_queue.start_append(context.now.monotonic);
         let entry = LogEntry {

@@ -10,23 +10,12 @@ use heronfield_protocol::{
 use heronfield_safety::Verified;
 
 use super::{Agreement, Context, Event, ViewState};
-use crate::Participation;
 use crate::peers::Peers;
 use crate::view_change_budget::ViewChangeBudget;
+use crate::{Outbox, Participation};
 
 /// A replica that has lost its record can end a view only after the view has committed this long.
 const MIN_VIEW_DURATION: Duration = Duration::from_secs(5);
-
-/// Why a view has ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum ViewEnd {
-    /// Its leader, or a replica that has lost its record, has asked for it. No limit was missed.
-    Request,
-    /// Its leader is down.
-    Disconnection,
-    /// Its leader is connected, and has missed a limit or signed conflicting blocks.
-    Failure,
-}
 
 impl Agreement {
     /// Returns the highest view in which any replica can be, as far as this one knows.
@@ -132,22 +121,19 @@ impl Agreement {
         if view <= previous_view {
             return;
         }
-        let has_leader_left = self.has_leader_left(previous_view, context.peers, context.now);
-        let view_end = match self.view.evidence.as_deref() {
-            Some(Evidence::Handover(_)) => ViewEnd::Request,
-            _ if self.view.is_end_requested => ViewEnd::Request,
-            _ if !self.is_leader() && has_leader_left => ViewEnd::Disconnection,
-            _ => ViewEnd::Failure,
-        };
+        let is_handover = matches!(self.view.evidence.as_deref(), Some(Evidence::Handover(_)));
+        let has_failed = !is_handover && !self.view.is_end_requested;
+        let has_durable_timeout =
+            proof.view == previous_view && self.view.timeouts.contains_key(&self.index);
         self.signer.enter_view(proof);
         if previous_view.precedes_reset_of(view) {
             self.enter_reset(context);
         }
         let leader = self.get_leader();
         tracing::info!(%view, %leader, "entered a view");
-        self.events.push(Event::ViewEntered { leader, view_end });
+        self.events.push(Event::ViewEntered { leader, has_failed });
         self.view = ViewState {
-            wal_offset: context.wal_queue.get_end_offset(),
+            wal_offset: (!has_durable_timeout).then(|| context.wal_queue.get_end_offset()),
             ..ViewState::default()
         };
         context.store.get_tree_mut().drop_abandoned(proof.view);
@@ -174,9 +160,9 @@ impl Agreement {
             && self
                 .get_view_change_budget(sender)
                 .has_capacity(context.now.monotonic)
-            && self.signer.suspect_leader().is_ok()
+            && !self.view.is_suspecting
         {
-            self.view.is_end_requested = true;
+            (self.view.is_suspecting, self.view.is_end_requested) = (true, true);
             tracing::info!(%view, peer = %sender, "ending the view for a peer that lost its record");
             self.get_view_change_budget(sender)
                 .charge_view_change(context.now.monotonic);
@@ -187,27 +173,66 @@ impl Agreement {
         self.view_change_budgets.entry(peer).or_default()
     }
 
-    /// Signs a timeout if there is evidence against the view. Otherwise signs a suspect, as a leader
-    /// to hand over, or as a follower if `find_suspicion` returns a reason.
+    /// Records the suspect of the current view once, or that of the next after a timeout. It names only the view,
+    /// so it conflicts with nothing. It joins an earlier append, and so no view change waits for its sync.
+    pub(crate) fn record_suspect(&mut self) {
+        if self.is_participating() && self.signer.suspect_leader().is_err() {
+            let _ = self.signer.suspect_next_leader();
+        }
+    }
+
+    /// Keeps this replica's durable `suspect` until it has a reason to send it.
+    pub(crate) fn hold_suspect(&mut self, suspect: Signed<Suspect>) {
+        self.held_suspect = Some(suspect);
+    }
+
+    /// Sends a suspect, as a leader to hand over, or as a follower if `find_suspicion` returns a reason. Signs a
+    /// timeout if there is evidence against the view.
     pub(crate) fn run_view_change<R: std::fmt::Display>(
         &mut self,
         find_suspicion: impl FnOnce() -> Option<R>,
+        outbox: &mut Outbox,
     ) {
         if self.view.evidence.is_none() {
+            if self.is_participating() {
+                self.send_suspect(find_suspicion, outbox);
+            }
             self.view.evidence = self.build_evidence();
         }
-        if !self.is_participating() {
-            return;
-        }
-        if let Some(evidence) = &self.view.evidence {
+        if let Some(evidence) = &self.view.evidence
+            && self.is_participating()
+        {
             // The signer refuses a second timeout in the view.
             let _ = self.signer.time_out(evidence);
-        } else if self.is_leader() {
-            if let Some(reason) = self.find_handover_reason() {
-                self.suspect_leader(reason);
-            }
-        } else if let Some(reason) = find_suspicion() {
-            self.suspect_leader(reason);
+        }
+    }
+
+    fn send_suspect<R: std::fmt::Display>(
+        &mut self,
+        find_suspicion: impl FnOnce() -> Option<R>,
+        outbox: &mut Outbox,
+    ) {
+        if !self.view.is_suspecting {
+            let reason = match self.is_leader() {
+                true => self.find_handover_reason().map(str::to_owned),
+                false => find_suspicion().map(|reason| reason.to_string()),
+            };
+            let Some(reason) = reason else {
+                return;
+            };
+            let (view, leader) = (self.get_view(), self.get_leader());
+            tracing::info!(%view, %leader, reason, "suspecting the leader");
+            self.view.is_suspecting = true;
+        }
+        self.record_suspect();
+        let statement = Suspect(self.get_view());
+        if let Some(suspect) = self
+            .held_suspect
+            .take_if(|held| held.statement == statement)
+        {
+            self.handle_suspect(suspect);
+            self.record_sent_message(PeerMessage::Suspect(suspect));
+            outbox.broadcast_message(PeerMessage::Suspect(suspect));
         }
     }
 
@@ -219,13 +244,6 @@ impl Agreement {
         match self.signer.can_propose() {
             true => is_stopping.then_some("this replica is stopping"),
             false => Some("this replica has restarted in its own view"),
-        }
-    }
-
-    fn suspect_leader(&mut self, reason: impl std::fmt::Display) {
-        if self.signer.suspect_leader().is_ok() {
-            let (view, leader, reason) = (self.get_view(), self.get_leader(), reason.to_string());
-            tracing::info!(%view, %leader, reason, "suspecting the leader");
         }
     }
 

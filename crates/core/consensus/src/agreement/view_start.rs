@@ -23,13 +23,12 @@ impl Agreement {
     }
 
     /// Builds the start of a view that this replica leads, or requests the reported blocks that it lacks.
-    /// While `are_timeouts_extended`, no report is left out for its size.
+    /// If `has_honest_view_failed`, no report is left out for its size.
     pub(crate) fn build_view_start(
         &mut self,
-        are_timeouts_extended: bool,
+        has_honest_view_failed: bool,
         context: &mut Context<'_>,
     ) {
-        self.view.is_awaiting_reported_blocks = false;
         if self.view.start.is_some() || !self.signer.can_propose() {
             return;
         }
@@ -40,7 +39,7 @@ impl Agreement {
         for (sender, message) in Vec::from_iter(reports) {
             self.verify_report(sender, *message);
         }
-        let spare_count = match are_timeouts_extended {
+        let spare_count = match has_honest_view_failed {
             true => 0,
             false => self.count_spare_reports(context),
         };
@@ -60,8 +59,6 @@ impl Agreement {
                 }
             },
             Err(missing) => {
-                self.view.is_awaiting_reported_blocks =
-                    self.epoch.committee.is_quorum(builder.reports.len());
                 for (peer, digest) in
                     fetched.start_requests(missing, context.peers, context.now.monotonic)
                 {
@@ -71,11 +68,6 @@ impl Agreement {
                 }
             }
         }
-    }
-
-    /// Returns whether this leader has q reports, but lacks blocks that they name.
-    pub(crate) fn is_awaiting_reported_blocks(&self) -> bool {
-        self.view.is_awaiting_reported_blocks
     }
 
     /// Returns the proof that has opened the view, while this replica's vote or proposal may be needed

@@ -2,7 +2,9 @@
 //! for, and turns q prepare votes into a commit vote.
 
 use heronfield_protocol::view_start::ViewStart;
-use heronfield_protocol::{Block, BlockRef, Evidence, Height, Prepare, ReplicaIndex, Signed};
+use heronfield_protocol::{
+    Block, BlockRef, Certificate, Evidence, Height, Prepare, ReplicaIndex, Signed,
+};
 use heronfield_safety::{Anchor, Verified};
 
 use super::{Agreement, Context, Event};
@@ -117,13 +119,22 @@ impl Agreement {
             if let Some(certificate) =
                 self.build_certificate(|agreement| &mut agreement.prepares, prepare)
             {
-                let chain = self.list_skipped_chain(&prepare.0, context);
-                // The signer refuses after a timeout, and repeats no vote from before a restart.
-                let _ = self.signer.vote_commit_with_ancestors(&certificate, &chain);
-                self.signer.pass_fence(&certificate);
-                self.view.prepared = Some(certificate);
+                self.adopt_prepare_certificate(certificate, context);
             }
         }
+    }
+
+    /// Casts the commit votes that `certificate` allows. It must be the highest of the view.
+    pub(super) fn adopt_prepare_certificate(
+        &mut self,
+        certificate: Verified<Certificate<Prepare>>,
+        context: &Context<'_>,
+    ) {
+        let chain = self.list_skipped_chain(&certificate.statement.0, context);
+        // The signer refuses after a timeout, and repeats no vote from before a restart.
+        let _ = self.signer.vote_commit_with_ancestors(&certificate, &chain);
+        self.signer.pass_fence(&certificate);
+        self.view.prepared = Some(certificate);
     }
 
     /// Returns the stored chain up to `block` from the last commit vote in the view, without committed

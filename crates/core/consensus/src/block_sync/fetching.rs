@@ -168,17 +168,6 @@ impl BlockSync {
         Some(())
     }
 
-    /// Returns whether a proposal or a vote of this replica waits for uncommitted blocks.
-    pub(crate) fn is_fetching_undecided(&self, store: &BlockStore) -> bool {
-        self.fetcher.headers.contains_key(&HeaderPurpose::Voting)
-            || self
-                .fetcher
-                .bodies
-                .keys()
-                .next_back()
-                .is_some_and(|key| !store.get_tree().is_decided(key))
-    }
-
     pub(crate) fn cancel_undecided_fetches(&mut self, store: &BlockStore) {
         self.fetcher.headers.remove(&HeaderPurpose::Voting);
         self.fetcher.headers.remove(&HeaderPurpose::ViewProof);

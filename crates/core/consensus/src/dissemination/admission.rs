@@ -5,7 +5,7 @@ use std::time::Duration;
 use heronfield_protocol::authenticator::SessionCredential;
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::{
-    BankId, Height, PeerMessage, RefusalReason, ReplicaIndex, Request, VerifiedRequest,
+    Delivery, Height, PeerMessage, RefusalReason, ReplicaIndex, Request, VerifiedRequest,
 };
 
 use super::request_pool::Source;
@@ -33,23 +33,7 @@ impl Dissemination {
 
     /// Stores the MAC key that a bank has shared on its own connection.
     pub(crate) fn handle_bank_session(&mut self, credential: SessionCredential) {
-        self.connected_banks.insert(credential.bank_id);
         self.session_keys.insert_credential(credential);
-    }
-
-    /// Notes that the last connection of `bank_id` has closed.
-    pub(crate) fn handle_bank_disconnection(&mut self, bank_id: BankId) {
-        self.connected_banks.remove(&bank_id);
-    }
-
-    /// Returns the number of banks with an open connection.
-    pub(crate) fn count_connected_banks(&self) -> usize {
-        self.connected_banks.len()
-    }
-
-    /// Returns the number of banks that have connected since the start of the process.
-    pub(crate) fn count_known_banks(&self) -> usize {
-        self.session_keys.count_banks()
     }
 
     fn admit_request(
@@ -81,6 +65,8 @@ impl Dissemination {
             return Ok(());
         }
         let source = Source::Bank(request.get_header().bank_id);
+        self.has_unrelayed_requests |=
+            request.get_header().get_delivery() == Delivery::Relayed(self.index);
         // A follower keeps a direct request too: it may lead the next view, or must announce it.
         self.pool
             .insert_request(source, request, context.now.monotonic)
@@ -96,7 +82,7 @@ impl Dissemination {
             || committees.any(|committee| committee.get_replica_count() == authenticator_count)
     }
 
-    /// Admits the requests that a follower has announced, or that the leader sends ahead of a proposal.
+    /// Admits the requests that a follower has announced or relayed, or that the leader sends ahead of a proposal.
     pub(crate) fn handle_peer_requests(
         &mut self,
         sender: ReplicaIndex,
@@ -130,6 +116,9 @@ impl Dissemination {
             };
             self.pool
                 .insert_authenticated(sender, authenticated, context.now.monotonic);
+            if !is_from_leader {
+                self.pool.queue_report(digest);
+            }
             false
         });
         context.verification.queue_requests(sender, &requests, None);

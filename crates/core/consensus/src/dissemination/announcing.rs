@@ -1,13 +1,18 @@
 //! Announces this replica's overdue requests, and takes those of its peers. See [`super::lane`].
 
+use std::cell::LazyCell;
 use std::time::Duration;
 
-use heronfield_protocol::{BankId, Digest, Height, PeerMessage, ReplicaIndex, Request, Timestamp};
+use hashbrown::HashSet;
+use heronfield_protocol::bank_message::AddressedMessage;
+use heronfield_protocol::{
+    BankMessage, BlockRef, Delivery, Digest, Height, PeerMessage, ReplicaIndex, Request, Timestamp,
+};
 
 use super::request_pool::RequestPool;
 use super::{Context, Dissemination};
 use crate::Outbox;
-use crate::block_store::{BlockStore, WalLimit};
+use crate::block_store::{BlockStore, WalLimit, get_key, get_parent_key};
 use crate::config::{IDLE_BLOCK_INTERVAL, TICK_INTERVAL};
 use crate::validation::is_valid_at;
 
@@ -16,19 +21,18 @@ const EXPIRY_MARGIN: Duration = Duration::from_secs(1);
 /// An announcement that no block names is repeated after this time plus three vote delays, which is
 /// before it is late.
 const REPEAT_MARGIN: Duration = Duration::from_millis(100);
-/// A proposal arrives at least a round trip before its block commits. With longer round trips than this, the
-/// lack of one makes a request overdue sooner.
-const PROPOSAL_MARGIN: Duration = Duration::from_millis(100);
+/// A request is overdue after two vote delays, or after this time, like the SDK's retry.
+const MAX_UNANNOUNCED_TIME: Duration = Duration::from_millis(450);
 
-/// What a follower may demand of the leader at one moment.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct AnnouncementLimits {
-    /// When a block of the view was first proven committed.
-    pub(crate) first_commit_at: Option<Duration>,
-    /// The payload weight per second that a full lane admits.
-    pub(crate) lane_rate: f64,
-    /// Whether a late checkpoint keeps the leader from ordering requests.
-    pub(crate) is_leader_throttled: bool,
+/// Returns the requests of `block` and of its stored ancestors above the tip.
+fn collect_chain_digests(block: BlockRef, store: &BlockStore) -> HashSet<Digest> {
+    let nodes = std::iter::successors(store.get_node(&get_key(&block)), |child| {
+        store.get_node(&get_parent_key(&child.block))
+    });
+    nodes
+        .flat_map(|node| &node.block.request_digests)
+        .copied()
+        .collect()
 }
 
 /// Returns the check whether a request that was announced at some time has committed or expired.
@@ -44,80 +48,57 @@ fn build_resolution_check(
 }
 
 impl Dissemination {
-    pub(crate) fn get_lane_size(&self) -> usize {
-        self.lane.window.size
-    }
-
-    pub(crate) fn is_lane_full(&self) -> bool {
-        self.lane.window.is_full()
-    }
-
-    /// Announces overdue requests as far as the lane has room. Returns the known banks of those that the
-    /// leader could have proposed and has not.
-    pub(crate) fn announce_overdue_requests(
-        &mut self,
-        limits: AnnouncementLimits,
-        context: &mut Context<'_>,
-    ) -> Vec<BankId> {
-        // Until the view commits, its leader may not have entered it. A replica that lags cannot tell
-        // which requests have committed.
-        if context.role.is_leader() || context.store.is_behind() {
-            return Vec::new();
-        }
-        let arrived_before = context
-            .now
-            .monotonic
-            .saturating_sub(TICK_INTERVAL + 2 * context.peers.get_vote_delay());
-        if limits.first_commit_at.is_none()
-            || !self.links[self.index].has_lane_budget(context.now.monotonic)
-        {
-            return Vec::new();
+    /// Announces overdue requests as far as the lane has room.
+    pub(crate) fn announce_overdue_requests(&mut self, context: &mut Context<'_>) {
+        let (index, now) = (self.index, context.now.monotonic);
+        if !self.can_use_lane(context) {
+            return;
         }
         self.repeat_overdue_announcements(context);
-        let (calendar_time, lifetime) = (
-            context.store.get_tail().get_calendar_time(),
-            self.config.max_request_lifetime,
-        );
-        self.lane.window.add_credit(limits.lane_rate);
-        let view = context.role.view;
-        let unproposed_before = arrived_before
-            + context
-                .peers
-                .get_round_trip()
-                .saturating_sub(PROPOSAL_MARGIN);
-        let is_overdue = |arrived_at, proposed_in| match proposed_in == Some(view) {
-            true => arrived_at < arrived_before,
-            false => arrived_at < unproposed_before,
+        let delay = TICK_INTERVAL + MAX_UNANNOUNCED_TIME.min(2 * context.peers.get_vote_delay());
+        let arrived_before = now.saturating_sub(delay);
+        // A bank sends a request beyond its relayer only once it is overdue.
+        let is_overdue = |request: &Request, arrived_at| {
+            arrived_at < arrived_before
+                || matches!(request.get_header().get_delivery(), Delivery::Relayed(relayer) if relayer != index)
         };
-        let requests = self
-            .pool
-            .take_overdue(&is_overdue, &mut self.lane.window, &|request| {
-                is_valid_at(request, calendar_time, lifetime)
-            });
-        // A new leader needs time for the backlog of the view change.
-        let can_leader_order =
-            limits.first_commit_at <= Some(arrived_before) && !limits.is_leader_throttled;
-        let mut delayed_banks = Vec::new();
-        for request in requests.iter().filter(|_| can_leader_order) {
-            let bank_id = request.get_header().bank_id;
-            if self.session_keys.has_bank(bank_id)
-                && !self.pool.is_proposed_in(&request.get_digest(), view)
-            {
-                delayed_banks.push(bank_id);
-            }
-        }
+        let mut messages = self.lane.announce_relayed(arrived_before, now);
+        let requests = self.take_lane_requests(&is_overdue, context);
         if !requests.is_empty() {
-            // Twice what a peer charges for the digests and the bodies, so that no peer drops them.
-            self.links[self.index].charge_lane_items(4 * requests.len(), context.now.monotonic);
-            let message = self.lane.announce_requests(
+            messages.extend(self.lane.push_requests(
                 requests,
-                context.store.get_tip().height,
-                context.store.get_tail().get_tip_timestamp(),
-                context.now.monotonic,
-            );
+                false,
+                context.store.get_tail(),
+                now,
+            ));
+        }
+        for message in messages {
             context.outbox.broadcast_message(message);
         }
-        delayed_banks
+    }
+
+    /// A replica that lags cannot tell which requests have committed.
+    pub(super) fn can_use_lane(&self, context: &Context<'_>) -> bool {
+        !context.role.is_leader()
+            && !context.store.is_behind()
+            && self.links[self.index].has_lane_budget(context.now.monotonic)
+    }
+
+    /// Adds the banks' requests that satisfy `is_selected` to the lane's window, while that has room.
+    pub(super) fn take_lane_requests(
+        &mut self,
+        is_selected: &dyn Fn(&Request, Duration) -> bool,
+        context: &Context<'_>,
+    ) -> Vec<Request> {
+        let calendar_time = context.store.get_tail().get_calendar_time();
+        let lifetime = self.config.max_request_lifetime;
+        let is_valid = |request: &Request| is_valid_at(request, calendar_time, lifetime);
+        let requests = self
+            .pool
+            .take_overdue(is_selected, &mut self.lane.window, &is_valid);
+        // Twice what a peer charges for the digests and the bodies, so that no peer drops them.
+        self.links[self.index].charge_lane_items(4 * requests.len(), context.now.monotonic);
+        requests
     }
 
     fn repeat_overdue_announcements(&mut self, context: &mut Context<'_>) {
@@ -157,11 +138,12 @@ impl Dissemination {
             .resolve_requests(is_resolved, store.get_tip().height);
     }
 
-    /// Returns since when the leader must order an announcement, on the clock of `monitor_time`. The blocks
-    /// before it, and the empty ones that any leader adds meanwhile, must be within `wal_limit`, whatever
-    /// else the leader orders later.
+    /// Returns since when the leader must order an announcement that the chain of `certified_block` lacks, on the
+    /// clock of `monitor_time`. The blocks before it, and the empty ones that any leader adds meanwhile, must be
+    /// within `wal_limit`, whatever else the leader orders later.
     pub(crate) fn find_lane_due_time(
         &mut self,
+        certified_block: BlockRef,
         wal_limit: Option<WalLimit>,
         monitor_time: Duration,
         context: &Context<'_>,
@@ -177,8 +159,15 @@ impl Dissemination {
         };
         let peer_count = self.committee.get_quorum_peer_count();
         let is_resolved = build_resolution_check(&self.pool, tail.get_calendar_time());
-        self.lane
-            .start_deadlines(peer_count, has_room_after, is_resolved, monitor_time)
+        let digests = LazyCell::new(|| collect_chain_digests(certified_block, context.store));
+        let is_certified = |request: &Request| digests.contains(&request.get_digest());
+        self.lane.start_deadlines(
+            peer_count,
+            has_room_after,
+            is_resolved,
+            is_certified,
+            monitor_time,
+        )
     }
 
     /// Answers with the requests that this replica lacks. A leader gives the others priority.
@@ -229,6 +218,17 @@ impl Dissemination {
             self.lane
                 .record_acknowledgement(sender, number, missing_indexes, context.now.monotonic)
         {
+            if sender == context.role.leader {
+                context
+                    .outbox
+                    .refusals
+                    .extend(requests.iter().map(|request| {
+                        AddressedMessage::address_to_sender(
+                            request,
+                            BankMessage::Forwarded(request.get_digest()),
+                        )
+                    }));
+            }
             context
                 .outbox
                 .send_message(sender, PeerMessage::Requests(requests));

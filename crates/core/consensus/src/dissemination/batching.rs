@@ -37,6 +37,9 @@ impl Dissemination {
             true => flow_control.compute_credit(committee),
             false => Credit::default(),
         };
+        if credit.can_serve_lanes && credit.relay_bytes == 0 {
+            self.relay_budget.record_full_window(now);
+        }
         let idle_block_at = flow_control.get_idle_block_time();
         let due_at = match self.pool.has_waiting_requests(credit) {
             true => flow_control.compute_batch_time(tip_height, &self.config, committee),
@@ -56,8 +59,8 @@ impl Dissemination {
         let report_timeout = flow_control.get_uplink_delay();
         let rules = BatchRules {
             is_valid: &|request| is_valid_at(request, calendar_time, lifetime),
-            plan_relay: &|request, arrived_at| {
-                inventories.plan_relay(request, arrived_at + report_timeout)
+            plan_relay: &|request, arrival| {
+                inventories.plan_relay(request, arrival, report_timeout)
             },
             credit,
         };
@@ -80,6 +83,10 @@ impl Dissemination {
         let header_bytes = count_header_bytes(block) * self.committee.get_peer_count();
         self.flow_control
             .record_proposal(block.height, batch, header_bytes, context.now.monotonic);
+        self.relay_budget.charge_bytes(header_bytes);
+        for (request, receiver_count) in batch.list_receiver_counts() {
+            self.relay_budget.charge_request(request, receiver_count);
+        }
         self.send_inline_bodies(batch, context);
     }
 

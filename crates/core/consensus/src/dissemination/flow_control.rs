@@ -76,9 +76,8 @@ impl FlowControl {
         let relay_bytes = uplink.count_free_bytes(MAX_BLOCK_BYTES, self.get_uplink_delay());
         let max_relay_bytes =
             (MAX_RELAYED_BYTES * follower_count).saturating_sub(uplink.count_in_flight_bytes());
-        // An honest follower announces its window, and beyond it about the sum of all windows per second.
-        let lane_fraction = (1.0 / follower_count as f64 + execution_delay.as_secs_f64()).min(1.0);
-        let max_lane_weight = (lane_fraction * TOTAL_LANE_WEIGHT as f64) as usize;
+        // An honest follower refills its window once it has executed it, which may precede the release here.
+        let max_lane_weight = 2 * TOTAL_LANE_WEIGHT / follower_count;
         let full_lanes = self
             .lane_weights
             .iter()

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use hashbrown::HashSet;
 use heronfield_protocol::request::MAX_DIRECT_PAYLOAD_BYTES;
-use heronfield_protocol::{Digest, Height, ReplicaIndex, ReplicaMask, Request};
+use heronfield_protocol::{Delivery, Digest, Height, ReplicaIndex, ReplicaMask, Request};
 
 /// The most requests in one report. The leader remembers between one and two times as many.
 pub(crate) const MAX_REPORTED_COUNT: usize = 50_000;
@@ -25,7 +25,7 @@ pub(crate) fn get_short_id(digest: &Digest) -> u64 {
 
 /// Returns whether waiting for reports of `request` is cheaper than sending it to every follower.
 pub(crate) fn is_large_broadcast(request: &Request) -> bool {
-    !request.get_header().route.is_direct()
+    request.get_header().get_delivery() == Delivery::Copied
         && request.get_payload().len() > MAX_DIRECT_PAYLOAD_BYTES
 }
 
@@ -54,6 +54,14 @@ impl Inventory {
     pub(crate) fn record_fetch(&mut self, now: Duration) {
         self.fetch_expected_until = now + FETCH_EXPECTED_DURATION;
     }
+}
+
+/// How a request has reached the leader.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Arrival {
+    pub(crate) time: Duration,
+    /// Whether its bank or a follower claims to have sent it to every replica.
+    pub(crate) is_sent_to_all: bool,
 }
 
 /// What proposing a request may cost the leader's uplink.
@@ -87,11 +95,17 @@ impl Inventories<'_> {
     }
 
     /// Returns who lacks `request`, or `None` if it should wait for more reports. Followers that got it
-    /// together with the leader have reported it by `report_deadline`.
-    pub(crate) fn plan_relay(&self, request: &Request, report_deadline: Duration) -> Option<Relay> {
+    /// together with the leader report it within `report_timeout`.
+    pub(crate) fn plan_relay(
+        &self,
+        request: &Request,
+        arrival: Arrival,
+        report_timeout: Duration,
+    ) -> Option<Relay> {
+        let report_deadline = arrival.time + report_timeout;
         let short_id = get_short_id(&request.get_digest());
         let is_report_pending = self.now < report_deadline;
-        let may_have_arrived = is_report_pending && !request.get_header().route.is_direct();
+        let may_have_arrived = is_report_pending && arrival.is_sent_to_all;
         let mut relay = Relay::default();
         for &(index, follower) in &self.followers {
             if !follower.short_ids.iter().any(|ids| ids.contains(&short_id)) {

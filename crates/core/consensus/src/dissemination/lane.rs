@@ -1,4 +1,4 @@
-//! A follower's overdue requests, which it has announced to all replicas.
+//! The requests that a follower has relayed or announced to all replicas.
 //!
 //! A peer acknowledges an announcement once it has the requests, and fetches those that it lacks from
 //! the follower. After 2f acknowledgements the leader only has to name them in a block, whatever its
@@ -10,9 +10,10 @@ use std::time::Duration;
 use heronfield_protocol::{Height, PeerMessage, ReplicaIndex, ReplicaMask, Request, Timestamp};
 
 use super::lane_window::{LaneWindow, compute_lane_weight};
+use crate::block_store::CommittedTail;
 use crate::peers::{Peer, Peers};
 
-/// The sum of all followers' windows. It also bounds one lane, and the steady load of one second.
+/// The sum of all followers' windows.
 pub(crate) const TOTAL_LANE_WEIGHT: usize = 8 << 20;
 
 #[derive(Debug)]
@@ -26,6 +27,8 @@ struct Announcement {
     height: Height,
     committed_until: Timestamp,
     announced_at: Duration,
+    /// Whether its bodies were relayed, and its digests have not been sent yet.
+    is_only_relayed: bool,
     served_peers: ReplicaMask,
     acknowledging_peers: ReplicaMask,
     /// Since when the leader must order it, on the monitor's clock.
@@ -114,21 +117,23 @@ impl Lane {
             .collect()
     }
 
-    /// `requests` must have been added to the window.
-    pub(crate) fn announce_requests(
+    /// Appends `requests`, which must have been added to the window. Returns their announcement, unless they
+    /// `are_relayed`. Those need none if they commit in time.
+    pub(crate) fn push_requests(
         &mut self,
         requests: Vec<Request>,
-        height: Height,
-        committed_until: Timestamp,
+        are_relayed: bool,
+        tail: &CommittedTail,
         now: Duration,
-    ) -> PeerMessage {
+    ) -> Option<PeerMessage> {
         let announcement = Announcement {
             number: self.next_number,
             weight: requests.iter().map(compute_lane_weight).sum(),
             requests,
             resolved_count: 0,
-            height,
-            committed_until,
+            height: tail.get_tip().height,
+            committed_until: tail.get_tip_timestamp(),
+            is_only_relayed: are_relayed,
             announced_at: now,
             served_peers: ReplicaMask::default(),
             acknowledging_peers: ReplicaMask::default(),
@@ -136,9 +141,21 @@ impl Lane {
             sent_at: now,
         };
         self.next_number += 1;
-        let message = announcement.build_message();
+        let message = (!are_relayed).then(|| announcement.build_message());
         self.unresolved.push_back(announcement);
         message
+    }
+
+    /// Returns the announcements of the requests that were relayed before `time`, once.
+    pub(crate) fn announce_relayed(&mut self, time: Duration, now: Duration) -> Vec<PeerMessage> {
+        let overdue = self
+            .unresolved
+            .iter_mut()
+            .filter(|announcement| announcement.is_only_relayed && announcement.sent_at < time);
+        Vec::from_iter(overdue.map(|announcement| {
+            (announcement.is_only_relayed, announcement.sent_at) = (false, now);
+            announcement.build_message()
+        }))
     }
 
     /// Returns the announcements for a new connection to `peer`. Their deadlines stand.
@@ -164,7 +181,7 @@ impl Lane {
         let mut messages = Vec::new();
         for announcement in &mut self.unresolved {
             let sent_at = announcement.sent_at;
-            if now < sent_at + timeout {
+            if now < sent_at + timeout || announcement.is_only_relayed {
                 continue;
             }
             let is_receiver = |&(index, peer): &(ReplicaIndex, &Peer)| {
@@ -236,12 +253,14 @@ impl Lane {
     }
 
     /// Makes each announcement due that `peer_count` peers have acknowledged, if the blocks up to its
-    /// height leave room for it. Returns since when the first one is due that has not resolved.
+    /// height leave room for it. Returns since when the first one is due that has an unresolved request for which
+    /// `is_certified` does not hold.
     pub(crate) fn start_deadlines(
         &mut self,
         peer_count: usize,
         has_room_after: impl Fn(Height, Duration) -> bool,
         is_resolved: impl Fn(&Request, Duration) -> bool,
+        is_certified: impl Fn(&Request) -> bool,
         now: Duration,
     ) -> Option<Duration> {
         let start_deadline = |announcement: &mut Announcement| {
@@ -252,9 +271,11 @@ impl Lane {
                 announcement.due_since = Some(now);
             }
             // It stays in the queue while an earlier one, which need not be due, has not resolved.
-            announcement
-                .due_since
-                .filter(|_| !announcement.resolve_requests(&is_resolved))
+            let due_since = announcement.due_since?;
+            let mut requests = announcement.requests[announcement.resolved_count..].iter();
+            let is_settled =
+                |request| is_resolved(request, announcement.announced_at) || is_certified(request);
+            (!requests.all(is_settled)).then_some(due_since)
         };
         self.unresolved.iter_mut().filter_map(start_deadline).min()
     }

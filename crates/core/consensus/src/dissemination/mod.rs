@@ -14,25 +14,24 @@ mod lane;
 mod lane_window;
 mod links;
 mod recent_requests;
+mod relay_budget;
+mod relaying;
 mod request_pool;
 mod session_keys;
 
 use std::time::Duration;
 
-use hashbrown::HashSet;
 use heronfield_protocol::{
-    BankId, Committee, Digest, Height, Now, Parameters, ReplicaIndex, Request, View,
+    Committee, Digest, Height, Now, Parameters, ReplicaIndex, Request, View,
 };
 
-pub(crate) use self::announcing::AnnouncementLimits;
 use self::flow_control::FlowControl;
-use self::lane::Lane;
-pub(crate) use self::lane::TOTAL_LANE_WEIGHT;
+use self::lane::{Lane, TOTAL_LANE_WEIGHT};
 use self::lane_window::LaneWindow;
 use self::links::Links;
 use self::recent_requests::RecentRequests;
+use self::relay_budget::RelayBudget;
 use self::request_pool::RequestPool;
-pub(crate) use self::request_pool::compute_payload_weight;
 use self::session_keys::SessionKeys;
 use crate::block_clock::BlockClock;
 use crate::block_store::{BlockStore, BodySource};
@@ -46,6 +45,7 @@ use crate::{ConsensusConfig, FullBlock, Outbox, Participation};
 pub(crate) struct DisseminationConfig {
     window_block_count: u64,
     min_block_interval: Duration,
+    relay_budget_mbit: u64,
     pool_bytes: usize,
     /// The memory for the requests that a replica refuses while it does not vote. It equals the size of
     /// the tail, because a replica that lacks more blocks than that skips them.
@@ -58,6 +58,7 @@ impl DisseminationConfig {
         Self {
             window_block_count: config.window_block_count,
             min_block_interval: Duration::from_micros(config.min_block_interval_us),
+            relay_budget_mbit: config.relay_budget_mbit,
             pool_bytes: config.pool_bytes,
             refused_bytes: config.tail_bytes,
             max_request_lifetime: parameters.get_max_request_lifetime(),
@@ -88,8 +89,11 @@ pub(crate) struct Dissemination {
     flow_control: FlowControl,
     links: Links,
     session_keys: SessionKeys,
-    /// The banks that have an open connection to this replica.
-    connected_banks: HashSet<BankId>,
+    relay_budget: RelayBudget,
+    /// Whether the pool may hold requests that this replica has yet to relay as a follower.
+    has_unrelayed_requests: bool,
+    /// The earliest time of its next batch of them.
+    next_relay_at: Duration,
 }
 
 impl Dissemination {
@@ -108,7 +112,9 @@ impl Dissemination {
             flow_control: FlowControl::default(),
             links: Links::new(&committee),
             session_keys: SessionKeys::default(),
-            connected_banks: HashSet::new(),
+            relay_budget: RelayBudget::new(config.relay_budget_mbit),
+            has_unrelayed_requests: false,
+            next_relay_at: Duration::ZERO,
             committee,
         }
     }
@@ -131,6 +137,7 @@ impl Dissemination {
     pub(crate) fn enter_view(&mut self, context: &mut Context<'_>) {
         self.flow_control = FlowControl::default();
         self.pool.reschedule_all();
+        self.has_unrelayed_requests = true;
         if context.role.is_leader() {
             return self.lane.clear_announcements();
         }

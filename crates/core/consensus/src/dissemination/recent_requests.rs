@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use hashbrown::HashMap;
-use heronfield_protocol::{Digest, Timestamp};
+use heronfield_protocol::{Delivery, Digest, Timestamp};
 
 use crate::FullBlock;
 
@@ -43,7 +43,8 @@ impl RecentRequests {
             }
         }
         for request in full.requests.iter() {
-            let generations = &mut self.0[usize::from(request.get_header().route.is_direct())];
+            let is_relayed = request.get_header().get_delivery() != Delivery::Copied;
+            let generations = &mut self.0[usize::from(is_relayed)];
             generations
                 .current
                 .insert(get_prefix(&request.get_digest()), timestamp);

@@ -17,14 +17,6 @@ impl SessionKeys {
         credentials.insert(0, credential);
     }
 
-    pub(crate) fn has_bank(&self, bank_id: BankId) -> bool {
-        self.0.contains_key(&bank_id)
-    }
-
-    pub(crate) fn count_banks(&self) -> usize {
-        self.0.len()
-    }
-
     /// Checks the MAC of `request` for `own_index`.
     pub(crate) fn authenticate_request(
         &self,

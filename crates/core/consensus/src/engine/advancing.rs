@@ -10,7 +10,7 @@ use crate::FullBlock;
 use crate::agreement::Agreement;
 use crate::block_sync::{BlockSync, VotingNeeds};
 use crate::config::TICK_INTERVAL;
-use crate::dissemination::AnnouncementLimits;
+use crate::dissemination::Dissemination;
 use crate::leader_monitor::LocalSample;
 
 impl Consensus {
@@ -25,9 +25,13 @@ impl Consensus {
         self.run_view_change(now);
         self.call_agreement(now, Agreement::vote_on_proposals);
         self.call_agreement(now, Agreement::certify_prepares);
+        if let Some(prepared) = self.agreement.get_uncommitted_certificate(&self.store) {
+            self.monitor.record_certificate(prepared.statement.0.height);
+        }
         self.propose_blocks(now);
         self.call_agreement(now, Agreement::cast_fast_votes);
         self.agreement.sign_checkpoint();
+        self.relay_requests(now);
         self.scan_pool(now);
         self.dissemination.send_expiry_refusals(&mut self.outbox);
         self.run_fetches(now);
@@ -45,7 +49,6 @@ impl Consensus {
     fn commit_decided_blocks(&mut self, now: Now) {
         while let Some(full) = self.call_block_sync(now, BlockSync::commit_next_block) {
             self.dissemination.handle_commit(&full);
-            self.monitor.record_block(&full);
             self.committed_operation_count += full.count_operations() as u64;
         }
         if let Some(stable) = self.agreement.get_stable_checkpoint()
@@ -89,26 +92,22 @@ impl Consensus {
             )
         });
         let monitor_time = self.monitor.get_time();
+        let certified_block = self.agreement.get_certified_block(&self.store);
         LocalSample {
             role: self.agreement.get_role(),
             is_run_ahead_exhausted,
-            is_fetching: self.is_fetching_undecided(),
             sync_time: self.wal_queue.get_sync_time(now.monotonic),
             due_since: self
                 .call_dissemination(now, |dissemination, context| {
-                    dissemination.find_lane_due_time(wal_limit, monitor_time, context)
+                    dissemination.find_lane_due_time(
+                        certified_block,
+                        wal_limit,
+                        monitor_time,
+                        context,
+                    )
                 })
                 .filter(|_| !self.store.is_behind()),
-            is_lane_full: self.dissemination.is_lane_full(),
-            connected_bank_count: self.dissemination.count_connected_banks(),
-            known_bank_count: self.dissemination.count_known_banks(),
         }
-    }
-
-    /// Returns whether a proposal or a vote of this replica waits for uncommitted blocks.
-    pub(super) fn is_fetching_undecided(&self) -> bool {
-        self.agreement.is_awaiting_reported_blocks()
-            || self.block_sync.is_fetching_undecided(&self.store)
     }
 
     fn run_view_change(&mut self, now: Now) {
@@ -117,14 +116,15 @@ impl Consensus {
             self.monitor
                 .find_suspicion(role, &self.peers, now.monotonic)
         };
-        self.agreement.run_view_change(find_suspicion);
+        self.agreement
+            .run_view_change(find_suspicion, &mut self.outbox);
         self.apply_agreement_events(now);
     }
 
     fn propose_blocks(&mut self, now: Now) {
-        let are_timeouts_extended = self.monitor.are_timeouts_extended();
+        let has_honest_view_failed = self.monitor.has_honest_view_failed();
         self.call_agreement(now, |agreement, context| {
-            agreement.build_view_start(are_timeouts_extended, context)
+            agreement.build_view_start(has_honest_view_failed, context)
         });
         self.timers.set_deadline(Timer::Proposal, None);
         while self.propose_block(now).is_some() {}
@@ -165,24 +165,16 @@ impl Consensus {
         if !is_scan_due {
             return;
         }
-        let wal_limit =
-            self.call_agreement(now, |agreement, context| agreement.find_wal_limit(context));
-        let (lane_size, vote_delay) = (
-            self.dissemination.get_lane_size(),
-            self.peers.get_vote_delay(),
-        );
-        let limits = AnnouncementLimits {
-            first_commit_at: self.agreement.get_first_commit_time(),
-            lane_rate: self.monitor.compute_lane_rate(lane_size, vote_delay),
-            is_leader_throttled: wal_limit.is_some(),
-        };
-        let delayed_banks = self.call_dissemination(now, |dissemination, context| {
+        self.call_dissemination(now, |dissemination, context| {
             dissemination.drop_stale_requests(context);
-            dissemination.announce_overdue_requests(limits, context)
+            dissemination.announce_overdue_requests(context);
+            dissemination.enforce_relay_budget(context);
         });
-        for bank_id in delayed_banks {
-            self.monitor.record_delayed_bank(bank_id);
-        }
+    }
+
+    fn relay_requests(&mut self, now: Now) {
+        let retry_at = self.call_dissemination(now, Dissemination::relay_requests);
+        self.timers.set_deadline(Timer::Relay, retry_at);
     }
 
     fn run_fetches(&mut self, now: Now) {

@@ -65,9 +65,9 @@ impl Consensus {
     pub(super) fn apply_agreement_events(&mut self, now: Now) {
         for event in self.agreement.take_events() {
             match event {
-                Event::ViewEntered { leader, view_end } => {
+                Event::ViewEntered { leader, has_failed } => {
                     self.monitor
-                        .enter_view(leader, view_end, &self.peers, now.monotonic);
+                        .enter_view(leader, has_failed, &self.peers, now.monotonic);
                     self.block_sync.cancel_undecided_fetches(&self.store);
                     self.call_dissemination(now, Dissemination::enter_view);
                 }

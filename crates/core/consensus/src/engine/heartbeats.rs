@@ -50,6 +50,11 @@ impl Consensus {
         let is_clock_skewed = self.clock.is_far_from_median(heartbeat.clocks.wall, now);
         peer.record_heartbeat(&heartbeat, is_clock_skewed, now.monotonic);
         self.handle_certificates(sender, heartbeat.certificates, now);
+        if let Some(prepared) = heartbeat.prepared {
+            self.call_agreement(now, |agreement, context| {
+                agreement.handle_prepare_certificate(sender, prepared, context)
+            });
+        }
         if self.peers[sender].reserve_small_response(now.monotonic) {
             self.outbox
                 .send_message(sender, PeerMessage::HeartbeatEcho(heartbeat.sent_at_us));
@@ -121,16 +126,19 @@ impl Consensus {
             is_ready: role.is_participating(),
             is_joining: role.participation == Participation::Joining,
             is_impaired: self.find_impairment(now).is_some(),
-            is_fetching: self.is_fetching_undecided(),
+            is_saturated: role.is_leader() && self.dissemination.is_saturated(now.monotonic),
             complaint: self.monitor.get_severity(),
             sync_time_us: convert_to_microseconds(self.wal_queue.get_sync_time(now.monotonic)),
             last_sync_time_us: convert_to_microseconds(
                 self.wal_queue.get_last_sync_time(now.monotonic),
             ),
-            connected_bank_count: self.dissemination.count_connected_banks() as u32,
             clocks: self.clock.build_report(now),
             tail_start: self.store.get_tail().get_start_height(),
             certificates: self.agreement.get_latest_certificates(),
+            prepared: self
+                .agreement
+                .get_uncommitted_certificate(&self.store)
+                .cloned(),
         }))
     }
 

@@ -3,8 +3,7 @@
 use heronfield_protocol::authenticator::SessionCredential;
 use heronfield_protocol::peer_message::Proposal;
 use heronfield_protocol::{
-    BankId, Digest, InlineRequests, Now, PeerMessage, ReplicaIndex, TimeoutCertificate,
-    VerifiedRequest,
+    Digest, InlineRequests, Now, PeerMessage, ReplicaIndex, TimeoutCertificate, VerifiedRequest,
 };
 
 use super::Consensus;
@@ -37,11 +36,6 @@ impl Consensus {
     /// Stores the MAC key that a bank has shared on its own connection.
     pub fn handle_bank_session(&mut self, credential: SessionCredential) {
         self.dissemination.handle_bank_session(credential);
-    }
-
-    /// Notes that the last connection of `bank_id` has closed.
-    pub fn handle_bank_disconnection(&mut self, bank_id: BankId) {
-        self.dissemination.handle_bank_disconnection(bank_id);
     }
 
     /// Admits the requests of a peer whose signatures have been verified.

@@ -76,7 +76,6 @@ impl Consensus {
             config,
         } = setup;
         let (committee, parameters) = (&epoch.committee, &epoch.parameters);
-        let leader = committee.get_leader(record.get_view());
         let signer = Signer::new(index, committee.clone(), consensus_key, record);
         let agreement_config = AgreementConfig::new(&config, parameters);
         let dissemination_config = DisseminationConfig::new(&config, parameters);
@@ -84,7 +83,7 @@ impl Consensus {
             agreement: Agreement::new(index, epoch.clone(), agreement_config, signer),
             dissemination: Dissemination::new(index, committee.clone(), dissemination_config),
             block_sync: BlockSync::new(index, committee.clone()),
-            monitor: LeaderMonitor::new(committee.clone(), leader),
+            monitor: LeaderMonitor::new(committee.clone()),
             store: BlockStore::new(&epoch, BlockStoreConfig::new(&config)),
             wal_queue: WalQueue::new(config.in_flight_bytes),
             peers: Peers::new(index, committee),

@@ -35,6 +35,10 @@ impl Consensus {
         let own_index = self.agreement.get_role().index;
         messages.retain(|message| message.get_statement().is_some());
         for message in messages {
+            if let PeerMessage::Suspect(suspect) = message {
+                self.agreement.hold_suspect(suspect);
+                continue;
+            }
             if let PeerMessage::Prepare(vote) = &message
                 && vote.statement.0.view == self.get_view()
             {

@@ -10,6 +10,8 @@ pub(super) enum Timer {
     Observation,
     /// Reports the inventory, drops stale requests and announces overdue ones.
     PoolScan,
+    /// Relays a follower's next batch. It is stopped while no request waits for that.
+    Relay,
     /// Selects the leader's next batch. It is stopped while this replica may not propose.
     Proposal,
 }

@@ -7,12 +7,10 @@ use heronfield_protocol::peer_message::ComplaintSeverity;
 /// The quantity that a [`Complaint`] measures.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum ComplaintKind {
-    /// The time since the last commit, or since the timers restarted.
+    /// The time since the last certificate, or half of that since the last commit.
     NoCommit,
     /// The leader is banned. There is no measurement, so `elapsed` and `limit` are zero.
     InvalidMessage,
-    /// The time with a late announcement, less the time without one.
-    Lateness,
     /// The time since the oldest announcement became due.
     OverdueAnnouncement,
     /// The time since the leader's last message.
@@ -45,11 +43,9 @@ impl ComplaintKind {
         match self {
             Self::Slow => ComplaintSeverity::Slow,
             Self::Distant => ComplaintSeverity::Distant,
-            Self::NoCommit
-            | Self::InvalidMessage
-            | Self::Lateness
-            | Self::OverdueAnnouncement
-            | Self::Silence => ComplaintSeverity::Faulty,
+            Self::NoCommit | Self::InvalidMessage | Self::OverdueAnnouncement | Self::Silence => {
+                ComplaintSeverity::Faulty
+            }
         }
     }
 }
@@ -61,7 +57,6 @@ impl std::fmt::Display for Complaint {
                 return formatter.write_str("invalid signature or proof");
             }
             ComplaintKind::NoCommit => "no commit",
-            ComplaintKind::Lateness => "late announced requests",
             ComplaintKind::OverdueAnnouncement => "an announced request is uncommitted",
             ComplaintKind::Silence => "no message",
             ComplaintKind::Distant => "slow, at over twice the peers' round trip",

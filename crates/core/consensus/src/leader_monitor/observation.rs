@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use heronfield_protocol::{Committee, ReplicaIndex};
 
-use super::complaint::{Complaint, ComplaintKind};
-use crate::peers::{Peer, PeerReport, Peers};
+use crate::peers::{Peer, Peers};
 use crate::role::Role;
 
 /// A round trip is slow if it exceeds the (f+1)-th shortest mean by a quarter, and by this. Leading alone
@@ -18,44 +17,35 @@ pub(crate) struct LocalSample {
     pub(crate) role: Role,
     /// Whether no leader could propose until an honest replica signs a checkpoint.
     pub(crate) is_run_ahead_exhausted: bool,
-    /// Whether a vote or a proposal waits for uncommitted blocks.
-    pub(crate) is_fetching: bool,
     /// The duration of a sync of the WAL.
     pub(crate) sync_time: Duration,
-    /// Since when the first announcement is due, on [`super::LeaderMonitor::get_time`].
+    /// Since when the first announcement without a certificate is due, on [`super::LeaderMonitor::get_time`].
     pub(crate) due_since: Option<Duration>,
-    pub(crate) is_lane_full: bool,
-    pub(crate) connected_bank_count: usize,
-    /// The number of banks that have connected since the start of the process.
-    pub(crate) known_bank_count: usize,
 }
 
 /// What a replica knows of its leader and its peers at one moment.
 #[derive(Default)]
 pub(super) struct Observation {
-    /// Set if the leader has exceeded [`Peers::compute_silence_timeout`].
-    pub(super) silence: Option<Complaint>,
+    /// The time since the leader's last message, and [`Peers::compute_silence_timeout`].
+    pub(super) silent_time: Duration,
+    pub(super) silence_timeout: Duration,
     /// Whether the leader is ignored for an invalid signature or proof.
     pub(super) is_leader_banned: bool,
-    /// Whether the round trip to the leader is over twice the (f+1)-th shortest.
+    /// Whether its last round trip or sync exceeds the reference by [`SLOW_MARGIN`].
+    pub(super) is_leader_slow: bool,
+    /// Whether the round trip to it is over twice the (f+1)-th shortest.
     pub(super) is_leader_distant: bool,
-    /// Whether the leader reports under two thirds as many connected banks as this replica has.
-    pub(super) is_leader_missing_banks: bool,
+    /// Whether it reports a full uplink.
+    pub(super) is_leader_saturated: bool,
     /// Whether 2f peers are ready and not silent.
     pub(super) has_quorum: bool,
-    /// Whether the leader, or a follower that the quorum needs, is fetching uncommitted blocks.
-    pub(super) is_awaiting_fetches: bool,
-    /// The longest sync time of a peer that can vote. The quorum may need it if others withhold their votes.
-    pub(super) max_sync_time: Duration,
-    /// The part of `vote_delay` that is not a sync.
+    /// See [`Peers::find_needed_delays`].
     pub(super) round_trip: Duration,
-    pub(super) vote_delay: Duration,
-    /// Each peer, and whether its last round trip or sync exceeds the reference by [`SLOW_MARGIN`].
-    pub(super) slow_round_trips: Vec<(ReplicaIndex, bool)>,
-    /// These three are those of the [`LocalSample`].
+    pub(super) sync_time: Duration,
+    /// Each other follower, and whether it is slow like [`Self::is_leader_slow`].
+    pub(super) slow_followers: Vec<(ReplicaIndex, bool)>,
+    /// See [`LocalSample::due_since`].
     pub(super) due_since: Option<Duration>,
-    pub(super) is_lane_full: bool,
-    pub(super) known_bank_count: usize,
 }
 
 impl Observation {
@@ -67,21 +57,6 @@ impl Observation {
     ) -> Self {
         let (role, leader) = (sample.role, &peers[sample.role.leader]);
         let vote_delay = peers.get_vote_delay().max(sample.sync_time);
-        let sync_times = peers
-            .list_reports(now)
-            .filter(PeerReport::can_vote)
-            .map(|report| report.sync_time);
-        let is_fetching = |peer: &Peer| peer.get_report().is_some_and(|report| report.is_fetching);
-        let voters = Vec::from_iter(
-            peers
-                .list_voters(sample.sync_time, now)
-                .map(|(index, peer)| (index, is_fetching(peer)))
-                .chain([(role.index, sample.is_fetching)]),
-        );
-        let fetching_count = voters
-            .iter()
-            .filter(|(_, is_fetching)| *is_fetching)
-            .count();
         let reference = peers.select_delay(
             committee.get_weak_quorum_size(),
             now,
@@ -95,34 +70,31 @@ impl Observation {
                     .get_report()
                     .is_some_and(|report| report.last_sync_time > vote_delay + SLOW_MARGIN)
         };
-        let silence_timeout = peers.compute_silence_timeout(sample.sync_time);
+        let (round_trip, sync_time) =
+            peers.find_needed_delays(role.leader, sample.sync_time, committee, now);
+        let followers = peers
+            .list_live(now)
+            .filter(|&(index, _)| index != role.leader);
         Self {
-            silence: ComplaintKind::Silence
-                .check_limit(leader.get_silent_time(now), silence_timeout)
-                .filter(|_| !role.is_leader()),
+            silent_time: leader.get_silent_time(now) * u32::from(!role.is_leader()),
+            silence_timeout: peers.compute_silence_timeout(sample.sync_time),
+            is_leader_slow: leader.is_live(now) && is_slow(leader),
             is_leader_banned: leader.is_banned(now),
             // Any two of up to seven replicas have a common one within their references. By the triangle
             // inequality, the honest replica with the shortest reference is distant from no other.
             is_leader_distant: leader.get_mean_round_trip().is_some_and(|mean| {
                 mean.min(leader.get_last_round_trip()) > 2 * reference + SLOW_MARGIN
             }),
-            is_leader_missing_banks: leader.get_report().is_some_and(|report| {
-                let bank_count = sample.connected_bank_count;
-                bank_count.saturating_sub(report.connected_bank_count) > bank_count / 3
-            }),
-            has_quorum: committee.is_quorum(voters.len()),
-            is_awaiting_fetches: voters.contains(&(role.leader, true))
-                || fetching_count > 0 && !committee.is_quorum(voters.len() - fetching_count),
-            max_sync_time: sync_times.max().unwrap_or_default(),
-            round_trip: peers.get_round_trip(),
-            vote_delay,
-            slow_round_trips: peers
-                .list_live(now)
+            is_leader_saturated: leader
+                .get_report()
+                .is_some_and(|report| report.is_saturated),
+            has_quorum: committee.is_quorum(1 + peers.list_voters(sample.sync_time, now).count()),
+            round_trip,
+            sync_time,
+            slow_followers: followers
                 .map(|(index, peer)| (index, is_slow(peer)))
                 .collect(),
             due_since: sample.due_since,
-            is_lane_full: sample.is_lane_full,
-            known_bank_count: sample.known_bank_count,
         }
     }
 }

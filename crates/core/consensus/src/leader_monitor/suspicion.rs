@@ -8,7 +8,7 @@ use heronfield_protocol::peer_message::ComplaintSeverity;
 
 use super::complaint::Suspicion;
 use super::observation::Observation;
-use super::{LeaderMonitor, LocalSample};
+use super::{LeaderMonitor, LocalSample, ViewTimers};
 
 /// The result of [`LeaderMonitor::observe_leader`].
 #[derive(Clone, Copy, Debug)]
@@ -29,12 +29,11 @@ impl LeaderMonitor {
     ) -> Assessment {
         let role = sample.role;
         if !role.is_participating() || sample.is_run_ahead_exhausted {
-            self.restart_timers();
+            self.timers = ViewTimers::start_at(self.time);
         }
         let observation = Observation::new(sample, &self.committee, peers, now);
-        self.record_observation(&observation);
         let complaint = self
-            .find_complaint(&observation)
+            .record_observation(&observation)
             .filter(|_| role.is_participating() && !role.is_leader())
             .filter(|complaint| {
                 complaint.kind.get_severity() == ComplaintSeverity::Faulty
@@ -45,8 +44,7 @@ impl LeaderMonitor {
         if has_complaint_changed {
             tracing::debug!(?complaint, "the complaint changed");
         }
-        let silent_time = peers[role.leader].get_silent_time(now);
-        let timeout = peers.compute_silence_timeout(sample.sync_time);
+        let (silent_time, timeout) = (observation.silent_time, observation.silence_timeout);
         Assessment {
             has_complaint_changed,
             silence_deadline: (silent_time < timeout).then(|| now + timeout - silent_time),

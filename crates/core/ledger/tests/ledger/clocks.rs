@@ -192,7 +192,11 @@ fn keep_every_confirmed_expiry_and_serve_new_requests_through_random_steps() {
                 let outcome = execute_request(&mut ledger, &request);
                 if let Detail::StepCount(count) = outcome.detail {
                     step_count = count;
-                    request.header.nonce = RequestHeader::build_nonce(step_count, 1);
+                    request.header.nonce = RequestHeader::build_nonce(
+                        step_count,
+                        heronfield_protocol::Delivery::Copied,
+                        1,
+                    );
                     assert_eq!(execute_request(&mut ledger, &request).result, Ok);
                 } else {
                     assert_eq!((outcome.result, has_expired), (Ok, false));
@@ -205,7 +209,11 @@ fn keep_every_confirmed_expiry_and_serve_new_requests_through_random_steps() {
                 };
                 let mut request = ledger.build_request(1, &[Operation::Write(write)]);
                 request.header.expires_at = time;
-                request.header.nonce = RequestHeader::build_nonce(step_count, 0);
+                request.header.nonce = RequestHeader::build_nonce(
+                    step_count,
+                    heronfield_protocol::Delivery::Copied,
+                    0,
+                );
                 delayed_requests.push((request, false));
             }
         }

@@ -159,11 +159,6 @@ impl Handler for BankLoop {
         tracing::debug!(%bank_id, %reason, "bank disconnected");
         self.router.metrics.bank_connections.dec();
         self.stage.remove_session(id, bank_id);
-        if !self.stage.has_sessions(bank_id) {
-            self.router
-                .ordering_loop
-                .send_command(OrderingCommand::BankDisconnected(bank_id));
-        }
     }
 
     fn get_input_interval(&self) -> Duration {

@@ -14,9 +14,7 @@ use heronfield_pipeline::{StateCommand, StateEvent};
 use heronfield_protocol::authenticator::SessionCredential;
 use heronfield_protocol::encoding::encode_into;
 use heronfield_protocol::peer_message::MAX_PEER_MESSAGE_BYTES;
-use heronfield_protocol::{
-    BankId, Committee, PeerMessage, ReplicaIndex, VerifiedRequest, decode_value,
-};
+use heronfield_protocol::{Committee, PeerMessage, ReplicaIndex, VerifiedRequest, decode_value};
 use heronfield_transport::{CloseReason, ConnectionId, Connections, Handler, Peer};
 
 use super::busy_polling::BusyPolling;
@@ -36,7 +34,6 @@ pub(super) enum OrderingCommand {
     /// Banks' requests, with the time of their arrival.
     Requests(Vec<VerifiedRequest>, Charge, Instant),
     BankSession(SessionCredential),
-    BankDisconnected(BankId),
     Persisted(Persisted),
     Verified(VerificationResult),
     State(StateEvent),
@@ -199,9 +196,6 @@ impl Handler for OrderingLoop {
             OrderingCommand::Verified(result) => self.handle_input(OrderingInput::Verified(result)),
             OrderingCommand::BankSession(credential) => {
                 self.handle_input(OrderingInput::BankSession(credential))
-            }
-            OrderingCommand::BankDisconnected(bank_id) => {
-                self.handle_input(OrderingInput::BankDisconnected(bank_id))
             }
             OrderingCommand::State(event) => {
                 if let StateEvent::Executed { height, .. } = event {

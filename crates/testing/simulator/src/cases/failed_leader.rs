@@ -40,6 +40,27 @@ pub(super) fn silence_two_leaders(options: &CaseOptions, seed: u64) -> Trial {
     trial
 }
 
+pub(super) fn restart_replicas(options: &CaseOptions, seed: u64) -> Trial {
+    let mut trial = Trial::start_load(options, seed);
+    let cluster = &mut trial.cluster;
+    let start = cluster.take_snapshot();
+    for (distance, is_killed) in [(3, true), (0, true), (0, false)] {
+        let machine = cluster.get_follower(distance);
+        match is_killed {
+            true => cluster.crash_replica(machine, Crash::Kill),
+            false => cluster.stop_replica(machine),
+        }
+        cluster.run_for(SECOND);
+        cluster.start_replica(machine);
+        cluster.run_for(5 * SECOND);
+    }
+    let end = cluster.take_snapshot();
+    let (_, report) = trial.measure_period(&(start..end));
+    trial.require_at_most("view_changes", report.view_changes as f64, 2.0);
+    trial.require_at_most("max_commit_gap_ms", report.max_commit_gap_ms, 250.0);
+    trial
+}
+
 /// The leader refuses the largest bank's connection and delays the lanes. Its bodies follow its
 /// proposals late, so that its followers look congested.
 pub(super) fn feign_overload(options: &CaseOptions, seed: u64) -> Trial {

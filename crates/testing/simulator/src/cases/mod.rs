@@ -50,6 +50,8 @@ pub enum Case {
     TwoSilentLeaders,
     /// The leader commits slowly and orders the largest bank's requests as late as it may
     FeignedOverload,
+    /// A follower and then the leader are killed, the next leader is stopped, and each comes back
+    Restarts,
     /// No fault
     Steady,
     /// The banks offer four times the capacity
@@ -76,12 +78,18 @@ pub enum Case {
 #[derive(Args, Clone, Debug)]
 #[command(next_help_heading = "Cases")]
 pub struct CaseOptions {
+    /// The number of replicas, which is 3f+1.
+    #[arg(long, default_value_t = 7, requires = "cases", value_parser = parse_replica_count)]
+    pub replicas: usize,
     /// The number of banks.
     #[arg(long, default_value_t = 1_800, requires = "cases", value_parser = clap::value_parser!(u16).range(4..=20_000))]
     pub banks: u16,
     /// Transfers per second, with the uneven shares of the month-end profile.
     #[arg(long, default_value_t = 70_000, requires = "cases", value_parser = clap::value_parser!(u32).range(100..=10_000_000))]
     pub rate: u32,
+    /// Add details of 342 bytes on average to each transfer, as the payments profile does.
+    #[arg(long, requires = "cases")]
+    pub details: bool,
     /// The cores of each replica, which may be a fraction.
     #[arg(long, default_value_t = 8.0, requires = "cases", value_parser = parse_resource)]
     pub cores: f64,
@@ -97,6 +105,14 @@ pub struct CaseOptions {
     /// The calls per second that the cluster can answer [default: measured by another simulation]
     #[arg(long, requires = "cases", value_parser = clap::value_parser!(u32).range(100..=10_000_000))]
     pub capacity: Option<u32>,
+}
+
+fn parse_replica_count(text: &str) -> Result<usize, String> {
+    let count = text
+        .parse()
+        .ok()
+        .filter(|count| (7..=100).contains(count) && count % 3 == 1);
+    count.ok_or_else(|| "expected 3f+1, from 7 to 100".to_owned())
 }
 
 fn parse_resource(text: &str) -> Result<f64, String> {
@@ -133,6 +149,7 @@ pub fn run_case(case: Case, options: &CaseOptions, seed: u64) -> CaseReport {
         Case::CensoringLeader => failed_leader::censor_bank,
         Case::TwoSilentLeaders => failed_leader::silence_two_leaders,
         Case::FeignedOverload => failed_leader::feign_overload,
+        Case::Restarts => failed_leader::restart_replicas,
         Case::Steady => healthy_leader::run_without_fault,
         Case::Overload => healthy_leader::exceed_capacity,
         Case::Flood => healthy_leader::flood_from_three_banks,

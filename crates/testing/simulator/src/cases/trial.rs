@@ -107,6 +107,8 @@ pub(super) struct Trial {
 
 pub(super) fn build_settings(options: &CaseOptions) -> Settings {
     Settings {
+        replica_count: options.replicas,
+        has_details: options.details,
         packet_bytes: options.packet_bytes.into(),
         ..Settings::new_for_load(options.banks.into(), options.get_hardware())
     }

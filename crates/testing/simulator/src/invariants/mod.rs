@@ -18,7 +18,7 @@ use heronfield_checker::{ViolationKind, Violations};
 use heronfield_pipeline::CommittedBlock;
 use heronfield_protocol::{
     Block, BlockRef, Checkpoint, Digest, Height, ReplicaIndex, SignedStatement, Slot, Statement,
-    Suspect, View,
+    View,
 };
 use heronfield_safety::VotingRecord;
 
@@ -86,6 +86,8 @@ struct MachineFacts {
     /// The highest position of any vote. A timeout is above every slot of its view.
     highest_position: Option<Position>,
     last_votes: LastVotes,
+    /// The views whose suspect has left the machine.
+    suspected_views: BTreeSet<View>,
     last_commit_time: Duration,
     /// `highest_position` at the last disk fault, until the machine has voted to commit above it.
     erased_position: Option<Position>,
@@ -216,14 +218,8 @@ impl Invariants {
 
     /// Returns whether an honest replica has suspected the leader of `view`.
     pub fn is_suspected(&self, view: View) -> bool {
-        (0..self.machines.len()).any(|machine| {
-            !self.machines[machine].is_byzantine && self.has_suspected(machine, view)
-        })
-    }
-
-    fn has_suspected(&self, machine: NodeId, view: View) -> bool {
-        let key = (Suspect::DOMAIN, Suspect(view).get_position());
-        self.machines[machine].statements.contains_key(&key)
+        let mut honest_machines = self.machines.iter().filter(|facts| !facts.is_byzantine);
+        honest_machines.any(|facts| facts.suspected_views.contains(&view))
     }
 
     pub fn get_last_commit_time(&self, machine: NodeId) -> Duration {

@@ -116,6 +116,10 @@ impl Invariants {
 
     /// Checks P7 for a signed message that ordering sends: the WAL must have released it before.
     pub fn check_resend(&mut self, machine: NodeId, statement: &SignedStatement) {
+        if let SignedStatement::Suspect(suspect) = statement {
+            let views = &mut self.machines[machine].suspected_views;
+            views.insert(suspect.statement.0);
+        }
         let statements = &self.machines[machine].statements;
         if statements.get(&statement.get_kind_and_position()) != Some(statement) {
             let message = format!("sent {statement:?}, which the WAL stage has not released");

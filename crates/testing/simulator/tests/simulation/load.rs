@@ -10,8 +10,10 @@ use heronfield_simulator::{
 use crate::scenario::{SECOND, Scenario};
 
 const OPTIONS: CaseOptions = CaseOptions {
+    replicas: 7,
     banks: 200,
     rate: 2_000,
+    details: false,
     cores: 8.0,
     mbit: 1_000.0,
     packet_bytes: 1_448,

@@ -1,5 +1,7 @@
 //! The choice between a direct request and a broadcast.
 
+use heronfield_protocol::Delivery;
+
 use super::*;
 
 #[test]
@@ -119,40 +121,123 @@ fn name_another_replier_after_one_disconnects() {
     );
 }
 
-#[test]
-fn keep_broadcasting_while_an_unreachable_leader_keeps_its_view() {
+/// Sends a request, and returns it with its receivers.
+fn send_next_request(harness: &mut Harness) -> (Request, Vec<u16>) {
+    harness.advance_time(SECOND);
+    harness.sent.clear();
+    harness.submit_operation(9);
+    (harness.sent[0].1.clone(), take_receivers(harness))
+}
+
+fn answer_request(harness: &mut Harness, request: &Request, latency_ms: u32) {
+    harness.advance_time(latency_ms * MILLISECOND);
+    harness.send_replies(&[2, 4, 5], request, b"ok");
+}
+
+/// Returns a session whose direct requests go to replica 1, with none in flight.
+fn start_direct_route() -> Harness {
     let (mut harness, request) = start_direct_request();
+    answer_request(&mut harness, &request, 50);
+    harness
+}
+
+#[track_caller]
+fn assert_relayed_by_follower(harness: &mut Harness) {
+    let (request, receivers) = send_next_request(harness);
+    assert!(
+        receivers.len() == 1 && receivers != [1],
+        "receivers={receivers:?}"
+    );
+    let expected = Delivery::Relayed(ReplicaIndex(receivers[0]));
+    assert_eq!(request.get_header().get_delivery(), expected);
+    answer_request(harness, &request, 50);
+}
+
+#[test]
+fn relay_through_a_follower_while_an_unreachable_leader_keeps_its_view() {
+    let mut harness = start_direct_route();
     harness.apply_input(Input::Disconnected(ReplicaIndex(1)));
-    harness.advance_time(150 * MILLISECOND);
-    assert_eq!(harness.take_requests(), std::slice::from_ref(&request));
-    harness.send_replies(&[2, 4, 5], &request, b"ok");
-    for operation in 0..5 {
-        harness.advance_time(SECOND);
-        harness.submit_operation(operation);
-        assert_eq!(harness.sent.len(), 6);
-        let request = harness.take_requests().remove(0);
-        harness.advance_time(150 * MILLISECOND);
-        harness.send_replies(&[2, 4, 5], &request, b"ok");
+    (0..5).for_each(|_| assert_relayed_by_follower(&mut harness));
+}
+
+#[test]
+fn avoid_the_leader_while_direct_requests_are_slower_but_not_while_both_are_slow() {
+    for broadcast_latency_ms in [50, 400] {
+        let mut harness = start_direct_route();
+        for expected_count in [1, 1, 7, 1] {
+            let (request, receivers) = send_next_request(&mut harness);
+            assert_eq!(receivers.len(), expected_count);
+            let latency_ms = if expected_count == 7 {
+                broadcast_latency_ms
+            } else {
+                400
+            };
+            answer_request(&mut harness, &request, latency_ms);
+        }
+        match broadcast_latency_ms {
+            50 => assert_relayed_by_follower(&mut harness),
+            _ => assert_eq!(send_next_request(&mut harness).1, [1]),
+        }
     }
 }
 
 #[test]
-fn broadcast_while_direct_requests_are_slower_but_not_while_both_are_slow() {
-    for (broadcast_latency_ms, expected_count) in [(50, 7), (400, 1)] {
-        let (mut harness, mut request) = start_direct_request();
-        let mut latency_ms = 400;
-        let receiver_counts = [(); 10].map(|()| {
-            harness.advance_time(latency_ms * MILLISECOND);
-            harness.send_replies(&[2, 4, 5], &request, b"ok");
-            harness.sent.clear();
-            harness.advance_time(SECOND);
-            harness.submit_operation(9);
-            (request, latency_ms) = (harness.sent[0].1.clone(), broadcast_latency_ms);
-            harness.sent.len()
-        });
-        let broadcasts = receiver_counts.iter().filter(|&&count| count == 7);
-        assert_eq!(broadcasts.count(), expected_count);
+fn avoid_the_leader_after_more_than_f_followers_have_forwarded_two_requests() {
+    for forwarder_count in [2, 3] {
+        let mut harness = start_direct_route();
+        for _ in 0..2 {
+            let (request, _) = send_next_request(&mut harness);
+            for index in 2..2 + forwarder_count {
+                let message = BankMessage::Forwarded(request.get_digest());
+                harness.apply_input(Input::Message(ReplicaIndex(index), message));
+            }
+            answer_request(&mut harness, &request, 50);
+        }
+        match forwarder_count {
+            3 => assert_relayed_by_follower(&mut harness),
+            _ => assert_eq!(send_next_request(&mut harness).1, [1]),
+        }
     }
+}
+
+#[test]
+fn send_copies_for_a_while_after_a_redirect_of_the_leader_alone() {
+    let mut harness = start_direct_route();
+    for (sender, idle_s, expected_count) in [(3, 0, 1), (1, 0, 7), (3, 60, 1)] {
+        harness.apply_input(Input::Message(ReplicaIndex(sender), BankMessage::Redirect));
+        harness.advance_time(idle_s * SECOND);
+        let (request, receivers) = send_next_request(&mut harness);
+        let header = request.get_header();
+        assert_eq!(receivers.len(), expected_count);
+        assert_eq!(
+            header.get_delivery() == Delivery::Copied,
+            expected_count == 7
+        );
+        assert!(header.route.is_direct());
+        answer_request(&mut harness, &request, 50);
+    }
+}
+
+#[test]
+fn send_the_followers_one_request_during_a_stall_and_keep_the_route() {
+    let mut harness = start_direct_route();
+    for operation in 0..30 {
+        harness.submit_operation(operation);
+        harness.advance_time(10 * MILLISECOND);
+    }
+    let (to_leader, to_followers): (Vec<_>, Vec<_>) = harness
+        .sent
+        .drain(..)
+        .partition(|(replica, _)| replica.0 == 1);
+    assert!(to_leader.len() > 5);
+    assert_eq!(to_followers.len(), 6);
+    for (_, request) in to_leader {
+        harness.send_replies(&[2, 4, 5], &request, b"ok");
+    }
+    harness.submit_operation(30);
+    harness.advance_time(140 * MILLISECOND);
+    let receivers = take_receivers(&mut harness);
+    assert!(!receivers.is_empty() && receivers.iter().all(|&index| index == 1));
 }
 
 #[test]

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use heronfield_protocol::block::{MAX_BLOCK_BYTES, MAX_BLOCK_OPERATIONS};
 use heronfield_protocol::request::REQUEST_OVERHEAD_BYTES;
-use heronfield_protocol::{ReplicaIndex, ReplicaMask, Request, View};
+use heronfield_protocol::{Delivery, ReplicaIndex, ReplicaMask, Request, View};
 
 use super::{Class, Entry, RequestPool, Source, compute_weight};
-use crate::dissemination::inventory::Relay;
+use crate::dissemination::inventory::{Arrival, Relay};
 use crate::dissemination::lane_window::{LaneWindow, compute_lane_weight};
 
 /// What flow control allows a block to hold. The default allows no request.
@@ -36,8 +36,8 @@ impl Credit {
 pub(crate) struct BatchRules<'a> {
     /// A request that fails this check leaves the pool.
     pub(crate) is_valid: &'a dyn Fn(&Request) -> bool,
-    /// Takes a request and its arrival time. The request waits while this returns `None`.
-    pub(crate) plan_relay: &'a dyn Fn(&Request, Duration) -> Option<Relay>,
+    /// Takes a request and its arrival. The request waits while this returns `None`.
+    pub(crate) plan_relay: &'a dyn Fn(&Request, Arrival) -> Option<Relay>,
     pub(crate) credit: Credit,
 }
 
@@ -65,6 +65,15 @@ impl Batch {
             .zip(&self.receivers)
             .filter(|(_, receivers)| receivers.contains_replica(receiver));
         relayed.map(|(request, _)| request.clone()).collect()
+    }
+
+    /// Returns each request with the number of followers to which it is sent.
+    pub(crate) fn list_receiver_counts(&self) -> impl Iterator<Item = (&Request, usize)> {
+        let counts = self
+            .receivers
+            .iter()
+            .map(|receivers| receivers.count_replicas());
+        self.requests.iter().zip(counts)
     }
 
     /// The lanes may fill half of a block.
@@ -137,7 +146,12 @@ impl RequestPool {
             if matches!(source, Source::Peer(peer) if rules.credit.full_lanes.contains_replica(peer)) {
                 return Selection::Defer;
             }
-            let relay = match (rules.plan_relay)(request, entry.inserted_at) {
+            let arrival = Arrival {
+                time: entry.inserted_at,
+                is_sent_to_all: !entry.is_from_bank
+                    || request.get_header().get_delivery() == Delivery::Copied,
+            };
+            let relay = match (rules.plan_relay)(request, arrival) {
                 Some(relay) if batch.relay_bytes < max_relay_bytes => relay,
                 Some(relay) if !relay.is_required => Relay::default(),
                 _ => return Selection::Defer,
@@ -152,11 +166,11 @@ impl RequestPool {
         });
     }
 
-    /// Returns banks' requests that satisfy `is_overdue`, while `window` has room. That takes the arrival time and
-    /// the latest view in which a block named the request. Each is returned once per view.
+    /// Returns banks' requests that satisfy `is_overdue`, while `window` has room. That takes the request and its
+    /// arrival time. Each is returned once per view.
     pub(crate) fn take_overdue(
         &mut self,
-        is_overdue: &dyn Fn(Duration, Option<View>) -> bool,
+        is_overdue: &dyn Fn(&Request, Duration) -> bool,
         window: &mut LaneWindow,
         is_valid: &dyn Fn(&Request) -> bool,
     ) -> Vec<Request> {
@@ -164,7 +178,7 @@ impl RequestPool {
         self.serve_queues(Class::Banks, is_valid, |entry, _, arrived_at| {
             if !window.has_room(requests.len(), byte_count) {
                 Selection::Stop
-            } else if !is_overdue(arrived_at.max(entry.inserted_at), entry.proposed_in) {
+            } else if !is_overdue(&entry.request, arrived_at.max(entry.inserted_at)) {
                 Selection::Defer
             } else if entry.is_from_bank {
                 window.add_request(&entry.request);

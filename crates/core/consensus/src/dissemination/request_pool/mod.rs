@@ -39,13 +39,7 @@ const OPERATION_WEIGHT: usize = 64;
 /// Returns the share of a block that `request` takes, in bytes. Blocks are limited in operations too,
 /// and a request of a few bytes can declare thousands of them.
 pub(crate) fn compute_weight(request: &Request) -> usize {
-    compute_payload_weight(request).max(request.as_bytes().len())
-}
-
-/// Returns the part of the weight that does not depend on how a bank batches its operations.
-pub(crate) fn compute_payload_weight(request: &Request) -> usize {
-    let operation_weight = request.get_operation_count() * OPERATION_WEIGHT;
-    request.get_payload().len().max(operation_weight)
+    (request.get_operation_count() * OPERATION_WEIGHT).max(request.as_bytes().len())
 }
 
 /// Where a request came from.
@@ -196,6 +190,11 @@ impl RequestPool {
         digests.map(|digest| get_short_id(&digest)).collect()
     }
 
+    /// Adds `digest` to the next report although only its MAC was checked.
+    pub(crate) fn queue_report(&mut self, digest: Digest) {
+        self.unreported.push(digest);
+    }
+
     pub(crate) fn clear_report(&mut self) {
         self.unreported.clear();
         self.has_urgent_report = false;
@@ -211,7 +210,7 @@ impl RequestPool {
         self.enqueue_request(source, request.into_request(), true, now)
     }
 
-    /// Adds a body that the leader `peer` has sent ahead of its proposal, unless there is no room.
+    /// Adds a body that `peer` has sent ahead of its proposal, unless there is no room.
     pub(crate) fn insert_authenticated(
         &mut self,
         peer: ReplicaIndex,
@@ -288,7 +287,6 @@ impl RequestPool {
         }
         let entry = entry.or_insert_with(|| {
             self.memory_bytes += request.get_memory_bytes();
-            // A request without a verified signature came from the leader.
             if has_valid_signature {
                 self.unreported.push(digest);
                 self.has_urgent_report |= is_large_broadcast(&request);

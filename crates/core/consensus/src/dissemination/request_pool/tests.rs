@@ -257,7 +257,7 @@ fn announce_bank_request_that_leader_sent_first() {
     assert_eq!(pool.get_memory_bytes(), request.get_memory_bytes());
     assert_eq!(
         pool.take_overdue(
-            &|at, _| at < later,
+            &|_, at| at < later,
             &mut LaneWindow::with_size(usize::MAX),
             &|_| true
         ),
@@ -265,7 +265,7 @@ fn announce_bank_request_that_leader_sent_first() {
     );
     assert_eq!(
         pool.take_overdue(
-            &|at, _| at < later,
+            &|_, at| at < later,
             &mut LaneWindow::with_size(usize::MAX),
             &|_| true
         ),

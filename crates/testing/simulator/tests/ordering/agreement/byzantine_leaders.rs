@@ -59,9 +59,7 @@ fn assert_commits_resume(
     assert_max_latency(&Vec::from_iter(gaps), 5_000);
 }
 
-/// An open bug: two progress timeouts, two view changes and the first commit add up to 5.3 s.
 #[test]
-#[should_panic(expected = "limit_ms=5000")]
 fn resume_within_5_s_after_withheld_proposals_with_syncs_of_280_ms() {
     let hardware = Hardware {
         sync_time: Duration::from_millis(280),

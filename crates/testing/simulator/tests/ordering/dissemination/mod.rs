@@ -5,6 +5,7 @@ mod joining_replicas;
 mod lane_abuse;
 mod lane_saturation;
 mod message_sizes;
+mod relay_budget;
 mod saturated_bank_link;
 mod saturated_uplink;
 

@@ -1,8 +1,9 @@
 //! The timers at long round trips and sync times.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use heronfield_protocol::{PeerMessage, Suspect, View};
+use heronfield_protocol::{Height, PeerMessage, Suspect, View};
 use heronfield_simulator::{Hardware, Settings};
 
 use crate::agreement::false_ancestors::deliver_message;
@@ -54,23 +55,31 @@ fn withhold_all_but_heartbeats(cluster: &mut Cluster, senders: [usize; 2]) {
 }
 
 /// Returns the commit gap while two faulty leaders in a row get blocks certified that the replicas at
-/// `distances` lack, and serve none of them. Only the first `proposer_count` of the two propose.
+/// `distances` lack, and serve none of them. Only the first `proposer_count` of the two propose, each
+/// `block_count` blocks. Those commit all the same, so a leader that goes on proposing may stay.
 fn measure_withholding_gap(
     round_trip_ms: u64,
     distances: [usize; 2],
     proposer_count: usize,
+    block_count: usize,
 ) -> Duration {
     let mut cluster = start_cluster(round_trip_ms);
     let view = cluster.get_view();
     let faulty = [0, 1].map(|distance| get_follower(&cluster, distance));
     let excluded = distances.map(|distance| get_follower(&cluster, distance));
+    let mut blocks = BTreeSet::new();
     cluster.set_link_filter(move |sender, receiver, message| {
         let is_shown = |block_view: View| {
             block_view.0 < view.0 + proposer_count as u64 && !excluded.contains(&receiver)
         };
         let is_sent = match message {
             PeerMessage::Heartbeat(_) | PeerMessage::HeartbeatEcho(_) => true,
-            PeerMessage::Proposal(proposal) => is_shown(proposal.block.view),
+            PeerMessage::Proposal(proposal) => {
+                let (view, height) = (proposal.block.view, proposal.block.height);
+                blocks.insert((view, height));
+                is_shown(view)
+                    && blocks.range((view, Height(0))..(view, height)).count() < block_count
+            }
             PeerMessage::Prepare(vote) => is_shown(vote.statement.0.view),
             _ => false,
         };
@@ -82,7 +91,11 @@ fn measure_withholding_gap(
     }
     let gap = measure_commit_gap(&mut cluster, excluded[0], 8 * SECOND);
     println!("round_trip_ms={round_trip_ms}, distances={distances:?}, gap={gap:?}");
-    assert_eq!(cluster.get_view().0, view.0 + 2, "gap={gap:?}");
+    let view_count = cluster.get_view().0 - view.0;
+    assert!(
+        view_count == 2 || view_count < 2 && block_count == usize::MAX,
+        "view_count={view_count}, gap={gap:?}"
+    );
     gap
 }
 
@@ -90,7 +103,8 @@ fn measure_withholding_gap(
 fn resume_within_5_s_after_two_leaders_that_withhold_certified_blocks() {
     for (round_trip_ms, distances) in [(395, [2, 3]), (380, [2, 6]), (350, [4, 5])] {
         assert_max_latency(
-            &[measure_withholding_gap(round_trip_ms, distances, 1)],
+            &[2, usize::MAX]
+                .map(|count| measure_withholding_gap(round_trip_ms, distances, 1, count)),
             5_000,
         );
     }
@@ -100,7 +114,8 @@ fn resume_within_5_s_after_two_leaders_that_withhold_certified_blocks() {
 fn resume_within_5_s_after_two_leaders_that_both_add_withheld_blocks() {
     for (round_trip_ms, distances) in [(395, [2, 3]), (395, [4, 5])] {
         assert_max_latency(
-            &[measure_withholding_gap(round_trip_ms, distances, 2)],
+            &[2, usize::MAX]
+                .map(|count| measure_withholding_gap(round_trip_ms, distances, 2, count)),
             5_000,
         );
     }
@@ -223,7 +238,6 @@ fn measure_withheld_votes(sync_time_ms: u64, duration: Duration) -> (Duration, u
     (gap, cluster.get_view().0 - view.0)
 }
 
-/// No view can commit within the limits that follow from the vote delay.
 #[test]
 fn lengthen_the_views_while_withheld_votes_make_the_quorum_need_slow_disks() {
     let gaps = [1_000, 1_500].map(|ms| measure_withheld_votes(ms, 30 * SECOND));
@@ -231,9 +245,7 @@ fn lengthen_the_views_while_withheld_votes_make_the_quorum_need_slow_disks() {
     assert_max_latency(&gaps.map(|(gap, _)| gap), 8_000);
 }
 
-/// An open bug: the vote delay counts the fast disks of the two followers that withhold their votes.
 #[test]
-#[should_panic(expected = "the leader was replaced")]
 fn keep_the_leader_while_withheld_votes_make_the_quorum_need_slow_disks() {
     let (gap, view_count) = measure_withheld_votes(700, 15 * SECOND);
     assert!(gap < 5 * SECOND, "gap={gap:?}");

@@ -7,6 +7,7 @@ pub mod long_delays;
 mod single_stalls;
 mod throttling_leaders;
 mod timer_exemptions;
+mod two_censors;
 mod unreachable_leaders;
 
 use std::time::Duration;

@@ -21,14 +21,16 @@ fn count_view_changes(replica_count: usize, duration_ms: u64) -> u64 {
     simulation.check_history();
     let violations = simulation.get_violations();
     assert!(violations.is_empty(), "{violations}");
-    simulation.measure_load(&(start..end)).view_changes
+    let report = simulation.measure_load(&(start..end));
+    assert!(report.max_ms < 700.0, "{report}");
+    report.view_changes
 }
 
 #[test]
-fn replace_the_leader_only_after_a_lasting_cut_from_the_banks() {
+fn keep_the_leader_through_a_cut_from_the_banks() {
     for replica_count in [4, 7] {
         let change_counts =
             [650, 690, 1_500].map(|duration_ms| count_view_changes(replica_count, duration_ms));
-        assert_eq!(change_counts, [0, 0, 1], "replica_count={replica_count}");
+        assert_eq!(change_counts, [0, 0, 0], "replica_count={replica_count}");
     }
 }

@@ -45,7 +45,7 @@ fn assert_recovered(report: &LoadReport) {
 }
 
 #[test]
-fn replace_a_leader_that_orders_announced_requests_in_bursts() {
+fn recover_when_the_leader_orders_announced_requests_in_bursts() {
     assert_recovered(&measure_after_behaviors(
         4,
         &[(0, ByzantineBehavior::BurstLanes)],
@@ -126,17 +126,64 @@ fn replace_a_slow_leader_while_two_followers_never_complain() {
 }
 
 #[test]
+fn recover_while_the_leader_and_its_successor_ignore_banks() {
+    let behaviors = [0, 1].map(|distance| (distance, ByzantineBehavior::IgnoreBanks));
+    assert_recovered(&measure_after_behaviors(4, &behaviors, ALLOWED_DURATION));
+}
+
+#[test]
 fn replace_two_slow_leaders_in_a_row() {
     let mut simulation = start_load(build_load_settings(7), 200.0);
     simulation.run_for(2 * SECOND);
     let report = measure_behavior(
         &mut simulation,
-        ByzantineBehavior::IgnoreBanks,
+        ByzantineBehavior::ThrottleLanes,
         0,
         8 * SECOND,
     );
     assert!(
         report.view_changes >= 2,
         "the second slow leader has stayed: {report}"
+    );
+}
+
+#[test]
+fn replace_a_late_leader_that_reports_a_saturated_uplink() {
+    let behaviors = [(0, ByzantineBehavior::FeignSaturation)];
+    assert_recovered(&measure_after_behaviors(4, &behaviors, ALLOWED_DURATION));
+}
+
+#[test]
+fn commit_while_the_leader_and_a_follower_hide_certificates() {
+    let mut simulation = start_load(build_load_settings(7), 200.0);
+    let report = measure_behavior(
+        &mut simulation,
+        ByzantineBehavior::HideCertificates,
+        0,
+        3 * SECOND,
+    );
+    assert!(report.max_commit_gap_ms < 250.0, "{report}");
+}
+
+#[test]
+fn replace_a_leader_that_delays_banks_while_a_follower_pads_the_load() {
+    let mut simulation = start_load(build_load_settings(7), 200.0);
+    simulation.run_for(2 * SECOND);
+    let start = simulation.take_snapshot();
+    simulation.set_behavior(simulation.get_follower(3), Some(ByzantineBehavior::PadLoad));
+    simulation.set_behavior(
+        simulation.get_leader(),
+        Some(ByzantineBehavior::ThrottleLanes),
+    );
+    simulation.run_for(3 * SECOND);
+    let period = simulation.run_period(SECOND);
+    simulation.run_for(SECOND);
+    let violations = simulation.get_violations();
+    assert!(violations.is_empty(), "{violations}");
+    let view_changes = simulation.measure_load(&(start..period.end)).view_changes;
+    let report = simulation.measure_load(&period);
+    assert!(
+        view_changes > 0 || report.p99_ms < 100.0,
+        "the slow leader has stayed: {report}"
     );
 }

@@ -1,0 +1,93 @@
+//! The bytes that a replica relays for banks, and the sessions that it redirects to stay within its budget.
+//!
+//! The largest sessions go first. They have the most bytes per signature, so they cost the least on another route.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use hashbrown::HashMap;
+use heronfield_protocol::bank_message::AddressedMessage;
+use heronfield_protocol::request::REQUEST_OVERHEAD_BYTES;
+use heronfield_protocol::{BankId, BankMessage, Delivery, Request, SessionId};
+
+/// The bytes are compared with the budget this often.
+const PERIOD: Duration = Duration::from_millis(100);
+
+#[derive(Debug)]
+pub(super) struct RelayBudget {
+    budget_mbit: u64,
+    period_start: Duration,
+    /// The bytes of the period, and the part of them that each session could avoid.
+    total_bytes: usize,
+    session_bytes: HashMap<(BankId, SessionId), usize>,
+    full_window_at: Option<Duration>,
+}
+
+impl RelayBudget {
+    pub(super) fn new(budget_mbit: u64) -> Self {
+        Self {
+            budget_mbit,
+            period_start: Duration::ZERO,
+            total_bytes: 0,
+            session_bytes: HashMap::new(),
+            full_window_at: None,
+        }
+    }
+
+    pub(super) fn charge_bytes(&mut self, byte_count: usize) {
+        self.total_bytes += byte_count;
+    }
+
+    /// Charges the copies of `request` for `receiver_count` peers.
+    pub(super) fn charge_request(&mut self, request: &Request, receiver_count: usize) {
+        let byte_count = receiver_count * (REQUEST_OVERHEAD_BYTES + request.get_payload().len());
+        self.charge_bytes(byte_count);
+        let header = request.get_header();
+        if byte_count > 0 && matches!(header.get_delivery(), Delivery::Relayed(_)) {
+            let session = (header.bank_id, header.session_id);
+            *self.session_bytes.entry(session).or_default() += byte_count;
+        }
+    }
+
+    /// Records that flow control allows no further relay, so the link carries less than the budget.
+    pub(super) fn record_full_window(&mut self, now: Duration) {
+        self.full_window_at = Some(now);
+    }
+
+    pub(super) fn is_saturated(&self, now: Duration) -> bool {
+        self.full_window_at
+            .is_some_and(|time| now < time + 2 * PERIOD)
+    }
+
+    /// Ends the period if it is over. Returns a redirect for each of the largest sessions, until the others fit
+    /// into the budget, and into three quarters of what was sent if the window was full.
+    pub(super) fn take_redirects(&mut self, now: Duration) -> Vec<AddressedMessage> {
+        let elapsed = now.saturating_sub(self.period_start);
+        if elapsed < PERIOD {
+            return Vec::new();
+        }
+        let mut byte_count = std::mem::take(&mut self.total_bytes);
+        let mut max_bytes = (elapsed.as_micros() * u128::from(self.budget_mbit) / 8) as usize;
+        if self.full_window_at >= Some(std::mem::replace(&mut self.period_start, now)) {
+            max_bytes = max_bytes.min(byte_count / 4 * 3);
+        }
+        let mut sessions = Vec::from_iter(
+            self.session_bytes
+                .drain()
+                .filter(|_| byte_count > max_bytes),
+        );
+        sessions.sort_unstable_by_key(|&(session, bytes)| (Reverse(bytes), session));
+        let redirects = sessions
+            .into_iter()
+            .map_while(|((bank_id, session_id), bytes)| {
+                let is_redirected = byte_count > max_bytes;
+                byte_count -= bytes;
+                is_redirected.then_some(AddressedMessage {
+                    bank_id,
+                    session_id,
+                    message: BankMessage::Redirect,
+                })
+            });
+        redirects.collect()
+    }
+}

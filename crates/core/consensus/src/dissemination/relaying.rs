@@ -1,0 +1,61 @@
+//! A follower relays the requests of the banks that avoid the leader, and every relayer keeps to its budget.
+//!
+//! The follower sends the bodies to all replicas at once, so the leader only has to name them in a block. That
+//! takes one more message delay than the leader's own relay. They share the window of the lane, so a backlog waits
+//! in the follower's pool.
+
+use std::time::Duration;
+
+use heronfield_protocol::{Delivery, InlineRequests, PeerMessage, Request};
+
+use super::{Context, Dissemination};
+
+impl Dissemination {
+    /// Relays the next batch if it is due. Returns when to call it again, if requests may be waiting.
+    pub(crate) fn relay_requests(&mut self, context: &mut Context<'_>) -> Option<Duration> {
+        let (index, now) = (self.index, context.now.monotonic);
+        if !self.has_unrelayed_requests || !self.can_use_lane(context) || self.lane.window.is_full()
+        {
+            return None;
+        }
+        if now < self.next_relay_at {
+            return Some(self.next_relay_at);
+        }
+        // Each batch costs every replica a message, and there are 3f relayers.
+        let fault_limit = self.committee.get_fault_limit() as u32;
+        self.next_relay_at = now + self.config.min_block_interval * fault_limit / 2;
+        let is_relayed =
+            |request: &Request, _| request.get_header().get_delivery() == Delivery::Relayed(index);
+        let requests = self.take_lane_requests(&is_relayed, context);
+        self.has_unrelayed_requests = !requests.is_empty();
+        if requests.is_empty() {
+            return None;
+        }
+        let receivers = Vec::from_iter(context.peers.list_live(now).map(|(receiver, _)| receiver));
+        for request in &requests {
+            self.relay_budget.charge_request(request, receivers.len());
+        }
+        if self.lane.window.is_full() {
+            self.relay_budget.record_full_window(now);
+        }
+        for receiver in receivers {
+            let requests = requests.clone();
+            let message = PeerMessage::InlineRequests(InlineRequests { receiver, requests });
+            context.outbox.send_message(receiver, message);
+        }
+        self.lane
+            .push_requests(requests, true, context.store.get_tail(), now);
+        Some(self.next_relay_at)
+    }
+
+    /// Redirects the sessions for which this replica has relayed the most, if it has exceeded its budget.
+    pub(crate) fn enforce_relay_budget(&mut self, context: &mut Context<'_>) {
+        let redirects = self.relay_budget.take_redirects(context.now.monotonic);
+        context.outbox.refusals.extend(redirects);
+    }
+
+    /// Returns whether the window of this replica's relays has recently been full.
+    pub(crate) fn is_saturated(&self, now: Duration) -> bool {
+        self.relay_budget.is_saturated(now)
+    }
+}

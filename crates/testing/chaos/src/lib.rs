@@ -17,6 +17,7 @@ mod damage;
 pub mod faulty_replica;
 pub mod flood;
 mod monitor;
+pub mod payment_command;
 mod random_schedule;
 pub mod redating;
 mod run;

@@ -24,6 +24,7 @@ mod liveness;
 mod message_log;
 mod model;
 mod order;
+pub mod payments;
 pub mod report;
 mod signatures;
 #[cfg(test)]

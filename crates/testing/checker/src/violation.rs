@@ -53,6 +53,12 @@ pub enum ViolationKind {
     BlockTimeAhead,
     /// A request executed after a block whose calendar time is later than its expiry.
     ExpiredRequest,
+    /// The details of a saved payment cannot be read, or differ from those that were sent.
+    LostDetails,
+    /// An offer has no end or several, or its banks or their answers disagree on it.
+    PaymentStates,
+    /// A payment was returned twice, or without having settled.
+    WrongReturn,
     /// The load generator's own verification failed.
     LoadNotVerified,
 }
@@ -64,7 +70,8 @@ impl ViolationKind {
             Self::SequenceReused | Self::ResultChanged | Self::LostTransfer => "P1",
             Self::RealTimeOrder | Self::WrongResult | Self::WrongBalance => "P2",
             Self::ConflictingSignatures => "P3",
-            Self::Disagreement => "P1",
+            Self::Disagreement | Self::LostDetails => "P1",
+            Self::PaymentStates | Self::WrongReturn => "payments",
             Self::AnswerBeforeReady => "P4",
             Self::CommitStall | Self::ThroughputCollapse | Self::OversizedMessage => "P5",
             Self::TruncationBeforeStable => "P6",

@@ -63,6 +63,8 @@ impl LedgerState {
             (1_000_000..=60_000_000).contains(&offer.timeout_us),
             InvalidTimeout,
         )?;
+        let deadline = offer.deadline.unwrap_or(Timestamp(u64::MAX));
+        require_condition(deadline > self.now, PaymentExpired)?;
         match self.get_mode(transfer)? {
             ReceivingMode::Automatic => return self.move_money(transfer),
             ReceivingMode::Offline => return Err(ReceiverOffline),
@@ -81,9 +83,7 @@ impl LedgerState {
                 .get(&key)
                 .map_or(0, |earlier| earlier.retained_end_count),
             state: PaymentState::Pending {
-                expires_at: Timestamp(self.now.0 + offer.timeout_us)
-                    .min(offer.deadline.unwrap_or(Timestamp(u64::MAX)))
-                    .max(self.now),
+                expires_at: Timestamp(self.now.0 + offer.timeout_us).min(deadline),
             },
         };
         let earlier = self.offers.insert(key, state);

@@ -33,6 +33,7 @@ pub struct SeedReport {
 pub fn run_faults_of_seed(profile: Profile, seed: u64) -> Simulation {
     let mut random = Random::new(seed);
     let mut settings = Settings::draw_settings(profile, &mut random);
+    settings.has_details = seed % 5 < 2;
     let byzantine_replicas = draw_byzantine_replicas(&mut settings, &mut random);
     tracing::info!(?settings, ?byzantine_replicas);
     let mut simulation = Simulation::start_cluster(settings, random.draw_seed());
@@ -62,6 +63,7 @@ pub fn run_final_checks(mut simulation: Simulation) -> SeedReport {
     simulation.check_leader_keeps_view();
     simulation.check_block_time();
     simulation.check_history();
+    simulation.check_details_complete();
     SeedReport {
         violations: simulation.get_violations().clone(),
         coverage: simulation.get_coverage().clone(),

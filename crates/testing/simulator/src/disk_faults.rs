@@ -64,6 +64,7 @@ impl Simulation {
     pub fn wipe_disk(&mut self, machine: NodeId) {
         self.crash_replica(machine, Crash::Kill);
         self.machines[machine].disk.wipe_contents();
+        self.machines[machine].has_lost_files = true;
         self.invariants.record_erasure(machine);
     }
 
@@ -78,6 +79,7 @@ impl Simulation {
         if let Some(snapshot) = self.machines[machine].saved_disk.clone() {
             self.crash_replica(machine, Crash::Kill);
             self.machines[machine].disk.restore_snapshot(&snapshot);
+            self.machines[machine].has_lost_files = true;
             self.invariants.record_erasure(machine);
         }
     }
@@ -93,6 +95,7 @@ impl Simulation {
             DiskArea::State => {
                 let machine = &mut self.machines[machine_id];
                 machine.state_damage_process_number = Some(machine.process_number);
+                machine.has_lost_files = true;
                 STATE_PATH
             }
         };

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use heronfield_byzantine::ByzantineReplica;
 use heronfield_consensus_stage::{create_voting_record, encode_unused_record};
+use heronfield_protocol::status::DetailsStatus;
 use heronfield_protocol::{Now, ReplicaIndex, Timestamp};
 use heronfield_simulated_disk::{DiskSnapshot, SimulatedDisk};
 use heronfield_storage::DataDirectory;
@@ -50,6 +51,10 @@ pub struct Machine {
     /// later process becomes ready.
     pub state_damage_process_number: Option<u64>,
     pub saved_disk: Option<DiskSnapshot>,
+    /// Whether a fault has ever removed or changed synced state files.
+    pub has_lost_files: bool,
+    /// What the last process has published.
+    pub details_status: Option<DetailsStatus>,
 }
 
 impl Machine {
@@ -98,6 +103,8 @@ impl Machine {
             should_diverge: false,
             state_damage_process_number: None,
             saved_disk: None,
+            has_lost_files: false,
+            details_status: None,
         }
     }
 

@@ -184,7 +184,8 @@ impl Simulation {
             StateAction::Peer { receiver, message } => {
                 self.send_transfer_message(machine, receiver, message);
             }
-            StateAction::Archive(_) | StateAction::Details(_) => {}
+            StateAction::Archive(_) => {}
+            StateAction::Details(status) => self.machines[machine].details_status = status,
             StateAction::Count(counter) => self.coverage.count_path(counter.get_name()),
             StateAction::BankKeys(updates) => self.update_bank_keys(machine, updates),
             // No simulated bank subscribes.

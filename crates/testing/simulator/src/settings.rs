@@ -47,7 +47,7 @@ pub struct Settings {
     /// Whether the honest banks resend transfers under later dates.
     pub has_redated_resends: bool,
     /// Whether the honest banks' transfers have 200 to 484 bytes of details: 342 on average, as in
-    /// `bench --profile payments`.
+    /// `bench --profile payments`. The settlement bank then also offers, answers and returns payments.
     pub has_details: bool,
     /// The number of accounts of each bank.
     pub accounts_per_bank: u64,

@@ -8,8 +8,11 @@ use std::time::Duration;
 
 use heronfield_checker::{Call, CallOperation};
 use heronfield_protocol::operation::encode_operations;
-use heronfield_protocol::{BankId, Operation, OperationId, Request, RequestHeader, Route};
+use heronfield_protocol::{
+    AccountId, BankId, Operation, OperationId, Request, RequestHeader, Route,
+};
 use heronfield_workload::Random;
+use heronfield_workload::payments::{PaymentParty, PaymentTraffic};
 use heronfield_workload::settlement::{OperatorKeys, Sender, SettlementTraffic};
 
 use super::bank::{SESSION_ID, get_bank_id, read_bank_clocks};
@@ -23,7 +26,9 @@ pub struct SettlementBank {
     partner_index: usize,
     first_account_id: u64,
     traffic: SettlementTraffic,
-    write_ids: BTreeSet<OperationId>,
+    /// Between this bank and its partner.
+    payments: Option<PaymentTraffic>,
+    write_ids: BTreeSet<(BankId, OperationId)>,
     /// One unanswered call for each write, which explains its position in the total order.
     pub calls: Vec<Call>,
 }
@@ -36,7 +41,14 @@ impl SettlementBank {
             cluster_id: keys.committee.get_cluster_id(),
             keys: keys.operator_keys.clone(),
         };
+        let parties = [bank_index, partner_index].map(|index| PaymentParty {
+            bank_id: get_bank_id(index),
+            account_ids: [0, 1].map(|number| AccountId(settings.get_account_id(index, number))),
+        });
         Self {
+            payments: settings
+                .has_details
+                .then(|| PaymentTraffic::new(parties, 10 * settings.call_interval)),
             bank_index,
             partner_index,
             first_account_id,
@@ -60,14 +72,23 @@ impl SettlementBank {
         random: &mut Random,
     ) -> Request {
         let wall_time = read_bank_clocks(now).wall;
-        let (sender, operations) = self.traffic.draw_request(wall_time, random);
-        self.record_new_writes(&operations, now);
+        let (sender, operations) = match &mut self.payments {
+            // No history is as long as that, so these returns are within the id window.
+            Some(payments) if random.draw_bool(0.6) => {
+                match payments.draw_request(wall_time, 1 << 40, random) {
+                    (0, operations) => (Sender::Bank, operations),
+                    (_, operations) => (Sender::Partner, operations),
+                }
+            }
+            _ => self.traffic.draw_request(wall_time, random),
+        };
         let get_member = |index: usize| (get_bank_id(index), &keys.bank_keys[index]);
         let (bank_id, key) = match sender {
             Sender::Bank => get_member(self.bank_index),
             Sender::Partner => get_member(self.partner_index),
             Sender::Operator(index) => (BankId::OPERATORS, &keys.operator_keys[index]),
         };
+        self.record_new_writes(bank_id, &operations, now);
         let header = RequestHeader {
             bank_id,
             public_key: key.get_public_key(),
@@ -82,16 +103,21 @@ impl SettlementBank {
             .expect("the request is well formed")
     }
 
-    fn record_new_writes(&mut self, operations: &[Operation<'_>], now: Duration) {
+    fn record_new_writes(
+        &mut self,
+        sender_id: BankId,
+        operations: &[Operation<'_>],
+        now: Duration,
+    ) {
         for operation in operations {
             if let Operation::Write(write) = operation
-                && self.write_ids.insert(write.id)
+                && self.write_ids.insert((sender_id, write.id))
             {
                 self.calls.push(Call {
                     invoke_us: now.as_micros() as u64,
                     bank_id: get_bank_id(self.bank_index).0,
                     operation: CallOperation::Transfer {
-                        id: u128::from_be_bytes(write.id.0),
+                        id: u128::from_be_bytes(write.id.0) ^ u128::from(sender_id.0),
                         debit_account: self.first_account_id,
                         credit_account: self.first_account_id + 1,
                         amount: 1,

@@ -125,6 +125,39 @@ impl Simulation {
         );
     }
 
+    /// Checks that every honest replica ends up with all payment details, unless over f are Byzantine or
+    /// have lost files, which may have destroyed every copy before it was refilled. A replica cannot verify
+    /// the details of damaged records, and it repairs the records of a segment only once that is sealed.
+    pub fn check_details_complete(&mut self) {
+        let indexes = self
+            .machines
+            .iter()
+            .filter(|machine| machine.is_byzantine || machine.has_lost_files);
+        if BTreeSet::from_iter(indexes.map(|machine| machine.index)).len()
+            > self.settings.get_fault_limit()
+        {
+            return;
+        }
+        let is_complete = self.run_until(RECOVERY_TIMEOUT, |cluster| {
+            let mut machines = cluster
+                .machines
+                .iter()
+                .filter(|machine| !machine.is_byzantine && machine.process.is_some());
+            machines.all(|machine| {
+                let has_damaged_records = cluster
+                    .get_status(machine.index.into())
+                    .is_some_and(|status| status.alarms.contains_key("state_damaged"));
+                machine.details_status.as_ref().is_some_and(|status| {
+                    status.is_complete()
+                        || (has_damaged_records && status.missing_segments.is_empty())
+                })
+            })
+        });
+        let statuses = Vec::from_iter(self.machines.iter().map(|machine| &machine.details_status));
+        let problem = format!("a replica lacks payment details ({statuses:?})");
+        self.require_progress(is_complete, ViolationKind::LostDetails, &problem);
+    }
+
     /// Stops the load, resends every unanswered transfer, reads the balances back, and checks the
     /// banks' history against the model of the ledger (P1, P2 and P8).
     pub fn check_history(&mut self) {

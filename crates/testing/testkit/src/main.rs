@@ -6,6 +6,7 @@ use std::process::ExitCode;
 use clap::{Parser, Subcommand};
 use heronfield_chaos::faulty_replica::run_faulty_replica;
 use heronfield_chaos::flood::{FloodOptions, run_flood};
+use heronfield_chaos::payment_command::{PaymentsOptions, run_payments};
 use heronfield_chaos::{ChaosOptions, run_chaos};
 use heronfield_checker::report::{ReportOptions, run_report};
 use heronfield_checker::{CheckOptions, run_check};
@@ -44,6 +45,11 @@ enum Command {
         after_help = "Example:\n  heronfield-testkit flood lookups --cluster network --sources 48,49,50"
     )]
     Flood(FloodOptions),
+    /// Send, decrypt, answer and return customer payments on a running test network, and check each one's life
+    #[command(
+        after_help = "Example:\n  heronfield-testkit payments --cluster network --rate 70000 --duration 60 --answer"
+    )]
+    Payments(PaymentsOptions),
     Simulate(SimulateOptions),
     /// The replica that `chaos` starts
     #[command(subcommand, hide = true)]
@@ -68,6 +74,7 @@ fn main() -> ExitCode {
         Command::Check(options) => run_check(&options, output),
         Command::Report(options) => run_report(&options, output),
         Command::Flood(options) => run_flood(&options, output),
+        Command::Payments(options) => run_payments(&options, output),
         Command::Simulate(options) => options.run_command(output),
     })
 }

@@ -1,5 +1,7 @@
 //! Seeded traffic that the simulator and the process harness both send.
 
+pub mod payment_load;
+pub mod payments;
 mod random;
 pub mod redating;
 pub mod settlement;

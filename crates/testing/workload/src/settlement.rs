@@ -6,7 +6,8 @@ use heronfield_protocol::operation::compute_approval_quorum;
 use heronfield_protocol::{
     AccountAmount, AccountId, ActivityQuery, Amount, BankId, BankName, Bic, ClusterId, Command,
     Currency, DirectoryEntry, Event, GovernanceAction, Group, GroupLeg, Hold, NewKey, Operation,
-    OperationId, Proposal, Reference, ReleaseReason, ResultCode, SigningKey, Timestamp, Transfer,
+    OperationId, PaymentEnd, Proposal, Reference, ReleaseReason, ResultCode, SigningKey, Timestamp,
+    Transfer,
 };
 
 use crate::Random;
@@ -416,6 +417,12 @@ pub fn classify_event(event: &Event<'_>) -> Option<&'static str> {
             reason: ReleaseReason::Expired,
             ..
         } => Some("hold_expired"),
+        Event::PaymentEnded(ended) => Some(match ended.end {
+            PaymentEnd::Settled => "offer_settled",
+            PaymentEnd::Refused(_) => "offer_refused",
+            PaymentEnd::Rejected(_) => "offer_rejected",
+            PaymentEnd::Expired => "offer_expired",
+        }),
         Event::Repeat(_) => Some("repeat_recorded"),
         Event::Write(write) if write.result == ResultCode::Ok => match &write.command {
             Command::TransferGroup(group) if group.legs.iter().any(|leg| leg.hold_id.is_some()) => {
@@ -424,6 +431,7 @@ pub fn classify_event(event: &Event<'_>) -> Option<&'static str> {
             Command::PostHold { .. } => Some("hold_posted"),
             Command::VoidHold(_) => Some("hold_voided"),
             Command::CloseAccount(_) => Some("account_closure"),
+            Command::ReturnPayment(_) => Some("payment_returned"),
             Command::Govern(_) => Some("proposal_enacted"),
             _ => None,
         },

@@ -13,6 +13,7 @@ mod listings;
 mod live_feeds;
 mod owners;
 mod parallel_replay;
+mod payments;
 mod properties;
 mod proposals;
 mod read_costs;

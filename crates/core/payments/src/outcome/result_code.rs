@@ -105,7 +105,7 @@ define_result_codes! {
     AlreadySettled = 89 "already_settled",
     /// The offer was refused earlier, and moved no money.
     AlreadyRefused = 90 "already_refused",
-    /// The timeout of the offer has passed, and it moved no money.
+    /// The timeout or the deadline of the offer has passed, and it moved no money.
     PaymentExpired = 91 "payment_expired",
     /// The payment has left the id window, so an earlier return of it cannot be excluded.
     BeyondIdWindow = 92 "beyond_id_window",

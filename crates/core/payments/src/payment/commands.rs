@@ -29,6 +29,7 @@ pub struct Offer<'a> {
     /// The block time that the bank has for its answer, within [`OFFER_TIMEOUTS_US`].
     pub timeout_us: u64,
     /// If given, the offer expires at this block time at the latest. Its record has the shortened timeout.
+    /// From then on the write itself is `payment_expired`, whatever the mode.
     pub deadline: Option<Timestamp>,
 }
 

@@ -8,6 +8,7 @@ use futures_util::future::join_all;
 use heronfield_client::payments::{MAX_PLAINTEXT_BYTES, NewPayment, PaymentError, ReturnOptions};
 use heronfield_client::{Client, WriteId};
 use heronfield_protocol::*;
+use heronfield_workload::payment_load::{PaymentLoadOptions, run_payment_load};
 use pollster::block_on;
 
 use crate::support::{OPENING_BALANCE, TestCluster, list_entries, wait_until};
@@ -342,4 +343,28 @@ fn return_each_payment_once_through_two_clients_and_after_rejections() {
         .unwrap()
         .unwrap();
     assert_eq!(details, found.return_reason.unwrap().as_str().as_bytes());
+}
+
+#[test]
+fn end_every_offer_once_under_load_while_the_leader_is_killed() {
+    let mut cluster = TestCluster::start_cluster("");
+    let clients = [1, 2, 3, 4].map(|bank_id| [(); 2].map(|()| cluster.connect_bank(bank_id)));
+    let options = PaymentLoadOptions {
+        rate: 1000,
+        duration: 4,
+        answer: true,
+        offer_timeout: 3,
+        return_count: 200,
+    };
+    let kill_leader = || {
+        wait_until("offers are pending", || {
+            read_account(&clients[0][0], 1).held.0 > 0
+        });
+        let leader = cluster.wait_for_leader();
+        cluster.kill_replicas([leader.index]);
+    };
+    let report = run_payment_load(&clients, &options, kill_leader).unwrap();
+    assert!(report.violations.is_empty(), "{report:?}");
+    assert_eq!(report.readable_count, 4000);
+    assert!(report.counts.expired_count >= 200, "{report:?}");
 }

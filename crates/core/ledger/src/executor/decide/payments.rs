@@ -35,6 +35,12 @@ impl Decider<'_> {
             OFFER_TIMEOUTS_US.contains(&offer.timeout_us),
             ResultCode::InvalidTimeout,
         )?;
+        require_condition(
+            offer
+                .deadline
+                .is_none_or(|deadline| self.timestamp < deadline),
+            ResultCode::PaymentExpired,
+        )?;
         match self.tables.get_receiving_mode(credit.bank_index) {
             ReceivingMode::Automatic => {
                 return check_overflow(debit, credit, amount).map(|()| true);
@@ -43,9 +49,7 @@ impl Decider<'_> {
             ReceivingMode::Answer => {}
         }
         if let Some(deadline) = offer.deadline.take() {
-            offer.timeout_us = offer
-                .timeout_us
-                .min(deadline.0.saturating_sub(self.timestamp.0));
+            offer.timeout_us = offer.timeout_us.min(deadline.0 - self.timestamp.0);
         }
         require_condition(
             debit.held.checked_add(amount).is_some(),

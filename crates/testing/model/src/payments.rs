@@ -2,8 +2,8 @@
 
 use heronfield_protocol::ResultCode::{
     AlreadyRefused, AlreadySettled, AnswerRequired, BalanceOverflow, BeyondIdWindow, HoldExists,
-    InvalidTimeout, PaymentExpired, QuotaExceeded, ReceiverOffline, ReturnRejected, TooOld,
-    UnknownBank, UnknownPayment,
+    InvalidTimeout, PaymentExpired, QuotaExceeded, ReceiverOffline, ReturnRejected, UnknownBank,
+    UnknownPayment,
 };
 use heronfield_protocol::{
     BankId, BankName, Command, Currency, Detail, DetailsRef, Notice, NoticeKind, Offer,
@@ -261,7 +261,7 @@ impl Model {
             });
         }
         if matches!(payment.state, PaymentState::Pending { .. }) {
-            payment.state = self.state.offers.get(&key).ok_or(TooOld)?.state;
+            payment.state = self.state.offers.get(&key).ok_or(ResultCode::IdUsed)?.state;
         }
         Ok(payment)
     }
@@ -282,6 +282,13 @@ impl Model {
         }
         let mut payment = match self.find_payment(bank_id, key) {
             Ok(payment) => payment,
+            Err(result @ ResultCode::IdUsed) => {
+                let has_index = matches!(actual.detail, Detail::RecordIndex(index) if index < self.first_retained_index);
+                return require_equal(
+                    &(actual.result, actual.sequence, has_index),
+                    &(result, self.sequence, true),
+                );
+            }
             Err(result) => return require_equal(actual, &Outcome::new(result, self.sequence)),
         };
         if let Detail::Payment(actual) = &actual.detail {

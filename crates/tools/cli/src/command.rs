@@ -48,9 +48,11 @@ pub enum Command {
     Bench(heronfield_bench::BenchArguments),
     /// Send one transfer and wait until it is saved
     #[command(
-        after_help = "Example:\n  heronfield transfer --config network/bank-1/bank.toml --from 1 --to 2 --amount 12.50"
+        after_help = "Example:\n  heronfield transfer --config network/bank-1/bank.toml --from 1 --to 2 --amount 12.50\n  \
+        heronfield transfer --config network/bank-1/bank.toml --from 1 --to 2 --amount 12.50 --to-bank 2 \\\n    \
+        --creditor-name 'Jean Dupont' --creditor-iban FR1420041010050500013M02606 --remittance 'Invoice 2291'"
     )]
-    Transfer(bank::TransferArguments),
+    Transfer(Box<bank::SendArguments>),
     /// Send transfers that take effect together or not at all
     #[command(
         after_help = "Example:\n  heronfield transfer-group legs.csv --config network/bank-1/bank.toml"
@@ -72,6 +74,12 @@ pub enum Command {
         after_help = "Example:\n  heronfield account get 1 --config network/bank-1/bank.toml"
     )]
     Account(bank::AccountCommand),
+    /// Read, answer, return or recall a payment between two banks
+    #[command(
+        subcommand,
+        after_help = "Example:\n  heronfield payment get 01a2b3c4-d5e6-7f80-9a1b-2c3d4e5f6071 --from-bank 1 --config network/bank-2/bank.toml"
+    )]
+    Payment(bank::PaymentCommand),
     /// Reserve money, then post or void it
     #[command(
         subcommand,
@@ -176,6 +184,7 @@ impl Command {
             Self::Submit(arguments) => submit::run_submit(arguments, output),
             Self::Lookup(arguments) => bank::run_lookup(&arguments, output),
             Self::Account(command) => command.run_command(output),
+            Self::Payment(command) => command.run_command(output),
             Self::Hold(command) => command.run_command(output),
             Self::Statement(arguments) => run_async(bank::run_statement(&arguments, output)),
             Self::Feed(arguments) => run_async(bank::run_feed(&arguments, output)),

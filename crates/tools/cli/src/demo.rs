@@ -1,4 +1,6 @@
-//! `demo`: the main job on seven processes, with a leader failure, in a temporary directory.
+//! `demo`: one payment and its return, then the main job with a leader failure, on seven processes in a temporary directory.
+
+mod payment;
 
 use std::fmt::{self, Display};
 use std::num::NonZeroU64;
@@ -12,6 +14,7 @@ use heronfield_bench::{BenchReport, LoadOptions, RunControl, run_bench};
 use heronfield_console::Output;
 use heronfield_console::parsers::parse_seconds;
 use heronfield_console::system::TerminationFlag;
+use heronfield_protocol::OperationId;
 use heronfield_setup::cluster::{
     ClusterDirectory, InitOptions, PortReservation, ReplicaProcesses, init_cluster,
 };
@@ -39,6 +42,7 @@ pub struct DemoArguments {
 
 #[derive(Serialize)]
 struct DemoReport {
+    returned_payment_id: OperationId,
     killed_index: usize,
     new_leader_index: usize,
     ready_after_ms: u128,
@@ -60,6 +64,7 @@ struct Demo<'a> {
 /// Runs the demo, which fails unless every balance is verified.
 pub fn run_demo(arguments: &DemoArguments, output: &Output) -> Result<()> {
     let mut demo = Demo::start_cluster(output)?;
+    let payment = pollster::block_on(payment::show_payment(&demo.directory, output))?;
     let (load, control) = demo.start_load(arguments.rate)?;
     demo.wait_under_load(arguments.step_duration)?;
 
@@ -83,6 +88,7 @@ pub fn run_demo(arguments: &DemoArguments, output: &Output) -> Result<()> {
 
     control.stop_load();
     let report = DemoReport {
+        returned_payment_id: payment.id,
         killed_index,
         new_leader_index,
         ready_after_ms,

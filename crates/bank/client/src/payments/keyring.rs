@@ -46,7 +46,11 @@ impl Keyring {
     /// Returns the keyring of the bank whose `signing_key` is in `key_file`. Performs no I/O.
     pub fn new(key_file: &Path, bank_id: BankId, signing_key: &SigningKey) -> Self {
         Self {
-            directory: key_file.with_file_name("."),
+            directory: key_file
+                .parent()
+                .filter(|path| !path.as_os_str().is_empty())
+                .unwrap_or(Path::new("."))
+                .into(),
             name_prefix: format!("encryption-{bank_id}-"),
             first_seed: Digest::hash_bytes(
                 "heronfield/encryption-seed",

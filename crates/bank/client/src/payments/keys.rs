@@ -44,6 +44,12 @@ impl Client {
             let key = self.get_keyring().save_first_key()?;
             return self.publish_encryption_key(key).await.map(|()| key);
         };
+        // A machine that has only the signing key needs the file once that key is rotated.
+        if key == self.get_keyring().derive_first_key().public_key
+            && let Err(error) = self.get_keyring().save_first_key()
+        {
+            tracing::warn!(%error, "only the current key_file has this bank's encryption key");
+        }
         self.require_secret(key).map(|_| key)
     }
 

@@ -59,40 +59,59 @@ impl Client {
             return Err(PaymentError::ReturnAmount(original.transfer.amount));
         }
         let mut attempt = 0;
-        let (payment, is_repeat) = loop {
-            if let Some(payment) = client.find_return_from(&original, &mut attempt).await? {
-                break (payment, true);
-            }
-            let outcome = client
-                .send_return(&original, attempt, amount, options)
-                .await?;
-            let is_repeat =
-                outcome.result == ResultCode::IdConflict || outcome.detail != Detail::None;
-            if !is_repeat && outcome.result != ResultCode::Ok {
-                return Err(PaymentError::Rejected(outcome.result));
-            }
+        let outcome = loop {
             match client
-                .look_up_payment(get_return_key(&original, attempt))
+                .try_return(&original, attempt, amount, options)
                 .await?
             {
-                Lookup::Found(payment) if payment.state == PaymentState::Settled => {
-                    break (*payment, is_repeat);
-                }
-                // Another client's attempt was rejected, or the bank has cancelled the id.
-                _ if is_repeat => attempt += 1,
-                _ => {
-                    return Err(PaymentError::UnknownPayment(get_return_key(
-                        &original, attempt,
-                    )));
-                }
+                Some(outcome) => break outcome,
+                None => attempt += 1,
             }
         };
-        match payment.transfer.amount {
+        match outcome.payment.transfer.amount {
             returned_amount if returned_amount != amount => {
                 Err(PaymentError::AlreadyReturned(returned_amount))
             }
-            _ => Ok(ReturnOutcome { payment, is_repeat }),
+            _ => Ok(outcome),
         }
+    }
+
+    /// Returns `None` only if the ledger has shown that the id of `attempt` is used and has returned nothing.
+    async fn try_return(
+        &self,
+        original: &Payment,
+        attempt: u32,
+        amount: Amount,
+        options: ReturnOptions<'_>,
+    ) -> Result<Option<ReturnOutcome>, PaymentError> {
+        let key = get_return_key(original, attempt);
+        if let Lookup::Found(payment) = self.look_up_payment(key).await? {
+            return Ok(
+                (payment.state == PaymentState::Settled).then_some(ReturnOutcome {
+                    payment: *payment,
+                    is_repeat: true,
+                }),
+            );
+        }
+        let outcome = self.send_return(original, attempt, amount, options).await?;
+        let is_repeat = outcome.result == ResultCode::IdConflict || outcome.detail != Detail::None;
+        if is_repeat {
+            let lookup = WriteId {
+                id: key.id,
+                created_at: Timestamp::read_clock(),
+            }
+            .build_lookup();
+            let first = self.without_id_index().execute_operation(lookup).await?;
+            if matches!(first.detail, Detail::StoredWrite(write) if !write.has_moved_money) {
+                return Ok(None);
+            }
+        } else if outcome.result != ResultCode::Ok {
+            return Err(PaymentError::Rejected(outcome.result));
+        }
+        Ok(Some(ReturnOutcome {
+            payment: self.get_payment(key).await?,
+            is_repeat,
+        }))
     }
 
     async fn send_return(
@@ -135,28 +154,19 @@ impl Client {
         if original.state != PaymentState::Settled {
             return Ok(None);
         }
-        let payment = self.find_return_from(original, &mut 0).await?;
-        Ok(payment.filter(|payment| payment.is_return_of(original)))
-    }
-
-    /// Advances `attempt` past the rejected ones, and returns the one that it has reached if that has settled.
-    async fn find_return_from(
-        &self,
-        original: &Payment,
-        attempt: &mut u32,
-    ) -> Result<Option<Payment>, PaymentError> {
-        loop {
+        for attempt in 0..=u32::MAX {
             match self
-                .look_up_payment(get_return_key(original, *attempt))
+                .look_up_payment(get_return_key(original, attempt))
                 .await?
             {
-                Lookup::Absent => return Ok(None),
+                Lookup::Absent => break,
                 Lookup::Found(payment) if payment.state == PaymentState::Settled => {
-                    return Ok(Some(*payment));
+                    return Ok(Some(*payment).filter(|payment| payment.is_return_of(original)));
                 }
-                Lookup::Found(_) | Lookup::Hidden => *attempt += 1,
+                Lookup::Found(_) | Lookup::Hidden => {}
             }
         }
+        Ok(None)
     }
 
     /// Asks the credited bank to return a settled payment of this bank. A repeat with the same `reason`

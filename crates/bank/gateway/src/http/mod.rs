@@ -52,6 +52,7 @@ pub use admission::{Token, TokenError};
 pub use event_reader::{EventBatch, EventReader, describe_records};
 pub use feed_event::FeedEvent;
 pub use inbox::InboxMessage;
+pub use payment_view::{PaymentStatus, PaymentView};
 pub use server::{Server, ServerError, TlsFiles};
 pub use statements::StatementEntry;
 

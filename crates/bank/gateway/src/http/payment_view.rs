@@ -1,6 +1,8 @@
 //! The JSON form of a payment, in the feed and in look-ups.
 
-use heronfield_iso20022::{DetailsSummary, PaymentDetails};
+use heronfield_client::Client;
+use heronfield_client::payments::PaymentError;
+use heronfield_iso20022::{DetailsSummary, PaymentDetails, decode_details};
 use heronfield_protocol::{Payment, PaymentKey, PaymentState};
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -19,7 +21,7 @@ enum PaymentStateName {
 
 /// A payment's key and state.
 #[derive(Serialize, ToSchema)]
-pub(super) struct PaymentStatus {
+pub struct PaymentStatus {
     /// The paying bank. With `id`, it names the payment for both banks.
     debit_bank_id: u32,
     id: Id,
@@ -35,7 +37,8 @@ pub(super) struct PaymentStatus {
 }
 
 impl PaymentStatus {
-    pub(super) fn new(key: PaymentKey, state: PaymentState) -> Self {
+    /// Describes the payment `key` in `state`.
+    pub fn new(key: PaymentKey, state: PaymentState) -> Self {
         let (state, reason, expires_at) = match state {
             PaymentState::Pending { expires_at } => {
                 (PaymentStateName::Pending, None, Some(Time(expires_at)))
@@ -61,7 +64,7 @@ impl PaymentStatus {
 
 /// A payment or a return, as both of its banks see it.
 #[derive(Serialize, ToSchema)]
-pub(super) struct PaymentView {
+pub struct PaymentView {
     /// The paying bank. With `id`, it names the payment for both banks.
     debit_bank_id: u32,
     id: Id,
@@ -110,11 +113,24 @@ pub(super) struct PaymentView {
     /// Set in a look-up of a payment that has been returned: the id of the return, whose paying bank is `credit_bank_id`.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
-    pub(super) return_id: Option<Id>,
+    return_id: Option<Id>,
 }
 
 impl PaymentView {
-    pub(super) fn new(payment: &Payment, details: Option<&Result<PaymentDetails, String>>) -> Self {
+    /// Describes `payment` with its details and its return.
+    pub async fn read_view(client: &Client, payment: &Payment) -> Result<Self, PaymentError> {
+        let (details, payment_return) = tokio::join!(
+            client.get_payment_details(payment),
+            client.find_return(payment)
+        );
+        Ok(Self {
+            return_id: payment_return?.map(|payment| Id(payment.key.id)),
+            ..Self::new(payment, decode_details(details)?.as_ref())
+        })
+    }
+
+    /// Describes `payment` with the given `details`.
+    pub fn new(payment: &Payment, details: Option<&Result<PaymentDetails, String>>) -> Self {
         let PaymentStatus {
             debit_bank_id,
             id,

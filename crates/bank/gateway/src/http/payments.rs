@@ -8,7 +8,7 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use heronfield_client::Client;
 use heronfield_client::payments::{NewPayment, PaymentError, ReturnOptions};
-use heronfield_iso20022::{DetailsSummary, PaymentDetails, decode_details};
+use heronfield_iso20022::{DetailsSummary, PaymentDetails};
 use heronfield_protocol::payment::OFFER_TIMEOUTS_US;
 use heronfield_protocol::{
     BankId, Outcome, PaymentKey, PaymentState, ReasonCode, ReceivingMode, ResultCode,
@@ -194,13 +194,7 @@ pub(super) async fn get_payment(
 ) -> Result<Json<PaymentView>, Problem> {
     let client = &gateway.client;
     let payment = client.get_payment(get_key(path)).await?;
-    let (details, payment_return) = tokio::join!(
-        client.get_payment_details(&payment),
-        client.find_return(&payment)
-    );
-    let mut view = PaymentView::new(&payment, decode_details(details)?.as_ref());
-    view.return_id = payment_return?.map(|payment| Id(payment.key.id));
-    Ok(Json(view))
+    Ok(Json(PaymentView::read_view(client, &payment).await?))
 }
 
 /// Accept a pending payment to the bank.

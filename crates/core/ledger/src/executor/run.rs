@@ -315,7 +315,12 @@ impl Runner<'_, '_> {
             _ if matches!(self.steps[operation_index], Step::Throttled) => {
                 Err(ResultCode::Throttled)
             }
-            Operation::GetPayment(key) => self.look_up_payment(sender, key, operation_index),
+            Operation::GetPayment(key) => {
+                match self.look_up_payment(sender, key, operation_index) {
+                    Ok(outcome) => return Ok(outcome),
+                    Err(result) => Err(result),
+                }
+            }
             read => self.build_decider(sender).answer_read(&read),
         };
         Ok(match answer {

@@ -2,6 +2,7 @@
 
 mod account;
 mod connection;
+mod details;
 mod feed;
 mod group;
 mod hold;
@@ -9,6 +10,8 @@ mod inbox;
 mod lists;
 mod lookup;
 mod membership;
+mod payment;
+mod payment_key;
 mod receipt;
 mod statement;
 mod transfer;
@@ -22,7 +25,8 @@ pub use hold::HoldCommand;
 pub use inbox::{InboxArguments, run_inbox};
 pub use lookup::{LookupArguments, run_lookup};
 pub use membership::BankCommand;
+pub use payment::PaymentCommand;
 pub use receipt::ReceiptCommand;
 pub use statement::{StatementArguments, run_statement};
-pub use transfer::{TransferArguments, run_transfer};
+pub use transfer::{SendArguments, TransferArguments, run_transfer};
 pub(crate) use write::execute_write;

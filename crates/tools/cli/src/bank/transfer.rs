@@ -3,12 +3,13 @@
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use heronfield_console::Output;
-use heronfield_protocol::{AccountId, Amount, Command, Currency, ResultCode, Transfer};
+use heronfield_protocol::{AccountId, Amount, Command, Currency, Reference, ResultCode, Transfer};
 
 use super::BankConnection;
+use super::details::PaymentOptions;
 use super::write::{FailedRead, ReferenceOption, WriteOptions};
 
-/// The arguments of `transfer` and `hold create`.
+/// What `transfer` and `hold create` share.
 #[derive(Debug, Args)]
 pub struct TransferArguments {
     /// The account to debit, which must be the bank's
@@ -29,9 +30,38 @@ pub struct TransferArguments {
     pub(super) options: WriteOptions,
 }
 
+/// The arguments of `transfer`.
+#[derive(Debug, Args)]
+pub struct SendArguments {
+    #[command(flatten)]
+    transfer: TransferArguments,
+    #[command(flatten)]
+    payment: PaymentOptions,
+}
+
 /// Sends one transfer and prints its outcome.
-pub fn run_transfer(arguments: &TransferArguments, output: &Output) -> Result<()> {
-    arguments.execute_command(Command::Transfer, output)
+pub fn run_transfer(
+    SendArguments { transfer, payment }: &SendArguments,
+    output: &Output,
+) -> Result<()> {
+    let Some(name) = payment.to_bank else {
+        return transfer.execute_command(Command::Transfer, output);
+    };
+    let (reference, details) = (
+        transfer.reference.parse_reference()?,
+        payment.encode_details()?,
+    );
+    let build_write = |connection: &BankConnection, write_id| {
+        let terms = (
+            write_id,
+            transfer.build_transfer(connection, reference)?,
+            details.as_deref(),
+        );
+        payment.prepare_payment(connection, name, terms)
+    };
+    transfer
+        .options
+        .execute_write_after_reads(build_write, output)
 }
 
 impl TransferArguments {
@@ -43,23 +73,31 @@ impl TransferArguments {
     ) -> Result<()> {
         let reference = self.reference.parse_reference()?;
         let build_command = |connection: &BankConnection| {
-            let currency = match self.currency {
-                Some(currency) => currency,
-                None => read_currency(connection, self.from)?,
-            };
-            let amount = Amount::parse_decimal(&self.amount, currency)?;
-            ensure!(amount.0 > 0, "amount {:?} is not positive", self.amount);
-            let transfer = Transfer {
-                debit_account: self.from,
-                credit_account: self.to,
-                amount,
-                // The ledger checks this, so the amount is never applied with another number of decimals.
-                currency: Some(currency),
-                reference,
-            };
-            Ok(build_command(transfer))
+            self.build_transfer(connection, reference)
+                .map(build_command)
         };
         self.options.execute_after_reads(build_command, output)
+    }
+
+    fn build_transfer<'a>(
+        &self,
+        connection: &BankConnection,
+        reference: Reference<'a>,
+    ) -> Result<Transfer<'a>> {
+        let currency = match self.currency {
+            Some(currency) => currency,
+            None => read_currency(connection, self.from)?,
+        };
+        let amount = Amount::parse_decimal(&self.amount, currency)?;
+        ensure!(amount.0 > 0, "amount {:?} is not positive", self.amount);
+        Ok(Transfer {
+            debit_account: self.from,
+            credit_account: self.to,
+            amount,
+            // The ledger checks this, so the amount is never applied with another number of decimals.
+            currency: Some(currency),
+            reference,
+        })
     }
 }
 

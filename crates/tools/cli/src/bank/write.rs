@@ -37,28 +37,42 @@ impl WriteOptions {
         build_command: impl FnOnce(&BankConnection) -> Result<Command<'a>>,
         output: &Output,
     ) -> Result<()> {
+        let build_write = |connection: &BankConnection, write_id: WriteId| {
+            Ok(write_id.build_write(build_command(connection)?))
+        };
+        self.execute_write_after_reads(build_write, output)
+    }
+
+    /// Like [`Self::execute_after_reads`], for a write that has more than a command.
+    pub(super) fn execute_write_after_reads<'a>(
+        &self,
+        build_write: impl FnOnce(&BankConnection, WriteId) -> Result<Operation<'a>>,
+        output: &Output,
+    ) -> Result<()> {
         let write_id = match self.id {
             Some(id) => WriteId::from_parts(id, self.created_at).context("missing --created-at")?,
             None => WriteId::generate_unique(),
         };
         let connection = self.connection.open_connection()?;
-        let command = build_command(&connection).map_err(|error| match error.downcast_ref() {
-            // Nothing was sent now, but an earlier run with the given id may have been applied.
-            Some(&FailedRead(result)) if self.id.is_some() => {
-                report_unknown(write_id, result, error, output)
-            }
-            Some(&FailedRead(result @ Some(_))) => {
-                let printed = WriteReport::from_unresolved(write_id, result).print_report(output);
-                printed.err().unwrap_or(error)
-            }
-            _ => error,
-        })?;
+        let write =
+            build_write(&connection, write_id).map_err(|error| match error.downcast_ref() {
+                // Nothing was sent now, but an earlier run with the given id may have been applied.
+                Some(&FailedRead(result)) if self.id.is_some() => {
+                    report_unknown(write_id, result, error, output)
+                }
+                Some(&FailedRead(result @ Some(_))) => {
+                    let printed =
+                        WriteReport::from_unresolved(write_id, result).print_report(output);
+                    printed.err().unwrap_or(error)
+                }
+                _ => error,
+            })?;
         let execute = |operation| {
             let outcome = connection.execute_operation(operation)?;
             pollster::block_on(connection.client.save_recent_writes());
             Ok(outcome)
         };
-        run_write(write_id, command, execute, output)
+        run_write(write_id, write, execute, output)
     }
 
     /// Adds to the refusal of an input file what the ledger knows about `--id`. An earlier release may
@@ -175,20 +189,20 @@ pub fn execute_write(
         }
         answer => answer,
     };
-    run_write(write_id, command, execute, output)
+    run_write(write_id, write_id.build_write(command), execute, output)
 }
 
-/// Passes the write to `execute`, prints its result, and fails unless the result is `ok`.
+/// Passes the write to `execute`, prints its result, and fails unless the result is `ok` or `offered`.
 fn run_write<'a>(
     write_id: WriteId,
-    command: Command<'a>,
+    write: Operation<'a>,
     execute: impl FnOnce(Operation<'a>) -> Result<Outcome>,
     output: &Output,
 ) -> Result<()> {
     let id = write_id.id;
     // Whoever interrupts the command still has the id with which to retry.
     eprintln!("Sending id {id}");
-    let outcome = execute(write_id.build_write(command))
+    let outcome = execute(write)
         .map_err(|error| report_unknown(write_id, find_result_code(&error), error, output))?;
     let report = WriteReport {
         sequence: Some(outcome.sequence),
@@ -202,7 +216,7 @@ fn run_write<'a>(
         .print_report(output)
         .with_context(|| describe_retry(write_id))?;
     ensure!(
-        outcome.result == ResultCode::Ok,
+        matches!(outcome.result, ResultCode::Ok | ResultCode::Offered),
         "the ledger rejected id {id}: {}",
         outcome.result
     );

@@ -24,6 +24,7 @@ fn survive_leader_kill_and_verify_every_balance() {
     let report = start_demo(directory.path())
         .wait_for_exit()
         .expect_success();
+    assert!(report["returned_payment_id"].is_string(), "{report}");
     assert_eq!(report["verified"], true);
     assert_eq!(report["verified_account_count"], 10_000);
     assert!(report["saved_count"].as_u64() > Some(0), "{report}");

@@ -1,5 +1,8 @@
 //! Customers' payments through the SDK: details, answers, returns and recalls.
 
+mod commands;
+mod expiry;
+
 use std::fs;
 use std::path::Path;
 use std::time::Duration;

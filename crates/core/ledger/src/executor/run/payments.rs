@@ -1,7 +1,7 @@
 //! Finds the state of a payment: its write, and then its offer in the tables or its end record.
 
 use heronfield_protocol::{
-    Command, Detail, Event, PaymentEndEvent, PaymentKey, PaymentState, Record, ResultCode,
+    Command, Detail, Event, Outcome, PaymentEndEvent, PaymentKey, PaymentState, Record, ResultCode,
 };
 
 use super::Runner;
@@ -14,7 +14,7 @@ impl Runner<'_, '_> {
         sender: Sender<'_>,
         key: PaymentKey,
         operation_index: usize,
-    ) -> Result<Detail, ResultCode> {
+    ) -> Result<Outcome, ResultCode> {
         let (bank_id, step) = (sender.header.bank_id, self.steps[operation_index]);
         let mut payment = find_record(
             self.recorder,
@@ -38,16 +38,23 @@ impl Runner<'_, '_> {
         }
         if let PaymentState::Pending { expires_at } = payment.state {
             if self.recorder.get_tables().find_offer(key).is_none() {
-                // A repeat keeps the write in the state for longer than its end.
-                let (record_index, ended) = self
-                    .find_payment_end(key, operation_index)
-                    .ok_or(ResultCode::TooOld)?;
+                // A repeat keeps the write in the state for longer than its end, which the archive then has.
+                let Some((record_index, ended)) = self.find_payment_end(key, operation_index)
+                else {
+                    return Ok(Outcome {
+                        detail: Detail::RecordIndex(payment.record_index),
+                        ..self.build_outcome(ResultCode::IdUsed)
+                    });
+                };
                 (payment.state, payment.end_record_index) = (ended.end.into(), Some(record_index));
             } else if expires_at <= self.recorder.timestamp {
                 payment.state = PaymentState::Expired;
             }
         }
-        Ok(Detail::Payment(Box::new(payment)))
+        Ok(Outcome {
+            detail: Detail::Payment(Box::new(payment)),
+            ..self.build_outcome(ResultCode::Ok)
+        })
     }
 
     /// Returns how the offer ended if `command` answers one that was made to the sender, and

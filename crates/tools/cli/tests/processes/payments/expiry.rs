@@ -1,0 +1,114 @@
+//! Payments whose records have left the state.
+
+use std::fs;
+
+use futures_util::future::join;
+use heronfield_client::payments::PaymentError;
+use heronfield_protocol::{PaymentState, ReceivingMode, ResultCode};
+use pollster::block_on;
+
+use super::{build_details, parse_reason, send_payments, set_debit_block};
+use crate::support::{Load, TestCluster, flip_bit, wait_until};
+
+const SMALL_RETENTION: &str = "--parameter segment_record_count=256 --parameter retention_bytes=50000 --parameter min_retention_us=0";
+const FIRST_DETAILS_NAME: &str = "details-0000000000.v1";
+
+#[test]
+fn return_archived_payments_once_and_export_their_details() {
+    let cluster = TestCluster::start_cluster(SMALL_RETENTION);
+    let [payer, payee, second_payee] = [1, 2, 2].map(|bank_id| cluster.connect_bank(bank_id));
+    let reason = parse_reason("AC04").into();
+    block_on(payee.set_receiving_mode(ReceivingMode::Answer)).unwrap();
+    let keys = send_payments(&payer, 0..3, ResultCode::Offered);
+    keys.iter().for_each(|&key| {
+        assert_eq!(
+            block_on(payee.accept_payment(key)),
+            Ok(PaymentState::Settled)
+        )
+    });
+    // The first is returned before it expires, the second after a rejection, and the third only afterwards.
+    let (first, _) = block_on(join(
+        payee.return_payment(keys[0], reason),
+        second_payee.return_payment(keys[0], reason),
+    ));
+    set_debit_block(&payee, true);
+    assert!(matches!(
+        block_on(payee.return_payment(keys[1], reason)),
+        Err(PaymentError::Rejected(_))
+    ));
+    set_debit_block(&payee, false);
+    let archive = cluster.directory.get_data_directory(0).join("archive");
+    let load = Load::start_load(&cluster);
+    wait_until("the details are archived", || {
+        archive.join(FIRST_DETAILS_NAME).exists()
+    });
+    drop(load);
+
+    for (number, &key) in keys.iter().enumerate() {
+        let outcomes = [0, 1].map(|_| block_on(payee.return_payment(key, reason)).unwrap());
+        assert_eq!(
+            outcomes.each_ref().map(|outcome| outcome.is_repeat),
+            [number == 0, true]
+        );
+        let payment = block_on(payer.get_payment(key)).unwrap();
+        assert_eq!(
+            block_on(payer.find_return(&payment)).unwrap().as_ref(),
+            Some(&outcomes[1].payment)
+        );
+        assert_eq!(
+            block_on(payer.get_payment_details(&payment)),
+            Ok(Some(build_details(number)))
+        );
+        assert!(number > 0 || outcomes[0].payment == first.clone().unwrap().payment);
+    }
+
+    let run_archive = |arguments: &str| {
+        cluster.run_command(&format!(
+            "archive {arguments} --config replica-0/replica.toml"
+        ))
+    };
+    let (contents, object) = (
+        fs::read(archive.join(FIRST_DETAILS_NAME)).unwrap(),
+        cluster
+            .directory
+            .get_root()
+            .join("store")
+            .join(FIRST_DETAILS_NAME),
+    );
+    run_archive("export store").expect_success();
+    flip_bit(&object);
+    run_archive("export store --prune-above 0").expect_success();
+    assert_eq!(fs::read(&object).unwrap(), contents);
+    assert!(!archive.join(FIRST_DETAILS_NAME).exists());
+    run_archive("fetch store").expect_success();
+    assert_eq!(
+        fs::read(archive.join(FIRST_DETAILS_NAME)).unwrap(),
+        contents
+    );
+    run_archive("status --wait 60").expect_success();
+}
+
+#[test]
+fn refuse_a_return_beyond_the_id_window() {
+    let cluster = TestCluster::start_cluster(&format!(
+        "{SMALL_RETENTION} --parameter id_retention_us=1 --parameter id_span_segment_count=1"
+    ));
+    let [payer, payee] = [1, 2].map(|bank_id| cluster.connect_bank(bank_id));
+    let key = send_payments(&payer, 0..1, ResultCode::Ok)[0];
+    let payment = block_on(payee.get_payment(key)).unwrap();
+    let _load = Load::start_load(&cluster);
+    wait_until("the id has left the window", || {
+        block_on(payee.get_payment(key)) == Err(PaymentError::UnknownPayment(key))
+    });
+    let command = format!(
+        "payment return {} --from-bank 1 --config bank-2/bank.toml",
+        key.id
+    );
+    cluster
+        .run_command(&command)
+        .expect_failure("an older one cannot be returned");
+    assert_eq!(
+        block_on(payee.get_payment_at(payment.record_index)),
+        Ok(payment)
+    );
+}

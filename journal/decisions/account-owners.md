@@ -15,3 +15,14 @@ less: whether the agent that a message states owns the account that it credits.
 of the credit account and whether it is closed or blocked, and `bank_suspended` narrows down its owner. So the docs do not call the owner a secret.
 
 The SDK's ISO 20022 decisions are unchanged: the ledger applies the rule for an unlisted BIC that the client applied to the owner's entry.
+
+## Why the rest cannot be removed
+
+Payments made this final. Hiding the owner from a member that may pay the account contradicts three things that the product must do:
+
+1. A payer encrypts details to the payee's bank, so it must name that bank, and must learn whether it named the right one before money moves. That answer is an oracle over 1,800 members.
+2. A statement and a receipt must name the counterparty, so one minor unit buys the answer.
+3. A customer's IBAN names its bank anyway.
+
+Letting each bank list who may pay it would hide the owner only from members that it does no business with, and a settlement scheme requires every member to be reachable.
+So the known issue became a [stated limit](../../docs/promises.md#limits-and-their-reasons). Balances, entries and details stay private.

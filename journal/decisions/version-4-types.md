@@ -39,8 +39,8 @@ A tag stays below 128, where the prefixes of a write begin.
 | `EpochChain` | The verified proofs from genesis, with `get_committee(epoch)` | It is the one look-up by epoch, and replaces the stored `Committee` of everything that outlives an epoch |
 | Order of stored state | `(reset_number, epoch, height or checkpoint number)` | Heights after a seal are used again. Record indexes and cursors are not, so they name no epoch |
 | Details in a write | An optional prefix with tag 130, beside the terms digest: up to 8 KiB that the ledger never parses | A plain transfer gains no byte, and transfers, offers and returns share it |
-| Details in a record | A prefix with tag 131: their hash and length | The bytes lie in one file per segment, which `archive` refills and exports, and which a leaving replica must hand over |
+| Details in a record | A prefix with tag 131: their hash and length | The bytes lie in one file per segment, which `archive` refills and exports, and which a leaving replica must hand over. Built, with an offset too; see `payment-details.md` |
 | `id_used` | A result whose detail is the record index | Built; see `replica-id-index.md`. Execution needs no record. The SDK reports it as unknown until an archive query has given the outcome |
-| A payment's key | `(debit_bank_id, id)`. A return's id derives from the original's record index | The id index then excludes a second return |
+| A payment's key | `(debit_bank_id, id)`. A return's id derives from the original's record index | The id index then excludes a second return. Built, with an attempt number |
 | A bank's frame | A route tag outside the signature: `Relay`, `Copy` or `Retry`. `BankMessage` gains `Redirect` | A change of route needs no new signature |
 | Peer frames and queued inputs | Carry their `Epoch`, and another epoch's are discarded | Streams belong to one engine, so they need no epoch of their own |

@@ -1,0 +1,45 @@
+# Payment details beside the history
+
+**Problem.** A customer's payment needs about 340 bytes of names, accounts and text, and up to 8 KiB. In the record they would shorten the 60 GB of history to a fifth, and every operator would read them.
+
+## Storage
+
+| Option | Verdict |
+|---|---|
+| Send details from bank to bank | Rejected. A payment would settle while its details are lost, and 1,800 banks would need to reach each other |
+| A framed file per segment, with an index | Rejected. A replica that fetches records has gaps, so its file would differ from its peers' |
+| The record has hash, offset and length; the file has no structure | Chosen. The file is the same everywhere, a gap is a hole, a repeated write is harmless, and each part is verified by its record. It costs a one-row table for the next offset |
+
+Details are synced before the checkpoint is signed, so the WAL is truncated only behind them. Refilling has its own stage and does not delay readiness, as with the archive: no outcome depends on the bytes.
+They live as long as their segment. A separate limit of seven days would add a second kind of pruning, and leave statements without their parties.
+
+## Encryption
+
+| Option | Verdict |
+|---|---|
+| HPKE per payment, to both banks | Rejected. Four curve operations per payment, and a second encapsulation in each |
+| One HPKE context per receiver for up to 15 s, which exports a ChaCha20-Poly1305 key | Chosen. 93 bytes of overhead and no curve operation per payment. Each payment has the encapsulated key, so it opens alone |
+
+The sender's copy of the key is masked with its own secret, so it reads what it sent. The associated data binds sender, id, accounts and amount, so details cannot be moved to another write.
+The first key derives from the signing key: two gateways of a bank that start at once then publish the same key, and a genesis file can list it without a further step.
+
+## Offers
+
+The SDK always sends `OfferPayment`, and the ledger applies the receiver's mode. Reading the mode first would race with its change.
+An answer is the receiver's write plus an end record under the payer's id, so both banks find one final state by one key, and the record serves as the proof.
+
+The simulator found that an offer with a passed deadline was recorded as `offered` and expired at once, while an automatic receiver settled it. It is now `payment_expired` in every mode.
+
+## Returns
+
+| Option | Verdict |
+|---|---|
+| A table of returned payments | Rejected. It grows with every return, and duplicates the id index |
+| One derived id, with rejections not recorded | Tried and dropped. A resend of a rejected write could then apply later, against P8 |
+| Attempt n has a derived id, and follows only a rejected attempt n − 1 | Chosen. Rejections are final, so at most one attempt settles |
+
+The ledger does not read the original, which may be in the archive. A bank that lies about it only pays away its own money.
+
+## Not done
+
+`audit` does not verify details, although a backup and an export do. The export of details to S3 and the rule of `can-stop` for details have no test of their own.

@@ -27,6 +27,9 @@ The sender also chooses the amount, the agents and the ids that the details stat
 so the inbox takes those from the record. That rule also settles shared `TxId`s and batches: the identifiers in the inbox always derive the ledger's id, and an answer needs no search.
 `OrgnlClrSysRef` was rejected as the key, because reports have always put the sequence number there, and no query finds a record by it.
 
+Listing leftovers by path multiplies them: 8 KiB of nested names and one-letter leaves would have become megabytes, for each of 4,000 records in a page.
+Paths now end at 160 bytes, details are decoded 512 KiB at a time, and a page of the inbox ends at 16 MiB.
+
 ## The plain reference
 
 Releases stored `EndToEndId` and `Ustrd` in the clear, and `Ustrd` often has names. With details only `EndToEndId` stays. Feeds and statements join the two again, so their readers see no change

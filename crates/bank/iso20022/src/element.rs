@@ -9,6 +9,9 @@ use heronfield_protocol::{Amount, BankId, Bic, Currency};
 use super::SCHEME_NAME;
 use super::grammar::{Leftovers, conform_element};
 
+/// Above every path of the schemas. Each leaf repeats its path, so a longer one would multiply the size of details.
+const MAX_PATH_BYTES: usize = 160;
+
 /// An element with its text and children. A child whose name starts with `@` is an attribute.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Element {
@@ -164,6 +167,7 @@ impl Element {
         if self.is_fallback {
             return;
         }
+        let path = &path[..path.floor_char_boundary(MAX_PATH_BYTES)];
         if !self.text.is_empty() {
             leaves.push((path.to_owned(), self.text.clone()));
         }

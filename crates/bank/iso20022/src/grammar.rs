@@ -3,7 +3,7 @@
 //! Details come from another bank, in any version of a message and possibly invalid. `grammar.txt` has the
 //! schemas' types, one per line, as `NAME KIND ARGUMENT...`. A child is `NAME:TYPE[:MIN-MAX]`.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::LazyLock;
 
 use heronfield_formats::table::is_digits;
@@ -262,16 +262,16 @@ fn is_valid_text(text: &str, definition: &Type) -> bool {
 }
 
 /// Returns whether `element` can be written as it is. A validator would check a nested `Document` as a message.
-fn is_well_formed(element: &Element) -> bool {
+fn is_well_formed<'a>(element: &'a Element) -> bool {
     let attribute_name = element.name.strip_prefix('@');
     let name = attribute_name.unwrap_or(&element.name);
     let is_name = name.starts_with(|first: char| first.is_ascii_alphabetic() || first == '_')
         && name
             .bytes()
             .all(|byte| byte.is_ascii_alphanumeric() || b"_-.".contains(&byte));
-    let is_unique = |child: &Element| {
-        !child.name.starts_with('@') || element.list_children(&child.name).count() == 1
-    };
+    let mut attribute_names = BTreeSet::new();
+    let mut is_unique =
+        |child: &'a Element| !child.name.starts_with('@') || attribute_names.insert(&*child.name);
     is_name
         && match attribute_name {
             Some("xmlns") => element.children.is_empty() && !is_reserved_namespace(&element.text),

@@ -47,12 +47,13 @@ pub use details::{DetailsError, DetailsSummary, EncodedDetails, PartySummary, Pa
 pub use document::{Document, Instruction, Transaction, read_document};
 use heronfield_client::Client;
 pub use heronfield_formats::time_zone::{BusinessTimeZone, TimeZoneError};
-pub use inbox::{InboxMessage, MessageType, read_inbox};
+pub use inbox::{InboxMessage, InboxPart, MessageType, read_inbox};
 pub use party::Party;
 pub use payment::Payment;
 pub use processing::{LedgerCache, process_document};
 pub use record_content::{
     DetailsResult, Original, RecordContent, RecordedPayment, decode_details, read_contents,
+    split_batches,
 };
 pub use statement::StatementWriter;
 pub use status::TransactionStatus;

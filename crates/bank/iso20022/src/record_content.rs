@@ -16,6 +16,11 @@ use super::origin::Origin;
 /// Originals that are further apart are read by separate queries.
 const MAX_QUERY_SPAN: u64 = 1 << 16;
 
+/// The details of one call of [`read_contents`]. Another bank can make their elements take 40 times as much memory.
+const MAX_BATCH_BYTES: u32 = 512 << 10;
+/// What the details of an earlier payment count for if their size is not known yet.
+const ASSUMED_DETAILS_BYTES: u32 = 1 << 10;
+
 /// The details of a write, or why they cannot be read.
 pub type DetailsResult = Result<PaymentDetails, String>;
 
@@ -126,6 +131,24 @@ pub(super) fn get_linked_payment(record: &Record<'_>) -> Option<PaymentRef> {
         },
         _ => None,
     }
+}
+
+/// Splits `records` into the arguments of [`read_contents`], whose memory is then bounded.
+pub fn split_batches<'a, 'b>(
+    mut records: &'a [(u64, Record<'b>)],
+) -> impl Iterator<Item = &'a [(u64, Record<'b>)]> {
+    std::iter::from_fn(move || {
+        let mut byte_count = 0;
+        let is_within_limit = |(index, record): &&(u64, Record<'_>)| {
+            let assumed_bytes = get_linked_payment(record).map_or(0, |_| ASSUMED_DETAILS_BYTES);
+            byte_count += record
+                .locate_details(*index)
+                .map_or(assumed_bytes, |(_, details)| details.length);
+            byte_count <= MAX_BATCH_BYTES
+        };
+        let length = records.iter().take_while(is_within_limit).count();
+        records.split_off(..length.max(1))
+    })
 }
 
 /// Returns the content of each of `records`, which are from the bank's feed or statements. Plain transfers need no query.

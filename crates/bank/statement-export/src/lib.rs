@@ -1,14 +1,17 @@
 //! Streams a statement as CSV or camt.053, one page of entries at a time.
 
+mod detailed_page;
+
 use std::io;
 
 use futures_util::future::join_all;
-use heronfield_client::{Client, QueryError, Statement, StatementEntry};
+use heronfield_client::{Client, QueryError, Statement};
 use heronfield_formats::text::escape_formula;
 use heronfield_formats::time::format_time;
-use heronfield_iso20022::{RecordContent, StatementWriter, read_contents};
-use heronfield_protocol::activity::PageEntries;
+use heronfield_iso20022::StatementWriter;
 use heronfield_protocol::{AccountId, ResultCode, Timestamp};
+
+pub use self::detailed_page::{DetailedEntry, DetailedPage};
 
 const CSV_HEADER: &str = "executed_at,record_index,sequence,id,counterparty_account,\
     counterparty_bank_id,amount,currency,balance,reference\n";
@@ -135,34 +138,6 @@ async fn search_start<F: Future<Output = Result<(), QueryError>>>(
     Ok(served_start)
 }
 
-/// An entry with the details of its payment. Its `reference` includes their remittance information.
-pub type DetailedEntry = (StatementEntry, RecordContent);
-
-/// Reads the details of `entries`, which are those of `records`.
-pub async fn add_details(
-    client: &Client,
-    entries: Vec<StatementEntry>,
-    records: &PageEntries,
-) -> Result<Vec<DetailedEntry>, QueryError> {
-    let contents = read_contents(client, &Vec::from_iter(records.iterate_records())).await?;
-    let combine = |(mut entry, content): DetailedEntry| {
-        if let Some(reference) = content.join_reference() {
-            entry.reference = reference;
-        }
-        (entry, content)
-    };
-    Ok(entries.into_iter().zip(contents).map(combine).collect())
-}
-
-/// Returns the next entries of `statement`, or none after its end. After an error the statement is incomplete.
-pub async fn read_detailed_entries(
-    client: &Client,
-    statement: &mut Statement,
-) -> Result<Vec<DetailedEntry>, QueryError> {
-    let (entries, records) = statement.read_records().await?.unwrap_or_default();
-    add_details(client, entries, &records).await
-}
-
 /// The file format of a statement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum StatementFormat {
@@ -175,6 +150,7 @@ pub enum StatementFormat {
 /// The bytes of one statement file.
 pub struct StatementExport {
     client: Client,
+    page: DetailedPage,
     statement: Statement,
     period: [Option<Timestamp>; 2],
     format: StatementFormat,
@@ -195,6 +171,7 @@ impl StatementExport {
     ) -> Self {
         Self {
             client: client.clone(),
+            page: DetailedPage::default(),
             statement,
             period: [from, to],
             format,
@@ -210,7 +187,10 @@ impl StatementExport {
         if self.is_finished {
             return Ok(None);
         }
-        let entries = read_detailed_entries(&self.client, &mut self.statement).await?;
+        let entries = self
+            .page
+            .read_statement_entries(&self.client, &mut self.statement)
+            .await?;
         self.is_finished = entries.is_empty();
         let chunk = match self.format {
             StatementFormat::Csv => self.format_csv(&entries),

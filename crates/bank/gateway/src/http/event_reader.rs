@@ -2,7 +2,7 @@
 
 use futures_util::FutureExt;
 use heronfield_client::{Client, Feed, QueryError};
-use heronfield_iso20022::read_contents;
+use heronfield_iso20022::{read_contents, split_batches};
 use heronfield_protocol::activity::MAX_PAGE_ENTRIES;
 use heronfield_protocol::{Page, Record};
 
@@ -13,11 +13,16 @@ pub async fn describe_records(
     client: &Client,
     records: &[(u64, Record<'_>)],
 ) -> Result<Vec<Option<FeedEvent>>, QueryError> {
-    let contents = read_contents(client, records).await?;
-    let events = records.iter().zip(&contents);
-    Ok(events
-        .map(|((index, record), content)| FeedEvent::from_content(*index, record, content))
-        .collect())
+    let mut events = Vec::with_capacity(records.len());
+    for batch in split_batches(records) {
+        let entries = batch.iter().zip(read_contents(client, batch).await?);
+        events.extend(
+            entries.map(|((index, record), content)| {
+                FeedEvent::from_content(*index, record, &content)
+            }),
+        );
+    }
+    Ok(events)
 }
 
 /// Consecutive events of the feed.

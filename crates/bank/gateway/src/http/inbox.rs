@@ -101,16 +101,19 @@ pub(super) async fn read_inbox_page(
     }
     .read_page(&gateway)
     .await?;
-    let messages = read_inbox(
+    let part = read_inbox(
         &gateway.client,
         &gateway.ledger_cache,
         &page.entries,
+        0,
         &message_types,
     )
     .await?;
     Ok(Json(InboxPage {
-        messages: messages.into_iter().map(InboxMessage::from).collect(),
-        next_cursor: page.next_cursor,
-        has_more: page.has_more,
+        messages: part.messages.into_iter().map(InboxMessage::from).collect(),
+        next_cursor: part
+            .next_index
+            .map_or(page.next_cursor, |index| page.lineage.build_cursor(index)),
+        has_more: page.has_more || part.next_index.is_some(),
     }))
 }

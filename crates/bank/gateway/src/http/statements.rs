@@ -11,8 +11,7 @@ use heronfield_client::{Client, QueryError, get_record_index};
 use heronfield_iso20022::{DetailsSummary, PaymentDetails};
 use heronfield_protocol::{AccountId, Amount, Currency, Receipt, Timestamp};
 use heronfield_statement_export::{
-    DetailedEntry, StatementError, StatementExport, StatementFormat, add_details, open_statement,
-    read_detailed_entries,
+    DetailedEntry, DetailedPage, StatementError, StatementExport, StatementFormat, open_statement,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -115,6 +114,25 @@ impl StatementEntry {
     }
 }
 
+async fn describe_page(
+    client: &Client,
+    mut page: DetailedPage,
+    currency: Currency,
+) -> Result<Vec<StatementEntry>, QueryError> {
+    let mut entries = Vec::new();
+    loop {
+        let batch = page.read_entries(client).await?;
+        if batch.is_empty() {
+            return Ok(entries);
+        }
+        entries.extend(
+            batch
+                .into_iter()
+                .map(|entry| StatementEntry::new(entry, currency)),
+        );
+    }
+}
+
 /// Up to 1,000 consecutive entries.
 #[derive(Serialize, ToSchema)]
 pub(super) struct StatementPage {
@@ -200,10 +218,12 @@ impl PageToken {
                 self.balance = entry.balance;
                 plain_entries.push(entry);
             }
-            let detailed_entries = add_details(client, plain_entries, &page.entries)
-                .await?
-                .into_iter();
-            entries.extend(detailed_entries.map(|entry| StatementEntry::new(entry, self.currency)));
+            entries = describe_page(
+                client,
+                DetailedPage::new(plain_entries, page.entries),
+                self.currency,
+            )
+            .await?;
             if page.end_index <= self.start_index {
                 return Err(QueryError::Refused(
                     heronfield_protocol::ResultCode::NotFound,
@@ -235,10 +255,13 @@ pub(super) async fn get_statement(
     let [from, to] = period.to_timestamps()?;
     let mut statement = open_statement(&gateway.client, account_id, from, to).await?;
     let currency = statement.currency;
-    let entries = read_detailed_entries(&gateway.client, &mut statement)
-        .await?
-        .into_iter();
-    let entries = entries.map(|entry| StatementEntry::new(entry, currency));
+    let (entries, records) = statement.read_records().await?.unwrap_or_default();
+    let entries = describe_page(
+        &gateway.client,
+        DetailedPage::new(entries, records),
+        currency,
+    )
+    .await?;
     let (start_index, balance) = statement.get_cursor();
     let token = PageToken {
         account_id,
@@ -252,7 +275,7 @@ pub(super) async fn get_statement(
         currency: CurrencyCode(currency),
         opening_balance: Decimal::from_amount(statement.opening_balance, currency),
         closing_balance: Decimal::from_amount(statement.closing_balance, currency),
-        first_page: token.build_page(entries.collect(), statement.range.end_index),
+        first_page: token.build_page(entries, statement.range.end_index),
     }))
 }
 

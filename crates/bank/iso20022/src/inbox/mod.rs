@@ -23,9 +23,14 @@ use self::follow_up::FollowUp;
 use self::members::Members;
 use super::element::Element;
 use super::grammar::conform_with_supplement;
-use super::record_content::{Original, RecordContent, get_linked_payment, read_contents};
+use super::record_content::{
+    Original, RecordContent, get_linked_payment, read_contents, split_batches,
+};
 use super::xml_writer::XmlWriter;
 use super::{LedgerCache, statement};
+
+/// No further record is added to an [`InboxPart`] of this size.
+const MAX_PART_BYTES: usize = 16 << 20;
 
 /// The type of a message in the inbox.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize, ToSchema)]
@@ -121,17 +126,33 @@ pub struct InboxMessage {
     pub xml: Option<String>,
 }
 
-/// Returns the messages that `entries` of the bank's feed cause, of `message_types` or of all types if that is empty.
+/// The messages of consecutive records.
+#[derive(Clone, Debug, Default)]
+pub struct InboxPart {
+    /// The messages, in ledger order.
+    pub messages: Vec<InboxMessage>,
+    /// The index of the first record that did not fit, if there is one.
+    pub next_index: Option<u64>,
+}
+
+/// Returns the messages that `entries` of the bank's feed cause from the record at `start_index` on, of `message_types`
+/// or of all types if that is empty.
 pub async fn read_inbox(
     client: &Client,
     cache: &LedgerCache,
     entries: &PageEntries,
+    start_index: u64,
     message_types: &[MessageType],
-) -> Result<Vec<InboxMessage>, PaymentError> {
-    let records = Vec::from_iter(entries.iterate_records());
-    let contents = read_contents(client, &records).await?;
-    let members = Members::read_members(client, cache, &records, &contents).await?;
-    let mut messages = Vec::new();
+) -> Result<InboxPart, PaymentError> {
+    let all_records = Vec::from_iter(
+        entries
+            .iterate_records()
+            .filter(|(index, _)| *index >= start_index),
+    );
+    let records = split_batches(&all_records).next().unwrap_or_default();
+    let contents = read_contents(client, records).await?;
+    let members = Members::read_members(client, cache, records, &contents).await?;
+    let (mut messages, mut byte_count, mut record_count) = (Vec::new(), 0, 0);
     for ((record_index, record), content) in records.iter().zip(&contents) {
         let source = Source {
             own_bank_id: client.get_bank_id(),
@@ -147,10 +168,22 @@ pub async fn read_inbox(
         let selected = candidates.filter(|(message_type, _)| {
             message_types.is_empty() || message_types.contains(message_type)
         });
-        messages
-            .extend(selected.map(|(message_type, key)| source.build_message(message_type, key)));
+        for (message_type, key) in selected {
+            let message = source.build_message(message_type, key);
+            byte_count += message.xml.as_ref().map_or(0, String::len);
+            messages.push(message);
+        }
+        record_count += 1;
+        if byte_count >= MAX_PART_BYTES {
+            break;
+        }
+        // A whole page takes tens of milliseconds, in which the thread's other requests would wait.
+        tokio::task::coop::consume_budget().await;
     }
-    Ok(messages)
+    Ok(InboxPart {
+        messages,
+        next_index: all_records.get(record_count).map(|(index, _)| *index),
+    })
 }
 
 /// One record, with all that its messages need.

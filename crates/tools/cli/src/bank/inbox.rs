@@ -1,7 +1,7 @@
 //! `inbox`: the ISO 20022 messages that a bank has received.
 
 use std::io::{self, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use clap::Args;
@@ -57,32 +57,51 @@ pub async fn run_inbox(arguments: &InboxArguments, output: &Output) -> Result<()
             drop(progress);
             return output.print_result(&result, &result);
         };
-        let messages = read_inbox(&client, &cache, &page.entries, &arguments.message_types).await;
-        let mut lines = Vec::new();
-        for mut message in messages.with_context(describe_position)? {
-            if let Some(directory) = &arguments.output_directory
-                && let Some(xml) = message.xml.take()
-            {
-                let path = directory.join(format!(
-                    "{}.{}.xml",
-                    message.record_index,
-                    message.message_type.as_str()
-                ));
-                let write_file = || {
-                    let mut file = OutputFile::start_file(&path, Access::Private)?;
-                    file.write_all(xml.as_bytes())?;
-                    file.commit_replacement()
-                };
-                write_file().with_context(|| format!("cannot write {}", path.display()))?;
-            }
-            serde_json::to_writer(&mut lines, &InboxMessage::from(message))?;
-            lines.push(b'\n');
+        let mut next_index = Some(page.start_index);
+        while let Some(index) = next_index {
+            let part = read_inbox(
+                &client,
+                &cache,
+                &page.entries,
+                index,
+                &arguments.message_types,
+            )
+            .await;
+            let part = part.with_context(describe_position)?;
+            print_messages(part.messages, arguments.output_directory.as_deref())?;
+            next_index = part.next_index;
         }
-        io::stdout()
-            .write_all(&lines)
-            .context("cannot write to standard output")?;
         if let Some(progress) = &progress {
             progress.set_position(page.end_index - start_index);
         }
     }
+}
+
+fn print_messages(
+    messages: Vec<heronfield_iso20022::InboxMessage>,
+    output_directory: Option<&Path>,
+) -> Result<()> {
+    let mut lines = Vec::new();
+    for mut message in messages {
+        if let Some(directory) = output_directory
+            && let Some(xml) = message.xml.take()
+        {
+            let path = directory.join(format!(
+                "{}.{}.xml",
+                message.record_index,
+                message.message_type.as_str()
+            ));
+            let write_file = || {
+                let mut file = OutputFile::start_file(&path, Access::Private)?;
+                file.write_all(xml.as_bytes())?;
+                file.commit_replacement()
+            };
+            write_file().with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        serde_json::to_writer(&mut lines, &InboxMessage::from(message))?;
+        lines.push(b'\n');
+    }
+    io::stdout()
+        .write_all(&lines)
+        .context("cannot write to standard output")
 }

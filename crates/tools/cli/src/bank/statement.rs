@@ -12,9 +12,7 @@ use heronfield_console::progress::start_spinner;
 use heronfield_files::{Access, OutputFile};
 use heronfield_gateway::http::StatementEntry;
 use heronfield_protocol::{AccountId, Timestamp};
-use heronfield_statement_export::{
-    StatementExport, StatementFormat, open_statement, read_detailed_entries,
-};
+use heronfield_statement_export::{DetailedPage, StatementExport, StatementFormat, open_statement};
 use serde_json::{Value, json};
 
 use super::ConnectionOptions;
@@ -137,9 +135,10 @@ async fn write_json(
     let fields = summary.to_string();
     let fields = fields.strip_suffix('}').expect("the summary is an object");
     write!(destination, r#"{fields},"entries":["#)?;
-    let mut separator = "";
+    let (mut separator, mut page) = ("", DetailedPage::default());
     loop {
-        let entries = read_detailed_entries(client, &mut statement)
+        let entries = page
+            .read_statement_entries(client, &mut statement)
             .await
             .context("the statement is incomplete")?;
         if entries.is_empty() {

@@ -1,5 +1,9 @@
 //! The life of a customer's payment in JSON.
 
+use heronfield_client::WriteId;
+use heronfield_client::payments::NewPayment;
+use heronfield_iso20022::PaymentDetails;
+use heronfield_protocol::{AccountId, Amount, BankId, ResultCode, Transfer};
 use serde_json::{Value, json};
 
 use super::{Gateway, build_transfer, set_field};
@@ -155,4 +159,82 @@ fn answer_recall_and_return_a_payment_once() {
         "{inbox}"
     );
     assert_eq!(payee.get_json("/v1/inbox?types=pain.001").0, 422);
+}
+
+/// Every three bytes of these details become about 250 in a message.
+#[test]
+fn deliver_details_of_the_largest_expansion_in_bounded_pages() {
+    const PAYMENT_COUNT: usize = 80;
+    let cluster = TestCluster::start_cluster("");
+    let empty = PaymentDetails::from_summary(&Default::default())
+        .unwrap()
+        .encode_bytes();
+    // The last two bytes are the empty transaction. It gets 60 nested `Dbtr` around many `Nm` of one letter.
+    let (start, [name, _]) = empty.split_last_chunk().unwrap();
+    let details = [
+        start,
+        &[name | 1],
+        &[77; 60],
+        &[88, 3, b'x'].repeat(2600),
+        &[0; 61],
+    ]
+    .concat();
+    PaymentDetails::decode_bytes(&details).unwrap();
+    let client = cluster.connect_bank(1);
+    let transfer = Transfer {
+        debit_account: AccountId(1),
+        credit_account: AccountId(2),
+        amount: Amount(1),
+        currency: None,
+        reference: Default::default(),
+    };
+    let payments = (0..PAYMENT_COUNT).map(|_| {
+        client.send_payment(
+            NewPayment::new(WriteId::generate_unique(), transfer.clone(), BankId(2))
+                .with_details(&details),
+        )
+    });
+    for result in pollster::block_on(futures_util::future::join_all(payments)) {
+        assert_eq!(result.unwrap().result, ResultCode::Ok);
+    }
+    let gateway = Gateway::start_gateway(&cluster, 2, "");
+    let (mut cursor, mut record_indexes) = (json!(0), Vec::new());
+    loop {
+        let mut response = gateway.send_get(&format!("/v1/inbox?cursor={cursor}&types=pacs.008"));
+        let body = response
+            .body_mut()
+            .with_config()
+            .limit(20 << 20)
+            .read_to_vec()
+            .unwrap();
+        let page: Value = serde_json::from_slice(&body).unwrap();
+        record_indexes.extend(
+            page["messages"]
+                .as_array()
+                .unwrap()
+                .iter()
+                .map(|message| message["record_index"].as_u64().unwrap()),
+        );
+        cursor = page["next_cursor"].clone();
+        if page["has_more"] == false {
+            break;
+        }
+    }
+    assert_eq!(record_indexes.len(), PAYMENT_COUNT);
+    assert!(record_indexes.is_sorted_by(|first, second| first < second));
+    let statement = cluster
+        .run_command("statement 2 --config bank-2/bank.toml")
+        .expect_success();
+    for entries in [
+        &statement["entries"],
+        &gateway.get_json("/v1/accounts/2/statement").1["first_page"]["entries"],
+        &gateway.get_json("/v1/feed-pages?cursor=0").1["events"],
+    ] {
+        let actual = entries
+            .as_array()
+            .unwrap()
+            .iter()
+            .map(|entry| entry["record_index"].as_u64().unwrap());
+        assert_eq!(Vec::from_iter(actual), record_indexes);
+    }
 }

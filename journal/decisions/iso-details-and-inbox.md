@@ -44,6 +44,7 @@ Instead `offered` passes through them as settled, and one last step replaces eac
 
 A live feed gets a page every 10 ms, and details take a round trip. Read page by page, it would fall behind for good, so the reader takes all pages that have arrived.
 
-## Not built
+## pain.001
 
-pain.001. It is a customer's order to its own bank, with charges, execution dates and cheques that the bank must decide before anything settles between banks. It stays refused by name.
+A reader of its own would have repeated every check of pacs.008. Each transaction is rewritten as a pacs.008's and read again instead, at the cost of parsing it twice.
+Hashing the debtor's account into the id would separate customers with equal `MsgId`s, but a respelled account would then pay twice, where the plain rule only rejects. No schema of pain.001 was at hand.

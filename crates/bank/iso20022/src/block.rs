@@ -7,9 +7,11 @@ use std::ops::Range;
 use heronfield_formats::text::Quoted;
 
 use super::IsoError;
-use super::details::encoding::{Encoder, OpenElement};
+use super::details::encoding::{Encoder, OpenElement, decode_elements};
+use super::element::Element;
 use super::schema::{Content, is_message_part};
 use super::xml_reader::{StartTag, Token, XmlReader};
+use super::xml_writer::XmlWriter;
 
 const MAX_BLOCK_BYTES: usize = 1 << 20;
 
@@ -82,6 +84,23 @@ impl Block {
         self.encoder.bytes.clear();
         self.namespace.clone_from(&reader.tag.namespace);
         self.read_element(reader, content, namespace)
+    }
+
+    pub(super) fn to_element(&self) -> Element {
+        let elements = decode_elements(&self.encoder.bytes).unwrap_or_default();
+        elements.into_iter().next().unwrap_or_default()
+    }
+
+    /// Reads `element` as if a document had it.
+    pub(super) fn from_element(element: &Element, content: Content) -> Result<Self, IsoError> {
+        let mut writer = XmlWriter::start_fragment(Vec::new());
+        writer
+            .write_element(element)
+            .expect("writing to memory succeeds");
+        let (mut reader, mut block) = (XmlReader::new(&writer.get_output()[..]), Self::default());
+        reader.read_token()?;
+        block.read_content(&mut reader, content, Some(""))?;
+        Ok(block)
     }
 
     /// Returns a block with only the child `child_name`.

@@ -12,6 +12,7 @@ use super::actions::{Action, read_actions};
 use super::conditions::{Condition, read_processing_time};
 use super::envelope::{MessageReader, get_message_type};
 use super::fields::Fields;
+use super::initiation::read_initiation;
 use super::payment::read_payments;
 use super::status_request::read_status_requests;
 use super::{BusinessTimeZone, IsoError, OriginalTerms, Payment, is_not_provided};
@@ -82,6 +83,7 @@ pub fn read_document(
             "pacs.008" | "pacs.009" => {
                 read_payments(&mut reader, &message_name, time_zone, &mut document)?
             }
+            "pain.001" => read_initiation(&mut reader, &message_name, time_zone, &mut document)?,
             "pacs.028" => read_status_requests(&mut reader, time_zone, &mut document)?,
             _ => read_actions(&mut reader, &message_name, time_zone, &mut document)?,
         }

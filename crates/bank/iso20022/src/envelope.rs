@@ -30,6 +30,8 @@ pub(super) struct MessageReader<R> {
     namespace: Option<String>,
     /// The depth of the children of the current message's root.
     message_depth: usize,
+    /// The number of start and end tags of [`Content::Container`] elements so far.
+    pub(super) container_boundary_count: usize,
     previous_message: Option<PreviousMessage>,
     /// Describes the first header that may belong to the message before it.
     misplaced_header: Option<String>,
@@ -78,6 +80,7 @@ impl<R: BufRead> MessageReader<R> {
             header_terms: Vec::new(),
             namespace: None,
             message_depth: 0,
+            container_boundary_count: 0,
             previous_message: None,
             misplaced_header: None,
             ambiguous_headers: Vec::new(),
@@ -170,6 +173,7 @@ impl<R: BufRead> MessageReader<R> {
                 Token::End if reader.depth == self.message_depth => {}
                 Token::End | Token::EndOfDocument => return Ok(false),
             }
+            self.container_boundary_count += 1;
         }
         // Only the header, which is the first block, does not repeat.
         let content = children

@@ -21,6 +21,7 @@ mod fingerprints;
 mod grammar;
 mod inbox;
 mod incoming;
+mod initiation;
 mod offers;
 mod origin;
 mod party;
@@ -88,11 +89,11 @@ pub enum IsoError {
     #[error("invalid XML near byte {byte_offset}: {reason}")]
     Xml { byte_offset: u64, reason: String },
     #[error(
-        "no pacs.008, pacs.009, pacs.028, pacs.002, pacs.004, camt.056 or camt.029 message found"
+        "no pacs.008, pacs.009, pain.001, pacs.028, pacs.002, pacs.004, camt.056 or camt.029 message found"
     )]
     NoMessage,
     #[error(
-        "message {0} is not supported; expected pacs.008, pacs.009, pacs.028, pacs.002, pacs.004, camt.056 or camt.029"
+        "message {0} is not supported; expected pacs.008, pacs.009, pain.001, pacs.028, pacs.002, pacs.004, camt.056 or camt.029"
     )]
     UnsupportedMessage(String),
     #[error("{location}, element {path}: {reason}")]

@@ -43,7 +43,7 @@ impl AgentKey {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Origin {
-    /// Whether the message is a pacs.008, and not a pacs.009.
+    /// Whether the message is a pacs.008 or pain.001, and not a pacs.009.
     pub(super) is_customer_payment: bool,
     /// Whether `InstgAgt` sends the payment for another debtor agent.
     pub(super) is_indirect: bool,
@@ -60,7 +60,7 @@ impl Origin {
         let instructing_agent = find_agent(&[fields, header], &["InstgAgt"])?.and_then(get_key);
         let debtor_agent = find_agent(&[fields], &["DbtrAgt", "Dbtr"])?.and_then(get_key);
         Ok(Self {
-            is_customer_payment: message_name.starts_with("pacs.008"),
+            is_customer_payment: !message_name.starts_with("pacs.009"),
             is_indirect: instructing_agent.is_some() && instructing_agent != debtor_agent,
             debtor_agent,
         })

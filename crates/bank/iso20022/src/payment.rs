@@ -93,35 +93,94 @@ pub(super) fn read_payments(
         )));
     }
     check_header_size(&header_block)?;
-    let header = Fields::new(&header_block, time_zone);
-    let message = Arc::new(MessageIdentity {
-        id: header.require_element("MsgId", header.find_owned_text("MsgId")?)?,
-        name: message_name.into(),
-        created_at: Some(header.require_element("CreDtTm", header.find_creation_time("CreDtTm")?)?),
-    });
-    let conditions = read_message_conditions(&reader.list_headers(), header, message_name)?;
-    let prefix = EncodedDetails::encode_prefix(message_name, &header_block);
+    let header =
+        PaymentHeader::read_fields(reader, Fields::new(&header_block, time_zone), message_name)?;
     let first_index = document.transactions.len();
     let mut block = Block::default();
     while reader.read_block(PAYMENT_MESSAGE, &mut block)? {
         if block.name == "CdtTrfTxInf" {
             let fields = document.start_transaction(Fields::new(&block, time_zone), 0)?;
-            let transaction = parse_payment(fields, header, &message, &prefix, conditions.clone())?;
-            document.transactions.push(transaction);
+            document
+                .transactions
+                .push(header.parse_payment(fields, None)?);
         } else if let Some(violation) = block.violation {
             return Err(IsoError::Inconsistent(violation));
         }
     }
-    let payments = document.transactions[first_index..]
-        .iter()
-        .filter_map(Transaction::get_payment);
-    let amounts = Vec::from_iter(payments.map(|payment| (payment.amount, payment.currency)));
-    if amounts.is_empty() {
-        return Err(header.create_error("NbOfTxs", "the message has no CdtTrfTxInf"));
+    header.check_totals(document, first_index)
+}
+
+/// What the headers of a message state for each of its payments.
+pub(super) struct PaymentHeader<'a> {
+    fields: Fields<'a>,
+    message: Arc<MessageIdentity>,
+    conditions: Vec<Condition>,
+    details_prefix: Arc<[u8]>,
+}
+
+impl<'a> PaymentHeader<'a> {
+    /// `fields` are those of `GrpHdr`.
+    pub(super) fn read_fields(
+        reader: &MessageReader<impl BufRead>,
+        fields: Fields<'a>,
+        message_name: &str,
+    ) -> Result<Self, IsoError> {
+        Ok(Self {
+            fields,
+            message: Arc::new(MessageIdentity {
+                id: fields.require_element("MsgId", fields.find_owned_text("MsgId")?)?,
+                name: message_name.into(),
+                created_at: Some(
+                    fields.require_element("CreDtTm", fields.find_creation_time("CreDtTm")?)?,
+                ),
+            }),
+            conditions: read_message_conditions(&reader.list_headers(), fields, message_name)?,
+            details_prefix: EncodedDetails::encode_prefix(message_name, fields.block),
+        })
     }
-    let inconsistency = find_inconsistency(header, "TtlIntrBkSttlmAmt", &amounts)?;
-    document.inconsistencies.extend(inconsistency);
-    Ok(())
+
+    /// Reads the `CdtTrfTxInf` in `fields`, to which `condition` applies too.
+    pub(super) fn parse_payment(
+        &self,
+        fields: Fields,
+        condition: Option<Condition>,
+    ) -> Result<Transaction, IsoError> {
+        let conditions = self.conditions.iter().cloned().chain(condition).collect();
+        parse_payment(
+            fields,
+            self.fields,
+            &self.message,
+            &self.details_prefix,
+            conditions,
+        )
+    }
+
+    /// Compares the header's totals with the transactions of `document` from `first_index`.
+    pub(super) fn check_totals(
+        &self,
+        document: &mut Document,
+        first_index: usize,
+    ) -> Result<(), IsoError> {
+        let amounts = list_amounts(&document.transactions[first_index..]);
+        if amounts.is_empty() {
+            return Err(self
+                .fields
+                .create_error("NbOfTxs", "the message has no CdtTrfTxInf"));
+        }
+        document.inconsistencies.extend(find_inconsistency(
+            self.fields,
+            "TtlIntrBkSttlmAmt",
+            &amounts,
+        )?);
+        Ok(())
+    }
+}
+
+pub(super) fn list_amounts(transactions: &[Transaction]) -> Vec<(Amount, Currency)> {
+    let payments = transactions.iter().filter_map(Transaction::get_payment);
+    payments
+        .map(|payment| (payment.amount, payment.currency))
+        .collect()
 }
 
 pub(super) fn check_header_size(header_block: &Block) -> Result<(), IsoError> {
@@ -191,7 +250,8 @@ pub(super) fn find_inconsistency(
 ) -> Result<Option<String>, IsoError> {
     let describe = |path: &str, declared, actual| {
         Ok(Some(format!(
-            "GrpHdr, element {path}: the value is {declared}, but the transactions give {actual}"
+            "{}, element {path}: the value is {declared}, but the transactions give {actual}",
+            header.block.name
         )))
     };
     if let Some(declared) = header.find_text("NbOfTxs")?

@@ -26,10 +26,11 @@ pub(super) type Children = &'static [(&'static str, Content)];
 use Content::{Choice, Informational, Money, Repeated, Sequence, Text};
 
 /// The supported message roots, and the message name to report if the namespace gives none.
-pub(super) const MESSAGE_ROOTS: [(&str, &str); 8] = [
+pub(super) const MESSAGE_ROOTS: [(&str, &str); 9] = [
     ("FIToFICstmrCdtTrf", "pacs.008.001.08"),
     ("FICdtTrf", "pacs.009.001.08"),
     ("FinInstnCdtTrf", "pacs.009.001.02"),
+    ("CstmrCdtTrfInitn", "pain.001.001.09"),
     ("FIToFIPmtStsReq", "pacs.028.001.03"),
     ("FIToFIPmtStsRpt", "pacs.002.001.10"),
     ("PmtRtr", "pacs.004.001.09"),
@@ -112,7 +113,7 @@ pub(super) const SETTLEMENT_INFORMATION: Content = Sequence(&[
     ("ThrdRmbrsmntAgtAcct", ACCOUNT),
 ]);
 
-const GROUP_HEADER: Content = Sequence(&[
+pub(super) const GROUP_HEADER: Content = Sequence(&[
     ("MsgId", Text),
     ("CreDtTm", Text),
     ("XpryDtTm", Text),
@@ -143,7 +144,7 @@ const TIME_REQUEST: Content = Sequence(&[
     ("RjctTm", Text),
 ]);
 
-const CREDIT_TRANSFER: Content = Sequence(&[
+pub(super) const CREDIT_TRANSFER: Content = Sequence(&[
     ("PmtId", PAYMENT_ID),
     ("PmtTpInf", PAYMENT_TYPE),
     ("IntrBkSttlmAmt", Money),

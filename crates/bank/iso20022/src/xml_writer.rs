@@ -28,6 +28,10 @@ impl<W: Write> XmlWriter<W> {
         Ok(Self(writer))
     }
 
+    pub(super) fn start_fragment(output: W) -> Self {
+        Self(Writer::new(output))
+    }
+
     pub(super) fn finish_document(&mut self) -> io::Result<()> {
         self.close_path("Document")?;
         self.0.get_mut().write_all(b"\n")

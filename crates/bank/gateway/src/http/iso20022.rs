@@ -41,7 +41,7 @@ impl From<IsoError> for Problem {
     }
 }
 
-/// Submit pacs.008, pacs.009, pacs.028, pacs.002, pacs.004, camt.056 or camt.029.
+/// Submit pacs.008, pacs.009, pain.001, pacs.028, pacs.002, pacs.004, camt.056 or camt.029.
 ///
 /// The document may be bare or in any envelope. If it is malformed, nothing is sent.
 #[utoipa::path(post, path = PATH, tag = "iso20022",

@@ -58,8 +58,7 @@ impl EncodedDetails {
     /// Returns the start of the details of each transaction under `header`. The totals of a batch concern other
     /// banks, so only their names remain, and `NbOfTxs` only if it is 1.
     pub(super) fn encode_prefix(message_name: &str, header: &Block) -> Arc<[u8]> {
-        let elements = decode_elements(&header.encoder.bytes).unwrap_or_default();
-        let mut header = elements.into_iter().next().unwrap_or_default();
+        let mut header = header.to_element();
         header
             .children
             .retain(|child| child.name != "NbOfTxs" || child.text == "1");

@@ -33,7 +33,7 @@ const UNREAD_FILE_NOTE: &str = "earlier submissions were not looked up";
 #[derive(Debug, clap::Args)]
 #[command(mut_arg("config", |config| config.required(false).required_unless_present("dry_run")))]
 pub struct SubmitArguments {
-    /// A CSV file, or a pacs.008, pacs.009, pacs.028, pacs.002, pacs.004, camt.056 or camt.029 document
+    /// A CSV file, or a pacs.008, pacs.009, pain.001, pacs.028, pacs.002, pacs.004, camt.056 or camt.029 document
     file: PathBuf,
     #[command(flatten)]
     connection: Option<ConnectionOptions>,

@@ -179,6 +179,16 @@ fn carry_a_payment_to_the_payee_and_back() {
         [format!("DBIT, DMCT, {IBAN}"), format!("CRDT, RRTN, {IBAN}")]
     );
 
+    let order = include_str!("../../../../../bank/iso20022/tests/fixtures/pain.001.xml");
+    for _ in 0..2 {
+        assert_eq!(submit_document(&cluster, 1, order), "0 ACSC ACSC ACSC");
+    }
+    assert_eq!(cluster.read_balance(2), format_balance(50 + 1550));
+    assert_eq!(
+        list_inbox_values(&cluster, 2, "pacs.008", &["Nm", "Ustrd"])[3],
+        "Payroll Service, Bau KG, Jean, Salary 3"
+    );
+
     let replica_directory = cluster.directory.get_root().join("replica-0");
     assert!(contains_text(&replica_directory, "PLAIN-REFERENCE"));
     for text in [IBAN, "Mustermann", "Shop Two", "As asked"] {

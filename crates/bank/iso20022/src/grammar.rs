@@ -274,7 +274,7 @@ fn is_well_formed<'a>(element: &'a Element) -> bool {
         |child: &'a Element| !child.name.starts_with('@') || attribute_names.insert(&*child.name);
     is_name
         && match attribute_name {
-            Some("xmlns") => element.children.is_empty() && !is_reserved_namespace(&element.text),
+            Some("xmlns") => element.children.is_empty() && is_usable_namespace(&element.text),
             Some(_) => element.children.is_empty(),
             None => {
                 name != "Document"
@@ -286,11 +286,16 @@ fn is_well_formed<'a>(element: &'a Element) -> bool {
         }
 }
 
-fn is_reserved_namespace(namespace: &str) -> bool {
-    matches!(
-        namespace,
-        "http://www.w3.org/XML/1998/namespace" | "http://www.w3.org/2000/xmlns/"
-    )
+/// Strict parsers refuse a namespace that is no URI, or that XML reserves.
+fn is_usable_namespace(namespace: &str) -> bool {
+    static URI: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r"^([A-Za-z][A-Za-z0-9]*:(//[\w.-]+(:[0-9]{1,4})?(/[\w.:/~+=-]*)?|\w[\w.:/~+=-]*)(#[\w.-]*)?)?$").expect("the pattern is valid")
+    });
+    URI.is_match(namespace)
+        && !matches!(
+            namespace,
+            "http://www.w3.org/XML/1998/namespace" | "http://www.w3.org/2000/xmlns/"
+        )
 }
 
 #[cfg(test)]
@@ -326,6 +331,27 @@ mod tests {
             assert!(is_valid_text(valid, &TYPES[type_name]), "{valid}");
             assert!(!is_valid_text(invalid, &TYPES[type_name]), "{invalid}");
             assert!(!is_valid_text("", &TYPES[type_name]), "{type_name}");
+        }
+    }
+
+    #[test]
+    fn keep_a_supplement_only_if_a_strict_parser_reads_it() {
+        for (name, namespace, attribute_count, expected) in [
+            ("A", "urn:x:1.0", 1, true),
+            ("A", "http://www.w3.org/2000/09/xmldsig#", 1, true),
+            ("A", "", 1, true),
+            ("A", "urn: x", 1, false),
+            ("A", "http://www.w3.org/2000/xmlns/", 1, false),
+            ("A", "urn:x", 2, false),
+            ("A<", "urn:x", 1, false),
+            ("Document", "urn:x", 1, false),
+        ] {
+            let attributes = vec![Element::from_text("@xmlns", namespace); attribute_count];
+            assert_eq!(
+                is_well_formed(&Element::from_children(name, attributes)),
+                expected,
+                "{name} {namespace}"
+            );
         }
     }
 

@@ -252,7 +252,7 @@ fn find_endangered_details(
 
 #[cfg(test)]
 mod tests {
-    use heronfield_protocol::status::{ArchiveStatus, PeerStatus};
+    use heronfield_protocol::status::{ArchiveStatus, DetailsStatus, PeerStatus};
     use heronfield_protocol::{ClusterId, PublicKey, ReplicaIndex};
 
     use super::*;
@@ -340,6 +340,31 @@ mod tests {
         for (own_index, spare_count, expected_segment) in [(0, 0, Some(2)), (3, 1, Some(0))] {
             let verdict = compute_verdict(&report, own_index, spare_count);
             assert_eq!(verdict.endangered_segment, expected_segment);
+        }
+    }
+
+    #[test]
+    fn refuse_while_too_few_others_hold_details_that_are_being_refilled() {
+        for (holder_count, own_index, spare_count, expected_segment) in [
+            (3, 0, 0, Some(2)),
+            (3, 6, 0, None),
+            (4, 0, 0, None),
+            (4, 0, 1, Some(2)),
+        ] {
+            let mut report = build_report(|_, _| true);
+            for replica in &mut report.replicas {
+                let gaps = Vec::from_iter((replica.index >= holder_count).then_some(2..4));
+                replica.details = Some(DetailsStatus {
+                    missing_segments: gaps.clone(),
+                    unverified_segments: gaps,
+                });
+            }
+            let verdict = compute_verdict(&report, own_index, spare_count);
+            assert_eq!(
+                (verdict.can_stop, verdict.endangered_segment),
+                (expected_segment.is_none(), expected_segment),
+                "holder_count={holder_count} own_index={own_index}"
+            );
         }
     }
 

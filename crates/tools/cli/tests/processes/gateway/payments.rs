@@ -238,3 +238,34 @@ fn deliver_details_of_the_largest_expansion_in_bounded_pages() {
         assert_eq!(Vec::from_iter(actual), record_indexes);
     }
 }
+
+#[test]
+fn move_money_1000_times_for_1000_returns_through_each_of_two_gateways() {
+    const THREAD_COUNT: usize = 20;
+    const PAYMENTS_PER_THREAD: usize = 50;
+    let cluster = TestCluster::start_cluster("");
+    let [payer, payee, second_payee, stranger] =
+        [1, 2, 2, 3].map(|bank_id| Gateway::start_gateway(&cluster, bank_id, ""));
+    let pay_and_return = || {
+        let (request, path) = build_payment(60);
+        let response = payer.post_json("/v1/payments", &request);
+        assert_eq!(describe_response(response), "200 settled");
+        let (path, body) = (format!("{path}/return"), json!({ "reason": "AC04" }));
+        let [first, second] = std::thread::scope(|scope| {
+            [&payee, &second_payee]
+                .map(|gateway| scope.spawn(|| gateway.post_json(&path, &body)))
+                .map(|thread| thread.join().unwrap())
+        });
+        assert_eq!((first.0, second.0), (200, 200), "{first:?} {second:?}");
+        assert_eq!(first.1["payment"], second.1["payment"]);
+    };
+    std::thread::scope(|scope| {
+        for _ in 0..THREAD_COUNT {
+            scope.spawn(|| (0..PAYMENTS_PER_THREAD).for_each(|_| pay_and_return()));
+        }
+    });
+    assert_eq!(
+        payee.read_account(2, "balance"),
+        stranger.read_account(3, "balance")
+    );
+}

@@ -37,6 +37,7 @@ fn check_peer_message(message: PeerMessage) {
             .is_none_or(|statement| statements.contains(&statement))
     );
     match message {
+        PeerMessage::EpochProof(proof) => drop(COMMITTEE.verify_successor(*proof)),
         PeerMessage::NewView(proof) => drop(proof.verify_signatures(&COMMITTEE)),
         PeerMessage::Timeout(timeout) => drop(timeout.evidence.verify_signatures(&COMMITTEE)),
         PeerMessage::Requests(requests)

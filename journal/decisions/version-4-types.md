@@ -33,14 +33,10 @@ A tag stays below 128, where the prefixes of a write begin.
 | Type | Shape | Why |
 |---|---|---|
 | `StateSummary` | Gains `ids_root: Option<Digest>` and `seal: Option<Seal>`. If both are absent, root and stored bytes are today's. Otherwise the root hashes today's root and both options under a new domain | Old certificates and receipts verify, and neither feature waits for the other |
-| `Seal` | `epoch`, `view`, `height`, `timestamp`, `configuration_digest` | The next `EpochConfig` derives from it and the configuration alone, apart from the first view |
-| `Configuration` | The voters by index, each with a permanent `member_id` and three keys; the rules version; the minimum wire versions | Addresses stay outside, so that a move needs no epoch |
-| `EpochProof` | A stable certificate of the sealed root, the summary, the configuration and the approvals | |
-| `EpochChain` | The verified proofs from genesis, with `get_committee(epoch)` | It is the one look-up by epoch, and replaces the stored `Committee` of everything that outlives an epoch |
-| Order of stored state | `(reset_number, epoch, height or checkpoint number)` | Heights after a seal are used again. Record indexes and cursors are not, so they name no epoch |
+| `Seal`, `EpochProof` | Built; see `epochs.md`. `Committee::find_committee` is the look-up by epoch | Each epoch has its own range of heights, so the order of stored state is unchanged |
 | Details in a write | An optional prefix with tag 130, beside the terms digest: up to 8 KiB that the ledger never parses | A plain transfer gains no byte, and transfers, offers and returns share it |
 | Details in a record | A prefix with tag 131: their hash and length | The bytes lie in one file per segment, which `archive` refills and exports, and which a leaving replica must hand over. Built, with an offset too; see `payment-details.md` |
 | `id_used` | A result whose detail is the record index | Built; see `replica-id-index.md`. Execution needs no record. The SDK reports it as unknown until an archive query has given the outcome |
 | A payment's key | `(debit_bank_id, id)`. A return's id derives from the original's record index | The id index then excludes a second return. Built, with an attempt number |
 | A bank's frame | A route tag outside the signature: `Relay`, `Copy` or `Retry`. `BankMessage` gains `Redirect` | A change of route needs no new signature |
-| Peer frames and queued inputs | Carry their `Epoch`, and another epoch's are discarded | Streams belong to one engine, so they need no epoch of their own |
+| Peer frames and queued inputs | `EpochStage` discards another epoch's | Streams belong to one engine, so they need no epoch of their own |

@@ -84,6 +84,12 @@ impl BlockClock {
         }
     }
 
+    /// Continues the filtered clock of `previous`, so that a new epoch confirms no step.
+    pub(crate) fn inherit_filter(&mut self, previous: &Self) {
+        (self.filtered, self.step) = (previous.filtered, previous.step);
+        (self.quorum_filtered, self.slew_limit) = (previous.quorum_filtered, previous.slew_limit);
+    }
+
     /// Makes the filtered clock follow the wall clock, except across an unconfirmed step.
     pub(crate) fn observe_clocks(&mut self, committed_timestamp: Timestamp, now: Now) {
         let wall = RunningClock::new(now.wall, now.monotonic);

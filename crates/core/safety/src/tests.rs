@@ -1,3 +1,4 @@
+mod epochs;
 mod fast_votes;
 
 use heronfield_protocol::view_start::*;

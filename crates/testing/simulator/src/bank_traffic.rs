@@ -6,6 +6,8 @@ use heronfield_client::session::{Action, Input, can_queue_request};
 use heronfield_protocol::authenticator::{SessionCredential, SessionKey};
 use heronfield_protocol::{BankId, BankMessage, ReplicaIndex, Request, SessionId};
 
+use heronfield_workload::redating::Attempt;
+
 use super::bank::{SESSION_ID, get_bank_id, read_bank_clocks};
 use super::network::{Channel, Frame, Packet};
 use super::{Event, NodeId, Simulation};
@@ -106,8 +108,9 @@ impl Simulation {
         let replica = self.machines[machine].index;
         let input = match packet {
             _ if bank_index >= self.banks.len() => return,
-            Packet::Opened => Input::Connected(replica),
             Packet::Closed => Input::Disconnected(replica),
+            _ if !self.follow_epoch(bank_index, machine) => return,
+            Packet::Opened => Input::Connected(replica),
             Packet::Frame(Frame::Reply(BankMessage::Allowance(_)))
                 if self.banks[bank_index].ignores_credit =>
             {
@@ -126,6 +129,15 @@ impl Simulation {
         let bank = &mut self.banks[bank_index];
         bank.session
             .handle_input(input, read_bank_clocks(self.now), &mut actions);
+        self.route_session_actions(bank_index, actions);
+    }
+
+    pub(super) fn route_session_actions(
+        &mut self,
+        bank_index: usize,
+        actions: Vec<Action<(usize, Attempt)>>,
+    ) {
+        let bank = &mut self.banks[bank_index];
         if let Some(deadline) = bank.session.get_next_deadline()
             && deadline < bank.tick_time
         {
@@ -200,11 +212,15 @@ impl Simulation {
         let request = self
             .settlement_bank
             .draw_request(&self.keys, self.now, &mut self.random);
+        self.broadcast_settlement_request(&request);
+    }
+
+    pub(super) fn broadcast_settlement_request(&mut self, request: &Request) {
         let mut nodes = self.get_bank_node(self.banks.len() + 1)..=self.get_last_node();
         let node = nodes.find(|&node| self.identify_bank(node) == request.get_header().bank_id);
         let node = node.expect("every sender has a node");
         for replica in self.keys.committee.list_replicas() {
-            self.send_request(node, replica, &request);
+            self.send_request(node, replica, request);
         }
     }
 

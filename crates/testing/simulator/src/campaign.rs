@@ -41,7 +41,12 @@ pub fn run_faults_of_seed(profile: Profile, seed: u64) -> Simulation {
         simulation.set_behavior(replica.into(), Some(behavior));
     }
     let duration = Duration::from_secs(random.draw_item(&[2, 5, 10]));
+    if profile == Profile::Epochs {
+        simulation
+            .schedule_epoch_changes(1 + random.draw_index(4), Random::new(random.draw_seed()));
+    }
     FaultSchedule::new(random.draw_seed(), &simulation).run_faults(&mut simulation, duration);
+    simulation.finish_epoch_changes();
     if profile == Profile::ViewReset {
         simulation.inject_view_reset(&mut random);
         FaultSchedule::new(random.draw_seed(), &simulation)

@@ -63,23 +63,34 @@ impl Simulation {
     /// Stops the replica on `machine` and empties its disk.
     pub fn wipe_disk(&mut self, machine: NodeId) {
         self.crash_replica(machine, Crash::Kill);
-        self.machines[machine].disk.wipe_contents();
-        self.machines[machine].has_lost_files = true;
+        let wiped = &mut self.machines[machine];
+        wiped.disk.wipe_contents();
+        // The proofs beside the key may be on the same disk. It then starts in the first epoch of that key.
+        if wiped.process_number.is_multiple_of(2) {
+            let own_key = Some(wiped.consensus_key.get_public_key());
+            let committees = wiped.committee.list_committees();
+            let first = committees
+                .filter(|committee| committee.get_key(wiped.index) == own_key)
+                .last();
+            wiped.committee = first.expect("the key has been a member's").clone();
+        }
+        wiped.has_lost_files = true;
         self.invariants.record_erasure(machine);
     }
 
     /// Copies the disk of `machine` for [`Self::restore_disk`].
     pub fn save_disk(&mut self, machine: NodeId) {
         let machine = &mut self.machines[machine];
-        machine.saved_disk = Some(machine.disk.take_snapshot());
+        machine.saved_disk = Some((machine.disk.take_snapshot(), machine.committee.clone()));
     }
 
     /// Stops the replica on `machine` and restores the last copy of its disk, if there is one.
     pub fn restore_disk(&mut self, machine: NodeId) {
-        if let Some(snapshot) = self.machines[machine].saved_disk.clone() {
+        if let Some((snapshot, committee)) = self.machines[machine].saved_disk.clone() {
             self.crash_replica(machine, Crash::Kill);
             self.machines[machine].disk.restore_snapshot(&snapshot);
             self.machines[machine].has_lost_files = true;
+            self.machines[machine].committee = committee;
             self.invariants.record_erasure(machine);
         }
     }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use heronfield_byzantine::{ByzantineBehavior, ByzantineReplica};
 use heronfield_consensus_stage::OrderingInput;
+use heronfield_protocol::Epoch;
 use heronfield_state::StageId;
 
 use super::process::Stage;
@@ -96,16 +97,30 @@ impl Simulation {
 
     /// Starts or ends a Byzantine behavior. The replica counts among the f from then on.
     pub fn set_behavior(&mut self, machine_id: NodeId, behavior: Option<ByzantineBehavior>) {
-        let machine = &mut self.machines[machine_id];
-        let key = self.keys.consensus_keys[usize::from(machine.index)].clone();
-        let (committee, seed) = (self.keys.committee.clone(), self.random.draw_seed());
-        let byzantine_replica = behavior
-            .map(|behavior| ByzantineReplica::new(behavior, committee, machine.index, key, seed));
-        machine.byzantine_replica = byzantine_replica.map(|byzantine_replica| {
-            byzantine_replica.with_window(self.settings.consensus.window_block_count)
-        });
-        machine.is_byzantine = true;
+        self.machines[machine_id].behavior = behavior;
+        self.create_behavior(machine_id);
+        self.machines[machine_id].is_byzantine = true;
         self.invariants.record_behavior(machine_id);
+    }
+
+    fn create_behavior(&mut self, machine_id: NodeId) {
+        let machine = &mut self.machines[machine_id];
+        let (committee, key, seed) = (
+            machine.committee.clone(),
+            machine.consensus_key.clone(),
+            self.random.draw_seed(),
+        );
+        machine.byzantine_replica = machine.behavior.map(|behavior| {
+            ByzantineReplica::new(behavior, committee, machine.index, key, seed)
+                .with_window(self.settings.consensus.window_block_count)
+        });
+    }
+
+    /// Lets a Byzantine replica sign in the epoch that it has stored.
+    pub(super) fn restart_behavior(&mut self, machine: NodeId) {
+        if self.get_newest_committee().get_epoch() > Epoch(0) {
+            self.create_behavior(machine);
+        }
     }
 
     /// Connects every other node to one of the two machines of each twin, at random.

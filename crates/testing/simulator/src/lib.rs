@@ -31,6 +31,7 @@ mod coverage;
 mod credit_faults;
 mod disk_faults;
 mod divergence;
+mod epochs;
 mod event_queue;
 mod faults;
 mod hardware;
@@ -142,6 +143,8 @@ pub struct Simulation {
     requested_view_ends: BTreeSet<View>,
     /// The views in which an honest follower has complained that the leader is slow.
     slow_leader_views: BTreeSet<View>,
+    /// The scheduled changes of the replicas that have not ended.
+    pending_change_count: usize,
     invariants: Invariants,
     coverage: Coverage,
     trace: DefaultHasher,
@@ -181,6 +184,7 @@ impl Simulation {
             last_signer: 0,
             requested_view_ends: BTreeSet::new(),
             slow_leader_views: BTreeSet::new(),
+            pending_change_count: 0,
             invariants: Invariants::new(&keys, &settings, &machines),
             coverage: Coverage::default(),
             trace: DefaultHasher::new(),

@@ -3,10 +3,10 @@
 use std::path::Path;
 use std::time::Duration;
 
-use heronfield_byzantine::ByzantineReplica;
+use heronfield_byzantine::{ByzantineBehavior, ByzantineReplica};
 use heronfield_consensus_stage::{create_voting_record, encode_unused_record};
 use heronfield_protocol::status::DetailsStatus;
-use heronfield_protocol::{Now, ReplicaIndex, Timestamp};
+use heronfield_protocol::{Committee, Now, ReplicaIndex, SigningKey, Timestamp};
 use heronfield_simulated_disk::{DiskSnapshot, SimulatedDisk};
 use heronfield_storage::DataDirectory;
 use heronfield_workload::Random;
@@ -23,6 +23,9 @@ pub const STATE_PATH: &str = "/data/state";
 
 pub struct Machine {
     pub index: ReplicaIndex,
+    pub consensus_key: SigningKey,
+    /// The committee that it has stored last.
+    pub committee: Committee,
     pub disk: SimulatedDisk,
     pub process: Option<Process>,
     /// Counts the starts of the replica.
@@ -30,6 +33,7 @@ pub struct Machine {
     /// Whether the replica has a twin or has been Byzantine. It then counts among the f for ever.
     pub is_byzantine: bool,
     pub byzantine_replica: Option<ByzantineReplica>,
+    pub behavior: Option<ByzantineBehavior>,
     pub paused_until: Duration,
     /// The end of the last ordering step that was long enough to look like silence.
     pub stalled_until: Duration,
@@ -50,7 +54,7 @@ pub struct Machine {
     /// The number of the process that was current when the state files were last damaged, until a
     /// later process becomes ready.
     pub state_damage_process_number: Option<u64>,
-    pub saved_disk: Option<DiskSnapshot>,
+    pub saved_disk: Option<(DiskSnapshot, Committee)>,
     /// Whether a fault has ever removed or changed synced state files.
     pub has_lost_files: bool,
     /// What the last process has published.
@@ -68,22 +72,11 @@ impl Machine {
     ) -> Self {
         let disk = SimulatedDisk::new(random.draw_seed());
         disk.restore_snapshot(opening_disk);
-        DataDirectory::create_for_replica(
-            &*disk.mount_file_system(),
-            Path::new(DATA_PATH),
-            keys.get_identity(index),
-            &encode_unused_record(&keys.committee),
-        )
-        .expect("the disk has no faults yet");
-        create_voting_record(
-            disk.mount_file_system(),
-            WAL_PATH.as_ref(),
-            settings.wal,
-            &keys.committee,
-        )
-        .expect("the disk has no faults yet");
-        Self {
+        let machine = Self {
             index,
+            consensus_key: keys.consensus_keys[usize::from(index)].clone(),
+            committee: keys.committee.clone(),
+            behavior: None,
             disk,
             process: None,
             process_number: 0,
@@ -105,7 +98,27 @@ impl Machine {
             saved_disk: None,
             has_lost_files: false,
             details_status: None,
-        }
+        };
+        machine.create_data_directory(settings, keys);
+        machine
+    }
+
+    /// Writes the identity and an unused voting record.
+    pub fn create_data_directory(&self, settings: &Settings, keys: &ClusterKeys) {
+        DataDirectory::create_for_replica(
+            &*self.disk.mount_file_system(),
+            Path::new(DATA_PATH),
+            keys.get_identity(self.index),
+            &encode_unused_record(&self.committee),
+        )
+        .expect("the disk has no faults yet");
+        create_voting_record(
+            self.disk.mount_file_system(),
+            WAL_PATH.as_ref(),
+            settings.wal,
+            &self.committee,
+        )
+        .expect("the disk has no faults yet");
     }
 
     /// Returns what the running process reads at the simulated time `now`.

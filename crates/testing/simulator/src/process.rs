@@ -139,13 +139,10 @@ impl Process {
         let identity = keys.get_identity(index);
         let directory =
             DataDirectory::open_for_replica(&*file_system, Path::new(DATA_PATH), identity)?;
+        let committee = &machine.committee;
         let wal_path = directory.get_wal_path();
-        let (wal, log) = WalStage::open_log(
-            file_system.clone(),
-            &wal_path,
-            settings.wal,
-            &keys.committee,
-        )?;
+        let (wal, log) =
+            WalStage::open_log(file_system.clone(), &wal_path, settings.wal, committee)?;
         if log.had_torn_tail {
             coverage.count_path("wal_torn_tail");
         }
@@ -153,14 +150,14 @@ impl Process {
             coverage.count_path("loss_reported_by_wal");
         }
         let setup = ConsensusSetup {
-            epoch: EpochConfig::from_genesis(&keys.genesis, &keys.committee),
+            epoch: EpochConfig::from_genesis(&keys.genesis, committee),
             index,
-            consensus_key: keys.consensus_keys[usize::from(index)].clone(),
+            consensus_key: machine.consensus_key.clone(),
             config: settings.consensus,
         };
         let nonce = random.draw_seed();
         let state_config = build_state_config(index, &directory, settings, random);
-        let record = log.get_record().clone();
+        let record = log.get_record().enter_epoch(committee)?;
         let core_count = machine
             .hardware
             .map_or(1, |hardware| hardware.core_count as usize);
@@ -182,7 +179,7 @@ impl Process {
             transfer: TransferStage::new(settings.replica_count),
             ordering: EpochStage::new(setup, log, nonce, machine.read_clocks(now))?,
             wal,
-            state_stages: build_stages(state_config, &keys.genesis, &keys.committee, file_system),
+            state_stages: build_stages(state_config, &keys.genesis, committee, file_system),
             ordering_charges: Vec::new(),
             ordering_inputs: Vec::new(),
             wal_commands: Vec::new(),

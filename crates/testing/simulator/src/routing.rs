@@ -155,9 +155,7 @@ impl Simulation {
                 let (stage_id, input) = route_command(command);
                 self.queue_state_input(machine, (stage_id, input), None);
             }
-            OrderingAction::EnterEpoch(_) => {
-                unreachable!("no simulated operator changes the replicas")
-            }
+            OrderingAction::EnterEpoch(committee) => self.store_committee(machine, committee),
             OrderingAction::Exit => {
                 self.coverage.count_path("graceful_exit");
                 self.crash_replica(machine, Crash::Kill);
@@ -381,6 +379,9 @@ impl Simulation {
     /// Delivers a packet from another machine. A peer's new connection replaces its old one.
     fn deliver_from_peer(&mut self, route: Route, packet: Packet) {
         let (machine, peer) = (route.receiver, self.machines[route.sender].index);
+        if matches!(packet, Packet::Opened) && !self.authenticate_peer(machine, route.sender) {
+            return;
+        }
         let Some(process) = &mut self.machines[machine].process else {
             return;
         };
@@ -401,6 +402,9 @@ impl Simulation {
             }
             Packet::Readable => return self.read_transfer_frames(machine, route.sender),
             Packet::Frame(Frame::Peer(message)) => {
+                if matches!(message, PeerMessage::Epoch(epoch) if epoch > self.get_epoch(machine)) {
+                    self.schedule_proof_poll(machine, route.sender);
+                }
                 match self.filter_inbound_message(machine, peer, message) {
                     Some(message) => OrderingInput::Peer {
                         sender: peer,

@@ -30,7 +30,8 @@ const LONG_STEP_LATENCY: Duration = Duration::from_millis(200);
 impl Simulation {
     /// Starts the replica on `machine`, unless it is running.
     pub fn start_replica(&mut self, machine: NodeId) {
-        if self.is_running(machine) {
+        // The program refuses to start with a retired key.
+        if self.is_running(machine) || self.is_retired(machine) {
             return;
         }
         let _span = self.enter_span(machine);
@@ -52,6 +53,7 @@ impl Simulation {
             Ok((process, record)) => {
                 self.machines[machine].process = Some(process);
                 self.invariants.record_start(machine, record);
+                self.restart_behavior(machine);
             }
             Err(error) => return self.handle_fatal_error(machine, &error),
         }

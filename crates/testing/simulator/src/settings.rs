@@ -27,6 +27,8 @@ pub enum Profile {
     DefaultLimits,
     /// Like small-limits, with history segments of any size, and a view reset between two periods of faults.
     ViewReset,
+    /// Like small-limits, with up to four changes of the replicas during the faults.
+    Epochs,
 }
 
 /// Everything about a simulated cluster that is fixed at its start.
@@ -210,7 +212,7 @@ impl Settings {
         let mut settings = Self::new(random.draw_item(&[4, 4, 7]));
         settings.draw_workload(random);
         match profile {
-            Profile::SmallLimits | Profile::ViewReset => {
+            Profile::SmallLimits | Profile::ViewReset | Profile::Epochs => {
                 settings.draw_latencies(random);
                 settings.draw_limits(random);
                 settings.draw_transfer_limits(random);

@@ -82,13 +82,28 @@ impl SettlementBank {
             }
             _ => self.traffic.draw_request(wall_time, random),
         };
+
+        self.sign_request(keys, sender, &operations, now, random)
+    }
+
+    /// Returns the request of `sender` with `operations`.
+    pub fn sign_request(
+        &mut self,
+        keys: &ClusterKeys,
+        sender: Sender,
+        operations: &[Operation<'_>],
+        now: Duration,
+        random: &mut Random,
+    ) -> Request {
+        let wall_time = read_bank_clocks(now).wall;
+
         let get_member = |index: usize| (get_bank_id(index), &keys.bank_keys[index]);
         let (bank_id, key) = match sender {
             Sender::Bank => get_member(self.bank_index),
             Sender::Partner => get_member(self.partner_index),
             Sender::Operator(index) => (BankId::OPERATORS, &keys.operator_keys[index]),
         };
-        self.record_new_writes(bank_id, &operations, now);
+        self.record_new_writes(bank_id, operations, now);
         let header = RequestHeader {
             bank_id,
             public_key: key.get_public_key(),
@@ -99,7 +114,7 @@ impl SettlementBank {
             operation_count: operations.len() as u16,
         };
         let cluster_id = keys.committee.get_cluster_id();
-        Request::build_signed(header, &encode_operations(&operations), cluster_id, key)
+        Request::build_signed(header, &encode_operations(operations), cluster_id, key)
             .expect("the request is well formed")
     }
 

@@ -201,7 +201,7 @@ impl Simulation {
             .disk
             .copy_synced_state()
             .mount_file_system();
-        let (config, committee) = (self.settings.wal, &self.keys.committee);
+        let (config, committee) = (self.settings.wal, &self.machines[machine].committee);
         let (_, log) = WalStage::open_log(file_system, WAL_PATH.as_ref(), config, committee)
             .expect("the copy of the disk has no faults");
         let record = encode_value(log.get_record());

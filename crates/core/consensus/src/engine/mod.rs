@@ -99,6 +99,11 @@ impl Consensus {
         consensus
     }
 
+    /// Continues the clocks of `previous`, the same process's engine of an earlier epoch.
+    pub fn inherit_clocks(&mut self, previous: &Self) {
+        self.clock.inherit_filter(&previous.clock);
+    }
+
     /// Returns the replica set.
     pub fn get_committee(&self) -> &Committee {
         self.agreement.get_committee()

@@ -28,6 +28,9 @@ const MAX_HOLD_DURATION: Duration = Duration::from_secs(2);
 /// The period of [`EpochStage::flush_actions`] while no ordering stage runs.
 const IDLE_INTERVAL: Duration = Duration::from_millis(20);
 
+/// A peer ignores this replica until it has its epoch, so the announcement is repeated like every other message.
+const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(500);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Step {
     Ordering,
@@ -61,6 +64,7 @@ pub struct EpochStage {
     held: Option<HeldRequests>,
     messages: Vec<(ReplicaIndex, PeerMessage)>,
     flushed_at: Duration,
+    announced_at: Duration,
 }
 
 impl std::ops::Deref for EpochStage {
@@ -92,6 +96,7 @@ impl EpochStage {
             held: None,
             messages: Vec::new(),
             flushed_at: now.monotonic,
+            announced_at: now.monotonic,
         })
     }
 
@@ -292,6 +297,15 @@ impl EpochStage {
     /// See [`OrderingStage::flush_actions`].
     pub fn flush_actions(&mut self, now: Now, actions: &mut Vec<OrderingAction>) {
         self.flushed_at = now.monotonic;
+        if self.step == Step::Ordering
+            && self.get_epoch() > Epoch(0)
+            && now.monotonic >= self.announced_at + ANNOUNCEMENT_INTERVAL
+        {
+            self.announced_at = now.monotonic;
+            actions.push(OrderingAction::Broadcast(PeerMessage::Epoch(
+                self.get_epoch(),
+            )));
+        }
         let messages = self.messages.drain(..);
         actions.extend(messages.map(|(peer, message)| OrderingAction::Send { peer, message }));
         self.flush_stage(now, actions);
@@ -396,6 +410,7 @@ impl EpochStage {
     /// Tells the new stage what `old_stage` knew of the process.
     fn restore_connections(&mut self, old_stage: OrderingStage, now: Now) {
         let (stage, committee) = (&mut self.stage, &self.setup.epoch.committee);
+        stage.consensus.inherit_clocks(&old_stage.consensus);
         if old_stage.handshake.is_complete() {
             let peers = committee.list_replicas();
             stage.handshake.set_absent_peers(

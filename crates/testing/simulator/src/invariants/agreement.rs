@@ -16,7 +16,8 @@ impl Invariants {
         if !status.is_ready {
             return;
         }
-        self.machines[machine].process.has_been_ready = true;
+        let process = &mut self.machines[machine].process;
+        (process.has_been_ready, process.has_been_ready_in_epoch) = (true, true);
         let checkpoint = status.stable_checkpoint;
         if checkpoint.is_none_or(|checkpoint| !self.is_stable(&checkpoint)) {
             let message = format!("became ready at {checkpoint:?}, which is not stable");
@@ -87,7 +88,9 @@ impl Invariants {
         coverage: &mut Coverage,
     ) {
         let block = committed.block.get_ref();
-        if !self.executed_blocks.contains_key(&block.height) {
+        if !self.executed_blocks.contains_key(&block.height)
+            && !self.outcome_checker.follows_seal(block)
+        {
             self.check_outcomes(machine, committed, coverage);
             if let Err(message) = self.expiry_checker.check_block(committed) {
                 self.add_violation(ViolationKind::ExpiredRequest, machine, message);
@@ -127,12 +130,16 @@ impl Invariants {
         committed: &CommittedBlock,
         coverage: &mut Coverage,
     ) {
-        let payloads = match self.outcome_checker.check_block(committed, coverage) {
-            Ok(payloads) => payloads,
-            Err(mismatch) => {
-                return self.add_violation(ViolationKind::WrongResult, machine, mismatch);
-            }
-        };
+        let payloads =
+            match self
+                .outcome_checker
+                .check_block(committed, &self.newest_committee, coverage)
+            {
+                Ok(payloads) => payloads,
+                Err(mismatch) => {
+                    return self.add_violation(ViolationKind::WrongResult, machine, mismatch);
+                }
+            };
         for (request, payload) in committed.requests.iter().zip(payloads) {
             let facts = self
                 .executed_requests
@@ -191,7 +198,7 @@ impl Invariants {
         }
     }
 
-    fn is_stable(&self, checkpoint: &Checkpoint) -> bool {
+    pub(super) fn is_stable(&self, checkpoint: &Checkpoint) -> bool {
         self.stable_checkpoints.get(&checkpoint.number) == Some(checkpoint)
     }
 }

@@ -4,6 +4,7 @@
 //! block is committed, and a checkpoint stable, only if enough votes were really released.
 
 mod agreement;
+mod epochs;
 mod expiry;
 mod outcomes;
 mod signatures;
@@ -17,8 +18,8 @@ use hashbrown::HashMap;
 use heronfield_checker::{ViolationKind, Violations};
 use heronfield_pipeline::CommittedBlock;
 use heronfield_protocol::{
-    Block, BlockRef, Checkpoint, Digest, Height, ReplicaIndex, SignedStatement, Slot, Statement,
-    View,
+    Block, BlockRef, Checkpoint, Committee, Digest, Epoch, Height, ReplicaIndex, SignedStatement,
+    Slot, Statement, View,
 };
 use heronfield_safety::VotingRecord;
 
@@ -31,6 +32,7 @@ use super::{Coverage, NodeId};
 
 /// See [`Statement::get_position`].
 type Position = (u64, u64);
+type Statements = BTreeMap<(&'static str, Position), SignedStatement>;
 
 /// What [`Invariants::check_release`] knows about a statement.
 pub enum Release {
@@ -55,6 +57,9 @@ enum QueryCancellation {
 #[derive(Default)]
 struct ProcessFacts {
     has_been_ready: bool,
+    has_been_ready_in_epoch: bool,
+    /// Whether it has learned that its voting record is incomplete.
+    is_loss_known: bool,
     /// Whether the state has matched a stable checkpoint since it was last unavailable.
     is_state_certified: bool,
     pending_cancellation: Option<QueryCancellation>,
@@ -80,7 +85,7 @@ struct LastVotes {
 struct MachineFacts {
     index: ReplicaIndex,
     is_byzantine: bool,
-    statements: BTreeMap<(&'static str, Position), SignedStatement>,
+    statements: Statements,
     /// The unsigned proposals since the last disk fault.
     proposals: BTreeMap<Slot, Digest>,
     /// The highest position of any vote. A timeout is above every slot of its view.
@@ -95,6 +100,10 @@ struct MachineFacts {
     fence: Option<View>,
     /// Whether the machine has executed an altered block since it last loaded its state.
     has_diverged: bool,
+    /// The epoch of the signatures above.
+    epoch: Epoch,
+    /// The `statements` and `highest_position` of each other one.
+    other_epochs: BTreeMap<Epoch, (Statements, Option<Position>)>,
     process: ProcessFacts,
 }
 
@@ -137,6 +146,7 @@ pub struct Invariants {
     machines: Vec<MachineFacts>,
     highest_view: View,
     genesis_block: BlockRef,
+    newest_committee: Committee,
     proposed_blocks: BTreeMap<Digest, Block>,
     /// Byzantine replicas are taken to vote for every block.
     prepare_votes: VoteCounts,
@@ -144,9 +154,9 @@ pub struct Invariants {
     fast_votes: VoteCounts,
     checkpoint_votes: VoteCounts,
     /// The highest block of each view that has q prepare votes.
-    certified_blocks: BTreeMap<View, BlockRef>,
+    certified_blocks: BTreeMap<(Epoch, View), BlockRef>,
     /// The highest block of each view that has q commit votes or 3f fast votes.
-    committed_blocks: BTreeMap<View, BlockRef>,
+    committed_blocks: BTreeMap<(Epoch, View), BlockRef>,
     executed_blocks: BTreeMap<Height, Digest>,
     /// The executed blocks, if a view reset may have to replay them.
     executed_chain: Option<Vec<CommittedBlock>>,
@@ -164,8 +174,12 @@ fn create_outcome_checker(keys: &ClusterKeys, settings: &Settings) -> OutcomeChe
     OutcomeChecker::new(&keys.genesis, tables, settings.has_exhaustive_checks)
 }
 
-fn raise_highest_block(highest_blocks: &mut BTreeMap<View, BlockRef>, block: BlockRef) {
-    let highest = highest_blocks.entry(block.view).or_insert(block);
+fn get_view_key(block: BlockRef) -> (Epoch, View) {
+    (block.height.get_epoch(), block.view)
+}
+
+fn raise_highest_block(highest_blocks: &mut BTreeMap<(Epoch, View), BlockRef>, block: BlockRef) {
+    let highest = highest_blocks.entry(get_view_key(block)).or_insert(block);
     *highest = std::cmp::max_by_key(*highest, block, |block| block.height);
 }
 
@@ -182,6 +196,7 @@ impl Invariants {
             machines: machines.iter().map(create_facts).collect(),
             highest_view: View(0),
             genesis_block: committee.get_start_block(),
+            newest_committee: committee.clone(),
             proposed_blocks: BTreeMap::new(),
             prepare_votes: VoteCounts::new(committee.get_quorum_size()),
             commit_votes: VoteCounts::new(committee.get_quorum_size()),
@@ -257,12 +272,14 @@ impl Invariants {
         chain.retain(|committed| committed.block.height <= height);
         let last_block = chain.last().map(|committed| committed.block.get_ref());
         self.committed_blocks
-            .extend(last_block.map(|block| (block.view, block)));
+            .extend(last_block.map(|block| (get_view_key(block), block)));
         self.outcome_checker = create_outcome_checker(keys, settings);
         for committed in chain {
-            let result = self
-                .outcome_checker
-                .check_block(committed, &mut Coverage::default());
+            let result = self.outcome_checker.check_block(
+                committed,
+                &self.newest_committee,
+                &mut Coverage::default(),
+            );
             result.expect("the block has passed this check before");
         }
     }

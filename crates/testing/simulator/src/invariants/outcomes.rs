@@ -16,7 +16,7 @@ use heronfield_model::{IdWindow, Mismatch, Model};
 use heronfield_pipeline::CommittedBlock;
 use heronfield_protocol::outcome::decode_outcomes;
 use heronfield_protocol::record::split_records;
-use heronfield_protocol::{BankId, Compact, Genesis, OperationId, Record};
+use heronfield_protocol::{BankId, BlockRef, Committee, Compact, Genesis, OperationId, Record};
 use heronfield_workload::settlement::classify_event;
 
 use crate::coverage::Coverage;
@@ -66,6 +66,8 @@ pub struct OutcomeChecker {
     executor: Executor,
     history: History,
     model: Option<Model>,
+    /// The last block that has ended an epoch.
+    sealed_block: Option<BlockRef>,
 }
 
 impl OutcomeChecker {
@@ -80,7 +82,8 @@ impl OutcomeChecker {
             &genesis.banks,
             accounts,
         )
-        .with_genesis_time(genesis.timestamp);
+        .with_genesis_time(genesis.timestamp)
+        .with_replicas(&genesis.replicas);
         let index = HistoryIndex::new(&parameters, HashSeed([0; 16]), 0..0);
         Self {
             executor: Executor::new(tables, index, parameters, cluster_id)
@@ -91,15 +94,31 @@ impl OutcomeChecker {
                 id_window: IdWindow::new(parameters),
             },
             model: has_model.then_some(model),
+            sealed_block: None,
         }
+    }
+
+    pub fn get_sealed_block(&self) -> Option<BlockRef> {
+        self.sealed_block
+    }
+
+    /// Returns whether `block` is of an epoch that has ended, so that its requests must not be executed.
+    pub fn follows_seal(&self, block: BlockRef) -> bool {
+        self.sealed_block
+            .is_some_and(|sealed| block.height.get_epoch() <= sealed.height.get_epoch())
     }
 
     /// Checks the next block, and returns the payload of the reply to each of its requests.
     pub fn check_block(
         &mut self,
         committed: &CommittedBlock,
+        newest: &Committee,
         coverage: &mut Coverage,
     ) -> Result<Vec<Bytes>, Mismatch> {
+        let committee = newest
+            .find_committee(committed.block.epoch)
+            .unwrap_or(newest);
+        self.executor.set_committee(committee.clone());
         let payloads = self.execute_block(committed, coverage);
         let Some(model) = &mut self.model else {
             return Ok(payloads);
@@ -138,8 +157,12 @@ impl OutcomeChecker {
             records,
             mut replies,
             page_jobs,
+            replica_change,
             ..
         } = output.expect("the history is intact");
+        self.sealed_block = replica_change
+            .map(|_| committed.block.get_ref())
+            .or(self.sealed_block);
         for encoded in split_records(&records).flatten() {
             if let Some(kind) = classify_event(&decode_record(encoded).event) {
                 coverage.count_path(kind);

@@ -9,7 +9,7 @@ use heronfield_protocol::{
 };
 use heronfield_safety::VotingRecord;
 
-use super::{Invariants, MachineFacts, NodeId, ProcessFacts, Release};
+use super::{Invariants, MachineFacts, NodeId, ProcessFacts, Release, get_view_key};
 
 impl MachineFacts {
     /// Returns the highest view in which the machine must not vote, because it knows that it has
@@ -24,7 +24,7 @@ impl MachineFacts {
         self.erased_position.is_some() && self.get_fence().is_none()
     }
 
-    fn get_highest_view(&self) -> Option<View> {
+    pub(super) fn get_highest_view(&self) -> Option<View> {
         self.highest_position.map(|(view, _)| View(view))
     }
 }
@@ -33,10 +33,12 @@ impl Invariants {
     /// Notes that the replica on `machine` has started with `record`.
     pub fn record_start(&mut self, machine: NodeId, record: VotingRecord) {
         let facts = &mut self.machines[machine];
+        facts.switch_epoch(record.get_epoch());
         if record.is_lost() {
             facts.fence = facts.get_highest_view();
         }
         facts.process = ProcessFacts {
+            is_loss_known: record.is_lost(),
             initial_record: Some(record),
             earlier_position: facts.highest_position,
             ..ProcessFacts::default()
@@ -56,7 +58,7 @@ impl Invariants {
     /// process a signature that its record lacks.
     pub fn record_witnesses(&mut self, machine: NodeId, witnessed: &WitnessedVotes) -> bool {
         let process = &mut self.machines[machine].process;
-        let reveals_loss = !process.has_been_ready
+        let reveals_loss = !process.has_been_ready_in_epoch
             && process.fence.is_none()
             && process.initial_record.as_ref().is_some_and(|record| {
                 witnessed
@@ -64,6 +66,7 @@ impl Invariants {
                     .any(|vote| record.contradicts_statement(&vote))
             });
         if reveals_loss {
+            process.is_loss_known = true;
             process.fence = process.earlier_position.map(|(view, _)| View(view));
         }
         reveals_loss
@@ -157,7 +160,9 @@ impl Invariants {
     fn check_prepare(&self, facts: &MachineFacts, block: BlockRef) -> Option<&'static str> {
         // A leader that crashed before sending a recorded proposal repeats only its vote for it.
         self.proposed_blocks.get(&block.digest)?;
-        let mut earlier_commits = self.committed_blocks.range(..block.view);
+        let mut earlier_commits = self
+            .committed_blocks
+            .range((block.height.get_epoch(), View(0))..get_view_key(block));
         let committed = earlier_commits.next_back().map(|(_, committed)| committed);
         if committed.is_some_and(|committed| !self.is_descendant(block, committed)) {
             return Some("which does not extend a block committed in an earlier view");
@@ -183,7 +188,7 @@ impl Invariants {
         let is_certified = self.prepare_votes.has_quorum(block.digest)
             || self
                 .certified_blocks
-                .get(&block.view)
+                .get(&get_view_key(block))
                 .is_some_and(|&certified| self.is_descendant(certified, &block));
         (!is_certified).then_some("although neither it nor a descendant in its view has q prepares")
     }
@@ -295,7 +300,7 @@ impl Invariants {
             }
         }
         facts.highest_position = facts.highest_position.max(Some(position));
-        if view > self.highest_view {
+        if view > self.highest_view && facts.epoch == self.newest_committee.get_epoch() {
             self.highest_view = view;
             release = match release {
                 Release::First => Release::FirstInView,

@@ -230,7 +230,7 @@ impl FaultSchedule {
 
 impl Simulation {
     /// Returns whether at most f replicas are faulty if the one on `machine` is.
-    fn can_become_faulty(&self, machine: NodeId) -> bool {
+    pub(crate) fn can_become_faulty(&self, machine: NodeId) -> bool {
         let index = self.machines[machine].index;
         let other_faulty_count = (0..self.settings.replica_count)
             .filter(|&other| other != usize::from(index) && self.is_faulty(other))

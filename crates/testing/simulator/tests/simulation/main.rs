@@ -5,6 +5,7 @@
 mod byzantine;
 mod clocks;
 mod credit;
+mod epochs;
 mod failover;
 mod liveness;
 mod load;

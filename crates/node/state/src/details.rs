@@ -183,7 +183,10 @@ impl DetailsStage {
             self.pacer
                 .charge_work(byte_count.max(MIN_STEP_BYTES), rate, now);
         }
-        check.has_gap |= self.fetcher.send_requests(check.number, now, actions);
+        let peers = self.context.list_peers();
+        check.has_gap |= self
+            .fetcher
+            .send_requests(check.number, &peers, now, actions);
         if check.has_unread_records() || !self.fetcher.is_idle() {
             return Ok(());
         }

@@ -14,6 +14,8 @@ const REQUEST_ID_PREFIX: u64 = 0x20;
 const MAX_REQUESTS_IN_FLIGHT: usize = 8;
 /// A peer has this many request timeouts for a span, so that a link of 4 Mbit/s suffices.
 const TIMEOUT_FACTOR: u32 = 8;
+/// The cost of a peer that has not been asked yet.
+const INITIAL_PEER_COST: Duration = Duration::from_millis(1);
 
 /// Returns whether the details stage has sent the request `request_id`.
 pub fn is_details_request(request_id: u64) -> bool {
@@ -45,9 +47,8 @@ pub struct Fetcher {
 
 impl Fetcher {
     pub fn new(context: &RecoveryContext) -> Self {
-        let peers = context.list_peers().into_iter();
         Self {
-            peer_costs: peers.map(|peer| (peer, Duration::from_millis(1))).collect(),
+            peer_costs: BTreeMap::new(),
             timeout: context.config.request_timeout * TIMEOUT_FACTOR,
             tasks: VecDeque::new(),
             requests: BTreeMap::new(),
@@ -83,11 +84,12 @@ impl Fetcher {
         Some(self.requests.first_key_value()?.1.sent_at + self.timeout)
     }
 
-    /// Asks for the spans of segment `number` that wait or are overdue. Returns whether it has given
-    /// one up, because it has asked every peer.
+    /// Asks `peers`, which an epoch may change, for the spans of segment `number` that wait or are overdue.
+    /// Returns whether it has given one up, because it has asked every peer.
     pub fn send_requests(
         &mut self,
         number: u64,
+        peers: &[ReplicaIndex],
         now: Duration,
         actions: &mut Vec<StateAction>,
     ) -> bool {
@@ -103,7 +105,7 @@ impl Fetcher {
         while self.requests.len() < MAX_REQUESTS_IN_FLIGHT
             && let Some(mut task) = self.tasks.pop_front()
         {
-            let Some(peer) = self.select_peer(&task) else {
+            let Some(peer) = self.select_peer(&task, peers) else {
                 has_given_up = true;
                 continue;
             };
@@ -136,19 +138,16 @@ impl Fetcher {
     }
 
     /// Returns the peer that is expected to answer first, of those that `task` has not asked.
-    fn select_peer(&self, task: &Task) -> Option<ReplicaIndex> {
-        let peers = self
-            .peer_costs
-            .iter()
-            .filter(|(peer, _)| !task.asked_peers.contains(peer));
-        let best = peers.min_by_key(|&(&peer, &cost)| {
+    fn select_peer(&self, task: &Task, peers: &[ReplicaIndex]) -> Option<ReplicaIndex> {
+        let peers = peers.iter().filter(|peer| !task.asked_peers.contains(peer));
+        peers.copied().min_by_key(|&peer| {
+            let cost = *self.peer_costs.get(&peer).unwrap_or(&INITIAL_PEER_COST);
             let requests = self
                 .requests
                 .values()
                 .filter(|request| request.peer == peer);
             cost * (requests.count() as u32 + 1)
-        });
-        best.map(|(&peer, _)| peer)
+        })
     }
 
     /// Returns the verified details in the answer `payload`, as runs after their offsets. The rest of its

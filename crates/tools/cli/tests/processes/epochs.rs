@@ -5,11 +5,15 @@ use std::process::Command;
 use std::{env, fs};
 
 use heronfield_protocol::status::Phase;
-use heronfield_protocol::{Epoch, Genesis};
+use heronfield_protocol::{Epoch, Genesis, ResultCode};
 use heronfield_replica::ReplicaConfig;
+use pollster::block_on;
 use serde_json::Value;
 
-use crate::support::{BackgroundCommand, CommandResult, Load, PROGRAM, TestCluster, wait_until};
+use crate::payments::{expect_all_details, send_payments};
+use crate::support::{
+    BackgroundCommand, CommandResult, Load, PROGRAM, TestCluster, flip_bit, wait_until,
+};
 use crate::view_reset::reset_view;
 
 const PAGE: &str = include_str!("../../../../../docs/epochs.md");
@@ -293,6 +297,46 @@ fn replace_replicas_and_rotate_keys_under_load_while_one_replica_sleeps() {
     cluster
         .run_command("transfer --config bank-1/bank.toml --from 1 --to 2 --amount 1")
         .expect_success();
+}
+
+#[test]
+fn refill_payment_details_from_replicas_that_were_added_after_the_start() {
+    let mut network = Network {
+        cluster: TestCluster::start_cluster(""),
+        sequences: Vec::new(),
+    };
+    let payer = network.cluster.connect_bank(1);
+    let key = send_payments(&payer, 0..1, ResultCode::Ok)[0];
+    let payment = block_on(payer.get_payment(key)).unwrap();
+    let [h, i, j] = [57, 58, 59].map(|offset| network.format_address(offset));
+    network.enact_section(
+        "Add three replicas",
+        "0 1 2 3 4",
+        &format!("EPOCH=0 ADDRESS_H={h} ADDRESS_I={i} ADDRESS_J={j}"),
+    );
+    let _added = ["h", "i", "j"].map(|directory| network.start_joined_replica(directory));
+    network.wait_for_epoch(1, 0..10);
+    let root = network.cluster.directory.get_root();
+    let get_path = |directory: &str| {
+        root.join(directory)
+            .join("data/state/details-0000000000.v1")
+    };
+    let original_paths = Vec::from_iter((0..7).map(|index| get_path(&format!("replica-{index}"))));
+    let expected = fs::read(&original_paths[0]).unwrap();
+    let is_complete = |path: &Path| fs::read(path).is_ok_and(|bytes| bytes == expected);
+    wait_until("the added replicas have the details", || {
+        ["h", "i", "j"]
+            .iter()
+            .all(|directory| is_complete(&get_path(directory)))
+    });
+
+    original_paths.iter().for_each(|path| flip_bit(path));
+    wait_until("the original replicas have repaired the details", || {
+        // The read shows the replicas the damage, and may fail until they have repaired it.
+        let _ = block_on(payer.get_payment_details(&payment));
+        original_paths.iter().all(|path| is_complete(path))
+    });
+    expect_all_details(&payer, 1);
 }
 
 #[test]

@@ -51,7 +51,7 @@ fn build_payment(amount: i64, details: &[u8]) -> (PaymentKey, NewPayment<'_>) {
 }
 
 /// Sends payments of 1 minor unit with the details of `numbers`, and asserts `expected_result`.
-fn send_payments(
+pub fn send_payments(
     payer: &Client,
     numbers: std::ops::Range<usize>,
     expected_result: ResultCode,
@@ -89,7 +89,7 @@ fn read_all_details(client: &Client) -> Vec<Vec<u8>> {
 }
 
 #[track_caller]
-fn expect_all_details(client: &Client, count: usize) {
+pub fn expect_all_details(client: &Client, count: usize) {
     let mut expected = Vec::from_iter((0..count).map(build_details));
     expected.sort();
     assert!(read_all_details(client) == expected);

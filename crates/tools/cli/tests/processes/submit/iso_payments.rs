@@ -8,6 +8,7 @@ use pollster::block_on;
 use serde_json::Value;
 
 use super::{format_balance, list_values, write_file};
+use crate::membership::enact_action;
 use crate::support::{IsoPayment, TestCluster};
 
 const IBAN: &str = "DE89370400440532013000";
@@ -270,5 +271,46 @@ fn report_the_answer_of_the_credited_bank_to_both_banks() {
     assert_eq!(
         submit_document(&cluster, 1, &format_payment("T-3")),
         "1 RJCT AB08"
+    );
+}
+
+#[test]
+fn pay_a_bank_without_an_encryption_key_as_earlier_releases_did() {
+    let cluster = TestCluster::start_cluster("");
+    let run_command = |command: &str| cluster.run_command(command).expect_success();
+    run_command("keys bank bank-9 --bank-id 9");
+    let public_key = run_command("keys show bank-9/bank.key")["public_key"].take();
+    let admission = format!(
+        "admit-bank --bank-id 9 --public-key {}",
+        public_key.as_str().unwrap()
+    );
+    enact_action(&cluster, "admit", &admission);
+    let fingerprint = run_command("genesis show genesis.json")["fingerprint"].take();
+    run_command(&format!(
+        "bank init bank-9 --bank-id 9 --genesis genesis.json --fingerprint {} --addresses {}",
+        fingerprint.as_str().unwrap(),
+        cluster.fetch_addresses()
+    ));
+    run_command("account open 900 --currency EUR --config bank-9/bank.toml");
+    let account = "<Othr><Id>900</Id><SchmeNm><Prtry>HERONFIELD</Prtry></SchmeNm></Othr>";
+    let format_text = |id| {
+        format_payment(id)
+            .replace("<MmbId>2<", "<MmbId>9<")
+            .replace(&format!("<IBAN>{IBAN}</IBAN>"), account)
+    };
+    let long_remittance = "x".repeat(500);
+    let long_text = format_text("T-2").replace(REMITTANCE, &long_remittance);
+    cluster.expect_status_report(&format_text("T-1"), 0, &["ACSC", "without details"]);
+    cluster.expect_status_report(&long_text, 1, &["PDNG", "exceeds 456 bytes"]);
+
+    block_on(cluster.connect_bank(9).set_up_encryption()).unwrap();
+    for text in [format_text("T-1"), long_text] {
+        assert_eq!(submit_document(&cluster, 1, &text), "0 ACSC");
+    }
+    let statement = run_command("statement 900 --config bank-9/bank.toml");
+    let entries = statement["entries"].as_array().unwrap().iter();
+    assert_eq!(
+        Vec::from_iter(entries.map(|entry| entry["reference"].clone())),
+        [REMITTANCE, &long_remittance].map(|text| format!("E-1 {text}"))
     );
 }

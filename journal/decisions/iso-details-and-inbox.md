@@ -43,6 +43,20 @@ The checks that a status belongs to the right payment all ask whether a write ha
 Instead `offered` passes through them as settled, and one last step replaces each resulting `ACSC` with the offer's state.
 
 A live feed gets a page every 10 ms, and details take a round trip. Read page by page, it would fall behind for good, so the reader takes all pages that have arrived.
+That alone was too little: with one 512 KiB query after the other, a feed of 14,600 payments a second at 20 ms was 6 s behind after 15 s. With the queries in parallel it kept up with 18,900 a second,
+0.5 s behind. These are single runs on a shared machine, whose load average fell from 179 to 85 between them.
+
+## Times
+
+One run each, with the optimized dev profile, seven replicas without delay, and a load average of 230 on 32 cores. They show proportions, not limits.
+
+| Command | 1 payment | 100,000 |
+|---|---|---|
+| `submit` of a pacs.008 | 0.10 s | 6.4 s, of which parsing takes 3.8 s |
+| `inbox` of pacs.008; with camt.054 | 0.16 s; 0.17 s | 8.6 s; 15.2 s |
+| `feed`; camt.053; CSV statement | 0.17 s; 0.11 s; 0.10 s | 4.6 s; 8.3 s; 4.5 s |
+
+10,000 returns took 2.1 s, and 20,000 answers 1.1 s. The public SEPA sample has 394 bytes of details, and the largest CBPR+ sample 5,770.
 
 ## pain.001
 

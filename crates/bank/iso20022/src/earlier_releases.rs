@@ -3,18 +3,18 @@
 //! Those releases accepted ids in any script, and a program may have converted such an id to ASCII since. So new
 //! payments are [compared by content](heronfield_submission::duplicates) with the transfers that have no [origin](super::origin).
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, Weak};
 
 use heronfield_client::{Client, ClientError, QueryError};
 use heronfield_protocol::record::RecordedWrite;
 use heronfield_protocol::{OperationId, ResultCode, Timestamp};
 use heronfield_submission::Progress;
 use heronfield_submission::duplicates::{
-    MINUTE_US, NewPayment, find_duplicates, is_row_digest, truncate_time,
+    DuplicateFinder, MINUTE_US, NewPayment, is_row_digest, read_paid_transfers, truncate_time,
 };
 use heronfield_submission::execution::get_result_code;
-use tokio::time::Instant;
 
 use super::TransactionStatus;
 use super::decision::{refuse_payment, resolve_transfer};
@@ -22,14 +22,30 @@ use super::directory::BankDirectory;
 use super::origin::Origin;
 use super::passes::Attempt;
 
+/// Maps the index of each payment that equals an earlier transfer to the sequence number of that transfer.
+type Duplicates = BTreeMap<usize, u64>;
+/// The duplicates of each comparison of a batch, and a value for [`EarlierTransfers::date_limit_us`].
+type ReadResult = Result<(Vec<Duplicates>, u64), QueryError>;
+
+/// The new payments of one document.
+#[derive(Debug, Default)]
+struct Comparison {
+    payments: Vec<NewPayment>,
+    /// The start of the minute of the earliest one.
+    min_date: Timestamp,
+    /// A transfer with one of these ids is another payment of the same document.
+    document_ids: HashSet<OperationId>,
+    result: OnceLock<Result<Duplicates, QueryError>>,
+}
+
 /// What earlier comparisons have shown, so that a gateway reads the history once and not for every document.
 #[derive(Debug)]
 pub(super) struct EarlierTransfers {
     /// Every transfer of an earlier release is dated before this time, in microseconds.
     date_limit_us: AtomicU64,
-    /// Held during the first read of the history, whose result may save the waiting documents theirs. It has the
-    /// time and the error of the last such read that timed out.
-    read_lock: tokio::sync::Mutex<Option<(Instant, QueryError)>>,
+    /// Held during a read of the history.
+    read_lock: tokio::sync::Mutex<()>,
+    waiting: Mutex<Vec<Weak<Comparison>>>,
 }
 
 impl Default for EarlierTransfers {
@@ -37,6 +53,7 @@ impl Default for EarlierTransfers {
         Self {
             date_limit_us: AtomicU64::new(u64::MAX),
             read_lock: Default::default(),
+            waiting: Default::default(),
         }
     }
 }
@@ -90,12 +107,19 @@ impl EarlierTransfers {
                 (_, Err(error)) => return Err(error),
             }
         }
-        if payments.is_empty() {
+        let Some(min_date) = payments.iter().map(|payment| payment.created_at).min() else {
             return Ok(());
-        }
-        let document_ids = HashSet::from_iter(attempts.iter().map(|attempt| attempt.id));
+        };
+        let comparison = Comparison {
+            payments,
+            min_date: truncate_time(min_date, MINUTE_US),
+            document_ids: attempts.iter().map(|attempt| attempt.id).collect(),
+            result: OnceLock::new(),
+        };
         match self
-            .compare_payments(client, &payments, &document_ids, report_progress)
+            .share_read(comparison, |batch| {
+                compare_payments(client, batch, &report_progress)
+            })
             .await
         {
             Ok(duplicates) => {
@@ -117,100 +141,192 @@ impl EarlierTransfers {
         Ok(())
     }
 
-    /// Maps the index of each of `payments` that equals an earlier transfer to the sequence number of that transfer.
-    async fn compare_payments(
+    /// Returns the result of `comparison`, from a call of `read` that starts after this call. Whoever holds the lock
+    /// reads for all that wait, so concurrent documents take the bank's read budget once.
+    ///
+    /// The wait has no timeout of its own: a busy bank's history takes longer than any call, and each page has one.
+    async fn share_read<F: Future<Output = ReadResult>>(
         &self,
-        client: &Client,
-        payments: &[NewPayment],
-        document_ids: &HashSet<OperationId>,
-        report_progress: impl Fn(Progress),
-    ) -> Result<BTreeMap<usize, u64>, QueryError> {
-        let Some(min_date) = payments.iter().map(|payment| payment.created_at).min() else {
-            return Ok(BTreeMap::new());
-        };
-        let date_limit_us = AtomicU64::new(truncate_time(min_date, MINUTE_US).0);
-        let is_compared = |recorded: &RecordedWrite<'_>| {
-            let digest = recorded.write.terms_digest.as_ref();
-            if digest.is_some_and(is_row_digest) || Origin::from_digest(digest).is_some() {
-                return false;
+        comparison: Comparison,
+        read: impl Fn(Vec<Arc<Comparison>>) -> F,
+    ) -> Result<Duplicates, QueryError> {
+        let comparison = Arc::new(comparison);
+        self.lock_waiting().push(Arc::downgrade(&comparison));
+        let _guard = self.read_lock.lock().await;
+        loop {
+            if let Some(result) = comparison.result.get() {
+                return result.clone();
             }
-            let next_date_us = recorded.get_created_at().0.saturating_add(1);
-            date_limit_us.fetch_max(next_date_us, Ordering::Relaxed);
-            !document_ids.contains(&recorded.write.id)
-        };
-        let read = async {
-            let duplicates =
-                find_duplicates(client, payments, None, is_compared, report_progress).await?;
-            Ok((duplicates, date_limit_us.load(Ordering::Relaxed)))
-        };
-        self.share_first_read(min_date, read).await
+            if !self.may_have_date(comparison.min_date) {
+                return Ok(Duplicates::new());
+            }
+            let mut batch = Vec::new();
+            self.lock_waiting().retain(|waiting| {
+                let open = waiting.upgrade().filter(|other| {
+                    other.result.get().is_none() && self.may_have_date(other.min_date)
+                });
+                open.map(|other| batch.push(other)).is_some()
+            });
+            let min_date = batch.iter().map(|other| other.min_date).min();
+            match read(batch.clone()).await {
+                Ok((results, date_limit_us)) => {
+                    self.date_limit_us
+                        .fetch_min(date_limit_us, Ordering::Relaxed);
+                    for (other, duplicates) in batch.iter().zip(results) {
+                        other.result.get_or_init(|| Ok(duplicates));
+                    }
+                }
+                // The history of a later date may be available.
+                Err(error) => {
+                    for other in batch.iter().filter(|other| {
+                        !error.is_history_lacking() || Some(other.min_date) == min_date
+                    }) {
+                        other.result.get_or_init(|| Err(error));
+                    }
+                }
+            }
+        }
     }
 
-    /// Runs `read`, which returns the duplicates and a date limit, unless the first read excludes `min_date`.
-    ///
-    /// The wait for that read has no timeout of its own: a busy bank's history takes longer than any call, and each
-    /// page has one. If a page times out, so do all waiting documents, instead of one after the other.
-    async fn share_first_read(
-        &self,
-        min_date: Timestamp,
-        read: impl Future<Output = Result<(BTreeMap<usize, u64>, u64), QueryError>>,
-    ) -> Result<BTreeMap<usize, u64>, QueryError> {
-        let started_at = Instant::now();
-        let last_timeout = self.read_lock.lock().await;
-        if !self.may_have_date(min_date) {
-            return Ok(BTreeMap::new());
-        }
-        if let Some((failed_at, error)) = &*last_timeout
-            && *failed_at > started_at
-        {
-            return Err(*error);
-        }
-        let is_first_read = self.date_limit_us.load(Ordering::Relaxed) == u64::MAX;
-        let mut guard = is_first_read.then_some(last_timeout);
-        let result = read.await;
-        if let (Some(last_timeout), Err(error @ QueryError::Timeout(_))) = (&mut guard, &result) {
-            **last_timeout = Some((Instant::now(), *error));
-        }
-        let (duplicates, date_limit_us) = result?;
-        self.date_limit_us
-            .fetch_min(date_limit_us, Ordering::Relaxed);
-        Ok(duplicates)
+    fn lock_waiting(&self) -> MutexGuard<'_, Vec<Weak<Comparison>>> {
+        self.waiting.lock().expect("no holder of the lock panics")
     }
+}
+
+/// Compares the payments of `batch` with the bank's transfers from their earliest date on.
+async fn compare_payments(
+    client: &Client,
+    batch: Vec<Arc<Comparison>>,
+    report_progress: impl Fn(Progress),
+) -> ReadResult {
+    let min_date = batch
+        .iter()
+        .map(|comparison| comparison.min_date)
+        .min()
+        .unwrap_or_default();
+    let mut finders = Vec::from_iter(
+        batch
+            .iter()
+            .map(|comparison| DuplicateFinder::new(&comparison.payments)),
+    );
+    let mut indexes_by_content = HashMap::<_, BTreeSet<usize>>::new();
+    for (index, comparison) in batch.iter().enumerate() {
+        for payment in &comparison.payments {
+            indexes_by_content
+                .entry(payment.get_content_key())
+                .or_default()
+                .insert(index);
+        }
+    }
+    let mut date_limit_us = min_date.0;
+    let compare_transfer = |recorded: &RecordedWrite<'_>, paid: &NewPayment| {
+        let digest = recorded.write.terms_digest.as_ref();
+        if digest.is_some_and(is_row_digest) || Origin::from_digest(digest).is_some() {
+            return;
+        }
+        date_limit_us = date_limit_us.max(paid.created_at.0.saturating_add(1));
+        for &index in indexes_by_content
+            .get(&paid.get_content_key())
+            .into_iter()
+            .flatten()
+        {
+            if !batch[index].document_ids.contains(&recorded.write.id) {
+                finders[index].add_paid_transfer(paid, recorded.sequence);
+            }
+        }
+    };
+    read_paid_transfers(client, min_date, None, compare_transfer, report_progress).await?;
+    Ok((
+        finders
+            .iter()
+            .map(DuplicateFinder::list_duplicates)
+            .collect(),
+        date_limit_us,
+    ))
 }
 
 #[cfg(test)]
 mod tests {
+    use std::cell::RefCell;
     use std::time::Duration;
+
+    use futures_util::future::join_all;
 
     use super::*;
 
-    const DATE: Timestamp = Timestamp(MINUTE_US);
     const READ_DURATION: Duration = Duration::from_secs(3600);
+    const TOO_OLD: QueryError = QueryError::Refused(ResultCode::TooOld);
+
+    /// Runs one comparison for each of `minutes` at once. A read from a minute has the date limit that `find_limit`
+    /// gives, and reports each comparison's minute as its duplicate. Also returns the size of each batch.
+    async fn run_comparisons(
+        minutes: &[u64],
+        find_limit: impl Fn(u64) -> Result<u64, QueryError>,
+    ) -> (Vec<Result<Option<u64>, QueryError>>, Vec<usize>) {
+        let (transfers, batch_sizes) = (EarlierTransfers::default(), RefCell::new(Vec::new()));
+        let read = |batch: Vec<Arc<Comparison>>| {
+            batch_sizes.borrow_mut().push(batch.len());
+            let minutes = Vec::from_iter(
+                batch
+                    .iter()
+                    .map(|comparison| comparison.min_date.0 / MINUTE_US),
+            );
+            let limit = find_limit(*minutes.iter().min().unwrap());
+            async move {
+                tokio::time::sleep(READ_DURATION).await;
+                Ok((
+                    minutes
+                        .into_iter()
+                        .map(|minute| [(0, minute)].into())
+                        .collect(),
+                    limit? * MINUTE_US,
+                ))
+            }
+        };
+        let comparisons = minutes.iter().map(|minute| Comparison {
+            min_date: Timestamp(minute * MINUTE_US),
+            ..Comparison::default()
+        });
+        let results =
+            join_all(comparisons.map(|comparison| transfers.share_read(comparison, read))).await;
+        (
+            results
+                .into_iter()
+                .map(|result| Ok(result?.remove(&0)))
+                .collect(),
+            batch_sizes.take(),
+        )
+    }
 
     #[tokio::test(start_paused = true)]
-    async fn wait_for_a_slow_first_read_and_share_only_its_timeout() {
-        let timeout = QueryError::Timeout(Duration::from_secs(5));
-        let too_old = QueryError::Refused(ResultCode::TooOld);
-        let own_result = BTreeMap::from([(0, 7)]);
-        for (first_result, expected) in [
-            (Ok((BTreeMap::new(), DATE.0)), Ok(BTreeMap::new())),
-            (Ok((BTreeMap::new(), DATE.0 + 1)), Ok(own_result.clone())),
-            (Err(timeout), Err(timeout)),
-            (Err(too_old), Ok(own_result.clone())),
-        ] {
-            let transfers = EarlierTransfers::default();
-            let first_read = async {
-                tokio::time::sleep(READ_DURATION).await;
-                first_result
-            };
-            let read_again = || async { Ok((own_result.clone(), DATE.0 + 1)) };
-            let (_, actual) = tokio::join!(
-                biased;
-                transfers.share_first_read(DATE, first_read),
-                transfers.share_first_read(DATE, read_again()),
-            );
-            assert_eq!(actual, expected);
-            assert!(transfers.share_first_read(DATE, read_again()).await.is_ok());
-        }
+    async fn wait_for_a_slow_read_that_excludes_later_dates() {
+        let expected = vec![Ok(Some(5)), Ok(None), Ok(None), Ok(Some(4))];
+        assert_eq!(
+            run_comparisons(&[5, 5, 6, 4], Ok).await,
+            (expected, vec![1, 1])
+        );
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn read_once_for_all_waiting_documents() {
+        let minutes = [5, 6, 7, 8];
+        assert_eq!(
+            run_comparisons(&minutes, |_| Ok(9)).await,
+            (minutes.map(|minute| Ok(Some(minute))).into(), vec![1, 3])
+        );
+        let timeout = QueryError::Timeout(READ_DURATION);
+        assert_eq!(
+            run_comparisons(&minutes, |_| Err(timeout)).await,
+            (vec![Err(timeout); 4], vec![1, 3])
+        );
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn refuse_only_the_document_whose_history_has_expired() {
+        let find_limit = |minute| if minute < 5 { Err(TOO_OLD) } else { Ok(9) };
+        assert_eq!(
+            run_comparisons(&[5, 6, 1, 7], find_limit).await.0,
+            [Ok(Some(5)), Ok(Some(6)), Err(TOO_OLD), Ok(Some(7))]
+        );
     }
 }

@@ -169,8 +169,33 @@ pub async fn find_duplicates(
     let Some(min_created_at) = payments.iter().map(|payment| payment.created_at).min() else {
         return Ok(BTreeMap::new());
     };
-    let min_created_at = truncate_time(min_created_at, MINUTE_US);
     let mut finder = DuplicateFinder::new(payments);
+    let compare_transfer = |recorded: &RecordedWrite<'_>, paid: &NewPayment| {
+        if is_compared(recorded) {
+            finder.add_paid_transfer(paid, recorded.sequence);
+        }
+    };
+    read_paid_transfers(
+        client,
+        min_created_at,
+        to,
+        compare_transfer,
+        report_progress,
+    )
+    .await?;
+    Ok(finder.list_duplicates())
+}
+
+/// Passes to `visit`, at least once, each transfer that the bank has paid under a text id before the block time `to`,
+/// and that is dated in the minute of `min_created_at` or later.
+pub async fn read_paid_transfers(
+    client: &Client,
+    min_created_at: Timestamp,
+    to: Option<Timestamp>,
+    mut visit: impl FnMut(&RecordedWrite<'_>, &NewPayment),
+    report_progress: impl Fn(Progress),
+) -> Result<(), QueryError> {
+    let min_created_at = truncate_time(min_created_at, MINUTE_US);
     for _ in 0..MAX_READ_COUNT {
         let record_indexes = find_record_indexes(client, min_created_at, to).await?;
         let (start_index, end_index) = (record_indexes.start, record_indexes.end);
@@ -183,7 +208,7 @@ pub async fn find_duplicates(
             });
             let page = match reader.read_page().await {
                 Ok(Some(page)) => page,
-                Ok(None) => return Ok(finder.list_duplicates()),
+                Ok(None) => return Ok(()),
                 Err(TOO_OLD) => break,
                 Err(error) => return Err(error),
             };
@@ -191,9 +216,8 @@ pub async fn find_duplicates(
                 next_index = record_index + 1;
                 if let Some(write) = record.into_recorded_write(record_index)
                     && let Some(paid) = convert_paid_transfer(&write)
-                    && is_compared(&write)
                 {
-                    finder.add_paid_transfer(&paid, write.sequence);
+                    visit(&write, &paid);
                 }
             }
         }

@@ -1,28 +1,34 @@
 //! Reads the events of the feed with the details of their payments.
 
 use futures_util::FutureExt;
+use futures_util::future::try_join_all;
 use heronfield_client::{Client, Feed, QueryError};
 use heronfield_iso20022::{read_contents, split_batches};
-use heronfield_protocol::activity::MAX_PAGE_ENTRIES;
 use heronfield_protocol::{Page, Record};
 
 use super::FeedEvent;
+
+/// No further page joins a batch of this many records. The largest bank gets them in about half a second.
+const MAX_BATCH_LENGTH: usize = 8000;
 
 /// Returns the event of each of `records` that has one.
 pub async fn describe_records(
     client: &Client,
     records: &[(u64, Record<'_>)],
 ) -> Result<Vec<Option<FeedEvent>>, QueryError> {
-    let mut events = Vec::with_capacity(records.len());
-    for batch in split_batches(records) {
-        let entries = batch.iter().zip(read_contents(client, batch).await?);
-        events.extend(
-            entries.map(|((index, record), content)| {
-                FeedEvent::from_content(*index, record, &content)
-            }),
-        );
-    }
-    Ok(events)
+    // One batch per round trip would be slower than the largest bank's payments.
+    let reads = Vec::from_iter(split_batches(records).map(|batch| describe_batch(client, batch)));
+    Ok(try_join_all(reads).await?.into_iter().flatten().collect())
+}
+
+async fn describe_batch(
+    client: &Client,
+    batch: &[(u64, Record<'_>)],
+) -> Result<Vec<Option<FeedEvent>>, QueryError> {
+    let entries = batch.iter().zip(read_contents(client, batch).await?);
+    Ok(entries
+        .map(|((index, record), content)| FeedEvent::from_content(*index, record, &content))
+        .collect())
 }
 
 /// Consecutive events of the feed.
@@ -76,7 +82,7 @@ impl EventReader {
             self.push_page(page);
         }
         // Details take a round trip, in which several live pages arrive. An error shows again in the next call.
-        while self.cursors.len() < MAX_PAGE_ENTRIES as usize
+        while self.cursors.len() < MAX_BATCH_LENGTH
             && self.feed.is_live()
             && let Some(Ok(page)) = self.feed.read_page().now_or_never()
         {

@@ -17,7 +17,7 @@ use heronfield_protocol::{AccountId, ActivityQuery, Detail};
 
 use super::QueryError;
 use super::cursor::{Lineage, get_record_index};
-use super::page_window::{INITIAL_ENTRY_COUNT, MAX_PAGE_COUNT, PageWindow, Probe};
+use super::page_window::{INITIAL_ENTRY_COUNT, PageWindow, Probe};
 use crate::Client;
 
 /// A page with fewer entries shows neither their density nor that a limit is near.
@@ -46,12 +46,12 @@ enum Subject {
 }
 
 impl Client {
-    /// Reads the records that the feed has missed. That mostly follows an outage, while the ledger is
-    /// slow, so the first round has a probe too.
+    /// Reads the records that the feed has missed.
     pub(super) fn open_gap_reader(&self, record_indexes: Range<u64>) -> PageReader {
-        let mut reader = self.open_page_reader(None, record_indexes);
-        reader.window.request_probe();
-        reader
+        PageReader {
+            window: PageWindow::new_for_gap(),
+            ..self.open_page_reader(None, record_indexes)
+        }
     }
 
     /// Like [`Self::read_page`], for all of `record_indexes`, which must not reach beyond the history.
@@ -247,13 +247,13 @@ impl PageBuffer {
     /// Returns the spans of the next round under `window`, and the most entries of each page.
     fn plan_round(&mut self, window: &PageWindow) -> (Vec<Range<u64>>, u32) {
         self.page_entry_count = window.get_page_entry_count();
-        let mut spans = self.list_missing_spans();
+        let mut spans = self.list_missing_spans(window.get_max_page_count());
         spans.truncate(window.get_page_count());
         (spans, self.page_entry_count)
     }
 
     /// Returns the lowest spans that no buffered page covers, always including the first.
-    fn list_missing_spans(&self) -> Vec<Range<u64>> {
+    fn list_missing_spans(&self, max_page_count: usize) -> Vec<Range<u64>> {
         let Range { start, end } = self.remaining_indexes;
         let full_length = self.indexes_per_entry.map_or(u64::MAX, |ratio| {
             (ratio * f64::from(self.page_entry_count) * 0.8) as u64
@@ -271,7 +271,7 @@ impl PageBuffer {
                 (gap_start..gap_end).step_by(usize::try_from(span_length).unwrap_or(usize::MAX));
             span_starts.map(move |index| index..index.saturating_add(span_length).min(gap_end))
         };
-        let span_count = MAX_PAGE_COUNT
+        let span_count = max_page_count
             .saturating_sub(self.buffered_pages.len())
             .max(1);
         gap_starts
@@ -326,6 +326,7 @@ mod tests {
     use heronfield_protocol::{Compact, Event, Record, Timestamp};
 
     use super::*;
+    use crate::query::page_window::MAX_PAGE_COUNT;
 
     /// Returns the time to read the 700,000 records of a 10 s outage at the peak rate, and the longest
     /// time that a round has occupied the link.
@@ -345,7 +346,7 @@ mod tests {
             },
         };
         let record = record.encode_to_vec();
-        let (mut buffer, mut window) = (PageBuffer::new(0..700_000), PageWindow::new());
+        let (mut buffer, mut window) = (PageBuffer::new(0..700_000), PageWindow::new_for_gap());
         let (mut elapsed, mut max_link_duration) = (Duration::ZERO, Duration::ZERO);
         while !buffer.remaining_indexes.is_empty() {
             let (spans, max_entry_count) = buffer.plan_round(&window);
@@ -405,7 +406,7 @@ mod tests {
         let mut reader = PageBuffer::new(0..100_000);
         let (mut next_index, mut round_count) = (0, 0);
         while next_index < 100_000 {
-            for span in reader.list_missing_spans() {
+            for span in reader.list_missing_spans(MAX_PAGE_COUNT) {
                 let end_index = span.end.min(span.start + get_limit(span.start));
                 reader
                     .insert_page(

@@ -15,6 +15,11 @@ use super::INITIAL_RETRY_TIMEOUT;
 
 /// The most pages that are requested or buffered at a time.
 pub(super) const MAX_PAGE_COUNT: usize = 8;
+/// A feed must read its gap faster than the history grows. So it may have that many pages for each such period
+/// that a round waits for the ledger, which is no more per second than a fast ledger serves it.
+const GAP_PERIOD: Duration = Duration::from_millis(500);
+/// That many pages still fit into a replica's send queue and socket.
+const MAX_GAP_PAGE_COUNT: usize = 40;
 /// About 0.7 MB from seven replicas.
 pub(super) const INITIAL_ENTRY_COUNT: u32 = 1000;
 const MIN_ENTRY_COUNT: u32 = 250;
@@ -26,6 +31,8 @@ pub(super) struct PageWindow {
     min_round_duration: Duration,
     /// Whether the last round would not have let the window grow without a probe.
     needs_probe: bool,
+    is_for_gap: bool,
+    max_page_count: usize,
 }
 
 /// The result of a probe that was answered before every page of its round.
@@ -42,7 +49,21 @@ impl PageWindow {
             entry_count: INITIAL_ENTRY_COUNT,
             min_round_duration: Duration::MAX,
             needs_probe: false,
+            is_for_gap: false,
+            max_page_count: MAX_PAGE_COUNT,
         }
+    }
+
+    /// A gap mostly follows an outage, while the ledger is slow, so each of its rounds has a probe.
+    pub(super) fn new_for_gap() -> Self {
+        Self {
+            is_for_gap: true,
+            ..Self::new()
+        }
+    }
+
+    pub(super) fn get_max_page_count(&self) -> usize {
+        self.max_page_count
     }
 
     pub(super) fn get_page_count(&self) -> usize {
@@ -53,13 +74,8 @@ impl PageWindow {
         self.entry_count.min(MAX_PAGE_ENTRIES)
     }
 
-    /// Makes the next round have a probe.
-    pub(super) fn request_probe(&mut self) {
-        self.needs_probe = true;
-    }
-
     pub(super) fn needs_probe(&self) -> bool {
-        self.needs_probe
+        self.needs_probe || self.is_for_gap
     }
 
     pub(super) fn record_round(&mut self, duration: Duration, probe: Option<Probe>) {
@@ -78,10 +94,20 @@ impl PageWindow {
         {
             self.entry_count = MIN_ENTRY_COUNT.max(self.entry_count / 2);
         } else if queue_delay < MAX_QUEUE_DELAY / 2 {
-            let is_far_below_limit = probe.is_some() && page_duration < MAX_QUEUE_DELAY / 4;
-            let factor = if is_far_below_limit { 4 } else { 2 };
-            self.entry_count =
-                (factor * self.entry_count).min(MAX_PAGE_COUNT as u32 * MAX_PAGE_ENTRIES);
+            let factor = match probe {
+                Some(_) if page_duration < MAX_QUEUE_DELAY / 4 => {
+                    MAX_QUEUE_DELAY.div_duration_f64(page_duration).min(16.0) as u32
+                }
+                _ => 2,
+            };
+            self.entry_count *= factor;
         }
+        if let Some(probe) = probe.filter(|_| self.is_for_gap) {
+            let page_count = MAX_PAGE_COUNT as f64 * probe.latency.div_duration_f64(GAP_PERIOD);
+            self.max_page_count = (page_count as usize).clamp(MAX_PAGE_COUNT, MAX_GAP_PAGE_COUNT);
+        }
+        self.entry_count = self
+            .entry_count
+            .min(self.max_page_count as u32 * MAX_PAGE_ENTRIES);
     }
 }

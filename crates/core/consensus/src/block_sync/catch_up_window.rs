@@ -9,7 +9,10 @@ use heronfield_protocol::block::MAX_BLOCK_BYTES;
 use heronfield_protocol::request::MAX_REQUEST_BYTES;
 use heronfield_protocol::{Block, DeliveryWindow, Request};
 
-const MIN_WINDOW_BYTES: usize = 1 << 20;
+const MIN_WINDOW_BYTES: usize = 128 << 10;
+/// A fetch waits for the bytes in flight at 20 Mbit/s. A full window counts as at least this size, so on a slower
+/// link its own queue still ends before that timeout.
+const MIN_FULL_WINDOW_BYTES: usize = 8 * MIN_WINDOW_BYTES;
 const MAX_WINDOW_BYTES: usize = 32 << 20;
 const QUEUEING_MARGIN: Duration = Duration::from_millis(100);
 /// What a block takes of the window at least, which bounds the effect of a wrong estimate.
@@ -21,6 +24,8 @@ pub(crate) struct CatchUpWindow {
     deliveries: DeliveryWindow,
     /// A later round trip includes the window's own queue.
     min_round_trip: Option<Duration>,
+    /// Whether further committed blocks wait for room.
+    pub(crate) is_full: bool,
     /// The smoothed size of a request.
     mean_request_bytes: Option<usize>,
 }
@@ -51,6 +56,14 @@ impl CatchUpWindow {
     pub(crate) fn estimate_weight(&self, block: &Block) -> usize {
         let request_bytes = self.mean_request_bytes.unwrap_or(MAX_REQUEST_BYTES);
         (block.request_digests.len() * request_bytes).clamp(MIN_BLOCK_WEIGHT, MAX_BLOCK_BYTES)
+    }
+
+    /// Returns the bytes that a new fetch may be queued behind, if fetches of `weight` are in flight.
+    pub(crate) fn estimate_queued_bytes(&self, weight: usize) -> usize {
+        match self.is_full {
+            true => weight.max(MIN_FULL_WINDOW_BYTES),
+            false => weight,
+        }
     }
 
     /// Returns the weight that may be in flight, given the current `round_trip`.

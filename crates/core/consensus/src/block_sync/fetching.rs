@@ -187,6 +187,7 @@ impl BlockSync {
 
     /// Returns the committed blocks whose bodies are to be fetched now.
     fn list_decided_fetches(&mut self, context: &mut Context<'_>) -> Vec<BlockKey> {
+        self.fetcher.window.is_full = false;
         if self.catch_up == CatchUpState::Paused {
             return Vec::new();
         }
@@ -204,6 +205,7 @@ impl BlockSync {
                 free_weight = free_weight.saturating_sub(window.estimate_weight(&node.block));
             }
             if free_weight == 0 {
+                window.is_full = key.0 < context.store.get_commit_target().height;
                 break;
             }
         }
@@ -232,7 +234,7 @@ impl BlockSync {
             .sum();
         let link = LinkState {
             round_trip: context.peers.get_round_trip(),
-            in_flight_bytes,
+            in_flight_bytes: self.fetcher.window.estimate_queued_bytes(in_flight_bytes),
             delivered_bytes: self.fetcher.delivered_bytes,
         };
         self.run_header_fetches(link, context);

@@ -144,9 +144,7 @@ fn catch_up_without_a_transfer_while_the_load_takes_two_thirds_of_the_link() {
     assert_eq!(transfer_count.get(), 0);
 }
 
-/// Open: below 20 Mbit/s, fetches time out while their answers are queued, and are repeated.
 #[test]
-#[should_panic(expected = "the replica is not ready")]
 fn catch_up_under_a_load_of_4_mbit_over_a_link_of_7_mbit() {
     let mut cluster = start_cluster(96 << 20);
     let run_steps = |cluster: &mut Cluster, step_count| {

@@ -8,7 +8,7 @@ use heronfield_protocol::outcome::MAX_OUTCOME_BYTES;
 use heronfield_protocol::request::{BANK_WINDOW_BYTES, MAX_REQUEST_OPERATIONS};
 use heronfield_protocol::{BankId, Committee, Genesis, SessionId, SigningKey};
 use heronfield_transport::{
-    ConnectionKind, ConnectionLimits, DialOptions, Hello, Identity, Secret,
+    ConnectionKind, ConnectionLimits, DialOptions, Hello, Identity, Secret, compute_dial_rank,
 };
 
 use crate::{BankConfig, ConfigError};
@@ -86,6 +86,11 @@ impl ReplicaTargets {
                         hello: hello.with_injected_delay(location.delay),
                         limits: CONNECTION_LIMITS,
                         tag: 0,
+                        rank: compute_dial_rank(
+                            session_id.0,
+                            index.into(),
+                            committee.get_replica_count(),
+                        ),
                         gate: None,
                     }
                 }),

@@ -75,6 +75,7 @@ impl PeerArchive {
                 .with_injected_delay(replica.get_injected_delay()),
             limits: LIMITS,
             tag: 0,
+            rank: 0,
             gate: None,
         })?))
     }

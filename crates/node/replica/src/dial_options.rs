@@ -20,6 +20,7 @@ pub fn list_dial_options(
         hello,
         limits,
         tag: 0,
+        rank: 0,
         gate: None,
     });
     Ok(options.collect())

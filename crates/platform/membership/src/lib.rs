@@ -200,6 +200,7 @@ fn send_question(
         hello: Hello::new(committee.get_cluster_id().0.0, ConnectionKind::Status),
         limits: LIMITS,
         tag: 0,
+        rank: 0,
         gate: None,
     });
     let answers = query_each(

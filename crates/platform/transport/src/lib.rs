@@ -32,7 +32,9 @@ pub use event_loop::{
     ConnectionId, Connections, EventLoop, Handler, LoopAddress, LoopHandle, MAX_CLIENT_READ_SIZE,
 };
 pub use file_limit::raise_file_limit;
-pub use handshake::{Admission, Authorizer, DialOptions, Dialer, Listener, ListenerOptions};
+pub use handshake::{
+    Admission, Authorizer, DialOptions, Dialer, Listener, ListenerOptions, compute_dial_rank,
+};
 pub use hello::{ConnectionKind, Hello, MAX_INJECTED_DELAY, Refusal, Secret};
 pub use link::{ConnectionLimits, LinkGate, Peer};
 pub use mailbox::ThreadGuard;

@@ -13,3 +13,5 @@ pub const MAX_CLIENT_REDIAL_DELAY: Duration = Duration::from_millis(400);
 /// The time limit for the TCP connect and for each answer of the listener. A new attempt avoids the
 /// kernel's exponential back-off, so this bounds the time from the end of an outage to a connection.
 pub const DIAL_STEP_TIMEOUT: Duration = Duration::from_secs(1);
+/// The same for a step that may be queued on a full link, where a new attempt would only lengthen the queue.
+pub const MAX_DIAL_STEP_TIMEOUT: Duration = Duration::from_secs(5);

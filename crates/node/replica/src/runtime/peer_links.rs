@@ -74,6 +74,7 @@ impl PeerDialer {
             hello: self.hello.with_injected_delay(location.delay),
             limits: get_limits(self.hello.kind),
             tag,
+            rank: 0,
             gate: self.router.get_link_gate(),
         });
         targets

@@ -137,6 +137,7 @@ impl SingleReplica {
                 max_queued_size: 64 << 20,
             },
             tag: 0,
+            rank: 0,
             gate: None,
         })
     }

@@ -24,6 +24,13 @@ pub(super) struct Destination {
 }
 
 impl Destination {
+    /// Queues `request` behind those of its own rank or a lower one.
+    pub fn queue_request(&mut self, request: DialRequest) {
+        let requests = &mut self.waiting_requests;
+        let index = requests.partition_point(|other| other.options.rank <= request.options.rank);
+        requests.insert(index, request);
+    }
+
     /// Returns whether the caller must resolve the host name and call `finish_resolution`.
     pub fn start_resolution(&mut self, now: Instant) -> bool {
         let is_stale = self.socket_addresses.is_empty()

@@ -25,10 +25,8 @@ fn start_proxy(target: SocketAddr, delay: Duration) -> SocketAddr {
     address
 }
 
-/// An open bug: the dialer abandons the handshake after `DIAL_STEP_TIMEOUT`. At 128 kbit/s, the first flights of
-/// three sessions' 21 handshakes are queued for longer, and each new attempt lengthens that queue.
+/// At 128 kbit/s, the first flights of three sessions' 21 handshakes are queued for longer than `DIAL_STEP_TIMEOUT`.
 #[test]
-#[should_panic(expected = "HandshakeTimeout(1s)")]
 fn connect_a_bank_whose_handshake_is_queued_for_1400_ms() {
     let (server, client) = (Server::start_listener(), Node::start_loop());
     let mut options = server.build_dial_options(BANK);

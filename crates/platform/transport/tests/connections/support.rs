@@ -227,6 +227,7 @@ impl Server {
             hello: Hello::new(CLUSTER_ID, kind),
             limits: LIMITS,
             tag: 3,
+            rank: 0,
             gate: None,
         }
     }

@@ -5,11 +5,13 @@
 //! connection is redialled once both nodes run and can reach each other.
 
 mod channel;
+mod handshakes;
 mod medium;
 mod queues;
 #[cfg(test)]
 mod tests;
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
@@ -95,6 +97,8 @@ enum NetworkEvent {
     Abandon(Route, u64),
     SilenceTimeout(Route),
     Dial(Route),
+    /// A saturated machine has finished waiting for a core, and serves the next handshake of a bank.
+    HandshakeTurn(NodeId),
 }
 
 pub struct Network {
@@ -107,8 +111,10 @@ pub struct Network {
     routes_by_sender: Vec<Vec<Route>>,
     pub medium: Medium,
     dial_timing: DialTiming,
-    /// When each node has finished its handshakes, and its waits for a core between those of banks.
-    handshake_end_times: Vec<[Duration; 2]>,
+    /// When each node has finished its handshakes.
+    handshake_end_times: Vec<Duration>,
+    /// The handshakes of banks that wait for a core of each machine: by rank, and then the newest first.
+    waiting_handshakes: BTreeMap<NodeId, BTreeSet<(u8, Reverse<Duration>, Route)>>,
     /// See [`Simulation::set_bank_handshake_wait`](super::Simulation::set_bank_handshake_wait).
     pub bank_handshake_wait: Duration,
     running_nodes: BTreeSet<NodeId>,
@@ -133,6 +139,7 @@ impl Network {
             medium: Medium::new(node_count, packet_bytes),
             handshake_end_times: vec![Default::default(); node_count],
             bank_handshake_wait: Duration::ZERO,
+            waiting_handshakes: BTreeMap::new(),
             dial_timing,
             running_nodes: BTreeSet::new(),
             cut_times: BTreeMap::new(),
@@ -209,7 +216,8 @@ impl Network {
                     self.reset_connection(route);
                 }
             }
-            NetworkEvent::Dial(route) => self.open_connection(route),
+            NetworkEvent::Dial(route) => self.start_handshake(route),
+            NetworkEvent::HandshakeTurn(machine) => self.serve_handshake(machine),
         }
         None
     }
@@ -414,29 +422,28 @@ impl Network {
             .push_event(self.now + delay, NetworkEvent::Dial(route));
     }
 
-    fn open_connection(&mut self, route: Route) {
-        let routes = [route, route.get_reverse()];
-        let is_blocked = routes.iter().any(|route| {
+    fn can_connect(&self, route: Route) -> bool {
+        let is_blocked = [route, route.get_reverse()].iter().any(|route| {
             let pair = (route.sender, route.receiver);
             !self.running_nodes.contains(&route.sender)
                 || self.cut_times.contains_key(&pair)
                 || self.disabled_pairs.contains(&pair)
         });
-        if is_blocked || self.get_state(route).connection.is_some() {
+        !is_blocked && self.routes[&route].connection.is_none()
+    }
+
+    fn open_connection(&mut self, route: Route) {
+        if !self.can_connect(route) {
             return;
         }
+        let routes = [route, route.get_reverse()];
         self.connection_count += 1;
         let mut delay = Duration::ZERO;
         if self.dial_timing == DialTiming::Realistic {
             // TCP, TLS and the hello take a round trip each. Only a machine has many handshakes.
-            let [end_time, wait_end_time] =
-                &mut self.handshake_end_times[route.sender.min(route.receiver)];
+            let end_time = &mut self.handshake_end_times[route.sender.min(route.receiver)];
             *end_time = self.now.max(*end_time) + HANDSHAKE_TIME;
             delay = *end_time - self.now + 5 * self.routes[&route].flow.base_delay;
-            if route.channel == Channel::Bank {
-                *wait_end_time = self.now.max(*wait_end_time) + self.bank_handshake_wait;
-                delay += *wait_end_time - self.now;
-            }
         }
         for route in routes {
             self.get_state(route).connection = Some(self.connection_count);

@@ -6,6 +6,7 @@ mod cluster;
 mod dissemination;
 mod leader_monitor;
 mod open_bugs;
+mod reconnects;
 
 use std::time::Duration;
 

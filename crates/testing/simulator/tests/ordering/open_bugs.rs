@@ -26,28 +26,3 @@ fn keep_the_leader_while_a_follower_claims_a_lost_record() {
         "the honest leader was replaced: {report}"
     );
 }
-
-/// Four cores that ran all replicas and banks completed 1,600 handshakes per second, one per 4.4 ms and
-/// replica. Each bank dials all replicas at once, so some get their first connections only at the end.
-#[test]
-#[should_panic(expected = "a bank has waited for over 5 s")]
-fn answer_1800_banks_within_5_s_after_a_power_loss_on_a_saturated_host() {
-    let settings = Settings {
-        bank_count: 1_800,
-        ..build_load_settings(7)
-    };
-    let mut simulation = start_load(settings, 100.0);
-    simulation.set_bank_handshake_wait(Duration::from_millis(4));
-    (0..7).for_each(|machine| simulation.crash_replica(machine, Crash::PowerLoss));
-    simulation.run_for(2 * SECOND);
-    (0..7).for_each(|machine| simulation.start_replica(machine));
-    let period = simulation.run_period(7 * SECOND);
-    let violations = simulation.get_violations();
-    assert!(violations.is_empty(), "{violations}");
-    let report = simulation.measure_load(&period);
-    assert!(report.max_commit_gap_ms < 5_000.0, "{report}");
-    assert!(
-        report.max_bank_stall_ms < 5_000.0,
-        "a bank has waited for over 5 s: {report}"
-    );
-}

@@ -63,6 +63,7 @@ fn ask_replica(cluster: &ChaosCluster, index: usize) -> Result<Option<RefusalRea
             max_queued_size: 1 << 10,
         },
         tag: 0,
+        rank: 0,
         gate: None,
     };
     Ok(

@@ -14,7 +14,10 @@ use crate::CloseReason;
 use crate::handshake::exchange::Exchange;
 use crate::handshake::{CLIENT_SERVER_NAME, HANDSHAKE_TIMEOUT, REPLICA_SERVER_NAME};
 use crate::hello::FORMAT_VERSIONS;
-use crate::timeouts::DIAL_STEP_TIMEOUT;
+use crate::timeouts::MAX_DIAL_STEP_TIMEOUT;
+
+/// A step may take this many times as long as the slowest earlier one, since it waits in the same queue.
+const STEP_TIME_GAIN: u32 = 4;
 
 pub(super) struct Attempt {
     pub(super) socket_address: SocketAddr,
@@ -24,6 +27,8 @@ pub(super) struct Attempt {
     pub(super) started_at: Instant,
     /// When the attempt started, TCP connected or bytes last arrived.
     progress_at: Instant,
+    /// The longest time between two of those.
+    max_step_time: Duration,
     /// The lowest version that is offered, until the listener has selected one.
     pub(super) format_version: u16,
 }
@@ -43,6 +48,7 @@ impl Attempt {
             exchange: None,
             started_at,
             progress_at: started_at,
+            max_step_time: Duration::ZERO,
             format_version: FORMAT_VERSIONS.min,
         })
     }
@@ -59,15 +65,17 @@ impl Attempt {
         let exchange = match &mut self.exchange {
             Some(exchange) => exchange,
             None if is_connected(&self.stream)? => {
-                self.progress_at = Instant::now();
+                self.record_progress();
                 self.exchange.insert(start_exchange(options)?)
             }
             None => return Ok(false),
         };
         let received_size = exchange.get_received_size();
         let result = exchange.receive_frame(&mut self.stream);
+        let is_closed_cleanly =
+            matches!(result, Err(CloseReason::ClosedByRemote)) && exchange.is_closed_cleanly();
         if exchange.get_received_size() > received_size {
-            self.progress_at = Instant::now();
+            self.record_progress();
         }
         match result {
             Ok(Some(answer)) => {
@@ -75,17 +83,34 @@ impl Attempt {
                 Ok(true)
             }
             Ok(None) => Ok(false),
-            Err(CloseReason::ClosedByRemote) if exchange.is_closed_cleanly() => {
-                Err(CloseReason::UnknownLocalKey)
-            }
+            Err(_) if is_closed_cleanly => Err(CloseReason::UnknownLocalKey),
             Err(reason) => Err(reason),
         }
     }
 
-    /// Returns the time limit that has passed at `now`, if any.
-    pub(super) fn find_expired_timeout(&self, now: Instant) -> Option<Duration> {
-        if now >= self.progress_at + DIAL_STEP_TIMEOUT {
-            return Some(DIAL_STEP_TIMEOUT);
+    fn record_progress(&mut self) {
+        let now = Instant::now();
+        let step_time = now - std::mem::replace(&mut self.progress_at, now);
+        self.max_step_time = self.max_step_time.max(step_time);
+    }
+
+    /// Returns whether the listener has sent anything. The hello is sent only then.
+    pub(super) fn is_answered(&self) -> bool {
+        let exchange = self.exchange.as_ref();
+        exchange.is_some_and(|exchange| exchange.get_received_size() > 0)
+    }
+
+    /// Returns the time limit that has passed at `now`, if any. A step has at least `min_step_timeout`.
+    pub(super) fn find_expired_timeout(
+        &self,
+        min_step_timeout: Duration,
+        now: Instant,
+    ) -> Option<Duration> {
+        let step_timeout = (STEP_TIME_GAIN * self.max_step_time)
+            .min(MAX_DIAL_STEP_TIMEOUT)
+            .max(min_step_timeout);
+        if now >= self.progress_at + step_timeout {
+            return Some(step_timeout);
         }
         (now >= self.started_at + HANDSHAKE_TIMEOUT).then_some(HANDSHAKE_TIMEOUT)
     }
@@ -103,14 +128,11 @@ fn is_connected(stream: &TcpStream) -> io::Result<bool> {
 
 fn start_exchange(options: &DialOptions) -> Result<Exchange, CloseReason> {
     let is_replica = options.hello.kind.is_between_replicas();
-    let server_name = if is_replica {
-        REPLICA_SERVER_NAME
-    } else {
-        CLIENT_SERVER_NAME
+    let server_name = match is_replica {
+        true => REPLICA_SERVER_NAME.to_owned(),
+        false => format!("{}.{CLIENT_SERVER_NAME}", options.rank),
     };
-    let server_name = server_name
-        .try_into()
-        .expect("the constant is a valid DNS name");
+    let server_name = server_name.try_into().expect("it is a valid DNS name");
     let config = options.identity.build_client_config(options.remote_key)?;
     let mut exchange = Exchange::new(rustls::ClientConnection::new(
         Arc::new(config),

@@ -39,6 +39,9 @@ pub struct DialOptions {
     pub limits: ConnectionLimits,
     /// Any value; [`ConnectionId::get_tag`] returns it.
     pub tag: u64,
+    /// Under a backlog, dialers and listeners serve the lowest rank first. So when thousands of banks reconnect, each
+    /// gets the few connections that it needs before any gets all.
+    pub rank: u8,
     /// `None` lets all traffic through.
     pub gate: Option<Arc<dyn LinkGate>>,
 }
@@ -151,7 +154,7 @@ impl DialWorker {
             Message::Dial(request) => {
                 let address = request.options.address.clone();
                 let destination = self.destinations.entry(address.clone()).or_default();
-                destination.waiting_requests.push_back(request);
+                destination.queue_request(request);
                 if destination.start_resolution(Instant::now()) {
                     self.resolve_address(address);
                 }

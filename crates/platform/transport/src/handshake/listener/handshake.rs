@@ -8,8 +8,8 @@ use rustls::ServerConfig;
 use rustls::server::{Accepted, Acceptor};
 
 use super::{Admission, Authorizer};
-use crate::handshake::REPLICA_SERVER_NAME;
 use crate::handshake::exchange::{Exchange, read_handshake_bytes};
+use crate::handshake::{REPLICA_SERVER_NAME, parse_rank};
 use crate::hello::{FORMAT_VERSIONS, ReceivedHello};
 use crate::link::Link;
 use crate::{CloseReason, LinkGate, Peer, tls};
@@ -40,6 +40,8 @@ pub(super) struct Handshake {
     phase: Phase,
     pub(super) started_at: Instant,
     pub(super) is_queued: bool,
+    /// What the `ClientHello` claims. See [`crate::DialOptions::rank`].
+    pub(super) rank: u8,
 }
 
 impl Handshake {
@@ -53,11 +55,16 @@ impl Handshake {
             phase,
             started_at: Instant::now(),
             is_queued: false,
+            rank: 0,
         }
     }
 
     pub(super) fn has_client_hello(&self) -> bool {
         !matches!(self.phase, Phase::AwaitingClientHello { .. })
+    }
+
+    pub(super) fn is_exchanging(&self) -> bool {
+        matches!(self.phase, Phase::Exchanging(_))
     }
 
     /// Reads towards the `ClientHello`. Returns whether it has just arrived and names a replica.
@@ -69,7 +76,10 @@ impl Handshake {
             && read_handshake_bytes(received_size, || acceptor.read_tls(&mut self.stream))?
         {
             if let Some(accepted) = acceptor.accept().map_err(|(error, _)| error)? {
-                let is_replica = accepted.client_hello().server_name() == Some(REPLICA_SERVER_NAME);
+                let client_hello = accepted.client_hello();
+                let server_name = client_hello.server_name().unwrap_or_default();
+                let is_replica = server_name == REPLICA_SERVER_NAME;
+                self.rank = parse_rank(server_name);
                 self.phase = Phase::ReceivedClientHello(Box::new(accepted));
                 return Ok(is_replica);
             }

@@ -5,10 +5,11 @@
 //! which one entry is served per poll, so thousands of reconnecting banks delay a replica by one
 //! handshake step. Each class has a size limit and evicts its own oldest entry.
 //!
-//! The newest entry is served first. Under a backlog the dialer of the oldest is about to time out, so
-//! in order of arrival no handshake would complete.
+//! The newest entry of the lowest rank is served first. Under a backlog the dialer of the oldest is about
+//! to time out, so in order of arrival no handshake would complete.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::Duration;
@@ -34,7 +35,7 @@ pub(super) struct AcceptWorker {
     client_handshakes: BTreeMap<usize, Handshake>,
     replica_handshakes: BTreeMap<usize, Handshake>,
     /// Client handshakes that have input and wait for their turn.
-    ready_tokens: Vec<usize>,
+    ready_tokens: BinaryHeap<((bool, Reverse<u8>), usize)>,
     next_token: usize,
 }
 
@@ -54,7 +55,7 @@ impl AcceptWorker {
             policy,
             client_handshakes: BTreeMap::new(),
             replica_handshakes: BTreeMap::new(),
-            ready_tokens: Vec::new(),
+            ready_tokens: BinaryHeap::new(),
             next_token: 0,
         };
         let worker_mailbox = mailbox.clone();
@@ -78,7 +79,7 @@ impl AcceptWorker {
                 self.handle_readiness(event.token().0);
             }
             has_backlog = self.accept_connections();
-            if let Some(token) = self.ready_tokens.pop() {
+            if let Some((_, token)) = self.ready_tokens.pop() {
                 self.advance_handshake(token);
             }
             self.remove_excess_handshakes();
@@ -151,7 +152,9 @@ impl AcceptWorker {
             Ok(false) => {
                 let has_work = handshake.has_client_hello();
                 if has_work && !std::mem::replace(&mut handshake.is_queued, true) {
-                    self.ready_tokens.push(token);
+                    // A handshake whose key exchange is paid for ends before the next one begins.
+                    let priority = (handshake.is_exchanging(), Reverse(handshake.rank));
+                    self.ready_tokens.push((priority, token));
                 }
                 self.client_handshakes.insert(token, handshake);
             }
@@ -217,7 +220,7 @@ impl AcceptWorker {
         }
         if self.ready_tokens.len() > 2 * max_count {
             self.ready_tokens
-                .retain(|token| self.client_handshakes.contains_key(token));
+                .retain(|(_, token)| self.client_handshakes.contains_key(token));
         }
     }
 }

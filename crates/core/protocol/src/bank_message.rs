@@ -1,11 +1,16 @@
 //! The messages from a replica to a bank. In the other direction a frame is one [`crate::Request`] or
 //! one [`crate::credit::Demand`].
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::credit::{Allowance, Grant};
 use crate::{BankId, Digest, EpochProof, Request, SessionId, View};
+
+/// See [`BankMessage::SlowSyncs`].
+pub const SYNC_TIME_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A message from a replica to a bank. The connection authenticates the replica.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -33,6 +38,11 @@ pub enum BankMessage {
     Redirect,
     /// This follower has had to send the leader the overdue request with this digest. It is only a hint.
     Forwarded(Digest),
+    /// A hint that commits are slow without a backlog. It is repeated every [`SYNC_TIME_INTERVAL`] while it holds.
+    SlowSyncs {
+        /// The time of one sync of this replica's WAL.
+        sync_time_ms: u16,
+    },
 }
 
 /// The outcomes of a request. Honest replicas send identical bytes for one execution.

@@ -9,6 +9,7 @@
 mod catch_up;
 mod epoch_stage;
 mod peer_epochs;
+mod slow_syncs;
 mod status;
 mod storage_lag;
 mod sync_stall;
@@ -27,6 +28,7 @@ use heronfield_protocol::{
 
 use self::catch_up::CatchUp;
 pub use self::epoch_stage::EpochStage;
+use self::slow_syncs::SlowSyncs;
 use self::storage_lag::StorageLag;
 use self::sync_stall::SyncStall;
 use crate::execution_feed::ExecutionFeed;
@@ -57,6 +59,7 @@ pub struct OrderingStage {
     truncation_block: Option<BlockRef>,
     storage_lag: StorageLag,
     sync_stall: SyncStall,
+    slow_syncs: SlowSyncs,
     state_progress: RecoveryProgress,
     catch_up: CatchUp,
     alarms: BTreeMap<&'static str, String>,
@@ -85,6 +88,7 @@ impl OrderingStage {
             truncation_block: None,
             storage_lag: StorageLag::default(),
             sync_stall: SyncStall::default(),
+            slow_syncs: SlowSyncs::default(),
             state_progress: RecoveryProgress::default(),
             catch_up: CatchUp::default(),
             alarms: BTreeMap::new(),
@@ -137,6 +141,9 @@ impl OrderingStage {
         self.request_view_change(now);
         self.observe_lag(now);
         self.announce_leader_change(now, actions);
+        let sync_time = self.consensus.get_sync_time(now);
+        let announcement = self.slow_syncs.take_announcement(sync_time, now.monotonic);
+        actions.extend(announcement.map(OrderingAction::NotifyBanks));
         self.flush_outbox(actions);
         if let Some((record, entry, byte_count)) = self
             .consensus

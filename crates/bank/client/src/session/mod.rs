@@ -24,6 +24,7 @@ mod retry_timer;
 mod routing;
 mod sending;
 mod submission;
+mod sync_times;
 #[cfg(test)]
 mod tests;
 mod window;
@@ -55,6 +56,7 @@ use self::retry_timer::{MAX_PAUSE, MAX_RETRY_INTERVAL, RetryTimer};
 pub(crate) use self::routing::Path;
 use self::routing::{Receiver, Router};
 pub use self::submission::Batchable;
+use self::sync_times::SyncTimes;
 use self::window::Window;
 pub use self::window::can_queue_request;
 use self::witnesses::Witnesses;
@@ -86,6 +88,7 @@ pub struct Session<Token> {
     in_flight: Vec<InFlightBatch<Token>>,
     window: Window,
     credit: CreditTracker,
+    sync_times: SyncTimes,
     retry_timer: RetryTimer,
     /// Since when requests have been sent and none has been answered.
     unanswered_since: Option<Duration>,
@@ -126,6 +129,7 @@ impl<Token> Session<Token> {
             router: Router::new(session_id.0.wrapping_mul(bank_id.0.max(1).into()), jitter),
             queue: Arc::new(Mutex::new(BatchQueue::new(limits))),
             pacer: Pacer::default(),
+            sync_times: SyncTimes::default(),
             in_flight: Vec::new(),
             window: Window::new(limits.timeout),
             retry_timer: RetryTimer::new(limits.timeout, jitter),
@@ -196,6 +200,11 @@ impl<Token> Session<Token> {
             Input::Message(replica, BankMessage::Allowance(allowance)) => self
                 .credit
                 .record_allowance(replica, allowance, &self.leaders),
+            Input::Message(replica, BankMessage::SlowSyncs { sync_time_ms }) => {
+                let sync_time = Duration::from_millis(sync_time_ms.into());
+                self.sync_times
+                    .record_announcement(replica, sync_time, now.monotonic)
+            }
             // The driver verifies the proof, and calls `enter_epoch`.
             Input::Message(_, BankMessage::EpochProof(_)) | Input::Tick => {}
         }
@@ -443,7 +452,9 @@ impl<Token> Session<Token> {
         } else if has_same_leader && latency < PROBE_DELAY {
             // A longer latency is that of an outage, which says nothing about the route.
             // A reply is not late before the usual latency, however near or faulty the first replier is.
+            // Faulty replicas can also slow the commit a little, which must not extend their allowance.
             let first_reply_at = batch.attempt.first_reply_at.unwrap_or(now);
+            let first_reply_at = first_reply_at.saturating_sub(retry_timer::MAX_PAUSE / 2);
             let due_at = first_reply_at.max(signed_at + self.pacer.get_base_latency());
             self.router
                 .record_reply_delay(now.saturating_sub(due_at), now);
@@ -473,6 +484,9 @@ impl<Token> Session<Token> {
         self.retry_timer.record_latency(latency, is_broadcast);
         // Only the age of a batch shows an outage: its last request may have been signed afterwards.
         let age = now - batch.get_first_signing_time();
+        if self.router.has_late_replies_since(now - age) {
+            self.pacer.discard_queueing_delay();
+        }
         self.window.record_answer(
             batch.get_request_bytes(),
             batch.was_queued,

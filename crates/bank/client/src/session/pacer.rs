@@ -57,6 +57,13 @@ impl Pacer {
             queueing_delay / 2 + (standing_delay * STANDING_QUEUE_GAIN).min(MAX_PAUSE);
     }
 
+    /// Forgets the recent latencies, because their cause was no queue, which a longer interval could shorten.
+    pub(super) fn discard_queueing_delay(&mut self) {
+        self.smoothed_latency = self.get_base_latency();
+        self.recent_latency = WindowedMinimum::default();
+        self.congestion_interval = Duration::ZERO;
+    }
+
     /// Records a request that follows one unanswered for `oldest_age`. That age shows a queue before
     /// any reply can, so a stalled cluster gets ever fewer and larger requests.
     pub(super) fn record_send(

@@ -256,6 +256,11 @@ impl Router {
         }
     }
 
+    /// Returns whether withheld or late replies were recorded at `time` or later.
+    pub(super) fn has_late_replies_since(&self, time: Duration) -> bool {
+        self.full_quorum_until >= time + FULL_QUORUM_DURATION
+    }
+
     /// Names another replier instead of `replica`. Returning to broadcasts would triple the messages of
     /// all banks at the moment of a failure.
     pub(super) fn replace_replier(&mut self, replica: ReplicaIndex, leaders: &LeaderTracker) {

@@ -19,6 +19,8 @@ const MAX_FORFEITED_BYTES: usize = 4 << 10;
 
 /// The request, the proposal, two votes and the reply take two and a half.
 const COMMIT_ROUND_TRIP_COUNT: u32 = 3;
+/// Each of two votes may wait for a sync in progress, and then for its own.
+const COMMIT_SYNC_COUNT: u32 = 4;
 
 /// The batch that is sent next.
 pub(super) struct NextBatch {
@@ -34,7 +36,11 @@ pub(super) struct NextBatch {
 impl<Token> Session<Token> {
     /// Returns the longest latency of a request that waits in no queue.
     pub(super) fn estimate_commit_time(&self) -> Duration {
-        COMMIT_ROUND_TRIP_COUNT * self.credit.get_round_trip()
+        let fault_limit = self.cluster.committee.get_fault_limit();
+        let sync_time = self
+            .sync_times
+            .get_quorum_sync_time(fault_limit, self.last_input_at);
+        COMMIT_ROUND_TRIP_COUNT * self.credit.get_round_trip() + COMMIT_SYNC_COUNT * sync_time
     }
 
     /// Returns `None` if `queue` is empty or must wait for a request in flight.

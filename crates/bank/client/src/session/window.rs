@@ -34,6 +34,9 @@ pub(super) struct Window {
     deliveries: DeliveryWindow,
     /// What a session may send beyond its recent rate.
     burst_bytes: usize,
+    max_target_latency: Duration,
+    /// The latency of the last answer, as far as round trips and syncs explain it.
+    commit_time: Duration,
     /// What the replicas are believed to hold for this session.
     limit_bytes: usize,
     in_flight_count: usize,
@@ -47,7 +50,9 @@ impl Window {
         // targets to this limit. It leaves slack in the half of the timeout that a batch has left when it is sent.
         let max_target_latency = (call_timeout / 8 * 3).clamp(TARGET_LATENCY, MAX_TARGET_LATENCY);
         Self {
-            deliveries: DeliveryWindow::new(max_target_latency),
+            deliveries: DeliveryWindow::new(MAX_TARGET_LATENCY),
+            max_target_latency,
+            commit_time: Duration::ZERO,
             burst_bytes: MAX_REQUEST_BYTES,
             limit_bytes: MAX_WINDOW_BYTES,
             in_flight_count: 0,
@@ -64,8 +69,10 @@ impl Window {
     }
 
     fn count_free_bytes(&self) -> usize {
-        let target_latency =
-            TARGET_LATENCY.max(self.unqueued_latency.mul_f64(UNQUEUED_LATENCY_GAIN));
+        let unqueued_target = self.unqueued_latency.mul_f64(UNQUEUED_LATENCY_GAIN);
+        let target_latency = unqueued_target
+            .clamp(TARGET_LATENCY, self.max_target_latency)
+            .max(self.commit_time.mul_f64(UNQUEUED_LATENCY_GAIN));
         self.deliveries
             .count_free_bytes(self.burst_bytes, target_latency)
     }
@@ -89,6 +96,7 @@ impl Window {
         if !was_queued || latency < self.unqueued_latency {
             self.unqueued_latency = latency;
         }
+        self.commit_time = commit_time.min(latency);
         // Even if each batch takes all of `latency` but the `commit_time`, a burst takes a quarter of the target.
         // After an outage, when all banks resume at once, it is less than one request.
         let batch_count =

@@ -9,6 +9,11 @@ use crate::block_sync::BlockSync;
 use crate::{FullBlock, LogEntry};
 
 impl Consensus {
+    /// Returns the recent time of a sync of the WAL, or the age of a longer one in progress.
+    pub fn get_sync_time(&self, now: Now) -> std::time::Duration {
+        self.wal_queue.get_sync_time(now.monotonic)
+    }
+
     /// Takes the next append: the voting record together with the blocks that it votes for. The third
     /// value is the size to pass to [`Self::handle_persisted`].
     ///

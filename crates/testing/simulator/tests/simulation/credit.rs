@@ -102,3 +102,26 @@ fn carry_the_load_while_every_step_or_packet_is_delayed() {
         );
     }
 }
+
+#[test]
+fn answer_every_call_of_busy_banks_when_syncs_start_to_take_over_a_second() {
+    let mut cluster = Simulation::start_cluster(
+        Settings {
+            call_timeout: 10 * SECOND,
+            ..Settings::new_for_load(4, Hardware::default())
+        },
+        1,
+    );
+    cluster.run_for(2 * SECOND);
+    cluster.set_total_rate(8_000.0, 0.0);
+    cluster.run_for(3 * SECOND);
+    for machine in cluster.list_machines() {
+        cluster.change_hardware(machine, |hardware| hardware.sync_time = 1_100 * MILLISECOND);
+    }
+    let period = cluster.run_period(20 * SECOND);
+    let report = cluster.measure_load(&period);
+    assert!(
+        report.p50_ms > 3_000.0 && report.failed_count + report.dropped_count == 0,
+        "{report}"
+    );
+}

@@ -123,29 +123,53 @@ fn queue_no_calls_after_the_latency_has_risen_to_a_second() {
 #[test]
 fn answer_every_call_while_each_commit_takes_seconds() {
     for latency_ms in [2_000, 2_600, 3_000, 4_000] {
-        check_slow_commits(latency_ms, 20 * SECOND);
+        check_slow_commits(latency_ms, 20 * SECOND, 0);
     }
 }
 
-/// Known issue: the window cannot tell slow commits from other sessions' queues, in which calls would expire.
 #[test]
-#[should_panic(expected = "latency_ms=4500, waiting_time=")]
 fn answer_every_call_within_the_default_timeout_while_each_commit_takes_4500_ms() {
-    check_slow_commits(4_500, Limits::default().timeout);
+    check_slow_commits(4_500, Limits::default().timeout, 3);
 }
 
-/// Known issue: for the same reason the window grows slowly, and calls expire in the queue meanwhile.
 #[test]
-#[should_panic(expected = "latency_ms=3000, waiting_time=")]
 fn answer_every_call_within_the_default_timeout_when_commits_start_to_take_3_s() {
-    check_slow_commits(3_000, Limits::default().timeout);
+    check_slow_commits(3_000, Limits::default().timeout, 3);
 }
 
-fn check_slow_commits(latency_ms: u32, timeout: Duration) {
+#[test]
+fn ignore_the_slow_syncs_of_f_replicas_and_expired_ones() {
+    let mut bank = Harness::connect_session(Limits::default());
+    for (index, expected_ms) in [(0, 0), (0, 0), (1, 0), (2, 4_000)] {
+        let message = BankMessage::SlowSyncs {
+            sync_time_ms: 1_000,
+        };
+        bank.apply_input(Input::Message(ReplicaIndex(index), message));
+        assert_eq!(
+            bank.session.estimate_commit_time(),
+            expected_ms * MILLISECOND
+        );
+    }
+    bank.advance_time(4 * SECOND);
+    bank.apply_input(Input::Tick);
+    assert_eq!(bank.session.estimate_commit_time(), Duration::ZERO);
+}
+
+/// `slow_replica_count` replicas announce that a sync takes a quarter of the latency.
+fn check_slow_commits(latency_ms: u32, timeout: Duration, slow_replica_count: u16) {
     let mut cluster = Cluster::new(timeout);
     let mut answered_count = cluster.run_load(3 * SECOND, 10);
     cluster.latency = latency_ms * MILLISECOND;
-    answered_count += cluster.run_load(70 * SECOND, 10);
+    for _ in 0..70 {
+        answered_count += cluster.run_load(SECOND, 10);
+        for replica in (0..slow_replica_count).map(ReplicaIndex) {
+            let sync_time_ms = latency_ms as u16 / 4;
+            cluster.bank.apply_input(Input::Message(
+                replica,
+                BankMessage::SlowSyncs { sync_time_ms },
+            ));
+        }
+    }
     let waiting_time = STEP * (cluster.submission_count as u32 - answered_count as u32);
     assert!(
         waiting_time < cluster.latency + SECOND,

@@ -386,7 +386,7 @@ fn broadcast_every_256th_request() {
 #[test]
 fn name_a_full_quorum_of_repliers_after_a_late_reply() {
     for (first_reply_ms, last_reply_ms, expected_count) in
-        [(40, 120, 5), (40, 80, 4), (110, 120, 4)]
+        [(40, 120, 5), (40, 80, 4), (110, 120, 4), (53, 101, 5)]
     {
         let mut harness = Harness::connect_session(Limits::default());
         harness.complete_round_trip(40 * MILLISECOND);
@@ -408,4 +408,18 @@ fn name_a_full_quorum_of_repliers_after_a_late_reply() {
             "first_reply_ms={first_reply_ms}, last_reply_ms={last_reply_ms}"
         );
     }
+}
+
+#[test]
+fn send_the_next_calls_at_once_after_a_late_reply() {
+    let mut harness = Harness::connect_session(Limits::default());
+    harness.complete_round_trip(40 * MILLISECOND);
+    harness.submit_operation(1);
+    let request = harness.take_requests().remove(0);
+    for (delay_ms, replicas) in [(40, &[0, 1][..]), (80, &[2])] {
+        harness.advance_time(delay_ms * MILLISECOND);
+        harness.send_replies(replicas, &request, b"ok");
+    }
+    (2..4).for_each(|operation| harness.submit_operation(operation));
+    assert_eq!(harness.take_requests().len(), 2);
 }

@@ -25,6 +25,8 @@ const LINK_PERIOD: Duration = Duration::from_secs(1);
 const MIN_LINK_BYTES: usize = 5 << 10;
 /// Bounds the extrapolation from one sample, because a traffic shaper passes a short burst at once.
 const MAX_LINK_GAIN: f64 = 16.0;
+/// How long a grant that was demanded in advance waits for the caller's next requests.
+const ADVANCE_LIFETIME: Duration = Duration::from_millis(100);
 
 struct PendingDemand {
     demand: Demand,
@@ -49,6 +51,10 @@ pub(super) struct CreditTracker {
     link_bytes: usize,
     /// The lowest latency of a demand, without its wait at the replicas.
     round_trip: Option<Duration>,
+    /// Whether the last demand was for requests that the caller builds only once the link is measured.
+    is_in_advance: bool,
+    /// What remains of its grant, and until when.
+    advance: (usize, Duration),
 }
 
 impl CreditTracker {
@@ -64,6 +70,8 @@ impl CreditTracker {
             sent_at: Duration::ZERO,
             link_bytes: MIN_LINK_BYTES,
             round_trip: None,
+            is_in_advance: false,
+            advance: Default::default(),
         };
         tracker.start_demand(0, 0, 0, Duration::ZERO);
         tracker
@@ -82,27 +90,47 @@ impl CreditTracker {
         )
     }
 
-    /// Returns whether all of `backlog_bytes` may be sent without a grant. If a larger backlog could use a part
-    /// of the allowance, a burst of all banks would fill the replicas' links with those parts.
-    pub(super) fn is_within_allowance(&self, backlog_bytes: usize, now: Duration) -> bool {
+    /// Returns whether a request of `request_bytes`, the first of `backlog_bytes`, may be sent without a demand.
+    ///
+    /// Only the replicas' part of the allowance is sized for a burst of all banks. So the rest serves no backlog
+    /// that exceeds it.
+    pub(super) fn is_within_allowance(
+        &self,
+        request_bytes: usize,
+        backlog_bytes: usize,
+        now: Duration,
+    ) -> bool {
         let (burst_bytes, rate_bytes) = self.decay_counters(now);
+        let own_bytes = (MIN_ALLOWANCE_BYTES - REQUEST_COST_BYTES) as f64 - backlog_bytes as f64;
         let is_overdue = |pending: &PendingDemand| {
             pending.preceding_bytes > 0 && now >= pending.sent_at + LINK_PERIOD
         };
-        let extra_bytes = match self.allowance {
+        match self.allowance {
             Allowance::Burst(byte_count) if !self.pending.as_ref().is_some_and(is_overdue) => {
-                let earned_bytes = rate_bytes / 2.0;
-                earned_bytes + self.link_bytes.min(byte_count as usize) as f64 - burst_bytes
+                let shared_bytes = self.link_bytes.min(byte_count as usize) as f64 - burst_bytes;
+                own_bytes + rate_bytes / 2.0 + shared_bytes >= 0.0
+                    || request_bytes as f64 <= shared_bytes + REQUEST_COST_BYTES as f64
+                    || self.advance.0 > 0
+                        && now < self.advance.1
+                        && request_bytes <= self.link_bytes
             }
-            _ => -rate_bytes,
-        };
-        (backlog_bytes + REQUEST_COST_BYTES) as f64 <= MIN_ALLOWANCE_BYTES as f64 + extra_bytes
+            _ => own_bytes >= rate_bytes,
+        }
+    }
+
+    /// Keeps `unused_bytes` of a grant if it was demanded in advance, and returns whether it was.
+    pub(super) fn keep_advance(&mut self, unused_bytes: usize, now: Duration) -> bool {
+        if self.is_in_advance {
+            self.advance = (unused_bytes, now + ADVANCE_LIFETIME);
+        }
+        self.is_in_advance
     }
 
     pub(super) fn record_send(&mut self, byte_count: usize, is_granted: bool, now: Duration) {
         let cost_bytes = (byte_count + REQUEST_COST_BYTES) as f64;
         (self.burst_bytes, self.rate_bytes) = self.decay_counters(now);
         self.sent_at = now;
+        self.advance.0 = self.advance.0.saturating_sub(byte_count);
         self.rate_bytes += cost_bytes;
         self.burst_bytes += if is_granted { 0.0 } else { cost_bytes };
     }
@@ -141,12 +169,22 @@ impl CreditTracker {
             _ => (sent_bytes, now),
         };
         let max_link_bytes = estimate_link_bytes(preceding_bytes, Duration::ZERO);
+        // A caller that has filled the estimate of the link probably has more.
+        self.is_in_advance = !self.is_congested()
+            && preceding_bytes >= self.link_bytes / 4 * 3
+            && max_link_bytes >= 2 * self.link_bytes;
+        // The backlog may grow while the demand waits.
+        let expected_bytes = if self.is_in_advance {
+            max_link_bytes
+        } else {
+            2 * backlog_bytes
+        };
+        self.advance.0 = 0;
         self.demand_count = self.demand_count.wrapping_add(1);
         let demand = Demand {
             number: self.demand_count,
             min_bytes: min_bytes as u32,
-            // The backlog may grow while the demand waits.
-            max_bytes: (2 * backlog_bytes).min(self.link_bytes.max(max_link_bytes)) as u32,
+            max_bytes: expected_bytes.min(self.link_bytes.max(max_link_bytes)) as u32,
         };
         self.pending = Some(PendingDemand {
             demand,

@@ -67,16 +67,20 @@ impl<Token> Session<Token> {
                 true => batch.opened_at,
                 false => self.pacer.get_next_send_time(),
             },
-            needs_grant: !self
-                .credit
-                .is_within_allowance(backlog_bytes, self.last_input_at),
+            needs_grant: !self.credit.is_within_allowance(
+                request_bytes,
+                backlog_bytes,
+                self.last_input_at,
+            ),
         })
     }
 
     pub(super) fn send_batches(&mut self, now: Now, actions: &mut Vec<Action<Token>>) {
         let first_action_index = actions.len();
         let grant = self.credit.take_grant(&self.leaders, now.monotonic);
-        let unused_bytes = grant.map_or(0, |byte_count| self.spend_grant(byte_count, now, actions));
+        let unused_bytes = grant.map(|byte_count| self.spend_grant(byte_count, now, actions));
+        let unused_bytes =
+            unused_bytes.filter(|&byte_count| !self.credit.keep_advance(byte_count, now.monotonic));
         let waiting_batch = loop {
             let mut queue = self.queue.lock();
             let next = self.find_next_batch(&queue);
@@ -106,7 +110,7 @@ impl<Token> Session<Token> {
             .as_ref()
             .is_some_and(|next| grant.is_some() || next.due_at <= now.monotonic);
         if is_grant_due && !self.credit.is_waiting()
-            || unused_bytes > MAX_FORFEITED_BYTES
+            || unused_bytes.is_some_and(|byte_count| byte_count > MAX_FORFEITED_BYTES)
             || self.credit.can_measure_link(sent_bytes)
         {
             let (min_bytes, backlog_bytes) =

@@ -10,6 +10,11 @@ use super::Simulation;
 use super::network::Frame;
 
 impl Simulation {
+    /// Returns whether any replica has told a bank that its link is full.
+    pub fn has_reported_congestion(&self) -> bool {
+        self.coverage.get_count("congested_allowance") > 0
+    }
+
     /// Makes the bank `bank_index` grant its own demands.
     pub fn ignore_credit(&mut self, bank_index: usize) {
         self.banks[bank_index].ignores_credit = true;

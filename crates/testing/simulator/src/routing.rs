@@ -11,6 +11,7 @@ use heronfield_checker::ViolationKind;
 use heronfield_consensus_stage::{OrderingAction, OrderingInput, Persisted};
 use heronfield_pipeline::{StateCommand, StateEvent};
 use heronfield_protocol::bank_message::AddressedMessage;
+use heronfield_protocol::credit::Allowance;
 use heronfield_protocol::peer_message::{ComplaintSeverity, MAX_PEER_MESSAGE_BYTES};
 use heronfield_protocol::{
     BankId, BankMessage, PeerMessage, RefusalReason, ReplicaIndex, decode_value, encode_value,
@@ -358,6 +359,9 @@ impl Simulation {
     fn send_to_bank(&mut self, machine: NodeId, node: NodeId, message: BankMessage) {
         if message == BankMessage::Redirect {
             self.coverage.count_path("redirect");
+        }
+        if message == BankMessage::Allowance(Allowance::Congested) {
+            self.coverage.count_path("congested_allowance");
         }
         if let BankMessage::Refusal { reason, .. } = message {
             self.coverage.count_path(match reason {

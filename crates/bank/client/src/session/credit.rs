@@ -90,16 +90,11 @@ impl CreditTracker {
         )
     }
 
-    /// Returns whether a request of `request_bytes`, the first of `backlog_bytes`, may be sent without a demand.
+    /// Returns the size of the request that may be sent without a demand, as the first of `backlog_bytes`.
     ///
     /// Only the replicas' part of the allowance is sized for a burst of all banks. So the rest serves no backlog
     /// that exceeds it.
-    pub(super) fn is_within_allowance(
-        &self,
-        request_bytes: usize,
-        backlog_bytes: usize,
-        now: Duration,
-    ) -> bool {
+    pub(super) fn count_allowed_bytes(&self, backlog_bytes: usize, now: Duration) -> usize {
         let (burst_bytes, rate_bytes) = self.decay_counters(now);
         let own_bytes = (MIN_ALLOWANCE_BYTES - REQUEST_COST_BYTES) as f64 - backlog_bytes as f64;
         let is_overdue = |pending: &PendingDemand| {
@@ -108,13 +103,18 @@ impl CreditTracker {
         match self.allowance {
             Allowance::Burst(byte_count) if !self.pending.as_ref().is_some_and(is_overdue) => {
                 let shared_bytes = self.link_bytes.min(byte_count as usize) as f64 - burst_bytes;
-                own_bytes + rate_bytes / 2.0 + shared_bytes >= 0.0
-                    || request_bytes as f64 <= shared_bytes + REQUEST_COST_BYTES as f64
-                    || self.advance.0 > 0
-                        && now < self.advance.1
-                        && request_bytes <= self.link_bytes
+                if own_bytes + rate_bytes / 2.0 + shared_bytes >= 0.0 {
+                    usize::MAX
+                } else if self.advance.0 > 0 && now < self.advance.1 {
+                    self.link_bytes
+                } else if shared_bytes >= (MIN_LINK_BYTES / 2) as f64 {
+                    shared_bytes as usize
+                } else {
+                    0
+                }
             }
-            _ => own_bytes >= rate_bytes,
+            _ if own_bytes >= rate_bytes => usize::MAX,
+            _ => 0,
         }
     }
 

@@ -30,7 +30,13 @@ pub(super) struct NextBatch {
     min_bytes: usize,
     backlog_bytes: usize,
     pub due_at: Duration,
-    pub needs_grant: bool,
+    allowed_bytes: usize,
+}
+
+impl NextBatch {
+    pub(super) fn needs_grant(&self) -> bool {
+        self.min_bytes > self.allowed_bytes
+    }
 }
 
 impl<Token> Session<Token> {
@@ -67,11 +73,9 @@ impl<Token> Session<Token> {
                 true => batch.opened_at,
                 false => self.pacer.get_next_send_time(),
             },
-            needs_grant: !self.credit.is_within_allowance(
-                request_bytes,
-                backlog_bytes,
-                self.last_input_at,
-            ),
+            allowed_bytes: self
+                .credit
+                .count_allowed_bytes(backlog_bytes, self.last_input_at),
         })
     }
 
@@ -84,19 +88,14 @@ impl<Token> Session<Token> {
         let waiting_batch = loop {
             let mut queue = self.queue.lock();
             let next = self.find_next_batch(&queue);
-            let batch = match next {
-                Some(NextBatch {
-                    index,
-                    due_at,
-                    needs_grant: false,
-                    ..
-                }) if due_at <= now.monotonic => queue.remove_batch(index, usize::MAX),
-                _ => None,
-            };
+            let batch = next
+                .as_ref()
+                .filter(|next| !next.needs_grant() && next.due_at <= now.monotonic)
+                .and_then(|next| queue.remove_batch(next.index, next.allowed_bytes));
             drop(queue);
             match batch {
                 Some(batch) => self.send_batch(batch, false, now, actions),
-                None => break next.filter(|next| next.needs_grant),
+                None => break next.filter(NextBatch::needs_grant),
             }
         };
         let sent_sizes = actions[first_action_index..]

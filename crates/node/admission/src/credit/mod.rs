@@ -151,7 +151,7 @@ impl CreditScheduler {
             }
             self.update_allowance(key, output);
         }
-        self.rate.update_estimates(now);
+        self.rate.update_estimates(self.is_limiting(now), now);
         while self.balance_bytes > 0.0 && self.grant_next_demand(output) {}
         let debt_time = (-self.balance_bytes).max(0.0) / self.rate.get_rate();
         let interval = Duration::from_secs_f64(debt_time);

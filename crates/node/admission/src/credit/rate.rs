@@ -84,8 +84,8 @@ impl RateController {
         self.arrived_bytes += byte_count;
     }
 
-    /// Updates the estimates, if that is due at `now`.
-    pub fn update_estimates(&mut self, now: Instant) {
+    /// Updates the estimates, if that is due at `now`. Arrivals show the capacity only if the banks `have_backlog`.
+    pub fn update_estimates(&mut self, have_backlog: bool, now: Instant) {
         let elapsed = now.saturating_duration_since(self.updated_at);
         if elapsed < UPDATE_INTERVAL {
             return;
@@ -107,8 +107,11 @@ impl RateController {
 
         if self.is_congested() {
             self.congested_at = Some(now);
-            approach_value(&mut self.capacity, self.long_average, LONG_PERIOD);
-            self.capacity = self.capacity.max(MIN_CAPACITY);
+            // After an idle time, one sample must not replace the estimate.
+            if have_backlog && elapsed < LONG_PERIOD {
+                approach_value(&mut self.capacity, self.long_average, LONG_PERIOD);
+                self.capacity = self.capacity.max(MIN_CAPACITY);
+            }
             self.confirmed_at = now;
         } else if 2 * self.count_fresh_peers() >= self.peer_delays.len() {
             let elapsed = now - std::mem::replace(&mut self.confirmed_at, now);

@@ -124,3 +124,16 @@ fn keep_one_demand_per_session_and_none_of_a_closed_one() {
     let scheduler = harness.scheduler.lock();
     assert_eq!((scheduler.queue.len(), scheduler.sessions.len()), (1, 2));
 }
+
+#[test]
+fn keep_the_capacity_after_a_short_queue_without_a_backlog() {
+    let mut harness = Harness::new();
+    harness.run_backlog(300);
+    let close_session = |id| (id, CreditEvent::Closed);
+    harness.run_step((0..100).map(close_session).collect());
+    harness.now += 5_000 * MILLISECOND;
+    let capacity = harness.scheduler.lock().get_capacity();
+    harness.peer_delays_ms.fill(30);
+    (0..100).for_each(|_| drop(harness.run_step(Vec::new())));
+    assert_eq!(harness.scheduler.lock().get_capacity(), capacity);
+}

@@ -1,9 +1,6 @@
 //! Promises that do not hold yet. Each test is expected to fail until its bug is fixed.
 
-use std::time::Duration;
-
 use heronfield_byzantine::ByzantineBehavior;
-use heronfield_simulator::{Crash, Settings};
 
 use crate::SECOND;
 use crate::leader_monitor::byzantine_monitoring::{

@@ -42,6 +42,7 @@ fn assert_link_carried(mut cluster: Simulation, min_ratio: f64) -> LoadReport {
         report.max_commit_gap_ms <= 1_000.0 && report.view_changes <= 1,
         "commits stalled: {report}"
     );
+    assert!(cluster.has_reported_congestion());
     let report = cluster.measure_load(&end);
     assert!(
         report.answered_per_s >= min_ratio * LINK_CALLS_PER_S,
@@ -79,11 +80,11 @@ fn serve_the_other_banks_while_some_ignore_their_credit() {
     assert!(report.max_bank_stall_ms < 3_000.0, "{report}");
 }
 
-/// A window that takes the waits of threads or jitter for a full link answers a fifth of this load. Without
-/// any credit, these hosts answer 80 to 100% of it.
+/// A window that takes the waits of threads or jitter for a full link answers 15% and 65% of this load. The first
+/// case saturates the hosts themselves, which then answer 55 to 100% even without credit.
 #[test]
 fn carry_the_load_while_every_step_or_packet_is_delayed() {
-    for (max_stage_latency, jitter) in [(30, 0), (3, 30)] {
+    for (max_stage_latency, jitter, min_ratio) in [(30, 0, 0.4), (3, 30, 0.9)] {
         let settings = Settings {
             site_round_trips: vec![vec![MILLISECOND / 10]],
             max_stage_latency: max_stage_latency * MILLISECOND,
@@ -95,10 +96,11 @@ fn carry_the_load_while_every_step_or_packet_is_delayed() {
         cluster.set_total_rate(20_000.0, MONTH_END_EXPONENT);
         cluster.run_for(SECOND);
         let period = cluster.run_period(2 * SECOND);
+        assert!(jitter > 0 || !cluster.has_reported_congestion());
         let report = cluster.measure_load(&period);
         assert!(
-            report.answered_per_s > 0.7 * report.offered_per_s,
-            "jitter={jitter}: {report}"
+            report.answered_per_s > min_ratio * report.offered_per_s,
+            "max_stage_latency={max_stage_latency}, jitter={jitter}: {report}"
         );
     }
 }

@@ -117,6 +117,7 @@ impl CreditScheduler {
 
     /// Records the queueing delay of the input on the consensus connection of `peer`.
     pub fn record_peer_delay(&mut self, peer: ReplicaIndex, delay: Duration, now: Instant) {
+        self.rate.update_estimates(self.is_limiting(now), now);
         self.rate.record_peer_delay(peer, delay, now);
     }
 

@@ -17,6 +17,10 @@ const INITIAL_CAPACITY: f64 = 1e6;
 const MIN_CAPACITY: f64 = 2.5e5;
 /// A queueing delay above this is congestion. A router's queue may hold as little as 10 ms.
 const MAX_IDLE_DELAY: Duration = Duration::from_millis(5);
+/// If this multiple of the delay that the paths have without a backlog is higher, it is the limit instead.
+const JITTER_GAIN: f64 = 4.0;
+const JITTER_PERIOD: Duration = Duration::from_secs(2);
+const MAX_JITTER: Duration = Duration::from_millis(10);
 /// During congestion, the rate is low enough to drain the queue in about this time.
 const DRAIN_TIME: Duration = Duration::from_millis(60);
 const MIN_GAIN: f64 = 0.25;
@@ -40,8 +44,10 @@ struct PeerDelay {
 pub(super) struct RateController {
     /// The lowest delay of each peer within its last update interval that had a sample.
     peer_delays: BTreeMap<ReplicaIndex, PeerDelay>,
-    /// The median of `peer_delays`. Faulty peers can neither raise nor hide it.
+    /// The median of `peer_delays`, which faulty peers can neither raise nor hide, less the jitter.
     queueing_delay: Duration,
+    /// The average of that median without a backlog, in seconds.
+    jitter_s: f64,
     congested_at: Option<Instant>,
     /// In bytes per second, like the two averages.
     capacity: f64,
@@ -59,6 +65,7 @@ impl RateController {
             peer_delays: BTreeMap::new(),
             queueing_delay: Duration::ZERO,
             congested_at: None,
+            jitter_s: 0.0,
             capacity: INITIAL_CAPACITY,
             short_average: 0.0,
             long_average: 0.0,
@@ -70,8 +77,7 @@ impl RateController {
 
     pub fn record_peer_delay(&mut self, peer: ReplicaIndex, mut delay: Duration, now: Instant) {
         if let Some(previous) = self.peer_delays.get(&peer)
-            && previous.recorded_at > self.updated_at
-            && now < self.updated_at + 2 * UPDATE_INTERVAL
+            && previous.recorded_at >= self.updated_at
         {
             delay = delay.min(previous.delay);
         }
@@ -103,12 +109,17 @@ impl RateController {
         let mut delays = Vec::from_iter(self.peer_delays.values().map(|peer| peer.delay));
         delays.sort_unstable();
         let median = delays.get(delays.len().saturating_sub(1) / 2);
-        self.queueing_delay = median.copied().unwrap_or_default();
+        let median = median.copied().unwrap_or_default();
+        if !have_backlog {
+            let sample = median.min(MAX_JITTER).as_secs_f64();
+            approach_value(&mut self.jitter_s, sample, JITTER_PERIOD);
+        }
+        let jitter = Duration::from_secs_f64(JITTER_GAIN * self.jitter_s);
+        self.queueing_delay = median.saturating_sub(jitter.saturating_sub(MAX_IDLE_DELAY));
 
         if self.is_congested() {
             self.congested_at = Some(now);
-            // After an idle time, one sample must not replace the estimate.
-            if have_backlog && elapsed < LONG_PERIOD {
+            if have_backlog {
                 approach_value(&mut self.capacity, self.long_average, LONG_PERIOD);
                 self.capacity = self.capacity.max(MIN_CAPACITY);
             }
@@ -128,7 +139,7 @@ impl RateController {
     fn count_fresh_peers(&self) -> usize {
         let peers = self.peer_delays.values();
         peers
-            .filter(|peer| peer.recorded_at > self.confirmed_at)
+            .filter(|peer| peer.recorded_at >= self.confirmed_at)
             .count()
     }
 

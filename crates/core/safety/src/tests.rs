@@ -325,6 +325,22 @@ fn propose_only_above_start_fence() {
     assert!(signer.can_propose());
 }
 
+/// The earlier process may have proposed in the next view, which its record does not show.
+#[test]
+fn propose_in_the_view_after_a_timeout_only_without_a_restart() {
+    let mut signer = start_unused_signer();
+    signer.enter_view(&build_view_proof(4, None));
+    assert!(signer.suspect_next_leader().is_err());
+    signer.time_out(&build_handover(4)).unwrap();
+    signer.suspect_next_leader().unwrap();
+    let mut restarted = start_signer(persist_record(&mut signer).1, 0);
+    let can_propose = [&mut signer, &mut restarted].map(|signer| {
+        signer.enter_view(&build_view_proof(5, None));
+        signer.can_propose()
+    });
+    assert_eq!(can_propose, [true, false], "can_propose");
+}
+
 #[test]
 fn sign_only_above_fence_after_loss() {
     let mut signer = start_signer(VotingRecord::new_lost(&build_committee()), 2);

@@ -39,6 +39,8 @@ pub enum ViolationKind {
     ThroughputCollapse,
     /// An honest replica sent a message that exceeds the frame limit.
     OversizedMessage,
+    /// An honest follower relayed a request that names another replica, which multiplies a bank's traffic.
+    ForeignRelay,
     /// One transfer was saved at two sequence numbers.
     DuplicateExecution,
     /// The order holds more writes than the clients submitted.
@@ -73,7 +75,10 @@ impl ViolationKind {
             Self::Disagreement | Self::LostDetails => "P1",
             Self::PaymentStates | Self::WrongReturn => "payments",
             Self::AnswerBeforeReady => "P4",
-            Self::CommitStall | Self::ThroughputCollapse | Self::OversizedMessage => "P5",
+            Self::CommitStall
+            | Self::ThroughputCollapse
+            | Self::OversizedMessage
+            | Self::ForeignRelay => "P5",
             Self::TruncationBeforeStable => "P6",
             Self::SignatureBeforeSync => "P7",
             Self::UnexpectedExit | Self::NotRecovered | Self::LeaderReplaced => "recovery",

@@ -14,7 +14,8 @@ use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::credit::Allowance;
 use heronfield_protocol::peer_message::{ComplaintSeverity, MAX_PEER_MESSAGE_BYTES};
 use heronfield_protocol::{
-    BankId, BankMessage, PeerMessage, RefusalReason, ReplicaIndex, decode_value, encode_value,
+    BankId, BankMessage, Delivery, PeerMessage, RefusalReason, ReplicaIndex, Request, decode_value,
+    encode_value,
 };
 use heronfield_state::{
     BankKeys, StageId, StateAction, StateInput, TransferMessage, route_command, route_peer_message,
@@ -213,9 +214,29 @@ impl Simulation {
             self.invariants
                 .check_proposal(machine, proposal.block.get_ref());
         }
+        if let PeerMessage::InlineRequests(inline) = message
+            && self.settings.has_exhaustive_checks
+        {
+            self.check_relay(machine, &inline.requests);
+        }
         match message.get_statement() {
             Some(statement) => self.invariants.check_resend(machine, &statement),
             None => self.coverage.count_message(message),
+        }
+    }
+
+    /// Checks that a follower relays only the requests that name it.
+    fn check_relay(&mut self, machine: NodeId, requests: &[Request]) {
+        let delivery = Delivery::Relayed(self.machines[machine].index);
+        let mut headers = requests.iter().map(Request::get_header);
+        if let Some(header) = headers.find(|header| header.get_delivery() != delivery)
+            && self
+                .get_status(machine)
+                .is_some_and(|status| !status.is_leader)
+        {
+            let message = format!("relays {header:?} as a follower");
+            self.invariants
+                .add_violation(ViolationKind::ForeignRelay, machine, message);
         }
     }
 

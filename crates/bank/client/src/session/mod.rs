@@ -92,6 +92,8 @@ pub struct Session<Token> {
     retry_timer: RetryTimer,
     /// Since when requests have been sent and none has been answered.
     unanswered_since: Option<Duration>,
+    /// When a reported view last moved the direct requests to another replica.
+    leader_moved_at: Option<Duration>,
     /// When the newest answered request was signed.
     answered_until: Duration,
     confirmed_sequence: ConfirmedSequence,
@@ -134,6 +136,7 @@ impl<Token> Session<Token> {
             window: Window::new(limits.timeout),
             retry_timer: RetryTimer::new(limits.timeout, jitter),
             unanswered_since: None,
+            leader_moved_at: None,
             answered_until: Duration::ZERO,
             confirmed_sequence: ConfirmedSequence::default(),
             last_input_at: Duration::ZERO,
@@ -363,7 +366,11 @@ impl<Token> Session<Token> {
         actions: &mut Vec<Action<Token>>,
     ) {
         let previous_leader = self.leaders.get_confirmed_leader();
+        let previous_receiver = self.leaders.get_leader();
         if self.leaders.record_view(replica, view, now) {
+            if self.leaders.get_leader() != previous_receiver {
+                self.leader_moved_at = Some(now);
+            }
             if self.leaders.get_confirmed_leader() != previous_leader {
                 self.router.replace_replier(previous_leader, &self.leaders);
                 self.router.record_leader_change();
@@ -442,6 +449,15 @@ impl<Token> Session<Token> {
             return;
         }
         let batch = self.in_flight.remove(index);
+        // Only the oldest request is copied while it may be on time, so the next one need not wait for its timer.
+        if let Some(oldest) = self
+            .in_flight
+            .first_mut()
+            .filter(|oldest| index == 0 && oldest.attempt.is_relayed)
+            && now >= oldest.attempt.signed_at + MAX_RETRY_INTERVAL
+        {
+            oldest.retry_at = oldest.retry_at.min(now + MAX_PAUSE);
+        }
         let latency = now - signed_at;
         let is_broadcast = path.receiver == Receiver::All;
         // The wait for a new leader is no queue, and neither batches nor broadcasts would shorten it.

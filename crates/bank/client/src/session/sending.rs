@@ -59,9 +59,13 @@ impl<Token> Session<Token> {
             .max(self.get_silence());
         let min_opened_at = (self.last_input_at + max_latency).saturating_sub(self.timeout);
         let (index, batch) = queue.find_batch(min_opened_at)?;
+        // A new leader gets the queue at once, or its calls would wait for a further commit.
+        let stall_time = self
+            .leader_moved_at
+            .map_or(Duration::MAX, |time| self.last_input_at - time)
+            .min(self.get_silence());
         let is_stalled = !self.in_flight.is_empty()
-            && self.get_silence()
-                >= retry_timeout.max(MAX_RETRY_INTERVAL + self.estimate_commit_time());
+            && stall_time >= retry_timeout.max(MAX_RETRY_INTERVAL + self.estimate_commit_time());
         let request_bytes = batch.get_request_bytes();
         let backlog_bytes = REQUEST_OVERHEAD_BYTES + queue.get_queued_bytes();
         (!is_stalled && self.window.has_room_for(request_bytes)).then(|| NextBatch {

@@ -34,7 +34,9 @@ impl Dissemination {
         );
         flow_control.release_lanes(now);
         let credit = match can_hold_requests {
-            true => flow_control.compute_credit(committee),
+            true => {
+                flow_control.compute_credit(self.relay_budget.get_min_window_bytes(), committee)
+            }
             false => Credit::default(),
         };
         if credit.can_serve_lanes && credit.relay_bytes == 0 {

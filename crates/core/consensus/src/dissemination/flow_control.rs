@@ -64,7 +64,7 @@ impl FlowControl {
     }
 
     /// Returns what the next block may add to the windows.
-    pub(crate) fn compute_credit(&self, committee: &Committee) -> Credit {
+    pub(crate) fn compute_credit(&self, min_uplink_bytes: usize, committee: &Committee) -> Credit {
         // A commit takes two votes, each of which may wait for a sync in progress and then for its own.
         // The factor of two lets the window double in each round.
         let execution_delay = 2 * (self.get_uplink_delay() + 4 * self.sync_time);
@@ -73,7 +73,7 @@ impl FlowControl {
             .count_free_bytes(MAX_BLOCK_BYTES, execution_delay);
         let follower_count = committee.get_peer_count();
         let uplink = &self.uplink_window;
-        let relay_bytes = uplink.count_free_bytes(MAX_BLOCK_BYTES, self.get_uplink_delay());
+        let relay_bytes = uplink.count_free_bytes(min_uplink_bytes, self.get_uplink_delay());
         let max_relay_bytes =
             (MAX_RELAYED_BYTES * follower_count).saturating_sub(uplink.count_in_flight_bytes());
         // An honest follower refills its window once it has executed it, which may precede the release here.
@@ -87,7 +87,10 @@ impl FlowControl {
             full_lanes: full_lanes.map(|(&follower, _)| follower).collect(),
             can_serve_banks: bank_weight > 0,
             // A block is released as a whole, so one that took the whole window would leave the uplink idle.
-            relay_bytes: relay_bytes.min(max_relay_bytes).min(MAX_BLOCK_BYTES / 2),
+            // Bodies that followers presumably hold count too, and they grow with the number of followers.
+            relay_bytes: relay_bytes
+                .min(max_relay_bytes)
+                .min(follower_count.max(6) * MAX_BLOCK_BYTES / 12),
         }
     }
 

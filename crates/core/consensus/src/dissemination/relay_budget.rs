@@ -7,11 +7,16 @@ use std::time::Duration;
 
 use hashbrown::HashMap;
 use heronfield_protocol::bank_message::AddressedMessage;
+use heronfield_protocol::block::MAX_BLOCK_BYTES;
 use heronfield_protocol::request::REQUEST_OVERHEAD_BYTES;
 use heronfield_protocol::{BankId, BankMessage, Delivery, Request, SessionId};
 
 /// The bytes are compared with the budget this often.
 const PERIOD: Duration = Duration::from_millis(100);
+
+/// The smallest uplink window halves in each period in which it is full, this many times at most, and doubles in
+/// any other. On a slow link it would otherwise hold more than the leader's timeout.
+const MAX_HALVING_COUNT: u32 = 4;
 
 #[derive(Debug)]
 pub(super) struct RelayBudget {
@@ -21,6 +26,7 @@ pub(super) struct RelayBudget {
     total_bytes: usize,
     session_bytes: HashMap<(BankId, SessionId), usize>,
     full_window_at: Option<Duration>,
+    halving_count: u32,
 }
 
 impl RelayBudget {
@@ -31,7 +37,13 @@ impl RelayBudget {
             total_bytes: 0,
             session_bytes: HashMap::new(),
             full_window_at: None,
+            halving_count: 0,
         }
+    }
+
+    /// Returns what the uplink window admits beyond the bytes that the link has recently delivered.
+    pub(super) fn get_min_window_bytes(&self) -> usize {
+        MAX_BLOCK_BYTES >> self.halving_count
     }
 
     pub(super) fn charge_bytes(&mut self, byte_count: usize) {
@@ -70,6 +82,9 @@ impl RelayBudget {
         let mut max_bytes = (elapsed.as_micros() * u128::from(self.budget_mbit) / 8) as usize;
         if self.full_window_at >= Some(std::mem::replace(&mut self.period_start, now)) {
             max_bytes = max_bytes.min(byte_count / 4 * 3);
+            self.halving_count = MAX_HALVING_COUNT.min(self.halving_count + 1);
+        } else {
+            self.halving_count = self.halving_count.saturating_sub(1);
         }
         let mut sessions = Vec::from_iter(
             self.session_bytes
@@ -89,5 +104,49 @@ impl RelayBudget {
                 })
             });
         redirects.collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use heronfield_protocol::{ClusterId, ReplicaIndex, RequestHeader, Route, SigningKey};
+
+    use super::*;
+    use crate::dissemination::request_pool::tests::build_request;
+
+    /// Returns the redirected banks after bank k has caused k times 10 kB within one period, for k from 1 to 4.
+    fn list_redirected_banks(budget: &mut RelayBudget) -> Vec<u32> {
+        for bank_id in 1..=4 {
+            let header = RequestHeader {
+                route: Route::build_direct([], 0),
+                nonce: RequestHeader::build_nonce(0, Delivery::Relayed(ReplicaIndex(0)), 0),
+                ..*build_request(bank_id, 0, 1).get_header()
+            };
+            let (payload, key) = (
+                [0; 10_000 - REQUEST_OVERHEAD_BYTES],
+                SigningKey::from_seed([1; 32]),
+            );
+            let request = Request::build_signed(header, &payload, ClusterId::default(), &key);
+            budget.charge_request(&request.unwrap(), bank_id as usize);
+        }
+        let redirects = budget.take_redirects(PERIOD);
+        Vec::from_iter(redirects.iter().map(|redirect| redirect.bank_id.0))
+    }
+
+    #[test]
+    fn redirect_the_largest_sessions_until_the_others_fit() {
+        let actual = [8, 7, 4].map(|mbit| list_redirected_banks(&mut RelayBudget::new(mbit)));
+        assert_eq!(actual, [vec![], vec![4], vec![4, 3]]);
+    }
+
+    #[test]
+    fn redirect_and_shrink_the_window_while_it_is_full() {
+        let mut budget = RelayBudget::new(1_000);
+        budget.record_full_window(PERIOD / 2);
+        assert_eq!(list_redirected_banks(&mut budget), [4]);
+        assert_eq!(budget.get_min_window_bytes(), MAX_BLOCK_BYTES / 2);
+        assert_eq!(budget.take_redirects(3 * PERIOD), []);
+        assert!(!budget.is_saturated(3 * PERIOD));
+        assert_eq!(budget.get_min_window_bytes(), MAX_BLOCK_BYTES);
     }
 }

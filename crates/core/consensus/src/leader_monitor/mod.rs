@@ -190,8 +190,9 @@ impl LeaderMonitor {
                 observation.silence_timeout + extension,
             )
             .filter(|_| self.have_connections_recovered() && !observation.is_leader_saturated);
-        let delays_requests =
-            self.timers.measure_due_wait(observation, self.time) + TIMEOUT_MARGIN / 2 >= timeout;
+        // While nothing is certified, requests wait whichever replica is the cause, and the timeout applies.
+        let delays_requests = self.time - self.timers.certified_at < timeout
+            && self.timers.measure_due_wait(observation, self.time) + TIMEOUT_MARGIN / 2 >= timeout;
         let slowness = self
             .slowness
             .record_observation(observation, delays_requests, elapsed);
@@ -252,7 +253,10 @@ mod tests {
             monitor.record_commit();
             (time_ms <= 5_000).then_some(0)
         });
-        assert_eq!(complaints.last().map(|last| last.0), Some(5_000));
+        let last = complaints
+            .iter()
+            .rfind(|entry| entry.1.kind != ComplaintKind::Slow);
+        assert_eq!(last.map(|last| last.0), Some(5_000));
     }
 
     #[test]

@@ -55,9 +55,7 @@ fn keep_safety_and_resume_within_15_s_with_default_limits() {
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
-/// An open bug: loading the state takes up to eight syncs, and each of the three view changes two or more.
 #[test]
-#[should_panic(expected = "commits resumed after")]
 fn resume_within_5_s_after_a_power_loss_and_two_faulty_leaders_with_syncs_of_300_ms() {
     let hardware = Hardware {
         sync_time: 3 * SECOND / 10,

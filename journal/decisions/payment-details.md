@@ -42,4 +42,4 @@ The ledger does not read the original, which may be in the archive. A bank that 
 
 ## Not done
 
-`audit` does not verify details, although a backup and an export do. The export of details is tested with a directory, not with S3.
+The export of details is tested with a directory, not with S3.

@@ -26,6 +26,8 @@ pub struct AuditReport {
     pub verified_record_count: u64,
     /// The numbers of the expired segments that no archive holds.
     pub missing_segments: Vec<Range<u64>>,
+    /// The number of verified records whose payment details are absent or damaged.
+    pub missing_details_count: usize,
 }
 
 impl StoredState {
@@ -52,6 +54,7 @@ impl StoredState {
             tables,
             verified_record_count: 0,
             missing_segments: Vec::new(),
+            missing_details_count: 0,
         };
         let segment_count = self.get_segment_count();
         for start in (0..segment_count).step_by(BATCH_SEGMENT_COUNT as usize) {
@@ -64,6 +67,8 @@ impl StoredState {
                     .get_record_range(number, self.get_summary().record_count);
                 if let Some(segment) = segment? {
                     inspect_records(indexes.start, &segment.bytes);
+                    report.missing_details_count +=
+                        self.count_missing_details(number, &segment.bytes)?;
                     report.add_records(indexes, &segment.bytes)?;
                 } else if number >= self.get_first_stored_segment() {
                     return Err(self.report_bad_file(StateFile::Segment(number)));

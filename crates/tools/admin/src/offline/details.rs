@@ -20,6 +20,21 @@ impl StoredState {
         })
     }
 
+    /// Returns how many details of `records`, the verified segment `number`, are intact in no directory.
+    pub(super) fn count_missing_details(
+        &self,
+        number: u64,
+        records: &[u8],
+    ) -> Result<usize, IoError> {
+        let spans = DetailsSpan::list_spans(records).into_iter();
+        spans
+            .map(|mut span| {
+                self.collect_span(number, &mut span, |_| Ok(()))?;
+                Ok(span.count_details())
+            })
+            .sum()
+    }
+
     /// Durably adds the details of `records`, the verified segment `number`, that `destination` lacks.
     /// Returns how many are intact in neither.
     pub(super) fn copy_details(

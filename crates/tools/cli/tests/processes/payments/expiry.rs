@@ -15,7 +15,7 @@ const FIRST_DETAILS_NAME: &str = "details-0000000000.v1";
 
 #[test]
 fn return_archived_payments_once_and_export_their_details() {
-    let cluster = TestCluster::start_cluster(SMALL_RETENTION);
+    let mut cluster = TestCluster::start_cluster(SMALL_RETENTION);
     let [payer, payee, second_payee] = [1, 2, 2].map(|bank_id| cluster.connect_bank(bank_id));
     let reason = parse_reason("AC04").into();
     block_on(payee.set_receiving_mode(ReceivingMode::Answer)).unwrap();
@@ -86,6 +86,17 @@ fn return_archived_payments_once_and_export_their_details() {
         contents
     );
     run_archive("status --wait 60").expect_success();
+
+    cluster.kill_replicas([0]);
+    let count_missing_details = || {
+        let findings = cluster
+            .run_command("audit replica-0/data --genesis genesis.json")
+            .expect_success();
+        findings["missing_details_count"].as_u64()
+    };
+    assert_eq!(count_missing_details(), None);
+    flip_bit(&archive.join(FIRST_DETAILS_NAME));
+    assert_eq!(count_missing_details(), Some(1));
 }
 
 #[test]

@@ -56,3 +56,15 @@ The lists of a parallel replay add 0.15 GB to the peak of a small state. The poo
 
 At 100 million accounts on a busy host, one run each: building the opening tables fell from 41 to 11 s, with a prefetch and the mapping. `cluster init` took 61 s and 14.8 GB, a backup 12 s and 70 MB, and an audit 22 s and 9.7 GB.
 One bank opened 5 million accounts on four replicas in 24 s, in batches of 10,000 that took 44 ms in the median and 219 ms at most, in a debug build.
+
+## Projection
+
+The three sizes give 64 ns per account and 47 ns per record, where reading takes 27 and 37. Before, they gave 208 and 163 ns. These figures are calculated, for a kill just before an image is due:
+
+| Accounts | Records | Memory of the tables | Reading alone | Start | Before | Goal: 3 s + 1.25 × reading |
+|---|---|---|---|---|---|---|
+| 100 million | 400 million | 16 GB | 17 s | 25 s | 86 s | 25 s |
+| 250 million | 1 billion | 40 GB | 43 s | 63 s | 215 s | 57 s |
+
+So the records keep up with the disk, and the accounts do not: the look-ups, the first root and the mirror are built while the disk is idle. The sums and lists of the banks were still filled on one thread in these runs, and now are not.
+Retained records and the id index need their memory on top.

@@ -7,6 +7,7 @@
 //! - In each currency, the balances and the issuance account sum to zero.
 //! - The root is the hash of the counters and of each table's size and Merkle root.
 
+mod account_import;
 mod account_index;
 mod apply;
 mod change_log;

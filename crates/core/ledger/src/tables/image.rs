@@ -9,17 +9,14 @@ use std::io;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use heronfield_protocol::Digest;
 use heronfield_protocol::merkle::{self, FAN_OUT};
-use heronfield_protocol::{Currency, Digest};
 
-use super::account_index::AccountIndex;
 use super::lookups::Lookups;
 use super::row_memory::{LEAF_BYTES, MemoryPart, MemorySnapshot};
-use super::rows::AccountRow;
 use super::table::RawTable;
 use super::{BASE_TABLE_COUNT, Counters, TABLE_COUNT, Tables, count_encoded_tables, hash_roots};
 use crate::HashSeed;
-use crate::parallel::run_both;
 
 /// The largest `chunk_height`, which gives chunks of 1 MiB. Each step down divides the size by 4.
 pub const MAX_CHUNK_HEIGHT: u8 = 6;
@@ -268,26 +265,7 @@ impl Tables {
             self.lookups.add_key(row_index, row);
         }
         let account_count = self.accounts.get_row_count();
-        let quotas = self
-            .banks
-            .iterate_rows()
-            .map(|(_, bank)| u64::from(bank.account_quota));
-        let quota_sum = quotas.sum();
-        let (accounts, lookups) = (&self.accounts, &mut self.lookups);
-        let is_invalid = |&(row_index, row): &(u32, &AccountRow)| {
-            row.bank_index >= bank_count
-                || Currency::from_bytes(row.currency).is_none()
-                || lookups.count_account(row_index, row) != row.position_index
-        };
-        let (invalid_row, account_index) = run_both(
-            accounts.raw.memory.is_large(),
-            || accounts.iterate_rows().find(is_invalid),
-            || AccountIndex::from_rows(seed, accounts, quota_sum),
-        );
-        if let Some((row_index, _)) = invalid_row {
-            return Err(ImageError::Row("account", row_index));
-        }
-        self.lookups.accounts = account_index;
+        self.index_accounts(seed)?;
         for (row_index, row) in self.holds.iterate_rows() {
             if row
                 .account_indexes

@@ -78,24 +78,26 @@ impl Lookups {
     pub fn add_account(&mut self, row_index: u32, row: &AccountRow) -> u32 {
         self.accounts
             .insert_account(AccountId(row.account_id), row_index);
-        self.count_account(row_index, row)
+        self.bank_account_indexes[row.bank_index as usize].push(row_index);
+        self.add_settlement_account(row);
+        self.add_to_position((row.bank_index, row.get_currency()), row.balance.into())
     }
 
-    /// Like [`Self::add_account`], without the entry in `accounts`.
-    #[inline]
-    pub fn count_account(&mut self, row_index: u32, row: &AccountRow) -> u32 {
-        self.bank_account_indexes[row.bank_index as usize].push(row_index);
+    pub fn add_settlement_account(&mut self, row: &AccountRow) {
         if row.is_settlement != 0 {
             let key = (BankId(row.bank_id), row.get_currency());
             self.settlement_accounts
                 .insert(key, AccountId(row.account_id));
         }
-        let key = (row.bank_index, row.get_currency());
+    }
+
+    /// Adds `amount` to the position of a bank's row index and a currency, and returns its index.
+    pub fn add_to_position(&mut self, key: (u32, Currency), amount: i128) -> u32 {
         let position_index = *self.position_indexes.entry(key).or_insert_with(|| {
             self.positions.push(0);
             self.positions.len() as u32 - 1
         });
-        self.positions[position_index as usize] += i128::from(row.balance);
+        self.positions[position_index as usize] += amount;
         position_index
     }
 

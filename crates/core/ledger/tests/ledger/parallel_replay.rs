@@ -65,12 +65,25 @@ fn import_and_replay_large_tables_on_the_pool_while_a_snapshot_stays_unchanged()
         let currency = "USD".parse().unwrap();
         assert_eq!(
             tables.get_position(bank_id, currency),
-            expected.get_position(bank_id, currency)
+            ledger.executor.get_tables().get_position(bank_id, currency)
         );
     }
     // The records have written to every chunk of 17 MB of rows.
     assert!((1..500_000).contains(&snapshot.count_logged_bytes()));
     import_snapshot(&snapshot, middle_root, SEED);
+
+    // The page spans row 262,144, where another task of the import begins.
+    let query = Operation::Query(ActivityQuery::List(ListQuery::Accounts { offset: 87_300 }));
+    let list_accounts = |ledger: &mut TestLedger| {
+        ledger
+            .submit_operations(1, std::slice::from_ref(&query))
+            .remove(0)
+            .detail
+    };
+    let expected_page = list_accounts(&mut ledger);
+    assert!(matches!(expected_page, Detail::Listing(_)));
+    ledger.restart_executor(3);
+    assert_eq!(list_accounts(&mut ledger), expected_page);
 }
 
 #[test]

@@ -239,7 +239,10 @@ fn skip_pruned_segments_with_released_span_index_until_a_view_reset() {
     cluster.restart_replicas(0..4);
     let feed = cluster.run_command(FEED);
     feed.expect_success();
-    assert_eq!(feed.stdout, expected_feed.stdout);
+    // The last line is the end of the history, to which the charges for reads add a varying count of records.
+    let [events, expected_events] =
+        [&feed, &expected_feed].map(|result| result.stdout.trim_end().rsplit_once('\n').unwrap().0);
+    assert_eq!(events, expected_events);
 
     // Nothing tells that index from one of a history that the reset has dropped.
     cluster.kill_replicas(0..4);

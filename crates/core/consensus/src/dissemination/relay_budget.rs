@@ -43,7 +43,12 @@ impl RelayBudget {
 
     /// Returns what the uplink window admits beyond the bytes that the link has recently delivered.
     pub(super) fn get_min_window_bytes(&self) -> usize {
-        MAX_BLOCK_BYTES >> self.halving_count
+        let byte_count = MAX_BLOCK_BYTES.min(self.count_allowed_bytes(PERIOD / 4));
+        (byte_count >> self.halving_count).max(MAX_BLOCK_BYTES >> MAX_HALVING_COUNT)
+    }
+
+    fn count_allowed_bytes(&self, duration: Duration) -> usize {
+        (duration.as_micros() * u128::from(self.budget_mbit) / 8) as usize
     }
 
     pub(super) fn charge_bytes(&mut self, byte_count: usize) {
@@ -79,7 +84,7 @@ impl RelayBudget {
             return Vec::new();
         }
         let mut byte_count = std::mem::take(&mut self.total_bytes);
-        let mut max_bytes = (elapsed.as_micros() * u128::from(self.budget_mbit) / 8) as usize;
+        let mut max_bytes = self.count_allowed_bytes(elapsed);
         if self.full_window_at >= Some(std::mem::replace(&mut self.period_start, now)) {
             max_bytes = max_bytes.min(byte_count / 4 * 3);
             self.halving_count = MAX_HALVING_COUNT.min(self.halving_count + 1);
@@ -137,6 +142,12 @@ mod tests {
     fn redirect_the_largest_sessions_until_the_others_fit() {
         let actual = [8, 7, 4].map(|mbit| list_redirected_banks(&mut RelayBudget::new(mbit)));
         assert_eq!(actual, [vec![], vec![4], vec![4, 3]]);
+    }
+
+    #[test]
+    fn start_with_a_window_that_a_slow_link_delivers_in_time() {
+        let sizes = [14, 70, 700].map(|mbit| RelayBudget::new(mbit).get_min_window_bytes());
+        assert_eq!(sizes, [128 << 10, 218_750, MAX_BLOCK_BYTES]);
     }
 
     #[test]

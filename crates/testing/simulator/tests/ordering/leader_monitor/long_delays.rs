@@ -217,12 +217,16 @@ fn replace_the_leader_within_5_s_while_a_needed_sync_takes_1500_ms() {
 }
 
 /// Returns the commit gap and the number of view changes within `duration`, while two followers with fast disks
-/// withhold their votes and two others take `sync_time_ms` per sync.
-fn measure_withheld_votes(sync_time_ms: u64, duration: Duration) -> (Duration, u64) {
+/// withhold their votes and `slow_count` others take `sync_time_ms` per sync.
+fn measure_withheld_votes(
+    slow_count: usize,
+    sync_time_ms: u64,
+    duration: Duration,
+) -> (Duration, u64) {
     let mut cluster = start_cluster(10);
     let view = cluster.get_view();
     let followers = [2, 3, 4, 5].map(|distance| get_follower(&cluster, distance));
-    followers[2..]
+    followers[2..2 + slow_count]
         .iter()
         .for_each(|&index| set_sync_time(&mut cluster, index, sync_time_ms));
     cluster.run_for(2 * SECOND);
@@ -240,14 +244,26 @@ fn measure_withheld_votes(sync_time_ms: u64, duration: Duration) -> (Duration, u
 
 #[test]
 fn lengthen_the_views_while_withheld_votes_make_the_quorum_need_slow_disks() {
-    let gaps = [1_000, 1_500].map(|ms| measure_withheld_votes(ms, 30 * SECOND));
+    let gaps = [1_000, 1_500].map(|ms| measure_withheld_votes(2, ms, 30 * SECOND));
     println!("gaps={gaps:?}");
     assert_max_latency(&gaps.map(|(gap, _)| gap), 8_000);
 }
 
 #[test]
 fn keep_the_leader_while_withheld_votes_make_the_quorum_need_slow_disks() {
-    let (gap, view_count) = measure_withheld_votes(700, 15 * SECOND);
+    assert_leader_stays_despite_withheld_votes(2);
+}
+
+/// An open bug: one slow follower may be the accomplice of a faulty leader, so it does not lengthen the timeout.
+#[test]
+#[should_panic(expected = "the leader was replaced")]
+fn keep_the_leader_while_withheld_votes_make_the_quorum_need_one_slow_disk() {
+    assert_leader_stays_despite_withheld_votes(1);
+}
+
+#[track_caller]
+fn assert_leader_stays_despite_withheld_votes(slow_count: usize) {
+    let (gap, view_count) = measure_withheld_votes(slow_count, 700, 15 * SECOND);
     assert!(gap < 5 * SECOND, "gap={gap:?}");
     assert!(
         view_count == 0,

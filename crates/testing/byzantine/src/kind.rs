@@ -103,10 +103,13 @@ pub enum ByzantineBehavior {
     SelectReports,
     /// Redirects every bank, claims to have forwarded their requests, and relays them only to the leader.
     WithholdRelays,
-    /// Reports a saturated uplink, and delays each proposal by 300 ms.
+    /// Reports a saturated uplink, and delays each proposal by 400 ms.
     FeignSaturation,
     /// Hides its proposals from f peers, sends them no prepare vote and nobody a later vote or a certificate.
     HideCertificates,
+    /// Sends no prepare, commit or fast votes, and no certificates.
+    #[value(skip)]
+    WithholdVotes,
     /// As leader, sends each of f+1 followers its own chain of large blocks, and then only heartbeats.
     #[value(skip)]
     PrivateChains,

@@ -42,7 +42,8 @@ use self::private_chains::PrivateChains;
 use self::reports::ReportSelection;
 use self::votes::VoteEviction;
 
-/// How long [`ByzantineBehavior::SlowLeader`] delays a proposal: just below the default view timeout.
+/// How long [`ByzantineBehavior::SlowLeader`] delays a proposal: above the timeout at round trips of 20 ms,
+/// but too short for a complaint about a single wait.
 const PROPOSAL_DELAY: Duration = Duration::from_millis(400);
 /// The banks that [`ByzantineBehavior::ThrottleLargeBanks`] ignores. In `month-end`, a lower id has a higher rate.
 const LARGE_BANK_COUNT: u32 = 100;
@@ -128,6 +129,7 @@ pub struct ByzantineReplica {
     old_responses: RecentItems<TransferMessage>,
     oldest_certificates: Option<LatestCertificates>,
     flood_count: u64,
+    saturation_report_count: usize,
     /// The view of this replica's last heartbeat.
     view: View,
     /// The calendar time of the last proposal received.
@@ -159,6 +161,7 @@ impl ByzantineReplica {
             old_responses: RecentItems::default(),
             oldest_certificates: None,
             flood_count: 0,
+            saturation_report_count: 0,
             view: View(0),
             calendar_time: Timestamp(0),
             signer: Signer {
@@ -277,7 +280,10 @@ impl ByzantineReplica {
                 return self.send_private_chain(receiver, message);
             }
             (ByzantineBehavior::FeignSaturation, message) => {
-                return vec![relaying::feign_saturation(message)];
+                return vec![self.feign_saturation(message)];
+            }
+            (ByzantineBehavior::WithholdVotes, message) => {
+                Vec::from_iter(relaying::withhold_votes(message))
             }
             (ByzantineBehavior::WithholdRelays, message) => {
                 Vec::from_iter(self.withhold_relays(receiver, message))

@@ -28,6 +28,7 @@ impl ByzantineReplica {
             PeerMessage::Heartbeat(heartbeat) => {
                 (heartbeat.complaint, heartbeat.sync_time_us) =
                     (Some(ComplaintSeverity::Faulty), 0);
+                heartbeat.prepared = None;
                 let suspect = self.signer.sign_statement(Suspect(heartbeat.view));
                 return vec![message, PeerMessage::Suspect(suspect)];
             }

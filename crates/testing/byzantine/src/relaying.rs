@@ -6,21 +6,35 @@ use heronfield_protocol::peer_message::LatestCertificates;
 use heronfield_protocol::{BankMessage, PeerMessage, ReplicaIndex, Reply, View};
 use rand::RngExt;
 
-use super::{ByzantineReplica, Delayed};
+use super::{ByzantineReplica, Delayed, PROPOSAL_DELAY};
 
-/// Above the timeout at round trips of 20 ms, but too short for a complaint about a single wait.
-const PROPOSAL_DELAY: Duration = Duration::from_millis(300);
-
-pub(super) fn feign_saturation(mut message: PeerMessage) -> Delayed<PeerMessage> {
+/// Sends no vote, and no certificate that would reveal one.
+pub(super) fn withhold_votes(mut message: PeerMessage) -> Option<PeerMessage> {
     match &mut message {
-        PeerMessage::Proposal(_) => return (PROPOSAL_DELAY, message),
-        PeerMessage::Heartbeat(heartbeat) => heartbeat.is_saturated = true,
+        PeerMessage::Prepare(_) | PeerMessage::Commit(_) | PeerMessage::FastVote(_) => return None,
+        PeerMessage::Heartbeat(heartbeat) => {
+            (heartbeat.prepared, heartbeat.certificates) = (None, LatestCertificates::default());
+        }
         _ => {}
     }
-    (Duration::ZERO, message)
+    Some(message)
 }
 
 impl ByzantineReplica {
+    /// A delay holds up the whole connection, so it starts only once each peer has the report.
+    pub(super) fn feign_saturation(&mut self, mut message: PeerMessage) -> Delayed<PeerMessage> {
+        let is_reported = self.saturation_report_count >= self.signer.committee.get_peer_count();
+        match &mut message {
+            PeerMessage::Proposal(_) if is_reported => return (PROPOSAL_DELAY, message),
+            PeerMessage::Heartbeat(heartbeat) => {
+                heartbeat.is_saturated = true;
+                self.saturation_report_count += 1;
+            }
+            _ => {}
+        }
+        (Duration::ZERO, message)
+    }
+
     pub(super) fn withhold_relays(
         &mut self,
         receiver: ReplicaIndex,

@@ -276,6 +276,7 @@ fn is_signed_behavior(behavior: ByzantineBehavior) -> bool {
         | Censor
         | IgnoreBanks
         | WithholdRelays
+        | WithholdVotes
         | FeignSaturation
         | HideCertificates
         | SlowLeader

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use heronfield_byzantine::ByzantineBehavior;
 use heronfield_protocol::{Height, PeerMessage, Suspect, View};
 use heronfield_simulator::{Hardware, Settings};
 
@@ -231,13 +232,11 @@ fn measure_withheld_votes(
         .for_each(|&index| set_sync_time(&mut cluster, index, sync_time_ms));
     cluster.run_for(2 * SECOND);
     assert_eq!(cluster.get_view(), view);
-    cluster.set_link_filter(move |sender, _, message| {
-        let is_vote = matches!(
-            message,
-            PeerMessage::Prepare(_) | PeerMessage::Commit(_) | PeerMessage::FastVote(_)
-        );
-        (!is_vote || !followers[..2].contains(&sender)).then_some(Duration::ZERO)
-    });
+    for &index in &followers[..2] {
+        cluster
+            .simulation
+            .set_behavior(index, Some(ByzantineBehavior::WithholdVotes));
+    }
     let gap = measure_commit_gap(&mut cluster, followers[2], duration);
     (gap, cluster.get_view().0 - view.0)
 }

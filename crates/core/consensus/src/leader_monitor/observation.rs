@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use heronfield_protocol::{Committee, ReplicaIndex};
 
+use super::TIMEOUT_MARGIN;
 use crate::peers::{Peer, Peers};
 use crate::role::Role;
 
@@ -63,9 +64,11 @@ impl Observation {
             Peer::get_mean_round_trip,
         );
         let max_round_trip = reference + SLOW_MARGIN.max(reference / 4);
+        // A full uplink adds its queue, which flow control bounds, to the round trip.
         // A proposal waits for no sync, but long ones fill the leader's queues.
         let is_slow = |peer: &Peer| {
-            peer.get_last_round_trip() > max_round_trip
+            let is_saturated = peer.get_report().is_some_and(|report| report.is_saturated);
+            peer.get_last_round_trip() > max_round_trip + TIMEOUT_MARGIN * u32::from(is_saturated)
                 || peer
                     .get_report()
                     .is_some_and(|report| report.last_sync_time > vote_delay + SLOW_MARGIN)

@@ -64,9 +64,8 @@ impl SlownessDetector {
             let timer = self.follower_timers.entry(follower).or_default();
             timer.record_sample(is_slow, elapsed);
         }
-        // A saturated leader is redirecting banks, which ends its own queue.
         let is_slow =
-            (observation.is_leader_slow || delays_requests) && !observation.is_leader_saturated;
+            observation.is_leader_slow || delays_requests && !observation.is_leader_saturated;
         self.leader_timer.record_sample(is_slow, elapsed);
         if self.leader_timer.time < SLOW_DURATION / 4 {
             self.evaluation_period = self.evaluation_period.saturating_sub(elapsed);

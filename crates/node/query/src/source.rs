@@ -13,9 +13,6 @@ use heronfield_state_files::read_pool::ReadPool;
 use crate::QueryContext;
 use crate::receipt::build_receipt;
 
-/// The disk reads of one query that overlap.
-const READ_THREAD_COUNT: usize = 8;
-
 /// See the module documentation. A missing index of a segment is written when a query needs it.
 #[derive(Debug)]
 pub struct HistorySource {
@@ -28,7 +25,7 @@ impl HistorySource {
     pub fn new(context: Arc<QueryContext>, is_parallel: bool) -> Self {
         Self {
             archive: ArchiveReader::new(Arc::clone(&context.store)),
-            read_pool: ReadPool::new("query_read", READ_THREAD_COUNT, is_parallel),
+            read_pool: ReadPool::new("query_read", is_parallel),
             context,
         }
     }

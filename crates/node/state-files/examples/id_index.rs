@@ -5,6 +5,7 @@
 //! ```
 //!
 //! A segment has 262,144 ids and takes 4.7 MB. A smaller span gives as many runs as a larger index has.
+//! A second run finds the files, so its resident memory is that of a restarted replica.
 
 use std::error::Error;
 use std::path::Path;
@@ -12,13 +13,17 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use heronfield_protocol::{BankId, OperationId, Parameters, Timestamp};
+use heronfield_state_files::block_read_pool::BlockReadPool;
 use heronfield_state_files::directory::Directory;
 use heronfield_state_files::ids::{
     IdGeometry, IdIndex, IdKey, IdManifest, IdStore, Partition, SegmentIds,
 };
-use heronfield_state_files::read_pool::ReadPool;
 use heronfield_storage::OsFileSystem;
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
+
+/// As in a replica, which gets huge pages from it.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// The operations of one block at 70,000 transfers/s.
 const BLOCK_ID_COUNT: u64 = 1000;
@@ -82,8 +87,13 @@ fn read_resident_bytes() -> Result<u64, Box<dyn Error>> {
 }
 
 /// Searches blocks of the ids of `get_number`, as execution does, and checks each answer.
-fn measure_searches(name: &str, index: &IdIndex, id_count: u64, get_number: impl Fn(u64) -> u64) {
-    let pool = ReadPool::new("block_read", 32, true);
+fn measure_searches(
+    name: &str,
+    index: &Arc<IdIndex>,
+    id_count: u64,
+    get_number: impl Fn(u64) -> u64,
+) {
+    let pool = BlockReadPool::new(true);
     let (mut filter_time, mut read_time, mut read_count) = (Duration::ZERO, Duration::ZERO, 0);
     for block in 0..BLOCK_COUNT {
         let numbers =
@@ -95,9 +105,11 @@ fn measure_searches(name: &str, index: &IdIndex, id_count: u64, get_number: impl
         let keys = IdKey::hash_ids(&ids);
         let candidates = index.filter_keys(&keys);
         let filtered_at = Instant::now();
-        let results = pool.map_all(&candidates, |&candidate| {
-            index.find_record_index(keys[candidate])
-        });
+        let (candidate_keys, index) = (
+            Vec::from_iter(candidates.iter().map(|&candidate| keys[candidate])),
+            Arc::clone(index),
+        );
+        let results = pool.read_all(candidate_keys, move |&key| index.find_record_index(key));
         (filter_time, read_time) = (
             filter_time + (filtered_at - started_at),
             read_time + filtered_at.elapsed(),
@@ -126,7 +138,10 @@ fn main() -> Result<(), Box<dyn Error>> {
     }
     let directory = Directory::new(Arc::new(OsFileSystem), Path::new(path));
     directory.prepare_directory()?;
-    let manifest = generate_index(&directory, &parameters, segment_count.parse()?)?;
+    let manifest = match IdManifest::read_unverified_file(&directory, segment_count.parse()?)? {
+        Some(manifest) => manifest,
+        None => generate_index(&directory, &parameters, segment_count.parse()?)?,
+    };
     let id_count = manifest.end_segment * parameters.segment_record_count;
 
     let (store, started_at) = (

@@ -3,6 +3,7 @@
 //! The state stages, the archive, the queries and the operators' tools all read them through this crate.
 //! `docs/state.md` describes the formats.
 
+pub mod block_read_pool;
 pub mod bulk_io;
 pub mod certified;
 pub mod details;

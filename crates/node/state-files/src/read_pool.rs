@@ -5,23 +5,23 @@ use std::sync::OnceLock;
 use rayon::iter::{IntoParallelRefIterator, ParallelIterator};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
+/// The disk reads of one query that overlap.
+const READ_THREAD_COUNT: usize = 8;
+
 /// Started by the first use. It is not the global pool, which has a low priority, and in which a read would
 /// wait for hashing or delay it.
 #[derive(Debug)]
 pub struct ReadPool {
     thread_name: &'static str,
-    /// The disk reads that overlap.
-    thread_count: usize,
     is_parallel: bool,
     pool: OnceLock<Option<ThreadPool>>,
 }
 
 impl ReadPool {
     /// Without `is_parallel` the pool never starts a thread.
-    pub fn new(thread_name: &'static str, thread_count: usize, is_parallel: bool) -> Self {
+    pub fn new(thread_name: &'static str, is_parallel: bool) -> Self {
         Self {
             thread_name,
-            thread_count,
             is_parallel,
             pool: OnceLock::new(),
         }
@@ -35,7 +35,7 @@ impl ReadPool {
     ) -> Vec<R> {
         let thread_name = self.thread_name;
         let start_pool = || {
-            let builder = ThreadPoolBuilder::new().num_threads(self.thread_count);
+            let builder = ThreadPoolBuilder::new().num_threads(READ_THREAD_COUNT);
             builder
                 .thread_name(move |_| thread_name.into())
                 .build()

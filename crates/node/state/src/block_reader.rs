@@ -55,7 +55,7 @@ pub struct BlockReader<'a> {
     /// The aligned runs of recent records that this and earlier blocks have read from the disk.
     recent_batches: &'a BatchMap,
     batches: BatchMap,
-    id_index: &'a IdIndex,
+    id_index: &'a Arc<IdIndex>,
     /// The results of the announced searches in `id_index`.
     expired_records: RefCell<BTreeMap<(BankId, OperationId), Option<u64>>>,
 }
@@ -65,7 +65,7 @@ impl<'a> BlockReader<'a> {
     pub fn new(
         context: &'a ExecutionContext,
         recent_batches: &'a BatchMap,
-        id_index: &'a IdIndex,
+        id_index: &'a Arc<IdIndex>,
     ) -> Self {
         Self {
             context,
@@ -135,10 +135,13 @@ impl HistoryReader for BlockReader<'_> {
         });
         missing_indexes.sort_unstable();
         let runs = self.list_runs(&missing_indexes, recent_start);
-        let results = self
-            .context
-            .block_read_pool
-            .map_all(&runs, |run| history.get_batch(run.clone()));
+        let history = Arc::clone(history);
+        let results = self.context.block_read_pool.read_all(runs, move |run| {
+            // That splits the batch into records, on the thread that has just read it.
+            history
+                .get_batch(run.clone())
+                .inspect(|batch| _ = batch.get_end_index())
+        });
         // A failed read is repeated and reported if the record turns out to be needed.
         for batch in results.into_iter().flatten() {
             match batch.get_first_index() >= recent_start {
@@ -159,8 +162,10 @@ impl HistoryReader for BlockReader<'_> {
     }
 
     fn prefetch_expired_ids(&self, ids: &[(BankId, OperationId)]) {
-        let (index, pool) = (self.id_index, &self.context.block_read_pool);
-        let results = pool.map_all(&IdKey::hash_ids(ids), |&key| index.find_record_index(key));
+        let (index, pool) = (Arc::clone(self.id_index), &self.context.block_read_pool);
+        let results = pool.read_all(IdKey::hash_ids(ids), move |&key| {
+            index.find_record_index(key)
+        });
         let results = ids.iter().zip(results);
         // A failed read is repeated and reported if the id turns out to be needed.
         self.expired_records

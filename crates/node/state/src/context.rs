@@ -19,21 +19,18 @@ use heronfield_ledger::HashSeed;
 use heronfield_ledger::parallel::map_items;
 use heronfield_protocol::{Checkpoint, Committee, Genesis, ImageRef, Parameters, ReplicaIndex};
 use heronfield_query::{Indexer, QueryContext, QueryScheduler};
+use heronfield_state_files::block_read_pool::BlockReadPool;
 use heronfield_state_files::bulk_io::IoSize;
 use heronfield_state_files::certified::CertifiedState;
 use heronfield_state_files::directory::Directory;
 use heronfield_state_files::history::{Geometry, HistoryStore};
 use heronfield_state_files::image::ImageLayout;
-use heronfield_state_files::read_pool::ReadPool;
 use heronfield_state_files::spare_files::SpareFiles;
 use heronfield_state_files::{StateStore, run_both};
 use heronfield_storage::FileSystem;
 use parking_lot::RwLock;
 
 use crate::{StateConfig, StateStage, stages};
-
-/// At 200 µs per read, this many threads read twice as fast as the banks' budgets allow.
-const BLOCK_READ_THREAD_COUNT: usize = 32;
 
 /// The base images that are verified and synced.
 type StoredImages = RwLock<BTreeMap<ImageRef, Arc<ImageLayout>>>;
@@ -46,7 +43,7 @@ pub struct ExecutionContext {
     pub history: Arc<HistoryStore>,
     pub store: Arc<StateStore>,
     /// For the records and the pages of the id index that a block needs.
-    pub block_read_pool: ReadPool,
+    pub block_read_pool: BlockReadPool,
 }
 
 pub struct CheckpointContext {
@@ -109,11 +106,7 @@ pub fn build_stages(
             geometry,
             history: Arc::clone(&store.history),
             store: Arc::clone(store),
-            block_read_pool: ReadPool::new(
-                "block_read",
-                BLOCK_READ_THREAD_COUNT,
-                config.is_parallel,
-            ),
+            block_read_pool: BlockReadPool::new(config.is_parallel),
         })),
         Box::new(stages::CheckpointStage::new(CheckpointContext {
             parameters,

@@ -7,6 +7,9 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use heronfield_protocol::record::split_records;
 
+/// The size of a transfer without a reference, about.
+const SHORT_RECORD_BYTES: usize = 48;
+
 /// Consecutive records: those of one block, or of one read.
 #[derive(Debug)]
 pub struct RecordBatch {
@@ -55,7 +58,8 @@ impl RecordBatch {
 
     fn get_offsets(&self) -> &[u32] {
         self.offsets.get_or_init(|| {
-            let mut offsets = vec![0];
+            let mut offsets = Vec::with_capacity(self.bytes.len() / SHORT_RECORD_BYTES + 1);
+            offsets.push(0);
             for record in split_records(&self.bytes).flatten() {
                 offsets.push(offsets[offsets.len() - 1] + record.len() as u32);
             }

@@ -23,3 +23,5 @@ A faulty leader can overstate the number, as it can [pad the load](second-slow-l
 
 **Overload.** With `--seed 1 --banks 200 --rate 5000 --cores 1 --mbit 200`, the simulator's cases `overload` and `full-links` miss their targets with and without the change.
 Their view changes went from 5 to 2 and from 3 to 6, in one run each. Whether the new rule causes either difference is not isolated.
+
+**Later,** with [one timeout](../decisions/relay-budget-and-one-timeout.md): The counts of banks are gone. Such a leader stays, and the banks use followers.

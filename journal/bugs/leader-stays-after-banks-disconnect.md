@@ -1,4 +1,4 @@
-# An unreachable leader stays if most banks have disconnected (open)
+# An unreachable leader stays if most banks have disconnected
 
 **Found by** an independent model tester of the [fix for unreachable leaders](leader-cut-from-banks-stays.md). The code before that fix has it too.
 
@@ -16,3 +16,5 @@ No follower can tell that from this bug's case, and a minority of banks must cau
 
 **Tests.** `replace_an_unreachable_leader_after_most_banks_have_disconnected` is an expected failure. `replace_the_leader_only_if_over_a_third_of_all_banks_cannot_reach_it`,
 `keep_the_leader_while_the_only_connected_bank_withholds_requests_from_it` and `keep_the_leader_while_only_disconnected_banks_are_delayed` guard against both attempts.
+
+**Fixed** by [one timeout](../decisions/relay-budget-and-one-timeout.md). No rule counts banks any more. The leader stays, and the banks use followers: `serve_banks_that_lose_the_leader_as_the_load_rises`.

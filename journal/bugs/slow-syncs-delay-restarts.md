@@ -11,3 +11,5 @@ One or two view changes follow. Each takes a sync for the suspects, the timeouts
 
 **Tests.** The expected failure was the whole set of 150 seeds, so it could hide a safety failure in 100 of them and depended on the draws. `keep_safety_and_resume_within_15_s_with_default_limits` now runs every check on all 150, once.
 `resume_within_5_s_after_a_power_loss_and_two_faulty_leaders_with_syncs_of_300_ms` is expected to fail.
+
+**Later,** with [one timeout](../decisions/relay-budget-and-one-timeout.md): The test passes in 4.3 s. 2 of 500 random seeds still take just over 5 s.

@@ -28,3 +28,5 @@ Of 22 pairs of lies, the worst began with a leader that throttles the lanes, at 
 **Cost.** At 380 ms an honest leader has one round trip to spare instead of four, so a dropped announcement at f+1 followers can end its view. After f such views the longer limit applies.
 
 **Tests.** `serve_a_bank_within_5_s_under_two_censors_at_380_ms` failed before. `keep_the_leader_at_long_round_trips_while_a_bank_withholds_requests_from_it` guards the honest leader.
+
+**Later,** with [one timeout](../decisions/relay-budget-and-one-timeout.md): At round trips of 380 ms the slowest call takes 5.3 s, and a bank has no answer for 4.5 s.

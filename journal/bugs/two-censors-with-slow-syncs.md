@@ -30,3 +30,5 @@ The rest is the two view changes and the last commit, so a fix needs [fewer sync
 The [case at round trips of 380 ms](two-censors-exceed-5-s.md) has no allowance for syncs to remove, and was not run with these changes.
 
 **Test.** `answer_every_call_within_5_s_under_two_censors_with_syncs_of_250_ms`, an expected failure.
+
+**Later,** with [one timeout](../decisions/relay-budget-and-one-timeout.md): The slowest call takes 4.8 s with syncs of 250 ms, and 5.6 s with 300 ms.

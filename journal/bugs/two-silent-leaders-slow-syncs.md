@@ -1,4 +1,4 @@
-# Two leaders that withhold proposals stop commits for over 5 s with slow syncs (open)
+# Two leaders that withhold proposals stop commits for over 5 s with slow syncs
 
 **Found by** an independent model tester of the core, in seven of seven runs on real processes.
 
@@ -19,3 +19,5 @@ Without the change the first two rows keep their first leader until the fault; a
 A fix needs fewer syncs per view change, which changes what the voting record guarantees after a crash.
 
 **Test.** `resume_within_5_s_after_withheld_proposals_with_syncs_of_280_ms` is expected to fail.
+
+**Fixed** by [one timeout](../decisions/relay-budget-and-one-timeout.md). A view change now takes one sync instead of three, and the timer ends at a prepare certificate. The gap is 3.7 s, and the test passes.

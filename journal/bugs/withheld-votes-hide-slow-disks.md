@@ -19,3 +19,5 @@ With shorter ones, a longer limit for such views remains untried.
 Slower disks [stopped commits altogether](withheld-votes-stop-commits.md), which is fixed.
 
 **Test.** `keep_the_leader_while_withheld_votes_make_the_quorum_need_slow_disks` is expected to fail.
+
+**Later,** with [one timeout](../decisions/relay-budget-and-one-timeout.md): Fixed for f slow followers, and open for fewer.

@@ -38,5 +38,5 @@ A tag stays below 128, where the prefixes of a write begin.
 | Details in a record | A prefix with tag 131: their hash and length | The bytes lie in one file per segment, which `archive` refills and exports, and which a leaving replica must hand over. Built, with an offset too; see `payment-details.md` |
 | `id_used` | A result whose detail is the record index | Built; see `replica-id-index.md`. Execution needs no record. The SDK reports it as unknown until an archive query has given the outcome |
 | A payment's key | `(debit_bank_id, id)`. A return's id derives from the original's record index | The id index then excludes a second return. Built, with an attempt number |
-| A bank's frame | A route tag outside the signature: `Relay`, `Copy` or `Retry`. `BankMessage` gains `Redirect` | A change of route needs no new signature |
+| A bank's frame | Built without a tag: one byte of the nonce names the relayer. `BankMessage` has `Redirect` and `Forwarded` | See `relay-budget-and-one-timeout.md` |
 | Peer frames and queued inputs | `EpochStage` discards another epoch's | Streams belong to one engine, so they need no epoch of their own |

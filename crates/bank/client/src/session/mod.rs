@@ -567,7 +567,9 @@ impl<Token> Session<Token> {
         } else if batch.attempt.is_merely_late() {
             // While nothing is answered, the cause is probably a stall, which copies would only lengthen. So the
             // budget is one request, and the others follow once answers arrive.
-            if index > 0 && silence >= retry_timeout / 2 && !self.router.is_path_broken() {
+            if silence < retry_timeout / 2 {
+                self.router.forget_route();
+            } else if index > 0 && !self.router.is_path_broken() {
                 batch.retry_at = now.monotonic + retry_timeout / 4;
                 return;
             }

@@ -150,7 +150,7 @@ impl Router {
         self.repliers = Some((0..spare_count).fold(repliers, add_spare));
     }
 
-    /// Records whether a request that was sent to `receiver` at `signed_at` `was_slow`. After two slow relays,
+    /// Records whether a request that was sent to `receiver` at `signed_at` `was_slow`. After a slow relay,
     /// a broadcast shows whether all paths are slow.
     pub(super) fn record_latency(
         &mut self,
@@ -169,7 +169,7 @@ impl Router {
             return;
         }
         match self.slow_streak.record_answer(was_slow, signed_at, now) {
-            Some(2) => self.forget_route(),
+            Some(1 | 2) => self.forget_route(),
             Some(3..) => self.avoid_relayer(receiver, leaders, now),
             _ => {}
         }

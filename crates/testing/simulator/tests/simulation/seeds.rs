@@ -35,7 +35,7 @@ fn keep_promises_across_view_resets() {
     assert!(reset_count > VIEW_RESET_SEED_COUNT / 2, "{summary}");
 }
 
-/// Every seed runs every check. Those with long delays get 15 s to resume, for the open bug below.
+/// Every seed runs every check. Those with long delays get 15 s to resume, for a known issue.
 #[test]
 fn keep_safety_and_resume_within_15_s_with_default_limits() {
     let check_seed = |seed| {

@@ -15,6 +15,8 @@ pub enum OrderingInput {
     Requests(Vec<VerifiedRequest>),
     /// A bank has opened an authenticated connection and shared a MAC key on it.
     BankSession(SessionCredential),
+    /// The banks fill this replica's link. It is repeated while that lasts.
+    LinkFull,
     /// A message from another replica.
     Peer {
         /// The authenticated sender.

@@ -117,6 +117,7 @@ impl OrderingStage {
             OrderingInput::BankSession(credential) => {
                 self.consensus.handle_bank_session(credential)
             }
+            OrderingInput::LinkFull => self.consensus.handle_full_link(now),
             OrderingInput::State(event) => self.handle_state_event(event, now),
             OrderingInput::Committee(_) => {}
             OrderingInput::Shutdown => {

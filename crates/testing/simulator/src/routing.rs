@@ -412,7 +412,11 @@ impl Simulation {
         };
         if let Some(delay) = self.network.take_queueing_delay(route) {
             let mut scheduler = process.credit_scheduler.lock();
-            scheduler.record_peer_delay(peer, delay, self.network.get_instant());
+            let now = self.network.get_instant();
+            scheduler.record_peer_delay(peer, delay, now);
+            if scheduler.is_limiting(now) {
+                process.ordering_inputs.push(OrderingInput::LinkFull);
+            }
         }
         let key = (route.channel, peer);
         let input = match packet {

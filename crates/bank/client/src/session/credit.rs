@@ -16,8 +16,8 @@ const MIN_ALLOWANCE_BYTES: usize = 2 << 10;
 /// The allowance counts this much more for each request, for its packets, its MACs and its replies.
 const REQUEST_COST_BYTES: usize = 512;
 /// The bytes that were sent without a grant count against the allowance for about this time.
-const BURST_PERIOD: Duration = Duration::from_millis(50);
-/// The allowance includes half of the bytes that were sent in about this time.
+const BURST_PERIOD: Duration = Duration::from_millis(100);
+/// The allowance includes half of the bytes that were sent in about this time, apart from those.
 const RATE_PERIOD: Duration = Duration::from_secs(1);
 /// The time that the requests of one grant should take on the bank's own link.
 const LINK_PERIOD: Duration = Duration::from_secs(1);
@@ -103,7 +103,7 @@ impl CreditTracker {
         match self.allowance {
             Allowance::Burst(byte_count) if !self.pending.as_ref().is_some_and(is_overdue) => {
                 let shared_bytes = self.link_bytes.min(byte_count as usize) as f64 - burst_bytes;
-                if own_bytes + rate_bytes / 2.0 + shared_bytes >= 0.0 {
+                if own_bytes + (rate_bytes - burst_bytes) / 2.0 + shared_bytes >= 0.0 {
                     usize::MAX
                 } else if self.advance.0 > 0 && now < self.advance.1 {
                     self.link_bytes

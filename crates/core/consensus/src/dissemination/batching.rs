@@ -35,7 +35,7 @@ impl Dissemination {
         flow_control.release_lanes(now);
         let credit = match can_hold_requests {
             true => {
-                flow_control.compute_credit(self.relay_budget.get_min_window_bytes(), committee)
+                flow_control.compute_credit(self.relay_budget.get_min_window_bytes(now), committee)
             }
             false => Credit::default(),
         };
@@ -46,6 +46,10 @@ impl Dissemination {
         let due_at = match self.pool.has_waiting_requests(credit) {
             true => flow_control.compute_batch_time(tip_height, &self.config, committee),
             false => idle_block_at,
+        };
+        let due_at = match self.relay_budget.is_link_full(now) {
+            true => due_at.max(flow_control.get_full_link_batch_time()),
+            false => due_at,
         };
         if now < due_at.min(idle_block_at) {
             return Selection {

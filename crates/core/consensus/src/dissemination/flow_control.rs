@@ -19,6 +19,7 @@ use crate::config::IDLE_BLOCK_INTERVAL;
 const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(50);
 /// The most bytes in flight per follower. It bounds the queue when the rate of a fast uplink collapses.
 const MAX_RELAYED_BYTES: usize = 4 << 20;
+const FULL_LINK_BLOCK_INTERVAL: Duration = Duration::from_millis(25);
 
 #[derive(Debug)]
 struct ProposedBlock {
@@ -118,6 +119,12 @@ impl FlowControl {
         let min_interval = config.min_block_interval;
         self.last_partial_batch_at
             .map_or(Duration::ZERO, |at| at + interval.max(min_interval))
+    }
+
+    /// Returns the earliest time of the next batch on a full link, of which each block's votes take 3 kB.
+    pub(crate) fn get_full_link_batch_time(&self) -> Duration {
+        self.last_partial_batch_at
+            .map_or(Duration::ZERO, |at| at + FULL_LINK_BLOCK_INTERVAL)
     }
 
     /// Returns when a block is due even if it is empty.

@@ -27,6 +27,8 @@ pub(super) struct RelayBudget {
     session_bytes: HashMap<(BankId, SessionId), usize>,
     full_window_at: Option<Duration>,
     halving_count: u32,
+    /// When admission last reported that the banks fill this replica's link.
+    pub(super) link_full_at: Option<Duration>,
 }
 
 impl RelayBudget {
@@ -38,13 +40,22 @@ impl RelayBudget {
             session_bytes: HashMap::new(),
             full_window_at: None,
             halving_count: 0,
+            link_full_at: None,
         }
     }
 
     /// Returns what the uplink window admits beyond the bytes that the link has recently delivered.
-    pub(super) fn get_min_window_bytes(&self) -> usize {
-        let byte_count = MAX_BLOCK_BYTES.min(self.count_allowed_bytes(PERIOD / 4));
+    pub(super) fn get_min_window_bytes(&self, now: Duration) -> usize {
+        let byte_count = match self.is_link_full(now) {
+            true => 0,
+            false => MAX_BLOCK_BYTES.min(self.count_allowed_bytes(PERIOD / 4)),
+        };
         (byte_count >> self.halving_count).max(MAX_BLOCK_BYTES >> MAX_HALVING_COUNT)
+    }
+
+    pub(super) fn is_link_full(&self, now: Duration) -> bool {
+        self.link_full_at
+            .is_some_and(|time| now < time + 2 * PERIOD)
     }
 
     fn count_allowed_bytes(&self, duration: Duration) -> usize {
@@ -72,8 +83,10 @@ impl RelayBudget {
     }
 
     pub(super) fn is_saturated(&self, now: Duration) -> bool {
-        self.full_window_at
-            .is_some_and(|time| now < time + 2 * PERIOD)
+        self.is_link_full(now)
+            || self
+                .full_window_at
+                .is_some_and(|time| now < time + 2 * PERIOD)
     }
 
     /// Ends the period if it is over. Returns a redirect for each of the largest sessions, until the others fit
@@ -146,7 +159,7 @@ mod tests {
 
     #[test]
     fn start_with_a_window_that_a_slow_link_delivers_in_time() {
-        let sizes = [14, 70, 700].map(|mbit| RelayBudget::new(mbit).get_min_window_bytes());
+        let sizes = [14, 70, 700].map(|mbit| RelayBudget::new(mbit).get_min_window_bytes(PERIOD));
         assert_eq!(sizes, [128 << 10, 218_750, MAX_BLOCK_BYTES]);
     }
 
@@ -155,9 +168,9 @@ mod tests {
         let mut budget = RelayBudget::new(1_000);
         budget.record_full_window(PERIOD / 2);
         assert_eq!(list_redirected_banks(&mut budget), [4]);
-        assert_eq!(budget.get_min_window_bytes(), MAX_BLOCK_BYTES / 2);
+        assert_eq!(budget.get_min_window_bytes(PERIOD), MAX_BLOCK_BYTES / 2);
         assert_eq!(budget.take_redirects(3 * PERIOD), []);
         assert!(!budget.is_saturated(3 * PERIOD));
-        assert_eq!(budget.get_min_window_bytes(), MAX_BLOCK_BYTES);
+        assert_eq!(budget.get_min_window_bytes(PERIOD), MAX_BLOCK_BYTES);
     }
 }

@@ -58,4 +58,8 @@ impl Dissemination {
     pub(crate) fn is_saturated(&self, now: Duration) -> bool {
         self.relay_budget.is_saturated(now)
     }
+
+    pub(crate) fn record_full_link(&mut self, now: Duration) {
+        self.relay_budget.link_full_at = Some(now);
+    }
 }

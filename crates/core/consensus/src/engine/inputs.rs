@@ -38,6 +38,11 @@ impl Consensus {
         self.dissemination.handle_bank_session(credential);
     }
 
+    /// Records that the banks fill this replica's link, so that a leader must spend little of it.
+    pub fn handle_full_link(&mut self, now: Now) {
+        self.dissemination.record_full_link(now.monotonic);
+    }
+
     /// Admits the requests of a peer whose signatures have been verified.
     pub fn handle_verification(&mut self, result: VerificationResult, now: Now) {
         self.verification.record_result(&result);

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use self::rate::RateController;
 
 /// The bucket holds the rate of this time: otherwise, and while the replica is limiting.
-const BURST_DURATIONS: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(10)];
+const BURST_DURATIONS: [Duration; 2] = [Duration::from_millis(20), Duration::from_millis(10)];
 /// The waiting sessions share the rate of this time in one round of grants: otherwise, and while limiting.
 const ROUND_DURATIONS: [Duration; 2] = [Duration::from_millis(500), Duration::from_millis(100)];
 /// Requests without a grant put the bucket into debt by at most the rate of this time.

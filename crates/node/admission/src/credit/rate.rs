@@ -11,8 +11,8 @@ use heronfield_protocol::ReplicaIndex;
 
 /// The interval between two updates of the estimates.
 const UPDATE_INTERVAL: Duration = Duration::from_millis(10);
-/// The first rate, which is twice this, fits into a link of 20 Mbit/s.
-const INITIAL_CAPACITY: f64 = 1e6;
+/// The first rate is twice this, and about carries the peak load. It overloads a thinner link until the first sample.
+const INITIAL_CAPACITY: f64 = 3e6;
 /// Other traffic that keeps a link full cannot stop the banks.
 const MIN_CAPACITY: f64 = 2.5e5;
 /// A queueing delay above this is congestion. A router's queue may hold as little as 10 ms.
@@ -24,6 +24,8 @@ const MAX_JITTER: Duration = Duration::from_millis(10);
 /// During congestion, the rate is low enough to drain the queue in about this time.
 const DRAIN_TIME: Duration = Duration::from_millis(60);
 const MIN_GAIN: f64 = 0.25;
+/// During congestion, the capacity counts as at most this multiple of the arrival rate.
+const MAX_CAPACITY_RATIO: f64 = 1.5;
 /// Without congestion, the rate over the capacity rises between these with the square of the time since the last
 /// congestion, over [`GAIN_RISE_TIME`]. So a known capacity is exceeded by little, and an unknown one found soon.
 const IDLE_GAINS: [f64; 2] = [1.1, 2.0];
@@ -33,6 +35,8 @@ const GROWTH_PERIOD: Duration = Duration::from_millis(35);
 /// The time constants of the two averages of the arrival rate.
 const SHORT_PERIOD: Duration = Duration::from_millis(25);
 const LONG_PERIOD: Duration = Duration::from_millis(150);
+/// Peers send at least every 50 ms. If most are silent for this long, their input may be queued.
+const MAX_SILENCE: Duration = Duration::from_millis(70);
 /// A peer that has sent nothing for this long no longer counts.
 const MAX_SAMPLE_AGE: Duration = Duration::from_secs(1);
 
@@ -48,6 +52,7 @@ pub(super) struct RateController {
     queueing_delay: Duration,
     /// The average of that median without a backlog, in seconds.
     jitter_s: f64,
+    is_silent: bool,
     congested_at: Option<Instant>,
     /// In bytes per second, like the two averages.
     capacity: f64,
@@ -64,6 +69,7 @@ impl RateController {
         Self {
             peer_delays: BTreeMap::new(),
             queueing_delay: Duration::ZERO,
+            is_silent: false,
             congested_at: None,
             jitter_s: 0.0,
             capacity: INITIAL_CAPACITY,
@@ -117,9 +123,14 @@ impl RateController {
         let jitter = Duration::from_secs_f64(JITTER_GAIN * self.jitter_s);
         self.queueing_delay = median.saturating_sub(jitter.saturating_sub(MAX_IDLE_DELAY));
 
+        let peers = self.peer_delays.values();
+        let silent_peers = peers.filter(|peer| now >= peer.recorded_at + MAX_SILENCE);
+        self.is_silent = 2 * silent_peers.count() > self.peer_delays.len();
+
         if self.is_congested() {
             self.congested_at = Some(now);
             if have_backlog {
+                self.capacity = self.limit_capacity();
                 approach_value(&mut self.capacity, self.long_average, LONG_PERIOD);
                 self.capacity = self.capacity.max(MIN_CAPACITY);
             }
@@ -160,12 +171,22 @@ impl RateController {
         self.capacity
     }
 
+    /// A router's queue bounds the delay, so during congestion only the arrivals show a capacity that is far too high.
+    fn limit_capacity(&self) -> f64 {
+        match self.is_congested() {
+            true => (MAX_CAPACITY_RATIO * self.short_average.max(self.long_average))
+                .clamp(MIN_CAPACITY, self.capacity),
+            false => self.capacity,
+        }
+    }
+
     /// Returns the bytes per second to grant.
     pub fn get_rate(&self) -> f64 {
         let gain = match self.is_congested() {
+            _ if self.is_silent => MIN_GAIN,
             true => DRAIN_TIME.div_duration_f64(DRAIN_TIME + self.queueing_delay),
             false => self.get_idle_gain(),
         };
-        self.capacity * gain.max(MIN_GAIN)
+        self.limit_capacity() * gain.max(MIN_GAIN)
     }
 }

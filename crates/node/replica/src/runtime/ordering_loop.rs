@@ -256,7 +256,9 @@ impl Handler for OrderingLoop {
         self.actions = actions;
         let now = Instant::now();
         self.publish_status(now);
-        self.links.report_queueing_delays(connections);
+        if self.links.report_queueing_delays(connections) {
+            self.handle_input(OrderingInput::LinkFull);
+        }
         self.iteration_seconds
             .observe((now - connections.get_time()).as_secs_f64());
         let deadline = self.router.origin.checked_add(self.stage.get_deadline());

@@ -157,9 +157,10 @@ impl PeerLinks {
     }
 
     /// Tells the credit scheduler how long the peers' input has waited in the network, and publishes its state.
-    pub fn report_queueing_delays(&self, connections: &mut Connections) {
+    /// Returns whether the link is known to be full.
+    pub fn report_queueing_delays(&self, connections: &mut Connections) -> bool {
         let Some(mut scheduler) = self.router.credit_scheduler.try_lock() else {
-            return;
+            return false;
         };
         let (metrics, now) = (&self.router.metrics, connections.get_time());
         metrics.link_capacity.set(scheduler.get_capacity() as i64);
@@ -169,6 +170,7 @@ impl PeerLinks {
                 scheduler.record_peer_delay(get_peer_index(id), delay, now);
             }
         }
+        scheduler.is_limiting(now)
     }
 
     pub fn get_connection(&self, peer: ReplicaIndex) -> Option<ConnectionId> {

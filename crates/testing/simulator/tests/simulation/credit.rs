@@ -55,7 +55,14 @@ fn assert_link_carried(mut cluster: Simulation, min_ratio: f64) -> LoadReport {
 fn carry_a_burst_of_all_banks_without_a_stall() {
     let mut cluster = start_thin_links();
     submit_burst(&mut cluster);
-    assert_link_carried(cluster, 0.7);
+    assert_link_carried(cluster, 0.9);
+}
+
+#[test]
+fn carry_a_steady_load_of_four_times_the_link() {
+    let mut cluster = start_thin_links();
+    cluster.set_total_rate(4.0 * LINK_CALLS_PER_S, 0.0);
+    assert_link_carried(cluster, 0.8);
 }
 
 #[test]
@@ -65,7 +72,7 @@ fn carry_a_burst_while_banks_hoard_credit() {
         cluster.hoard_credit(HONEST_BANK_COUNT + offset, interval_ms * MILLISECOND);
     }
     submit_burst(&mut cluster);
-    assert_link_carried(cluster, 0.7);
+    assert_link_carried(cluster, 0.85);
 }
 
 #[test]

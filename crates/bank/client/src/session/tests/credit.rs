@@ -65,7 +65,9 @@ fn keep_a_steady_rate_without_grants_until_an_honest_replica_is_congested() {
         }
         std::mem::take(&mut bank.grants).len() / 7
     };
-    count_demands(&mut bank);
+    for _ in 0..3 {
+        count_demands(&mut bank);
+    }
     bank.defers_grants = true;
     send_allowances(&mut bank, 0..2, Allowance::Congested);
     assert_eq!(count_demands(&mut bank), 0);

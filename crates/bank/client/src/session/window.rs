@@ -20,6 +20,7 @@ pub(super) const TARGET_LATENCY: Duration = Duration::from_millis(2_500);
 const UNQUEUED_LATENCY_GAIN: f64 = 1.5;
 /// Suffices for a commit that takes 5 s.
 const MAX_TARGET_LATENCY: Duration = Duration::from_millis(7_500);
+const LONG_COMMIT_TIME: Duration = Duration::from_millis(600);
 /// After `busy`, the limit regains this fraction of the answered bytes, so few requests are refused.
 const RECOVERY_DIVISOR: usize = 16;
 
@@ -101,7 +102,14 @@ impl Window {
         // After an outage, when all banks resume at once, it is less than one request.
         let batch_count =
             (TARGET_LATENCY / 4).div_duration_f64(latency.saturating_sub(commit_time));
-        self.burst_bytes = MAX_REQUEST_BYTES.min((batch_count * MAX_OPEN_BYTES as f64) as usize);
+        // Slow commits hold more bytes at the same rate, and the window grows only once per commit.
+        let max_bytes = MAX_REQUEST_BYTES
+            * if commit_time >= LONG_COMMIT_TIME {
+                3
+            } else {
+                1
+            };
+        self.burst_bytes = max_bytes.min((batch_count * MAX_OPEN_BYTES as f64) as usize);
         self.deliveries.record_delivery(byte_count, now);
         self.in_flight_count -= 1;
         self.limit_bytes = MAX_WINDOW_BYTES.min(self.limit_bytes + byte_count / RECOVERY_DIVISOR);

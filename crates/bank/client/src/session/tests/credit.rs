@@ -98,13 +98,13 @@ fn repeat_the_demand_on_a_new_connection_and_not_wait_for_disconnected_replicas(
 
 /// Grants take one round trip and answers two.
 #[test]
-fn answer_10_000_calls_of_a_new_session_within_eight_round_trips_of_380_ms() {
+fn answer_10_000_calls_of_a_new_session_within_six_round_trips_of_380_ms() {
     let round_trip = 380 * MILLISECOND;
     let mut bank = Harness::new_deferring_grants(Limits::default());
     bank.advance_time(round_trip);
     while bank.deliver_grant() {}
     let (mut bank, mut earlier_requests) = (submit_backlog(bank, 10_000), Vec::new());
-    for _ in 0..8 {
+    for _ in 0..6 {
         let requests = std::mem::replace(&mut earlier_requests, bank.take_requests());
         bank.advance_time(round_trip);
         let grant_count = bank.grants.len();

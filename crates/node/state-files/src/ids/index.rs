@@ -135,6 +135,11 @@ impl IdIndex {
 
     /// Returns the index of the oldest record with `key`. It reads one page per filter that passes the key.
     pub fn find_record_index(&self, key: IdKey) -> Result<Option<u64>, DamagedPartition> {
+        let partitions = self
+            .searches
+            .iter()
+            .filter_map(|search| self.find_partition(search, key));
+        partitions.for_each(|partition| prefetch_line(partition.filter.get_block(key)));
         for search in &self.searches {
             if let Some(partition) = self.find_partition(search, key)
                 && partition.reference.first_key <= key

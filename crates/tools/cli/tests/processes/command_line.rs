@@ -222,10 +222,24 @@ fn keep_prefilled_history_near_small_retention() {
     let options = "--banks 2 --accounts 10 --replica-setting wal.segment_size=65536 --history-size 10MB --retention 1MB";
     run_command(directory.path(), &format!("cluster init . {options}")).expect_success();
     let state_files = list_entries(&directory.path().join("replica-0/data/state"));
-    let state_bytes: u64 = state_files
-        .iter()
-        .map(|path| path.metadata().unwrap().len())
-        .sum();
+    let [state_bytes, id_bytes] = [false, true].map(|is_id_file| {
+        let paths = state_files.iter().filter(|path| {
+            path.file_name()
+                .unwrap()
+                .to_str()
+                .unwrap()
+                .starts_with("ids-")
+                == is_id_file
+        });
+        paths
+            .map(|path| path.metadata().unwrap().len())
+            .sum::<u64>()
+    });
+    // The 9 MB that have expired are about 100,000 records, with 18 bytes each in the id index.
+    assert!(
+        (1_700_000..2_300_000).contains(&id_bytes),
+        "id_bytes={id_bytes}"
+    );
     assert!(
         (1_000_000..2_000_000).contains(&state_bytes),
         "state_bytes={state_bytes}"

@@ -68,3 +68,8 @@ The three sizes give 64 ns per account and 47 ns per record, where reading takes
 
 So the records keep up with the disk, and the accounts do not: the look-ups, the first root and the mirror are built while the disk is idle. The sums and lists of the banks were still filled on one thread in these runs, and now are not.
 Retained records and the id index need their memory on top.
+
+## Not measured
+
+`benchmarks/national faults`, `restart` and the modes for separate machines have run only at small sizes and rates. The largest was the refill of one of four replicas with 25 million accounts under 10,000 transfers/s, which took 5.1 s.
+No network of 100 million accounts has committed a transfer yet. The open question for separate machines is the p99 at 200,000/s while every replica writes an image to the disk of its WAL.

@@ -91,6 +91,18 @@ fn report_not_ready_while_not_voting_or_not_executing() {
     );
 }
 
+/// The other four hear from six ready peers, and have no fault that they could name.
+#[test]
+fn report_no_commits_while_the_syncs_of_three_replicas_hang() {
+    check_scenario("", |cluster, _| {
+        cluster.inject_steps(&["hold_sync wal"], &FOLLOWERS)?;
+        for index in (0..7).filter(|index| !FOLLOWERS.contains(index)) {
+            wait_until_not_ready(cluster, index, Phase::NoCommits)?;
+        }
+        cluster.restore_replicas()
+    });
+}
+
 /// The ledger's time is 5 s behind the bank's. A request that has expired by the bank's clock, and that was
 /// delayed until after the look-up, must not execute.
 #[test]

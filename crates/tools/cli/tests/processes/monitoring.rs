@@ -73,18 +73,32 @@ fn report_no_commits_and_name_the_view_reset_after_three_lost_disks() {
     cluster.wait_for_status("every replica is ready", StatusReport::is_all_ready);
 }
 
-/// Each replica reaches 2f peers, but no five all reach each other.
+/// Each replica reaches 2f peers, but no five all reach each other. Only the leader collects a quorum of votes,
+/// and its heartbeats spread the certificates.
 #[test]
-fn report_no_commits_in_a_ring_of_partitions() {
+fn commit_in_a_ring_of_partitions() {
     let mut cluster = TestCluster::start_cluster("");
     for index in 0..7 {
         set_blocked_peers(&cluster, index, &[(index + 1) % 7]);
     }
-    cluster.wait_for_status("the outage is reported", |report| {
-        report
-            .replicas
-            .iter()
-            .all(|replica| has_phase(replica, Phase::NoCommits))
+    let list_heights = |report: &StatusReport| {
+        Vec::from_iter(report.replicas.iter().map(|replica| replica.height))
+    };
+    let report = cluster.wait_for_status("the ring is in effect", |report| {
+        report.replicas.iter().all(|replica| {
+            replica
+                .peers
+                .iter()
+                .filter(|peer| peer.is_connected)
+                .count()
+                == 4
+        })
+    });
+    let start_height = list_heights(&report).into_iter().flatten().max().unwrap();
+    cluster.wait_for_status("every replica commits", |report| {
+        list_heights(report)
+            .into_iter()
+            .all(|height| height.is_some_and(|height| height > start_height + 10))
     });
     (0..7).for_each(|index| set_blocked_peers(&cluster, index, &[]));
     cluster.wait_for_status("every replica is ready", StatusReport::is_all_ready);

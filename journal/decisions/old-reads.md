@@ -1,0 +1,38 @@
+# Look-ups and resends of old ids
+
+## Problem
+
+When banks checked ids that were minutes old, 44% of the look-ups got no answer. A bank's budget paid for 5,000 old pages a second, and all banks' for 10,000.
+The target is 50,000 a second, half from one bank, beside 100,000 new transfers a second, whose p99 may rise by a quarter.
+
+## The price
+
+An old page now costs an eighth of `old_read_cost_us`. A lower default would have left every existing network as it was, because a genesis file cannot change, and would have made queries and guesses of an owner eight times as cheap too.
+
+## The threads
+
+`benchmarks/old-ids` runs that load on seven replicas. With the new price and a rayon pool of 32 threads per replica, on a quiet machine of 32 cores:
+
+| Run | New transfers alone, p99 | Beside the old ids, p99 | Unanswered old ids |
+|---|---|---|---|
+| 1 | 71 ms | Infinite | 5% |
+| 2 | 79 ms | Infinite | 7% |
+| 3 | 67 ms | 1,409 ms | None |
+
+The earlier build did not finish within 130 s in any of three runs, so there is no ratio.
+
+The first guess was the disk's latency, but the data in memory was no faster. Two thirds of the pool's CPU time went into waking, spinning and stealing, and each block waited for its slowest thread.
+The rest was tried with four replicas at 40,000 new and 30,000 old ids a second, one run each, on a machine with two to four times as many runnable threads as cores. Only the counts mean much.
+
+| Pool | CPU of the helpers per replica | Context switches of helpers per block |
+|---|---|---|
+| Rayon, 32 threads | 1.0 cores | |
+| The caller reads too, and a read of over 60 µs wakes two more helpers | 0.34 to 0.48 cores | 25. A woken helper's first read is slow from cold caches, so it woke the next |
+| A read that is off the CPU for 30 µs wakes them | 0.36 cores | 74, in longer blocks. Waking a helper preempts the waker |
+| The caller also repeats unfinished reads instead of waiting | 0.54 cores | 37 |
+| **A voluntary context switch during the read wakes them** | 0.33 cores | 4 |
+
+The last row's run answered everything, at a p99 of 149 ms against 49 ms without old ids. The full case has not been repeated on a quiet machine; with four times as many runnable threads as cores it left 9% unanswered.
+So the target is not shown to be met. The new price also lets flooding banks cause eight times as many reads, which has not been measured either.
+
+The reads are still on the path of a block. Starting them when the block is proposed would hide them behind the votes.

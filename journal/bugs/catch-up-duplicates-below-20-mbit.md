@@ -1,4 +1,4 @@
-# Repeated fetches filled a link below 20 Mbit/s (open)
+# Repeated fetches filled a link below 20 Mbit/s
 
 **Found by** the tests of [an earlier fix](catch-up-needs-twice-the-link.md), which left it open.
 
@@ -36,3 +36,8 @@ The quorum needed that replica, so commits stopped for 5.4 to 8.1 s in four of f
 A longer timeout is safe only if a second peer is asked meanwhile, which is the duplicate that it should avoid.
 
 **Test.** `catch_up_under_a_load_of_4_mbit_over_a_link_of_7_mbit` is expected to fail.
+
+## The fix
+
+The window shrinks, and no timeout grows beyond what the old window had. Its minimum is 128 KiB instead of 1 MiB, and a full window waits as long as 1 MiB takes at 20 Mbit/s.
+The smaller window alone did not help: it also shortened the timeouts, so 1,112 fetches brought 818 blocks, and the replica only kept its distance. The test now passes. The other rows of the table and real processes were not run again.

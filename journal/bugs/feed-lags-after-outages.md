@@ -18,3 +18,8 @@ One more query per gap and per slow round. A gap still takes some ten rounds, so
 
 **What remains.** A round has at most eight pages of 4,000 entries. At a ledger latency of 2.5 s that is under 13,000 entries a second, while a bank with a third of the peak load gets 23,000, so its lag grows until the ledger recovers.
 `read_a_gap_faster_than_the_peak_load_appends_while_the_ledger_is_slow` is expected to fail under the same model. Larger rounds were not tried: they add reads to a ledger that is already overloaded.
+
+## Larger rounds
+
+A feed's gap now has a probe in every round, and eight pages per half second that the probe has waited, up to 40. So a slow ledger gets no more reads per second than a fast one. The window grows up to 16-fold if its pages take almost no time.
+The test passes; its model now starts with the feed's own window, whose first round has a probe. No real run has measured the gain. At a ledger latency above about 5 s, 40 pages are again fewer than a third of the peak load.

@@ -40,3 +40,11 @@ in 70 s; that case was written as a passing test, failed, and is an expected fai
 
 **Tests.** `answer_every_call_while_each_commit_takes_seconds`, `admit_less_than_what_is_answered_in_half_of_the_call_timeout`, and the expected failure
 `answer_every_call_within_the_default_timeout_while_each_commit_takes_4500_ms`.
+
+## Announced syncs
+
+A session cannot tell slow commits from a queue, but the replicas can. One whose syncs take 300 ms or more says so to all banks every second. The session takes the (f+1)-th longest, and counts three round trips and four syncs as no queue:
+in its target, in its burst, and in the silence after which it stops sending. Both expected failures now pass, with a model whose replicas announce a quarter of the latency, and so does
+`answer_every_call_of_busy_banks_when_syncs_start_to_take_over_a_second` with real replicas in the simulator. Commits that take seconds for another reason still follow the earlier rule.
+
+Estimating the share from the spacing of answers was rejected: a fair queue serves a few small requests in one turn, which looks like an unlimited rate.

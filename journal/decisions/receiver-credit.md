@@ -1,5 +1,7 @@
 # Credit from the receiver: built, not shipped
 
+The design that shipped is in [credit by rate](credit-by-rate.md).
+
 ## Problem
 
 800 banks each submitted 1,000 transfers at once to replicas with links of 50 Mbit/s and 50 ms of queue. Hundreds of TCP flows starved the six consensus connections:

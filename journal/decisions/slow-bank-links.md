@@ -49,3 +49,10 @@ Neither is a fix, probably because the listener's own 3 s then expire. Untried: 
 | Bound every burst, not only a backlog after an idle period | Under a rising load and two leaders that no bank could reach, the p99 was still over 1 s after 8 s in four of four simulator seeds |
 | Halve after each timeout | An outage would take over ten timeouts to report |
 | Measure the link by the round trip of a demand for credit | It worked (600 rows in 60 s), and it does not mistake slow commits for a slow link. But it needs [credit](receiver-credit.md) |
+
+## Later
+
+[Credit](credit-by-rate.md) replaced this estimate, and with it the slow start at long round trips. 600 rows at 128 kbit/s take 60 s.
+
+A bank's first unanswered handshake now stays open for 5 s beside the later attempts, an answered one gets four times its slowest step, and the listener waits 12 s. So an outage still ends with a new attempt within a second.
+Three simultaneous files of 150 rows were saved whole in 42 s with 0.5 s of queue (3 of 3), and in 52 to 59 s with 3 s (6 of 6).

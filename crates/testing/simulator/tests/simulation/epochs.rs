@@ -11,8 +11,9 @@ use crate::scenario::{SECOND, Scenario, start_cluster_with};
 
 const SEED_COUNT: u64 = 120;
 
+/// The settlement workload adds keys with the seeds 0 to 7, which a new replica could not use.
 fn build_key(seed: u8) -> SigningKey {
-    SigningKey::from_seed([seed; 32])
+    SigningKey::from_seed([0xA0 + seed; 32])
 }
 
 /// Gives the index of `machine` to a new operator.

@@ -17,6 +17,6 @@ A fix in the transport must therefore be repeated in that model, and be checked 
 ## The fix
 
 A session ranks its connections, starting at a random replica, and states the rank in its TLS server name. Dialers and listeners serve the lowest rank first, and a handshake whose key exchange is paid for before any new one.
-f+1 connections of 1,800 banks take 3.1 s at the measured rate, and all seven 7.2 s. The test now passes, with that order in the simulator's model. The command above was not repeated, because the host was too busy to compare.
+f+1 connections of 1,800 banks take 3.1 s at the measured rate, and all seven 7.2 s. The test now passes, with that order in the simulator's model. One run of the command above, on four cores that a load average of 160 shared, still had a bank that waited 5.05 s. A quiet host was not tried.
 
 Dialing only f+1 replicas at first was rejected: it needs failure handling in the SDK, and delays the others when nothing is saturated.

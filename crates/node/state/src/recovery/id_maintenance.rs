@@ -161,6 +161,11 @@ impl IdMaintenance {
             let next = ids.find_partition((Excluded(reference.name), Unbounded));
             self.cursor = next.map(|next| (next.reference.name, 0));
         }
-        (!is_intact).then(|| reference.get_file())
+        let is_needed = self
+            .stored_index
+            .as_ref()?
+            .manifest
+            .has_file(reference.get_file());
+        (is_needed && !is_intact).then(|| reference.get_file())
     }
 }

@@ -180,7 +180,9 @@ fn is_needed(context: &RecoveryContext, summary: &StateSummary, file: StateFile)
         StateFile::Image(record_count) => record_count >= summary.images[1].record_count,
         StateFile::IdPartition(name) => {
             let partition = context.store.ids.find_partition(name..=name);
+            let index = context.store.ids.find_certified_index(summary);
             partition.is_some_and(|partition| partition.is_damaged())
+                && index.is_none_or(|index| !index.manifest.has_dropped_file(file))
         }
         _ => false,
     }

@@ -121,6 +121,36 @@ fn scrub_and_repair_each_file_without_a_reload() {
 }
 
 #[test]
+fn raise_no_alarm_for_a_dropped_file_that_no_peer_has() {
+    let mut cluster = Cluster::start_replicas(4);
+    cluster.replicas[1].kill_process();
+    cluster.replicas[1].config.scrub_bytes_per_second = 1 << 30;
+    cluster.start_replica(1);
+    cluster.run_blocks(200);
+    cluster.has_load = false;
+    cluster.run_blocks(10);
+    for index in [0, 2, 3] {
+        cluster.replicas[index].behavior = Behavior::Refusing;
+    }
+    let (needed_files, mut files) = (
+        list_id_files(&cluster),
+        cluster.replicas[1].list_files(STATE_PATH, "ids-"),
+    );
+    files.retain(|file| !needed_files.contains(file));
+    assert!(files.len() > 10);
+    for (path, length) in files {
+        damage_file(
+            &cluster.replicas[1].disk,
+            &path,
+            length,
+            Damage::FlipFirstBit,
+        );
+    }
+    cluster.run_blocks(100);
+    assert_eq!(cluster.replicas[1].alarms.get("state_damaged"), None);
+}
+
+#[test]
 fn store_no_piece_that_a_peer_has_altered() {
     let selections: [fn(IdRequest) -> bool; 3] = [
         |request| matches!(request, IdRequest::Manifest { .. }),

@@ -10,6 +10,7 @@ use heronfield_replica::ReplicaConfig;
 use pollster::block_on;
 use serde_json::Value;
 
+use crate::gateway::Gateway;
 use crate::payments::{expect_all_details, send_payments};
 use crate::support::{
     BackgroundCommand, CommandResult, Load, PROGRAM, TestCluster, flip_bit, wait_until,
@@ -181,6 +182,7 @@ fn start_network() -> (Network, Load) {
 fn replace_replicas_and_rotate_keys_under_load_while_one_replica_sleeps() {
     let (mut network, load) = start_network();
     assert_eq!(network.write_receipt("old-receipt.json")["epoch"], 0);
+    let gateway = Gateway::start_gateway(&network.cluster, 1, "");
     network.cluster.kill_replicas([6]);
 
     let variables = format!("NEW=new INDEX=1 ADDRESS={}", network.format_address(51));
@@ -260,6 +262,9 @@ fn replace_replicas_and_rotate_keys_under_load_while_one_replica_sleeps() {
     // A quorum now needs the three replicas with new keys and the one that has slept.
     network.cluster.kill_replicas([3, 4]);
     load.wait_for_transfers(500);
+    let (status, account) = gateway.get_json("/v1/accounts/1");
+    assert_eq!(status, 200, "{account}");
+    drop(gateway);
     network.cluster.restart_replicas([3, 4]);
     load.verify_ledger_with(&network.sequences);
 

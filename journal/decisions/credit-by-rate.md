@@ -65,6 +65,15 @@ The simulator's queues have no limit, so its delay grows with the overload. A ro
 - **A step from idle.** When 1,800 banks start at 70,000/s, the larger ones ask for credit during the first 0.2 s. The simulated p99 of the first two tenths of a second is 102 and 83 ms instead of 55 and 49, with a first rate of 80 Mbit/s.
   A real run of 12 s at 40,000/s with a leader kill needed 62 grants.
 - With 30 ms of delay in every step, the hosts answer 55 to 100% of 23,000 calls/s with or without credit. Slots answered 15 to 20%.
+- **Pausing banks that ignore credit** protects the honest ones and costs throughput, probably because replicas then hold different requests. Two seeds each, over the first 4 s of a burst at 20 Mbit/s:
+
+  | Such banks | Calls/s, longest stall of a bank | Without the pause |
+  |---|---|---|
+  | 6 | 24,000 and 24,900; 1.8 s | 31,200 and 31,500; 3.4 to 3.5 s |
+  | 12 | 15,800 and 17,400; 3.0 s | 26,300 and 26,800; 3.5 s |
+  | 20 | 17,500 and 18,600; 3.3 s | 19,900 and 21,100; 3.2 to 3.4 s |
+
+  The commit gap stayed below 600 ms, with at most one view change.
 
 ## The slow start
 

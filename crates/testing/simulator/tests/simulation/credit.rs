@@ -32,7 +32,7 @@ fn submit_burst(cluster: &mut Simulation) {
     }
 }
 
-/// Checks the next four seconds, of which the last two must carry `min_ratio` of the link.
+/// Checks and returns the next four seconds, of which the last two must carry `min_ratio` of the link.
 #[track_caller]
 fn assert_link_carried(mut cluster: Simulation, min_ratio: f64) -> LoadReport {
     let [start, end] = [(); 2].map(|()| cluster.run_period(2 * SECOND));
@@ -43,10 +43,10 @@ fn assert_link_carried(mut cluster: Simulation, min_ratio: f64) -> LoadReport {
         "commits stalled: {report}"
     );
     assert!(cluster.has_reported_congestion());
-    let report = cluster.measure_load(&end);
+    let last = cluster.measure_load(&end);
     assert!(
-        report.answered_per_s >= min_ratio * LINK_CALLS_PER_S,
-        "the link is idle: {report}"
+        last.answered_per_s >= min_ratio * LINK_CALLS_PER_S,
+        "the link is idle: {last}"
     );
     report
 }
@@ -79,12 +79,15 @@ fn carry_a_burst_while_banks_hoard_credit() {
 fn serve_the_other_banks_while_some_ignore_their_credit() {
     let mut cluster = start_thin_links();
     submit_burst(&mut cluster);
-    for bank_index in HONEST_BANK_COUNT..HONEST_BANK_COUNT + 2 {
+    for bank_index in HONEST_BANK_COUNT..HONEST_BANK_COUNT + 6 {
         cluster.ignore_credit(bank_index);
         cluster.set_bank_rate(bank_index, LINK_CALLS_PER_S);
     }
     let report = assert_link_carried(cluster, 0.7);
-    assert!(report.max_bank_stall_ms < 3_000.0, "{report}");
+    assert!(
+        report.max_bank_stall_ms < 2_900.0,
+        "honest banks starve: {report}"
+    );
 }
 
 /// A window that takes the waits of threads or jitter for a full link answers 15% and 65% of this load. The first

@@ -25,6 +25,7 @@ const MIN_PARALLEL_BYTES: usize = 16 << 20;
 const SMALL_CAPACITY: usize = 1 << 20;
 /// That of any other: 500 million accounts. A table that outgrows its mapping is copied.
 const LARGE_CAPACITY: usize = 32 << 30;
+const HEADROOM_FACTOR: usize = 8;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 pub(crate) type Leaf = [u8; LEAF_BYTES];
@@ -69,21 +70,14 @@ impl RowMemory {
 
     #[cold]
     fn copy_memory_into(&self, length: usize) -> Self {
-        let capacity = match length {
+        let mapping = match length {
             0 => return Self::default(),
-            1..=SMALL_CAPACITY => SMALL_CAPACITY,
-            _ => LARGE_CAPACITY.max(2 * length),
+            1..=SMALL_CAPACITY => reserve_mapping(SMALL_CAPACITY, SMALL_CAPACITY),
+            _ => reserve_mapping(LARGE_CAPACITY, 2 * length),
         };
-        let mapping = MmapOptions::new()
-            .len(capacity)
-            .no_reserve_swap()
-            .map_anon();
-        let mapping = MmapRaw::from(mapping.unwrap_or_else(|error| {
-            panic!("cannot reserve {capacity} bytes of address space for a table: {error}")
-        }));
         // Failure only costs speed.
         #[cfg(target_os = "linux")]
-        if capacity > SMALL_CAPACITY {
+        if mapping.len() > SMALL_CAPACITY {
             let _ = mapping.advise(memmap2::Advice::HugePage);
         }
         let mut copy = Self {
@@ -189,6 +183,27 @@ impl RowMemory {
         self.undo_logs.push(Arc::clone(&log));
         MemorySnapshot(log)
     }
+}
+
+/// Maps at least `min_capacity` bytes, and `preferred_capacity` if the kernel would grant [`HEADROOM_FACTOR`] times that.
+/// Under `ulimit -v` or strict overcommit, the spare capacity would take what later allocations need.
+fn reserve_mapping(preferred_capacity: usize, min_capacity: usize) -> MmapRaw {
+    let map_bytes = |capacity| {
+        MmapOptions::new()
+            .len(capacity)
+            .no_reserve_swap()
+            .map_anon()
+    };
+    let has_headroom = preferred_capacity > min_capacity
+        && map_bytes(HEADROOM_FACTOR * preferred_capacity).is_ok();
+    let capacity = if has_headroom {
+        preferred_capacity
+    } else {
+        min_capacity
+    };
+    MmapRaw::from(map_bytes(capacity).unwrap_or_else(|error| {
+        panic!("cannot reserve {capacity} bytes of address space for a table: {error}")
+    }))
 }
 
 /// Returns the bytes of item `index` in an array of `T`.

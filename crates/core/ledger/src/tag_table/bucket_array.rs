@@ -72,7 +72,10 @@ impl<B: FromBytes> BucketArray<B> for InterleavedArray<B> {
         let mut options = MmapOptions::new();
         let mapping = options.len(byte_count).no_reserve_swap().map_anon();
         let mapping = Arc::new(MmapRaw::from(mapping.unwrap_or_else(|error| {
-            panic!("cannot reserve {byte_count} bytes of address space for the id index: {error}")
+            panic!(
+                "cannot reserve {byte_count} bytes of address space for the retained ids: {error}; \
+                 raise `ulimit -v` or `LimitAS=`, and set vm.overcommit_memory to 0"
+            )
         })));
         // A single shard is smaller than a huge page. Failure only costs speed.
         #[cfg(target_os = "linux")]

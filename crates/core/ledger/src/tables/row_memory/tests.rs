@@ -72,3 +72,10 @@ fn log_only_the_written_words_of_unreleased_chunks_and_at_most_one_copy() {
     write_random_words(&mut memory, &mut random, 200_000);
     assert_eq!(snapshot.count_logged_bytes(), 128 * CHUNK_BYTES);
 }
+
+#[test]
+fn reserve_the_minimum_capacity_if_the_address_space_lacks_headroom() {
+    let capacities = [1 << 59, 4 << 20, 1 << 20]
+        .map(|preferred_capacity| reserve_mapping(preferred_capacity, 2 << 20).len());
+    assert_eq!(capacities, [2 << 20, 4 << 20, 2 << 20]);
+}

@@ -16,7 +16,7 @@
 | A lost voting record stays fenced, unless its fence is below the seal's view | It may have signed in the next epoch before the loss | A fresh record in every epoch |
 
 The simulator's `epochs` profile found two defects. A new engine trusted the wall clock, so a change during a clock step advanced block time by a day; it now continues
-the filtered clock. And one lost announcement left a peer ignored until it reconnected; announcements are now repeated. Seeds 1,000 to 3,999 then passed. No mutation shows yet that its epoch checks can fail.
+the filtered clock. And one lost announcement left a peer ignored until it reconnected; announcements are now repeated. Seeds 1,000 to 3,999 then passed. The mutation `execute-after-seal` fails 29 of 40 seeds; the fence rule and the wait for the sealed state have none yet.
 
 ## Measured
 

@@ -37,6 +37,9 @@ At long delays that floor has no effect, which is where the time was needed.
 | A new leader gets the SDK's queue | Seed 338 of `default-limits` | Over 5 s | 4.0 s |
 
 A delayed, pausing, isolated or powerless leader, and one with a slow disk or CPU, give the same figures as before within 11 ms at the p99. Heartbeats with certificates also let a ring of partitions commit.
+Those cases had 200 banks and 3,000 transfers/s. After a paused quorum the p99 was worse, 764 against 420 ms, and the cause is not known.
+
+Through `restarts` at 70,000/s, the p99 is 56 ms without details and 64 ms with them. `benchmarks/degrade` has not compared the two designs on real processes.
 
 ## Where it differs from the plan
 
@@ -67,4 +70,4 @@ A delayed, pausing, isolated or powerless leader, and one with a slow disk or CP
 The censors' counts bound this design, not every design: rotating leaders would need no timeout, at one more delay for every call.
 One slow follower cannot lengthen the timeout, because a faulty leader's accomplice could claim to be that follower. A claimed loss of the voting record still ends a view: a faulty replica can really erase its disk.
 
-The monitor went from 1,201 to 858 lines, with tests. The named constants of `consensus` and `client` went from 179 to 181, so the goal of half is missed: the monitor had only nine of them.
+The monitor went from 1,201 to 858 lines, with tests. The named constants of `consensus` and `client` went from 179 to 182, so the goal of half is missed: the monitor had only nine of them.

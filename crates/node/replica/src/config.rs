@@ -128,7 +128,7 @@ pub enum ConfigError {
     },
     #[error("injected_delay_us={0} exceeds the limit of {MAX_INJECTED_DELAY:?}")]
     InjectedDelay(u64),
-    #[error("key file {} does not hold the key that the genesis file or an epoch proof lists for replica {index}", path.display())]
+    #[error("key file {} does not hold the key that the genesis file or an epoch proof lists for replica {index}; a newly admitted key needs a running peer, which supplies its proof", path.display())]
     KeyMismatch { path: PathBuf, index: ReplicaIndex },
     #[error(transparent)]
     KeyFile(io::Error),

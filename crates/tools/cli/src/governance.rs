@@ -13,7 +13,9 @@ use heronfield_files::Access;
 use heronfield_formats::governance::{Action, ProposalFile, build_approved_write, is_operator};
 use heronfield_formats::time::format_time;
 use heronfield_membership::{read_saved_committee, update_committee};
-use heronfield_protocol::{Approval, BankId, Genesis, Proposal, SigningKey};
+use heronfield_protocol::{
+    Approval, BankId, Committee, Genesis, GovernanceAction, Proposal, SigningKey,
+};
 use serde_json::json;
 
 use crate::bank::{ConnectionOptions, execute_write};
@@ -115,11 +117,9 @@ impl GovernanceCommand {
                     "--config must be an operator.toml"
                 );
                 let approvals = read_approvals(&approval_files)?;
-                let write = build_approved_write(
-                    &proposal,
-                    approvals.clone(),
-                    &connection.client.fetch_current_committee(),
-                )?;
+                let committee = connection.client.fetch_current_committee();
+                let write = build_approved_write(&proposal, approvals.clone(), &committee)?;
+                check_submitter(&proposal, &committee, &config_path)?;
                 for (_, approval) in &approvals {
                     save_approval(&config_path, &file, approval);
                 }
@@ -135,6 +135,22 @@ impl GovernanceCommand {
             }
         }
     }
+}
+
+/// Fails if `proposal` retires the key of `config_path`, whose connections would close before the reply.
+fn check_submitter(proposal: &Proposal, committee: &Committee, config_path: &Path) -> Result<()> {
+    if let GovernanceAction::ChangeReplicas(change) = &proposal.action
+        && let Ok(members) = committee.apply_change(change)
+    {
+        let key_file = BankConfig::load_file(config_path)?.key_file;
+        let key = SigningKey::read_file(&key_file)?.get_public_key();
+        ensure!(
+            members.iter().any(|member| member.operator_key == key),
+            "nothing was sent: {} is no operator's key after this proposal, so it cannot receive the outcome; another operator must submit it",
+            key_file.display()
+        );
+    }
+    Ok(())
 }
 
 fn sign_approval(proposal: &Proposal, config_path: &Path) -> Result<Approval> {

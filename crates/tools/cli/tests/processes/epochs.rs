@@ -224,6 +224,25 @@ fn replace_replicas_and_rotate_keys_under_load_while_one_replica_sleeps() {
         "NEW=keys OLD=replica-2 INDEX=2 ADDRESS={}",
         network.format_address(2)
     );
+    // An operator cannot submit the retirement of its own key.
+    network
+        .cluster
+        .run_command("keys replica unused")
+        .expect_success();
+    let address = network.format_address(2);
+    let propose = format!(
+        "governance propose own.json replace-replica --index 2 --descriptor unused/descriptor.json --address {address}"
+    );
+    let approve = (1..6).map(|index| format!("governance approve own.json --config replica-{index}/operator.toml --output own-{index}.json"));
+    for command in std::iter::once(propose).chain(approve) {
+        network.cluster.run_command(&command).expect_success();
+    }
+    let submit = "governance submit own.json own-1.json own-2.json own-3.json own-4.json own-5.json \
+        --config replica-2/operator.toml";
+    network
+        .cluster
+        .run_command(submit)
+        .expect_failure("another operator must submit it");
     network.enact_section("Rotate keys", "0 1 3 4 5", &variables);
     network.cluster.kill_replicas([2]);
     network.cluster.start_replicas([2, 6]);

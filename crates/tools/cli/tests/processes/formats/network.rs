@@ -227,6 +227,7 @@ fn run_on_replicas(cluster: &TestCluster, template: &str) {
 
 #[test]
 fn skip_pruned_segments_with_released_span_index_until_a_view_reset() {
+    const STORED_RECORD_COUNT: u64 = 1351;
     const FEED: &str = "feed --cursor 0 --config bank-3/bank.toml";
     let (mut cluster, _) = copy_network("format-2-network");
     cluster.restart_replicas(0..4);
@@ -239,9 +240,15 @@ fn skip_pruned_segments_with_released_span_index_until_a_view_reset() {
     cluster.restart_replicas(0..4);
     let feed = cluster.run_command(FEED);
     feed.expect_success();
-    // The last line is the end of the history, to which the charges for reads add a varying count of records.
-    let [events, expected_events] =
-        [&feed, &expected_feed].map(|result| result.stdout.trim_end().rsplit_once('\n').unwrap().0);
+    let [events, expected_events] = [&feed, &expected_feed].map(|result| {
+        let (events, last_line) = result.stdout.trim_end().rsplit_once('\n').unwrap();
+        // A query that executes before f+1 connections exist is sent again, and each copy adds a
+        // `LookupsCharged` record. So the end of the history varies, but includes the first of those.
+        let end: Value = serde_json::from_str(last_line).unwrap();
+        assert_eq!(end, json!({ "cursor": end["cursor"] }));
+        assert!(end["cursor"].as_u64() > Some(STORED_RECORD_COUNT), "{end}");
+        events
+    });
     assert_eq!(events, expected_events);
 
     // Nothing tells that index from one of a history that the reset has dropped.

@@ -38,6 +38,6 @@ pub use handshake::{
 pub use hello::{ConnectionKind, Hello, MAX_INJECTED_DELAY, Refusal, Secret};
 pub use link::{ConnectionLimits, LinkGate, Peer};
 pub use mailbox::ThreadGuard;
-pub use query::{QueryConnection, QueryError, query_each};
+pub use query::{QueryConnection, QueryError, query_each, query_each_filtered};
 pub use queueing_delay::{QueueingDelay, WindowedMinimum};
 pub use tls::{ANY_REMOTE_KEY, Identity, RawPublicKey};

@@ -33,8 +33,18 @@ pub fn query_each(
     question: &[u8],
     timeout: Duration,
 ) -> Result<Vec<Answer>, TransportError> {
+    query_each_filtered(targets, question, timeout, |_| true)
+}
+
+/// Like [`query_each`], but skips the frames for which `is_answer` is false.
+pub fn query_each_filtered(
+    targets: Vec<DialOptions>,
+    question: &[u8],
+    timeout: Duration,
+    is_answer: fn(&[u8]) -> bool,
+) -> Result<Vec<Answer>, TransportError> {
     let (deadline, target_count) = (Instant::now() + timeout, targets.len());
-    let query_loop = QueryLoop::start_loop(targets)?;
+    let query_loop = QueryLoop::start_loop(targets, is_answer)?;
     query_loop.handle.send_command(question.to_vec());
     let mut answers = BTreeMap::new();
     while answers.len() < target_count
@@ -58,7 +68,7 @@ pub struct QueryConnection(QueryLoop);
 impl QueryConnection {
     /// Starts to connect. A failure is the answer to the first question.
     pub fn start_dial(target: DialOptions) -> Result<Self, TransportError> {
-        QueryLoop::start_loop(vec![target]).map(Self)
+        QueryLoop::start_loop(vec![target], |_| true).map(Self)
     }
 
     /// Sends `question` and returns the next frame. It blocks for at most `timeout`.
@@ -79,7 +89,10 @@ struct QueryLoop {
 }
 
 impl QueryLoop {
-    fn start_loop(targets: Vec<DialOptions>) -> Result<Self, TransportError> {
+    fn start_loop(
+        targets: Vec<DialOptions>,
+        is_answer: fn(&[u8]) -> bool,
+    ) -> Result<Self, TransportError> {
         let (answer_sender, answers) = mpsc::channel();
         let event_loop = EventLoop::new(&Dialer::start_threads(1)?)?;
         let handler = QueryHandler {
@@ -92,6 +105,7 @@ impl QueryLoop {
             first_asked_at: None,
             is_answer_due: BTreeMap::new(),
             question: Vec::new(),
+            is_answer,
             answer_sender,
         };
         Ok(Self {
@@ -109,6 +123,7 @@ struct QueryHandler {
     /// Has an entry for each open connection.
     is_answer_due: BTreeMap<ConnectionId, bool>,
     question: Vec<u8>,
+    is_answer: fn(&[u8]) -> bool,
     answer_sender: mpsc::Sender<(u64, Answer)>,
 }
 
@@ -152,7 +167,7 @@ impl Handler for QueryHandler {
 
     fn handle_frame(&mut self, _: &mut Connections, id: ConnectionId, frame: &[u8]) {
         // Unsolicited frames are dropped, so a faulty listener cannot fill the channel.
-        if self.is_answer_due.get_mut(&id).is_some_and(std::mem::take) {
+        if (self.is_answer)(frame) && self.is_answer_due.get_mut(&id).is_some_and(std::mem::take) {
             self.report_answer(id, Ok(frame.to_vec()));
         }
     }

@@ -17,7 +17,7 @@ use heronfield_protocol::{
 };
 use heronfield_storage::{OsFileSystem, Wal, WalAppend, WalConfig, WalRecovery};
 use heronfield_transport::{
-    ConnectionKind, ConnectionLimits, DialOptions, Hello, Identity, query_each,
+    ConnectionKind, ConnectionLimits, DialOptions, Hello, Identity, query_each_filtered,
 };
 
 use crate::harness::{FOLLOWERS, ScenarioSteps, TIMEOUT, check_scenario};
@@ -66,13 +66,17 @@ fn ask_replica(cluster: &ChaosCluster, index: usize) -> Result<Option<RefusalRea
         rank: 0,
         gate: None,
     };
-    Ok(
-        match decode_value(&query_each(vec![target], request.as_bytes(), TIMEOUT)?.remove(0)?)? {
-            BankMessage::Reply(_) => None,
-            BankMessage::Refusal { reason, .. } => Some(reason),
-            _ => ask_replica(cluster, index)?,
-        },
-    )
+    let is_answer = |frame: &[u8]| {
+        matches!(
+            decode_value(frame),
+            Ok(BankMessage::Reply(_) | BankMessage::Refusal { .. })
+        )
+    };
+    let mut answers = query_each_filtered(vec![target], request.as_bytes(), TIMEOUT, is_answer)?;
+    Ok(match decode_value(&answers.remove(0)?)? {
+        BankMessage::Refusal { reason, .. } => Some(reason),
+        _ => None,
+    })
 }
 
 /// Returns the prepare votes of replica `index` that its peers received from it after `since`.

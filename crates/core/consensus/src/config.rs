@@ -13,6 +13,14 @@ pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(25);
 /// The WAL space that the appends of one block take beyond its requests.
 pub(crate) const WAL_BYTES_PER_BLOCK: usize = 16 << 10;
 
+/// Returns the time between two blocks that are not full, unless the configuration or the window needs more.
+///
+/// A block costs every replica a sync and signatures, whatever it holds. An eighth of `round_trip` adds 3% to
+/// the mean latency. Beyond 2.5 ms, little of that cost remains to be saved.
+pub(crate) fn compute_block_interval(round_trip: Duration) -> Duration {
+    (round_trip / 8).min(Duration::from_micros(2500))
+}
+
 /// The limits of the ordering stage.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]

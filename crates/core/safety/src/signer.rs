@@ -11,9 +11,9 @@ use std::sync::Arc;
 
 use heronfield_protocol::view_start::ViewStart;
 use heronfield_protocol::{
-    Block, BlockRef, Certificate, Checkpoint, Commit, Committee, Evidence, FastVote, Prepare,
-    ReplicaIndex, SignedStatement, SigningKey, Statement, Suspect, Timeout, TimeoutCertificate,
-    View,
+    Block, BlockRef, Certificate, Checkpoint, Commit, Committee, Evidence, FastVote, Height,
+    Prepare, ReplicaIndex, SignedStatement, SigningKey, Statement, Suspect, Timeout,
+    TimeoutCertificate, View,
 };
 
 use crate::pending_record::{Identity, Withheld};
@@ -111,6 +111,22 @@ impl Signer {
     /// Returns whether a statement waits for the next snapshot.
     pub fn has_withheld_statements(&self) -> bool {
         !self.withheld.is_empty()
+    }
+
+    /// Returns whether a prepare vote waits for the next snapshot.
+    pub fn withholds_prepare(&self) -> bool {
+        let mut statements = self.withheld.iter();
+        statements.any(|statement| matches!(statement, Withheld::Prepare(_)))
+    }
+
+    /// Returns whether any other statement waits than prepare votes, checkpoint votes, and commit votes up
+    /// to `committed_height`.
+    pub fn withholds_urgent_statement(&self, committed_height: Height) -> bool {
+        self.withheld.iter().any(|statement| match statement {
+            Withheld::Prepare(_) | Withheld::Checkpoint(_) => false,
+            Withheld::Commit(vote) => vote.0.height > committed_height,
+            _ => true,
+        })
     }
 
     /// Takes a snapshot of the record with the statements withheld since the last snapshot.

@@ -2,7 +2,7 @@
 //!
 //! A signature costs less than half as much in a batch of 16 as alone, and the batch shares one
 //! wake-up. A follower needs a request only when the proposal arrives, half a round trip later, so
-//! waiting a quarter of one adds no latency. The leader reads at once.
+//! waiting a quarter of one adds no latency. The leader reads just before each block, or else at once.
 
 use std::borrow::Borrow;
 use std::time::{Duration, Instant};
@@ -17,6 +17,8 @@ const UPDATE_INTERVAL: Duration = Duration::from_millis(20);
 pub struct InputInterval {
     /// The current value.
     pub duration: Duration,
+    /// Whether the loop may instead read in step with the blocks, because its replica leads.
+    pub follows_blocks: bool,
     max_duration: Duration,
     next_update_at: Instant,
 }
@@ -27,6 +29,7 @@ impl InputInterval {
         let max_interval_us = max_interval_us.unwrap_or(DEFAULT_MAX_INTERVAL_US);
         Self {
             duration: Duration::ZERO,
+            follows_blocks: false,
             max_duration: Duration::from_micros(max_interval_us.into()),
             next_update_at: now,
         }
@@ -40,7 +43,9 @@ impl InputInterval {
     ) {
         if now >= self.next_update_at {
             self.next_update_at = now + UPDATE_INTERVAL;
-            self.duration = compute_interval(get_status().borrow()).min(self.max_duration);
+            let status = get_status();
+            self.duration = compute_interval(status.borrow()).min(self.max_duration);
+            self.follows_blocks = status.borrow().is_leader && !self.max_duration.is_zero();
         }
     }
 }

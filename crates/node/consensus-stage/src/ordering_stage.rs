@@ -172,6 +172,11 @@ impl OrderingStage {
         self.consensus.get_deadline()
     }
 
+    /// See [`Consensus::get_block_interval`].
+    pub fn get_block_interval(&self) -> Duration {
+        self.consensus.get_block_interval()
+    }
+
     /// Returns whether the replica votes and answers banks.
     pub fn is_ready(&self) -> bool {
         self.is_ready

@@ -9,6 +9,9 @@ use super::{Agreement, Context, Event};
 impl Agreement {
     pub(crate) fn handle_commit(&mut self, vote: Signed<Commit>) {
         let block = vote.statement.0;
+        if block.view == self.get_view() && vote.signer != self.index {
+            self.view.slow_path.record_commit_vote(block.height);
+        }
         if self
             .record_vote(|agreement| &mut agreement.commits, vote)
             .is_ok()
@@ -107,6 +110,8 @@ impl Agreement {
     ) {
         self.raise_commit_target(certificate.statement.0, context);
         (self.commit_certificate, self.fast_certificate) = (Some(certificate), None);
+        let slow_path = &mut self.view.slow_path;
+        slow_path.record_slow_commit(context.peers, context.now.monotonic);
     }
 
     pub(super) fn raise_commit_target(&mut self, block: BlockRef, context: &mut Context<'_>) {

@@ -73,7 +73,11 @@ impl Agreement {
     }
 
     /// Returns the memory of the blocks above the high certificate up to its descendant `last_block`.
-    fn count_fast_chain_bytes(&self, last_block: &BlockRef, context: &Context<'_>) -> Option<u64> {
+    pub(super) fn count_fast_chain_bytes(
+        &self,
+        last_block: &BlockRef,
+        context: &Context<'_>,
+    ) -> Option<u64> {
         let find_offset =
             |block: &BlockRef| match context.store.get_tail().find_block(&block.digest) {
                 Some(_) => Some(context.store.get_tail().get_offset_after(block.height)),

@@ -1,5 +1,7 @@
 //! What holds for [`Agreement`] after every call, whatever its peers send.
 
+use heronfield_protocol::view_start::MAX_FAST_CHAIN_LENGTH;
+
 use super::Agreement;
 use crate::block_store::BlockStore;
 
@@ -44,6 +46,11 @@ impl Agreement {
                 "prepared is from another view"
             );
         }
+        let quorum_count = state.slow_path.count_quorums();
+        assert!(
+            quorum_count <= MAX_FAST_CHAIN_LENGTH,
+            "quorum_count={quorum_count} deferred prepare quorums exceed the fast votes"
+        );
         for timeout in state.timeouts.values() {
             assert_eq!(
                 timeout.statement.view, view,

@@ -15,6 +15,7 @@ mod recovery;
 mod reported_blocks;
 mod run_ahead;
 mod shared_certificates;
+mod slow_path;
 mod start_builder;
 mod view_change;
 mod view_start;
@@ -35,6 +36,7 @@ use heronfield_safety::{Signer, Verified, VotingRecord};
 use self::checkpoint_tracker::CheckpointTracker;
 use self::dropped_history::ResetChain;
 use self::reported_blocks::ReportedBlocks;
+use self::slow_path::SlowPath;
 use self::start_builder::StartBuilder;
 use self::vote_log::VoteLog;
 use crate::block_clock::BlockClock;
@@ -138,6 +140,7 @@ struct ViewState {
     uncertified_logged_height: Height,
     /// The highest prepare certificate of this view.
     prepared: Option<Verified<Certificate<Prepare>>>,
+    slow_path: SlowPath,
     evidence: Option<Verified<Evidence>>,
     /// Whether this replica wants the view to end.
     is_suspecting: bool,

@@ -26,7 +26,11 @@ impl Agreement {
             && !self.signer.has_withheld_statements();
         let has_changes = self.signer.has_unsaved_changes() && !can_await_vote
             || context.wal_queue.has_unlogged_blocks();
-        if !is_forced && !has_changes || context.wal_queue.should_defer_append() {
+        let is_needed = is_forced || has_changes;
+        if self.should_delay_append(is_needed, context)
+            || !is_needed
+            || context.wal_queue.should_defer_append()
+        {
             return None;
         }
         self.record_suspect();

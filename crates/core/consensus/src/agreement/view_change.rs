@@ -237,10 +237,21 @@ impl Agreement {
     }
 
     fn find_handover_reason(&self) -> Option<&'static str> {
-        // Once its last block is prepared, the followers' commit votes precede their timeouts.
-        let prepared = self.view.prepared.as_ref();
+        // The votes that commit its last block then precede the followers' timeouts. Fast votes need only
+        // the leader's prepare, and commit votes a certificate.
+        let last_block = match self.is_committing_fast() {
+            true => self
+                .prepares
+                .get_latest(self.index)
+                .map(|vote| vote.statement.0),
+            false => self
+                .view
+                .prepared
+                .as_ref()
+                .map(|prepared| prepared.statement.0),
+        };
         let is_stopping = self.participation == Participation::Stopping
-            && self.get_last_vote_in_view() == prepared.map(|prepared| prepared.statement.0);
+            && self.get_last_vote_in_view() == last_block;
         match self.signer.can_propose() {
             true => is_stopping.then_some("this replica is stopping"),
             false => Some("this replica has restarted in its own view"),

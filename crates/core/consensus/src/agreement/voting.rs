@@ -105,15 +105,20 @@ impl Agreement {
         let view = self.get_view();
         let can_vote = self.is_participating() && !context.wal_queue.is_congested();
         if !can_vote && !self.get_record().is_awaiting_certificate() {
+            self.view.slow_path.suspend_commit_votes();
             return self.prepares.retain_highest_quorum();
         }
         while let Some(prepare) = self
             .prepares
             .pop_lowest_quorum_if(|prepare| prepare.0.view <= view)
         {
-            let slot = prepare.0.get_slot();
-            let prepared = self.view.prepared.as_ref();
-            if slot.view < view || prepared.is_some_and(|prepared| prepared.get_slot() >= slot) {
+            if prepare.0.view == view && !self.is_prepared(&prepare.0) {
+                let slow_path = &mut self.view.slow_path;
+                slow_path.add_quorum(prepare, context.peers, context.now.monotonic);
+            }
+        }
+        for prepare in self.take_due_quorums(context) {
+            if self.is_prepared(&prepare.0) {
                 continue;
             }
             if let Some(certificate) =
@@ -135,6 +140,12 @@ impl Agreement {
         let _ = self.signer.vote_commit_with_ancestors(&certificate, &chain);
         self.signer.pass_fence(&certificate);
         self.view.prepared = Some(certificate);
+    }
+
+    /// Returns whether this view has a prepare certificate at or above `block`.
+    fn is_prepared(&self, block: &BlockRef) -> bool {
+        let prepared = self.view.prepared.as_ref();
+        prepared.is_some_and(|prepared| prepared.get_slot() >= block.get_slot())
     }
 
     /// Returns the stored chain up to `block` from the last commit vote in the view, without committed

@@ -13,7 +13,7 @@ use heronfield_protocol::{Committee, DeliveryWindow, Height, ReplicaIndex};
 use super::DisseminationConfig;
 use super::lane::TOTAL_LANE_WEIGHT;
 use super::request_pool::{Batch, Credit};
-use crate::config::IDLE_BLOCK_INTERVAL;
+use crate::config::{IDLE_BLOCK_INTERVAL, compute_block_interval};
 
 /// Beyond what is in transit, each window queues this much work plus one largest block.
 const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(50);
@@ -47,6 +47,7 @@ pub(crate) struct FlowControl {
     min_round_trip: Option<Duration>,
     /// The sync time of the slowest follower that a quorum needs.
     sync_time: Duration,
+    has_executed_block: bool,
     last_proposal_at: Option<Duration>,
     /// When a batch was last selected, unless it filled its block.
     last_partial_batch_at: Option<Duration>,
@@ -116,7 +117,10 @@ impl FlowControl {
             });
         let free_count = (config.window_block_count as usize).saturating_sub(blocks.len() - index);
         let interval = span * committee.get_quorum_size() as u32 / 2 / free_count.max(1) as u32;
-        let min_interval = config.min_block_interval;
+        // The requests of a view's first blocks have already waited for the view change.
+        let round_trip = self.min_round_trip.filter(|_| self.has_executed_block);
+        let paced_interval = compute_block_interval(round_trip.unwrap_or_default());
+        let min_interval = config.min_block_interval.max(paced_interval);
         self.last_partial_batch_at
             .map_or(Duration::ZERO, |at| at + interval.max(min_interval))
     }
@@ -180,6 +184,7 @@ impl FlowControl {
             self.execution_window
                 .record_delivery(block.bank_weight, now);
             self.executed.push_back(block);
+            self.has_executed_block = true;
         }
     }
 

@@ -9,7 +9,7 @@ use super::timers::Timer;
 use crate::FullBlock;
 use crate::agreement::Agreement;
 use crate::block_sync::{BlockSync, VotingNeeds};
-use crate::config::TICK_INTERVAL;
+use crate::config::{TICK_INTERVAL, compute_block_interval};
 use crate::dissemination::Dissemination;
 use crate::leader_monitor::LocalSample;
 
@@ -42,8 +42,14 @@ impl Consensus {
     pub fn get_deadline(&self) -> Duration {
         let deadlines = self.timers.list_deadlines();
         deadlines
+            .chain(self.agreement.get_deadline())
             .chain(self.block_sync.get_deadline())
             .fold(Duration::MAX, Duration::min)
+    }
+
+    /// Returns the least time between two blocks that are not full, at the present round trip.
+    pub fn get_block_interval(&self) -> Duration {
+        compute_block_interval(self.peers.get_round_trip())
     }
 
     fn commit_decided_blocks(&mut self, now: Now) {

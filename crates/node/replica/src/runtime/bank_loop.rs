@@ -3,7 +3,7 @@
 //! The requests of one iteration are one signature batch and one command to ordering.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use heronfield_admission::{AdmissionOutput, BankSession, BankStage, InputInterval};
 use heronfield_protocol::authenticator::{SessionCredential, SessionKey};
@@ -12,6 +12,7 @@ use heronfield_protocol::encoding::encode_into;
 use heronfield_protocol::{BankId, BankMessage, PublicKey, SessionId};
 use heronfield_transport::{CloseReason, ConnectionId, Connections, Handler, Peer};
 
+use super::block_schedule::LeadTime;
 use super::filtered_io::FilteredIo;
 use super::ordering_loop::OrderingCommand;
 use super::router::Router;
@@ -29,6 +30,7 @@ pub(super) struct BankLoop {
     router: Arc<Router>,
     stage: BankStage<ConnectionId>,
     input_interval: InputInterval,
+    lead_time: LeadTime,
     io: FilteredIo,
     frame: Vec<u8>,
     batch_seconds: Histogram,
@@ -39,6 +41,7 @@ impl BankLoop {
         Self {
             stage: BankStage::new(router.cluster_id, router.credit_scheduler.clone()),
             input_interval: InputInterval::new(config.max_input_interval_us, Instant::now()),
+            lead_time: LeadTime::default(),
             io: FilteredIo::new(router.traffic_filter.clone()),
             frame: Vec::new(),
             batch_seconds: router.metrics.get_stage_histogram("admission"),
@@ -73,8 +76,9 @@ impl BankLoop {
                 .metrics
                 .admitted_requests
                 .inc_by(request_count as u64);
-            self.batch_seconds
-                .observe(started_at.elapsed().as_secs_f64());
+            let batch_time = started_at.elapsed();
+            self.batch_seconds.observe(batch_time.as_secs_f64());
+            self.lead_time.record_batch(batch_time);
         }
         self.send_messages(connections, refusals);
     }
@@ -161,8 +165,14 @@ impl Handler for BankLoop {
         self.stage.remove_session(id, bank_id);
     }
 
-    fn get_input_interval(&self) -> Duration {
-        self.input_interval.duration
+    fn get_input_time(&self, last_input_at: Instant) -> Instant {
+        let schedule = &self.router.block_schedule;
+        let find_read_time =
+            || schedule.find_read_time(last_input_at, self.lead_time.get_duration());
+        let read_time = self.input_interval.follows_blocks.then(find_read_time);
+        read_time
+            .flatten()
+            .unwrap_or(last_input_at + self.input_interval.duration)
     }
 
     fn finish_iteration(&mut self, connections: &mut Connections) -> Option<Instant> {

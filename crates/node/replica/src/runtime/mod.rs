@@ -4,6 +4,7 @@ mod announcer;
 mod archive_loop;
 mod authorizer;
 mod bank_loop;
+mod block_schedule;
 mod busy_polling;
 mod epochs;
 mod filtered_io;

@@ -126,7 +126,13 @@ impl OrderingLoop {
             OrderingAction::Send { peer, message } => {
                 self.send_message(connections, [peer], &message)
             }
-            OrderingAction::Broadcast(message) => self.broadcast_message(connections, &message),
+            OrderingAction::Broadcast(message) => {
+                if matches!(message, PeerMessage::Proposal(_)) {
+                    let (now, interval) = (connections.get_time(), self.stage.get_block_interval());
+                    self.router.block_schedule.record_proposal(now, interval);
+                }
+                self.broadcast_message(connections, &message)
+            }
             OrderingAction::Refuse(refusals) => self.router.send_to_banks(refusals),
             OrderingAction::NotifyBanks(message) => self.router.broadcast_to_banks(&message),
             OrderingAction::Verify(job) => submit_job(&self.router.verifier_queues, job),

@@ -15,6 +15,7 @@ use heronfield_transport::LoopHandle;
 use parking_lot::RwLock;
 
 use super::bank_loop::BankCommand;
+use super::block_schedule::BlockSchedule;
 use super::ordering_loop::OrderingCommand;
 use super::transfer_loop::TransferCommand;
 use super::verifier::VerifierQueue;
@@ -36,6 +37,7 @@ pub(super) struct Router {
     pub credit_scheduler: SharedCreditScheduler,
     /// Published by the ordering loop.
     pub status: Arc<SharedStatus>,
+    pub block_schedule: BlockSchedule,
     pub metrics: Arc<Metrics>,
     pub traffic_filter: Option<Arc<dyn TrafficFilter>>,
     /// The zero of [`Now::monotonic`].

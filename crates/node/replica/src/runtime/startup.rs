@@ -202,6 +202,7 @@ fn build_router(
     let mut status = SharedStatus::new(config.index);
     status.is_archive_discarded = config.archive == ArchivePolicy::Discard;
     let router = Router {
+        block_schedule: Default::default(),
         index: config.index,
         cluster_id: committee.get_cluster_id(),
         peers: Arc::new(PeerTable::new(committee.clone(), config.list_locations())),

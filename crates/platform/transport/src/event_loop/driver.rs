@@ -95,10 +95,10 @@ impl<H: Handler> Driver<H> {
 
     /// Returns `true` once input may be read, or `false` earlier if there is other work.
     fn wait_for_input_interval(&mut self) -> bool {
-        let input_interval = self.handler.get_input_interval();
-        let input_due_at = self.last_input_at + input_interval;
+        let input_due_at = self.handler.get_input_time(self.last_input_at);
         let has_unread_input = !self.connections.read_queue.is_empty();
-        if input_interval.is_zero() || has_unread_input || Instant::now() >= input_due_at {
+        if input_due_at <= self.last_input_at || has_unread_input || Instant::now() >= input_due_at
+        {
             return true;
         }
         if H::DEFERS_COMMANDS && self.connections.flush_queue.is_empty() {

@@ -76,6 +76,11 @@ pub trait Handler: Send + 'static {
         Duration::ZERO
     }
 
+    /// Returns the earliest time at which to read again, for a handler whose interval has a phase.
+    fn get_input_time(&self, last_input_at: Instant) -> Instant {
+        last_input_at + self.get_input_interval()
+    }
+
     /// Returns how long the loop polls for work before it sleeps. Other threads take precedence.
     fn get_busy_poll_duration(&self, _now: Instant) -> Duration {
         Duration::ZERO

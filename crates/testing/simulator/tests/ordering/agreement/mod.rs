@@ -3,6 +3,7 @@
 mod byzantine_leaders;
 mod byzantine_reports;
 mod conflicting_proposals;
+mod deferred_votes;
 mod dropped_history;
 mod expired_requests;
 pub mod false_ancestors;

@@ -12,7 +12,7 @@ use super::leaders::LeaderTracker;
 use super::queue::Submissions;
 use super::read_order::OrderCheck;
 use super::reply_quorum::ReplyQuorum;
-use super::retry_timer::MAX_RETRY_INTERVAL;
+use super::retry_timer::{MAX_PAUSE, MAX_RETRY_INTERVAL};
 use super::routing::{Path, Receiver};
 use super::witnesses::Witnesses;
 
@@ -205,8 +205,12 @@ impl<Token> InFlightBatch<Token> {
             attempt.may_lack_replies = attempt.finished_replicas.count_replicas()
                 >= weak_quorum_size
                 || has_replied && route.is_direct();
+            let grace_end = now + attempt.get_first_interval() / 2;
             if attempt.may_lack_replies && !attempt.is_relayed {
-                self.retry_at = now + attempt.get_first_interval() / 2;
+                self.retry_at = grace_end;
+            } else if attempt.may_lack_replies {
+                // The timer may be about to expire, as after a view change.
+                self.retry_at = self.retry_at.max(grace_end.min(now + MAX_PAUSE / 2));
             }
         }
     }

@@ -33,7 +33,9 @@ impl BlockSchedule {
         // A small change of the phase or of `lead_time` must not repeat the last read.
         let elapsed = (last_read_at + interval / 4).checked_duration_since(first_read_at);
         let skipped_count = elapsed.map_or(0, |time| time.as_nanos() / interval.as_nanos() + 1);
-        Some(first_read_at + interval * u32::try_from(skipped_count).ok()?)
+        let read_at = first_read_at + interval * u32::try_from(skipped_count).ok()?;
+        // A proposal must not postpone a read that is overdue.
+        Some(read_at.min(last_read_at + interval + interval / 2))
     }
 }
 
@@ -66,7 +68,8 @@ mod tests {
         assert_eq!(schedule.find_read_time(origin, lead_time), None);
         schedule.record_proposal(get_time(10_000), Duration::from_micros(2500));
         for (last_read_us, expected_us) in [
-            (0, 10_850),
+            (0, 1875),
+            (9600, 10_850),
             (10_800, 12_100),
             (12_150, 13_350),
             (21_000, 22_100),

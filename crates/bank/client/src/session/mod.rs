@@ -488,7 +488,12 @@ impl<Token> Session<Token> {
             };
             self.router
                 .record_latency(path.receiver, was_slow, signed_at, &self.leaders, now);
-            let was_forwarded = batch.attempt.forwarders.count_replicas() >= weak_quorum_size;
+            // Another follower relays as well as this one, so one notice suffices after a retry.
+            let min_notice_count = match path.receiver {
+                Receiver::Follower(_) if !batch.attempt.is_relayed => 1,
+                _ => weak_quorum_size,
+            };
+            let was_forwarded = batch.attempt.forwarders.count_replicas() >= min_notice_count;
             self.router.record_forwarding(
                 path.receiver,
                 was_forwarded,

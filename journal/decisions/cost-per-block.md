@@ -17,7 +17,7 @@ nearly all of them. The leader verified most requests singly. Seven replicas use
 | Precomputed tables for the replicas' keys | Not built. By counting point additions it saves about 0.2 cores, for a verification equation of our own |
 
 Votes are only delayed or omitted. The abstract model, with commit votes omitted for blocks that have a fast quorum, found no violation: exhaustively with four replicas (42,136 and 445,374 states),
-and in 20,000 random executions with seven, two of them faulty, and lost records. 300 fresh simulator seeds passed before the rows marked as unmeasured below were added.
+and in 20,000 random executions with seven, two of them faulty, and lost records. 300 fresh simulator seeds passed with the first version, and 300 others with the final one.
 
 ## What each change gains
 
@@ -71,4 +71,6 @@ postponed a bank loop's overdue read. Latency without delay and the `bulk` rate 
 - With a high certificate that trailed by up to 16 blocks, an idle cluster's was 1.6 s old. It is now raised every 50 ms.
 - Pacing a new view's first blocks made the slowest call after a pause miss its limit by 1 ms. Pacing starts after the view's first execution.
 - New traces exposed a race in the SDK: a retry timer that expired between two replies signed the request again, and counted as withheld replies.
+- They also showed a bank that stayed for 2 s with a relaying follower that ignored it, because only two peers reported each forwarded request. Skipping those answers was not enough. Counting every retry
+  against the follower failed `serve_banks_while_the_leader_and_a_follower_ignore_them`. A retry with one report now counts. Each variant ran on one seed per test only.
 - I expected the cost per block to halve. A follower's ordering thread takes as long per block as before, probably because sparser blocks share fewer wake-ups. Without deferring it takes more.

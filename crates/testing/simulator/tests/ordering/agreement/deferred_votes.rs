@@ -58,13 +58,19 @@ fn cast_few_commit_votes_while_at_most_one_replica_is_down() {
 
 #[test]
 fn commit_in_four_message_delays_from_the_moment_that_two_replicas_are_silent() {
-    let mut cluster = start_loaded_cluster();
-    let silent = [3, 4].map(|distance| get_follower(&cluster, distance));
-    cluster
-        .set_link_filter(move |sender, _, _| (!silent.contains(&sender)).then_some(Duration::ZERO));
-    let latencies = submit_requests(&mut cluster, 100);
-    assert!(latencies.len() >= 85, "latencies={latencies:?}");
-    assert_max_latency(&latencies, 43);
+    // The periodic certificate starts the slow path too, so the fault occurs at several times within its period.
+    for request_count in [0, 4, 8, 12] {
+        let mut cluster = start_loaded_cluster();
+        submit_requests(&mut cluster, request_count);
+        let silent = [3, 4].map(|distance| get_follower(&cluster, distance));
+        // A silent replica that received votes would commit fast with its own.
+        cluster.set_link_filter(move |sender, receiver, _| {
+            (!silent.contains(&sender) && !silent.contains(&receiver)).then_some(Duration::ZERO)
+        });
+        let latencies = submit_requests(&mut cluster, 50);
+        assert!(latencies.len() >= 35, "latencies={latencies:?}");
+        assert_max_latency(&latencies, 43);
+    }
 }
 
 /// Two faulty replicas send fast votes to only two honest ones, and no commit votes. The other three have no

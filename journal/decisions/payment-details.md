@@ -40,6 +40,19 @@ The simulator found that an offer with a passed deadline was recorded as `offere
 
 The ledger does not read the original, which may be in the archive. A bank that lies about it only pays away its own money.
 
+## Measurements
+
+At cbb9ac04, on 32 vCPUs (EPYC) that hold seven replicas and the load, with round trips of 20 ms.
+
+| Case | Result | Command in `benchmarks/` |
+|---|---|---|
+| Plain transfers, against b19ae10b, before payments and other changes | p50 47.6, 46.5, 46.9 ms against 46.9, 46.7, 46.3; p99 59, 58, 77 against 56, 76, 61 | `measure month-end:70000:8` |
+| Two replicas killed; with details against without, twice | p99 114 against 87 ms (1.30, with 6.8 and 2.6 cores of steal); 74 against 90 ms (0.83, with 0.8). The goal is 1.25. This load does not read the details back | `measure down:5 down:6 month-end:70000:12 payments:70000:12` |
+| 25,000 encrypted offers a second, leader killed | All 500,000 readable and with one end; `held` 0 after 20.08 s; p99 88 ms; no file has the IBAN | `payments 25000 20 32` |
+| 70,000 a second, the goal | **Failed.** A query stayed `throttled`, and the load ended without a report, so nothing was checked. The run averaged 23 busy cores. An untested explanation is that the load retries every batch of details at once, which keeps the read budget empty | `payments 70000 60 32` |
+
 ## Not done
+
+Details of an open segment whose records are damaged cannot be verified or refilled until it is sealed and repaired. The simulator found that the details stage kept such damage to itself; it now raises `state_damaged`.
 
 The export of details is tested with a directory, not with S3.

@@ -27,7 +27,9 @@ use self::check::{SegmentCheck, Verdict, is_expired};
 use self::fetcher::Fetcher;
 use crate::context::RecoveryContext;
 use crate::internal::Message;
-use crate::{StateAction, StateCounter, StateError, StateInput, StateStage, TransferMessage};
+use crate::{
+    StageId, StateAction, StateCounter, StateError, StateInput, StateStage, TransferMessage,
+};
 
 const ALARM_KIND: &str = "details_incomplete";
 /// How often the state directory is listed, and a segment that could not be completed is tried again.
@@ -172,6 +174,11 @@ impl DetailsStage {
         if self.pacer.is_due(now) && self.fetcher.has_room() && check.has_unread_records() {
             let byte_count =
                 check.verify_next_records(&self.context, &self.archive, &mut self.fetcher)?;
+            // The history's scrubber does not read the open segment.
+            if check.has_damaged_records {
+                let file = StateFile::Segment(check.number);
+                actions.push(Message::Damaged(file).address_to(StageId::Recovery));
+            }
             if !self.fetcher.is_idle() {
                 self.unverified.insert(numbers.clone());
                 self.missing.insert(numbers.clone());

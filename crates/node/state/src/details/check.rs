@@ -7,6 +7,7 @@ use heronfield_ledger::Absence;
 use heronfield_state_files::StateStore;
 use heronfield_state_files::details::{DetailsFile, DetailsSpan};
 use heronfield_state_files::directory::StateFile;
+use heronfield_state_files::history::ReadError;
 use heronfield_storage::IoError;
 
 use super::fetcher::Fetcher;
@@ -40,6 +41,8 @@ pub struct SegmentCheck {
     /// Whether the details belong in the archive, as of the start of the check.
     is_expired: bool,
     pub has_gap: bool,
+    /// Whether the segment in the state directory needs a repair.
+    pub has_damaged_records: bool,
     lacks_records: bool,
     is_refilled: bool,
 }
@@ -56,6 +59,7 @@ impl SegmentCheck {
                 ..record_count.min(start_index + store.geometry.get_segment_size()),
             is_expired: is_expired(store, number),
             has_gap: false,
+            has_damaged_records: false,
             lacks_records: false,
             is_refilled: false,
         }
@@ -91,8 +95,10 @@ impl SegmentCheck {
         let start = self.unread_indexes.start;
         self.unread_indexes.start = self.unread_indexes.end.min(start + STEP_RECORD_COUNT);
         let indexes = start..self.unread_indexes.start;
-        let records = context.store.history.read_records(indexes.clone()).ok();
-        let Some(records) = records.or_else(|| archive.read_records(indexes)) else {
+        let records = context.store.history.read_records(indexes.clone());
+        let is_damaged = matches!(records, Err(ReadError::Damaged(_)));
+        let Some(records) = records.ok().or_else(|| archive.read_records(indexes)) else {
+            self.has_damaged_records = is_damaged;
             (self.lacks_records, self.unread_indexes) = (true, 0..0);
             return Ok(0);
         };

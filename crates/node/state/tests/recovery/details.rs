@@ -335,6 +335,28 @@ fn scrub_and_repair_each_kind_of_damage_without_changing_other_links() {
 }
 
 #[test]
+fn report_a_removed_open_segment_and_refill_its_details_once_it_is_sealed() {
+    let mut cluster = start_cluster(4, 1);
+    cluster.replicas[1].config.scrub_bytes_per_second = 50_000_000;
+    cluster.replicas[1].kill_process();
+    cluster.start_replica(1);
+    cluster.run_blocks(20);
+    stop_load(&mut cluster);
+    wait_for_details(&mut cluster, 1);
+    let replica = &cluster.replicas[1];
+    for prefix in ["segment-0", "details-"] {
+        let (path, length) = replica.list_files(STATE_PATH, prefix).pop().unwrap();
+        damage_file(&replica.disk, &path, length, Damage::Remove);
+    }
+    cluster.run_until(|cluster| cluster.replicas[1].alarms.contains_key("state_damaged"));
+
+    cluster.has_load = true;
+    cluster.run_until(|cluster| !cluster.replicas[1].alarms.contains_key("state_damaged"));
+    stop_load(&mut cluster);
+    wait_for_details(&mut cluster, 1);
+}
+
+#[test]
 fn omit_damaged_details_and_raise_the_alarm_until_a_peer_has_them() {
     let mut cluster = start_cluster(4, 20);
     stop_load(&mut cluster);

@@ -94,7 +94,7 @@ fn serve_the_other_banks_while_some_ignore_their_credit() {
 /// case saturates the hosts themselves, which then answer 55 to 100% even without credit.
 #[test]
 fn carry_the_load_while_every_step_or_packet_is_delayed() {
-    for (max_stage_latency, jitter, min_ratio) in [(30, 0, 0.4), (3, 30, 0.9)] {
+    for (max_stage_latency, jitter, min_ratio) in [(30, 0, 0.7), (3, 30, 0.9)] {
         let settings = Settings {
             site_round_trips: vec![vec![MILLISECOND / 10]],
             max_stage_latency: max_stage_latency * MILLISECOND,

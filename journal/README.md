@@ -8,6 +8,8 @@ An entry describes the code of its time; [`docs/`](../docs) describes the presen
 - [Block time under wrong clocks, and the rules version](decisions/block-time.md)
 - [Certified commits and suspended timers](decisions/certified-commits.md)
 - [Splitting the consensus engine](decisions/consensus-components.md)
+- [One sync and one certificate per block](decisions/cost-per-block.md)
+- [Epochs](decisions/epochs.md)
 - [Fast commit](decisions/fast-commit.md)
 - [Ordering protocol](decisions/ordering-protocol.md)
 - [Review of the ordering protocol](decisions/protocol-review.md)
@@ -18,6 +20,7 @@ An entry describes the code of its time; [`docs/`](../docs) describes the presen
 
 ## Dissemination and leader changes
 
+- [Credit is paced by rate, and only the peers' one-way delay slows it](decisions/credit-by-rate.md)
 - [One window type, and reports instead of guesses](decisions/delivery-windows.md)
 - [Dialling a name with several addresses](decisions/dialling-several-addresses.md)
 - [Floods, and the cost of suspecting a leader sooner](decisions/floods.md)
@@ -27,6 +30,7 @@ An entry describes the code of its time; [`docs/`](../docs) describes the presen
 - [Fair queuing in the lanes](decisions/lane-fairness.md)
 - [Lanes, one leader monitor, and handover](decisions/lanes-and-leader-monitor.md)
 - [Credit from the receiver: built, not shipped](decisions/receiver-credit.md)
+- [A relay budget, relaying followers and one timeout](decisions/relay-budget-and-one-timeout.md)
 - [Request routing and authentication](decisions/request-routing.md)
 - [Saturated links](decisions/saturated-links.md)
 - [Followers judge a slow leader, and lanes carry the steady load](decisions/slow-leaders.md)
@@ -38,6 +42,7 @@ An entry describes the code of its time; [`docs/`](../docs) describes the presen
 - [`not_found` stays final when the clocks step back](decisions/confirmed-time.md)
 - [End records: how a hold ended](decisions/end-records.md)
 - [Ledger execution](decisions/ledger-execution.md)
+- [Payment details beside the history](decisions/payment-details.md)
 - [Repeated ids](decisions/repeated-ids.md)
 - [Fresh transfers were `too_old` with a retention of 1 MB](decisions/too-old-with-small-retention.md)
 
@@ -45,7 +50,10 @@ An entry describes the code of its time; [`docs/`](../docs) describes the presen
 
 - [Keeping the archive complete](decisions/archive-refill.md)
 - [`history_unavailable` beside `too_old`](decisions/history-unavailable.md)
+- [Tables of 100 million accounts](decisions/large-tables.md)
 - [Merkle hashing of the tables](decisions/merkle-hashing.md)
+- [Look-ups and resends of old ids](decisions/old-reads.md)
+- [Seven days of ids in the replicas](decisions/replica-id-index.md)
 - [Split the state crate](decisions/state-crates.md)
 - [State layout](decisions/state-layout.md)
 - [State transfer](decisions/state-transfer.md)
@@ -62,6 +70,7 @@ An entry describes the code of its time; [`docs/`](../docs) describes the presen
 - [Why some banks waited 5.5 s after a silent outage](decisions/reconnect-after-outage.md)
 - [Why a large bank lost its outcomes after an outage](decisions/resends-after-outage.md)
 - [Batching in the SDK](decisions/sdk-batching.md)
+- [The SDK's cost per request](decisions/sdk-cost.md)
 - [What banks wait for after a leader change or an outage](decisions/sdk-failover.md)
 - [One retry timer and one window in the SDK](decisions/sdk-flow-control.md)
 - [Requests are sized by the bank's link](decisions/slow-bank-links.md)
@@ -70,8 +79,9 @@ An entry describes the code of its time; [`docs/`](../docs) describes the presen
 
 - [A closed contract for CSV files](decisions/csv-contract.md)
 - [What the CSV reader may skip](decisions/csv-input.md)
-- [Two untested fixes of the gateway and of `duplicate_peer`](decisions/gateway-pacing.md)
+- [HTTP/2 requests without a token, and `duplicate_peer` for every index](decisions/gateway-pacing.md)
 - [Files, ISO 20022 and the HTTP gateway](decisions/gateway.md)
+- [ISO 20022 elements as details, and an inbox that trusts only the ledger](decisions/iso-details-and-inbox.md)
 - [ISO 20022: honour it or refuse it by name](decisions/iso20022-honour-or-refuse.md)
 - [Whose id a payment has](decisions/iso20022-ids.md)
 - [Integers of 2^53 or more in JSON](decisions/large-json-integers.md)
@@ -90,6 +100,7 @@ An entry describes the code of its time; [`docs/`](../docs) describes the presen
 - [Timing the banks' features, and what it changed](decisions/bank-features.md)
 - [Baseline](decisions/baseline.md)
 - [The bulk rate](decisions/bulk-rate.md)
+- [Credit, the relay budget and deferred certificates, measured together](decisions/first-measurement-of-version-4.md)
 - [The outliers of the p99 without a fault](decisions/generator-lag.md)
 - [Latency at 70,000 transfers/s](decisions/latency.md)
 - [Measurements of format versions 1 to 3](decisions/measurements-of-formats-1-to-3.md)

@@ -17,4 +17,21 @@ Three alternating runs on a quiet guest with 32 EPYC vCPUs, at most 0.5 cores of
 The p99 through restarts has not moved. The replicas took 13.2 cores, against the 9.7 that [the deferred slow path](cost-per-block.md) measured alone without faults.
 The second read per block, the 9 s with a replica down, and credit are candidates; none was measured by itself.
 
-The tail of `bulk` fits credit's first rate of 6 MB/s, which takes about half a second to grow to this load.
+## A second sitting, at 862a22f6
+
+Only the first pair was quiet. The new build's other runs had up to 11 cores of steal.
+
+| Case | Old | New |
+|---|---|---|
+| The leader is paused: commit gap, ms | 224, 206, 208 | 211, 196, 200 |
+| The leader sends 60 ms late: replaced after, ms | 838, 835, 833 | **Never within 6 s** |
+| Its p99 afterwards | 76, 65, 65 | 205, 205, 210 |
+| `month-end` without delay, p99 | 8.7, 12.3, 27.4 | 10.0, 99.7, 31.8 |
+| `bulk` at 1,500,000/s for 3 s, p99 | 17, 25, 23 | 511, 514, 535 |
+| The same again for 4 s, with new sessions | 22, 22, 27 | 360, 695, 548 |
+| `old-ids`: p99 of new transfers alone | Not run | 53, 88, 68 |
+| Beside the old ids, all of which were answered | Not run | 390, 1,260, 464 |
+
+- **The late leader.** By reading: its delay fills its uplink window, so it reports that it is saturated, and followers then allow its round trip 200 ms more. That exemption has to go; the simulator's tests did not show its cost.
+- **`bulk`.** The first guess was credit's first rate of 6 MB/s. The second load on the same replicas refutes that as the only cause. Candidates are the sessions' own start, a capacity lowered by false congestion on loopback, and the relay budget of 600 Mbit/s.
+- The run without delay with a p99 of 100 ms had a p50 of 41 ms and only 0.3 cores of steal. It is unexplained.

@@ -21,6 +21,6 @@ block has raised the count above `n`. And `max_time >= t > e`, so the request is
 their size. Reads are never refused. A client that ignores `clock_stepped` cannot write until its requests expire after `max_time`.
 A `not_found` from before the upgrade has no record, and is covered from the first `CheckTime` of any bank after it.
 
-**Not solved by this.** A bank whose clock is ahead by more than its timeout still gets `throttled` (`bugs/lookup-throttled-by-fast-clock.md`).
+**Not solved by this.** A bank whose clock is ahead by more than its timeout gets the error `clock_ahead` (`bugs/lookup-throttled-by-fast-clock.md`).
 A look-up could raise a count of its own bank, and the bank's other sessions would sign again. But that needs a count per bank, for which the
 bank's row has no room, and frequent look-ups from one fast machine would keep refusing the writes of the others.

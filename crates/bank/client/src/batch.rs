@@ -108,14 +108,16 @@ impl Client {
     }
 
     /// Waits until the ledger's calendar time has reached `time`, after which no request that expires
-    /// earlier can execute. Fails with `throttled` if the timeout ends first.
+    /// earlier can execute. If the timeout ends first, it fails with [`OutcomeUnknown::ClockAhead`], or with
+    /// `throttled` if `time` was in the future by the bank's clock too.
     pub async fn wait_for_ledger_time(&self, time: Timestamp) -> Result<(), ClientError> {
-        let operations = [Operation::CheckTime(time)];
+        let (operations, is_past) = (
+            [Operation::CheckTime(time)],
+            time <= Timestamp::read_clock(),
+        );
         let result = self.execute_with_retries(&operations).await.remove(0);
-        if needs_retry(&result) {
-            tracing::warn!(
-                "the ledger's time has not reached time={time:?} within the timeout; check this machine's clock"
-            );
+        if is_past && needs_retry(&result) {
+            return Err(OutcomeUnknown::ClockAhead.into());
         }
         match result?.result {
             ResultCode::Ok => Ok(()),

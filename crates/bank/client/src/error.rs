@@ -41,7 +41,16 @@ impl ClientError {
         match self {
             Self::OutcomeUnknown(OutcomeUnknown::Indeterminate(result)) => Some(result),
             Self::OutcomeUnknown(OutcomeUnknown::IdUsed { .. }) => Some(ResultCode::IdUsed),
+            Self::OutcomeUnknown(OutcomeUnknown::ClockAhead) => Some(ResultCode::Throttled),
             _ => None,
+        }
+    }
+
+    /// Returns `clock_ahead` or the name of the ledger's result, or `None` if there was no reply.
+    pub fn get_result_name(self) -> Option<&'static str> {
+        match self {
+            Self::OutcomeUnknown(OutcomeUnknown::ClockAhead) => Some("clock_ahead"),
+            _ => self.get_result_code().map(ResultCode::as_str),
         }
     }
 }
@@ -109,6 +118,14 @@ pub enum OutcomeUnknown {
         /// The index of that record.
         record_index: u64,
     },
+    /// The ledger has no write with this id, but its time has not caught up with the bank's clock within the
+    /// timeout. A request that has expired by that clock can still execute, so `not_found` would not be final.
+    #[error(
+        "clock_ahead: the ledger has no write with this id yet, but this machine's clock is ahead of the \
+         ledger's time, so an expired request could still execute; correct the clock, raise the timeout, \
+         or cancel the id"
+    )]
+    ClockAhead,
     /// An earlier attempt was sent, or the ledger answered it provisionally, and the request that
     /// would have completed the call was not sent.
     #[error("a later request of this call was not sent: {0}")]

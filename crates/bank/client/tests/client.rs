@@ -427,21 +427,18 @@ fn accept_no_receipt_of_a_record_that_a_reset_has_dropped() {
     }
 }
 
-/// Known issue: a request that has expired by the bank's clock can execute for as long as that clock is ahead.
+/// A request that has expired by the bank's clock can execute for as long as that clock is ahead.
 #[test]
-#[should_panic(expected = "the look-up has no final answer")]
-fn answer_a_lookup_while_the_clock_is_ahead_by_more_than_the_timeout() {
-    let cluster = MockCluster::start_replicas([LagsBy(Duration::from_secs(20)); 7]);
+fn name_the_clock_when_it_is_ahead_by_more_than_the_timeout_of_a_lookup() {
+    let cluster = MockCluster::start_replicas([LagsBy(Duration::from_secs(200)); 7]);
     let limits = Limits {
-        timeout: Duration::from_secs(1),
+        timeout: Duration::from_secs(3),
         ..Limits::default()
     };
     let client = Client::connect_with_limits(&cluster.config, limits).unwrap();
     let result = block_on(client.execute_operation(WriteId::generate_unique().build_lookup()));
-    assert!(
-        result.is_ok(),
-        "the look-up has no final answer: {result:?}"
-    );
+    assert_eq!(result, Err(OutcomeUnknown::ClockAhead.into()));
+    assert_eq!(result.unwrap_err().get_result_name(), Some("clock_ahead"));
 }
 
 #[test]

@@ -36,9 +36,12 @@ impl WriteStatus {
     }
 }
 
-/// Returns the name of the ledger's result, or `no_reply`.
+/// Returns the name of the ledger's result, `clock_ahead` or `no_reply`.
 pub fn get_result_name(answer: &CallResult) -> &'static str {
-    get_result_code(answer).map_or("no_reply", ResultCode::as_str)
+    match answer {
+        Ok(outcome) => outcome.result.as_str(),
+        Err(error) => error.get_result_name().unwrap_or("no_reply"),
+    }
 }
 
 /// Returns the position of the write in the total order; for `id_conflict`, that of the original.

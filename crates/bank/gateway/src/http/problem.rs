@@ -5,7 +5,7 @@ use std::fmt::Display;
 use axum::Json;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use heronfield_client::{ClientError, QueryError};
+use heronfield_client::{ClientError, OutcomeUnknown, QueryError};
 use heronfield_protocol::ResultCode;
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -25,7 +25,7 @@ pub(super) struct Problem {
     title: &'static str,
     /// A result of the ledger, or `invalid_request`, `invalid_token`, `key_changes_disabled`,
     /// `not_an_operator`, `not_approved`, `wrong_party`, `not_settled`, `already_returned`, `no_encryption_key`,
-    /// `missing_key_file`, `busy` or `no_reply`.
+    /// `missing_key_file`, `clock_ahead`, `busy` or `no_reply`.
     #[schema(examples("insufficient_funds"))]
     code: &'static str,
     /// The cause, for people.
@@ -102,6 +102,9 @@ impl From<ClientError> for Problem {
         match (error, error.get_result_code()) {
             (ClientError::NotSent(_), _) => {
                 Self::new(StatusCode::SERVICE_UNAVAILABLE, "busy", error)
+            }
+            (ClientError::OutcomeUnknown(OutcomeUnknown::ClockAhead), _) => {
+                Self::new(StatusCode::SERVICE_UNAVAILABLE, "clock_ahead", error)
             }
             (_, Some(result)) => Self::from_result(result, error),
             (_, None) => Self::new(StatusCode::GATEWAY_TIMEOUT, "no_reply", error),

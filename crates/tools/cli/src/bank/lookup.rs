@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use heronfield_client::WriteId;
+use heronfield_client::{ClientError, WriteId};
 use heronfield_console::Output;
 use heronfield_console::UnknownOutcome;
 use heronfield_console::parsers::{parse_id, parse_timestamp};
@@ -11,7 +11,6 @@ use heronfield_protocol::{Detail, OperationId, ResultCode, StoredWrite, Timestam
 use serde_json::{Value, json};
 
 use super::ConnectionOptions;
-use super::connection::find_result_code;
 
 /// Stands in for an unknown `created_at`: a missing id is then `too_old`, not `not_found`, as soon
 /// as any record of the bank has left the state.
@@ -41,7 +40,8 @@ pub fn run_lookup(arguments: &LookupArguments, output: &Output) -> Result<()> {
     let outcome = connection
         .execute_operation(WriteId { id, created_at }.build_lookup())
         .or_else(|error| {
-            if let Some(result) = find_result_code(&error) {
+            let cause = error.downcast_ref::<ClientError>();
+            if let Some(result) = cause.and_then(|cause| cause.get_result_name()) {
                 output.print_fields(&json!({ "id": id, "result": result, "sequence": null }))?;
             }
             Err(error)

@@ -57,6 +57,10 @@ pub enum Message {
     IndexIds { end_segment: u64 },
     /// Server, query or ids ─► recovery: a file failed verification.
     Damaged(StateFile),
+    /// Recovery ─► history: the file of the segment with this number is damaged, and not certified as sealed.
+    RewriteSegment(u64),
+    /// History ─► recovery: the file of the open segment with this number was replaced from memory.
+    SegmentRewritten(u64),
     /// Execution ─► query: the queries that a block of this view has ordered.
     Queries(View, Vec<PageJob>),
     /// Execution ─► query: a generation has opened or closed, which cancels all queries.

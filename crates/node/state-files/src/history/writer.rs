@@ -3,6 +3,9 @@
 //! Writes are direct and cover whole sectors, so the last sector of the open segment ends with zeros
 //! and is rewritten as it fills. The rewrite keeps the earlier bytes of that sector, so tearing
 //! it damages nothing that was synced.
+//!
+//! The writer keeps the whole open segment in memory. Its newest records are not certified, so no peer
+//! could repair its file.
 
 use std::sync::Arc;
 
@@ -24,9 +27,10 @@ pub struct HistoryWriter {
     open_index: SegmentIndex,
     /// `None` until the open segment has a record.
     open_file: Option<Arc<dyn File>>,
-    /// The open segment from the start of its last written sector.
+    /// The records of the open segment.
     buffer: AlignedBuffer,
-    has_unsynced_records: bool,
+    /// The length of the prefix of `buffer` that is synced.
+    synced_length: usize,
     /// Whether a segment file was created since the directory was last synced.
     has_unsynced_entries: bool,
 }
@@ -56,20 +60,25 @@ impl HistoryWriter {
             ),
             open_file: None,
             buffer: AlignedBuffer::default(),
-            has_unsynced_records: false,
+            synced_length: 0,
             has_unsynced_entries: false,
         };
-        if !open_records.is_empty() {
-            let file = StateFile::Segment(writer.get_open_number());
-            writer.open_file = Some(writer.directory.replace_file(file, open_records)?);
-            writer.directory.sync_entries()?;
-            writer.publish_open_segment();
-            let tail_length = open_records.len() % SECTOR_SIZE;
-            writer
-                .buffer
-                .extend_from_slice(&open_records[open_records.len() - tail_length..]);
-        }
+        writer.buffer.extend_from_slice(open_records);
+        writer.rewrite_open_segment()?;
         Ok(writer)
+    }
+
+    /// Replaces the file of the open segment with a durable copy of every appended record, if there is one.
+    pub fn rewrite_open_segment(&mut self) -> Result<(), IoError> {
+        if self.buffer.is_empty() {
+            return Ok(());
+        }
+        let file = StateFile::Segment(self.get_open_number());
+        self.open_file = Some(self.directory.replace_file(file, &self.buffer)?);
+        self.directory.sync_entries()?;
+        self.synced_length = self.buffer.len();
+        self.publish_open_segment();
+        Ok(())
     }
 
     /// Hashes and buffers whole, well-formed `records`. A segment that fills is written and synced.
@@ -82,7 +91,6 @@ impl HistoryWriter {
             assert!(records.len() < start.len(), "execution wrote a bad record");
             self.buffer
                 .extend_from_slice(&start[..start.len() - records.len()]);
-            self.has_unsynced_records = true;
             if self.open_index.is_sealed() {
                 self.seal_segment()?;
             }
@@ -100,7 +108,8 @@ impl HistoryWriter {
     }
 
     fn sync_open_segment(&mut self) -> Result<(), IoError> {
-        if !std::mem::take(&mut self.has_unsynced_records) {
+        let length = self.buffer.len();
+        if self.synced_length == length {
             return Ok(());
         }
         self.has_unsynced_entries |= self.open_file.is_none();
@@ -111,17 +120,17 @@ impl HistoryWriter {
                 self.store.spare_files.create_file(&self.directory, file)?
             }
         };
-        let (file_length, length) = (self.open_index.get_byte_count(), self.buffer.len());
+        let offset = self.synced_length - self.synced_length % SECTOR_SIZE;
         self.buffer.set_length(length.next_multiple_of(SECTOR_SIZE));
         self.buffer[length..].fill(0);
-        file.write_bulk_at((file_length - length) as u64, &self.buffer)?;
+        file.write_bulk_at(offset as u64, &self.buffer[offset..])?;
         if self.open_index.is_sealed() {
-            file.set_length(file_length as u64)?;
+            file.set_length(length as u64)?;
         }
         file.sync_data()?;
         self.open_file = Some(file);
         self.buffer.set_length(length);
-        self.buffer.remove_whole_sectors();
+        self.synced_length = length;
         self.publish_open_segment();
         Ok(())
     }
@@ -149,6 +158,7 @@ impl HistoryWriter {
         self.open_index = SegmentIndex::new(self.geometry);
         self.open_file = None;
         self.buffer.set_length(0);
+        self.synced_length = 0;
         Ok(())
     }
 

@@ -127,6 +127,11 @@ impl Maintenance {
         self.repair.add_file(&self.context, file, actions);
     }
 
+    /// Notes that the history stage has repaired the open segment `number`.
+    pub fn finish_rewrite(&mut self, number: u64, actions: &mut Vec<StateAction>) {
+        self.repair.finish_rewrite(number, actions);
+    }
+
     /// Considers a peer's response that may belong to no download.
     pub fn handle_response(&mut self, sender: ReplicaIndex, request_id: u64, payload: &[u8]) {
         if let Some(archive) = &mut self.archive {

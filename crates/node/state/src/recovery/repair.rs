@@ -1,4 +1,4 @@
-//! Replaces damaged sealed segments, base images and partitions of the id index while execution continues.
+//! Replaces damaged segments, base images and partitions of the id index while execution continues.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -12,9 +12,10 @@ use heronfield_storage::{AlignedBuffer, IoError};
 
 use super::Resources;
 use crate::context::RecoveryContext;
-use crate::{StateAction, StateCounter};
+use crate::internal::Message;
+use crate::{StageId, StateAction, StateCounter};
 
-/// Repairs one file at a time, in rotation. The open segment waits until it is sealed and certified.
+/// Fetches one file at a time, in rotation. The history stage rewrites the open segment from memory.
 #[derive(Debug, Default)]
 pub struct Repair {
     damaged: BTreeSet<StateFile>,
@@ -43,6 +44,19 @@ impl Repair {
                 .images
                 .write()
                 .retain(|image, _| StateFile::Image(image.record_count) != file);
+            actions.push(self.build_alarm());
+            if let StateFile::Segment(number) = file
+                && number >= context.store.get_certified_segment_count()
+            {
+                actions.push(Message::RewriteSegment(number).address_to(StageId::History));
+            }
+        }
+    }
+
+    /// Notes that the history stage has repaired the open segment `number`.
+    pub fn finish_rewrite(&mut self, number: u64, actions: &mut Vec<StateAction>) {
+        if self.damaged.remove(&StateFile::Segment(number)) {
+            actions.push(StateAction::Count(StateCounter::Repaired));
             actions.push(self.build_alarm());
         }
     }

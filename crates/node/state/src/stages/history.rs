@@ -70,6 +70,7 @@ impl HistoryStage {
                 Message::Resume(state) => self.resume_writing(state, actions),
                 Message::Batch(batch) => self.append_batch(batch, actions)?,
                 Message::Suspend(suspension) => self.suspend_writing(suspension, actions)?,
+                Message::RewriteSegment(number) => self.rewrite_segment(number, actions)?,
                 _ => unreachable!("the message is not for the history stage"),
             }
         }
@@ -137,6 +138,21 @@ impl HistoryStage {
             if let Some(image) = pending.image {
                 actions.push(Message::WriteImage(image).address_to(StageId::Recovery));
             }
+        }
+        Ok(())
+    }
+
+    /// Recovery fetches a segment that was sealed meanwhile, and a load rewrites the open one anyway.
+    fn rewrite_segment(
+        &mut self,
+        number: u64,
+        actions: &mut Vec<StateAction>,
+    ) -> Result<(), StateError> {
+        if let Some(loaded) = &mut self.loaded
+            && loaded.writer.get_open_number() == number
+        {
+            loaded.writer.rewrite_open_segment()?;
+            actions.push(Message::SegmentRewritten(number).address_to(StageId::Recovery));
         }
         Ok(())
     }

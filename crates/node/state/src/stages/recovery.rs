@@ -81,6 +81,7 @@ impl RecoveryStage {
             Message::WriteImage(image) => maintenance.add_image(image),
             Message::Matched(state) => maintenance.set_matched(state),
             Message::Damaged(file) => maintenance.add_damaged_file(file, actions),
+            Message::SegmentRewritten(number) => maintenance.finish_rewrite(number, actions),
             Message::Suspend(suspension) => {
                 // The load may pass the retention, which leaves gaps that the listing does not have.
                 actions.push(StateAction::Archive(None));

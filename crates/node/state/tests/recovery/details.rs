@@ -335,7 +335,7 @@ fn scrub_and_repair_each_kind_of_damage_without_changing_other_links() {
 }
 
 #[test]
-fn report_a_removed_open_segment_and_refill_its_details_once_it_is_sealed() {
+fn repair_the_open_segment_and_refill_its_details_without_any_load() {
     let mut cluster = start_cluster(4, 1);
     cluster.replicas[1].config.scrub_bytes_per_second = 50_000_000;
     cluster.replicas[1].kill_process();
@@ -343,17 +343,33 @@ fn report_a_removed_open_segment_and_refill_its_details_once_it_is_sealed() {
     cluster.run_blocks(20);
     stop_load(&mut cluster);
     wait_for_details(&mut cluster, 1);
-    let replica = &cluster.replicas[1];
-    for prefix in ["segment-0", "details-"] {
-        let (path, length) = replica.list_files(STATE_PATH, prefix).pop().unwrap();
-        damage_file(&replica.disk, &path, length, Damage::Remove);
+    for damage in [Damage::Remove, Damage::FlipFirstBit, Damage::FailRead] {
+        let replica = &cluster.replicas[1];
+        for prefix in ["segment-0", "details-"] {
+            let (path, length) = replica.list_files(STATE_PATH, prefix).pop().unwrap();
+            damage_file(&replica.disk, &path, length, damage);
+        }
+        let counters = [StateCounter::Repaired, StateCounter::DetailsRefilled];
+        for (counter, count) in counters.map(|counter| (counter, replica.get_count(counter))) {
+            cluster.run_until(|cluster| cluster.replicas[1].get_count(counter) > count);
+        }
+        wait_for_details(&mut cluster, 1);
+        assert_eq!(cluster.replicas[1].alarms, BTreeMap::new());
     }
-    cluster.run_until(|cluster| cluster.replicas[1].alarms.contains_key("state_damaged"));
 
+    // The records that follow must reach the new file.
     cluster.has_load = true;
-    cluster.run_until(|cluster| !cluster.replicas[1].alarms.contains_key("state_damaged"));
+    cluster.run_blocks(20);
     stop_load(&mut cluster);
     wait_for_details(&mut cluster, 1);
+    cluster.replicas[1].lose_power();
+    let fetched_count = cluster.replicas[1].get_count(StateCounter::SegmentFetched);
+    cluster.start_replica(1);
+    wait_for_details(&mut cluster, 1);
+    assert_eq!(
+        cluster.replicas[1].get_count(StateCounter::SegmentFetched),
+        fetched_count
+    );
 }
 
 #[test]

@@ -293,6 +293,10 @@ impl Client {
         &self.state.subscription_timer
     }
 
+    pub(crate) fn get_targets(&self) -> &crate::targets::ReplicaTargets {
+        &self.state.shared.targets
+    }
+
     pub(crate) fn get_encryption(&self) -> &Encryption {
         &self.state.encryption
     }

@@ -40,6 +40,7 @@ mod client;
 mod config;
 mod epoch_follower;
 mod error;
+mod governance;
 pub mod id_index;
 mod in_order;
 mod network_thread;
@@ -55,6 +56,7 @@ mod write_id;
 pub use client::Client;
 pub use config::{BankConfig, ConfigError, CsvSettings, ReplicaEndpoint};
 pub use error::{CallResult, ClientError, NotSent, OutcomeUnknown, get_result_code};
+pub use governance::ProposalRefusal;
 pub use pool::ClientPool;
 pub use query::{
     Feed, Lineage, ListPage, PageReader, PolledPage, QueryError, Statement, StatementEntry,

@@ -38,4 +38,4 @@ pub use record::{
     WriteEvent,
 };
 pub use reset::{CarriedRestriction, RecordedReset, ResetList, ResetPayload, Restriction};
-pub use rules::{RuleSwitches, RulesVersion};
+pub use rules::{RuleSwitches, RulesVersion, UnsupportedRules};

@@ -1,19 +1,65 @@
 //! The versions of the ledger's rules, and the rules in which they differ.
 
+use std::fmt;
+use std::sync::OnceLock;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use heronfield_primitives::compact::{Compact, FormatError, Output};
+use serde::{Deserialize, Serialize};
+
+/// See [`RulesVersion::define_next`].
+static NEXT_SWITCHES: OnceLock<RuleSwitches> = OnceLock::new();
+
 /// The rules by which a block is executed. Each block names its own, so a stored block always
 /// replays to the outcomes that it first had.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum RulesVersion {
-    /// The rules of release 0.1. No new block uses them.
-    V1 = 1,
-    /// The rules of the second release. No new block uses them.
-    V2 = 2,
-    /// The rules of the third release. No new block uses them.
-    V3 = 3,
-    /// The rules in `docs/ledger.md`.
-    #[default]
-    V4 = 4,
+///
+/// From [`Self::V4`] on, the operators activate each version at the start of an epoch. An epoch proof
+/// may therefore name one that this program lacks; a block that it has decoded never does.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct RulesVersion(pub u32);
+
+impl Default for RulesVersion {
+    fn default() -> Self {
+        Self::CURRENT
+    }
 }
+
+impl fmt::Display for RulesVersion {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+impl Compact<'_> for RulesVersion {
+    fn encode_into(&self, output: &mut impl Output) {
+        self.0.encode_into(output);
+    }
+
+    fn decode_from(input: &mut &[u8]) -> Result<Self, FormatError> {
+        Compact::decode_from(input).map(Self)
+    }
+}
+
+/// The operators have activated rules that this program lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "the operators have activated rules version {0}, but this program has only those up to {max}; \
+     install a newer one, which continues from the same data",
+    max = RulesVersion::get_max_supported()
+)]
+pub struct UnsupportedRules(pub RulesVersion);
 
 /// The rules that some [`RulesVersion`] lacks. Code tests a switch and never compares versions.
 ///
@@ -61,12 +107,59 @@ pub struct RuleSwitches {
 }
 
 impl RulesVersion {
-    /// The rules of the blocks that this program proposes and votes for.
+    /// The rules of release 0.1. No new block uses them.
+    pub const V1: Self = Self(1);
+    /// The rules of the second release. No new block uses them.
+    pub const V2: Self = Self(2);
+    /// The rules of the third release. No new block uses them.
+    pub const V3: Self = Self(3);
+    /// The rules in `docs/ledger.md`. Those of epoch 0, in every later release too.
+    pub const V4: Self = Self(4);
+    /// The newest rules of this release. Blocks have the rules of their epoch, which may be older.
     pub const CURRENT: Self = Self::V4;
 
+    /// Gives this process the version after [`Self::CURRENT`], with `switches`, so that a test needs no second build
+    /// for an upgrade. The product never calls it.
+    ///
+    /// # Panics
+    /// If it is called twice.
+    pub fn define_next(switches: RuleSwitches) {
+        NEXT_SWITCHES
+            .set(switches)
+            .expect("the next rules are defined once");
+    }
+
+    /// Returns the newest rules that this process can execute.
+    pub fn get_max_supported() -> Self {
+        NEXT_SWITCHES
+            .get()
+            .map_or(Self::CURRENT, |_| Self::CURRENT.get_next())
+    }
+
+    /// Fails unless this process can execute these rules.
+    pub fn require_support(self) -> Result<(), UnsupportedRules> {
+        match self <= Self::get_max_supported() {
+            true => Ok(()),
+            false => Err(UnsupportedRules(self)),
+        }
+    }
+
+    /// Returns the only version that the operators can activate after this one.
+    pub fn get_next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
+
     /// Returns the rules that this version has.
+    ///
+    /// # Panics
+    /// If [`Self::require_support`] fails.
     #[inline(always)]
     pub fn get_switches(self) -> RuleSwitches {
+        if self > Self::CURRENT {
+            return *NEXT_SWITCHES
+                .get()
+                .expect("no block with unsupported rules is decoded or built");
+        }
         RuleSwitches {
             compares_all_terms: self >= Self::V2,
             records_later_repeats: self >= Self::V2,

@@ -134,13 +134,7 @@ impl BorshSerialize for BlockHeader {
             return compat::serialize_v1_header(self, writer);
         }
         let position = (self.epoch, self.view, self.height, self.parent_digest);
-        (
-            self.rules as u32,
-            position,
-            self.timestamp,
-            self.calendar_time,
-        )
-            .serialize(writer)?;
+        (self.rules, position, self.timestamp, self.calendar_time).serialize(writer)?;
         self.request_digests.serialize(writer)
     }
 }
@@ -149,9 +143,7 @@ impl BorshDeserialize for BlockHeader {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let rules = match u32::deserialize_reader(reader)? {
             compat::V1_HEADER_PREFIX => return compat::deserialize_v1_header(reader),
-            2 => RulesVersion::V2,
-            3 => RulesVersion::V3,
-            4 => RulesVersion::V4,
+            number @ 2.. if RulesVersion(number).require_support().is_ok() => RulesVersion(number),
             other => return Err(io::Error::other(format!("unknown rules version {other}"))),
         };
         let (epoch, view, height, parent_digest, timestamp, calendar_time) =

@@ -9,7 +9,7 @@ use self::succession::Origin;
 use crate::keys::{Message, SignatureClaim};
 use crate::{
     BlockRef, ClusterId, Digest, Epoch, GenesisReplica, Height, HostAddress, NewMember, PublicKey,
-    ReplicaIndex, Signature, Statement, View,
+    ReplicaIndex, RulesVersion, Signature, Statement, View,
 };
 
 /// One replica of a [`Committee`].
@@ -61,6 +61,7 @@ pub struct Committee {
     epoch: Epoch,
     start_block: BlockRef,
     members: Arc<[Member]>,
+    rules_version: RulesVersion,
     /// `None` in epoch 0.
     origin: Option<Arc<Origin>>,
 }
@@ -107,6 +108,7 @@ impl Committee {
                 digest: cluster_id.0,
             },
             members: members.into(),
+            rules_version: RulesVersion::V4,
             origin: None,
         }
     }
@@ -129,6 +131,11 @@ impl Committee {
     /// Returns the epoch, which every block names and every signature covers.
     pub fn get_epoch(&self) -> Epoch {
         self.epoch
+    }
+
+    /// Returns the rules of the epoch's blocks, which this program may lack.
+    pub fn get_rules_version(&self) -> RulesVersion {
+        self.rules_version
     }
 
     /// Returns n.

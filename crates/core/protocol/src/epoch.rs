@@ -23,7 +23,7 @@ impl EpochConfig {
             start_timestamp: committee
                 .get_opening_seal()
                 .map_or(genesis.timestamp, |seal| seal.timestamp),
-            rules: RulesVersion::CURRENT,
+            rules: committee.get_rules_version(),
             parameters: genesis.parameters,
         }
     }
@@ -34,6 +34,7 @@ impl EpochConfig {
         Self {
             committee: committee.clone(),
             start_timestamp: seal.map_or(self.start_timestamp, |seal| seal.timestamp),
+            rules: committee.get_rules_version(),
             ..*self
         }
     }

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
 use crate::statement::Equivocation;
-use crate::{Checkpoint, Height, ReplicaIndex, View};
+use crate::{Checkpoint, Height, ReplicaIndex, RulesVersion, View};
 
 /// The step that a replica is in.
 #[derive(
@@ -222,4 +222,8 @@ pub struct ReplicaStatus {
     /// How long a call that started at a random recent time had to wait for a stall of the commits to end.
     /// `None` until the replica has watched the commits for long enough to know.
     pub stall_latency: Option<Percentiles>,
+    /// The rules of its epoch.
+    pub rules_version: RulesVersion,
+    /// The newest rules that its program has.
+    pub max_rules_version: RulesVersion,
 }

@@ -36,6 +36,7 @@ fn build_change(epoch: u32, replica_count: u16, members: &[NewMember]) -> Replic
         epoch: Some(Epoch(epoch)),
         replica_count: Some(replica_count),
         members,
+        ..ReplicaChange::default()
     }
 }
 
@@ -280,4 +281,38 @@ fn keep_the_encoding_of_a_summary_without_extensions() {
         ..extended
     };
     assert_ne!(flagged.compute_root(), extended.compute_root());
+}
+
+#[test]
+fn follow_an_activation_of_only_the_next_rules_although_the_program_lacks_them() {
+    let (first, next_version) = (build_committee(4), RulesVersion::CURRENT.get_next());
+    let build_activation = |version| ReplicaChange {
+        rules_version: Some(version),
+        ..ReplicaChange::default()
+    };
+    for version in [
+        RulesVersion::V3,
+        RulesVersion::CURRENT,
+        next_version.get_next(),
+    ] {
+        let result = first.apply_change(&build_activation(version));
+        assert_eq!(
+            result,
+            Err(ResultCode::WrongRulesVersion),
+            "version={version}"
+        );
+    }
+    let proof = build_proof(&first, &[0, 1, 2], build_activation(next_version), 9);
+    let second = first.verify_successor(proof).unwrap();
+    assert_eq!(second.get_members(), first.get_members());
+    let proof = build_proof(&second, &[0, 1, 2], ReplicaChange::default(), 9);
+    let third = second.verify_successor(proof).unwrap();
+    assert_eq!(
+        [first, second, third].map(|committee| committee.get_rules_version().require_support()),
+        [
+            Ok(()),
+            Err(UnsupportedRules(next_version)),
+            Err(UnsupportedRules(next_version))
+        ]
+    );
 }

@@ -23,6 +23,8 @@ pub enum ReplicaError {
     DataDirectory(#[from] DataDirectoryError),
     #[error(transparent)]
     Transport(#[from] TransportError),
+    #[error(transparent)]
+    Rules(#[from] heronfield_protocol::UnsupportedRules),
     #[error("the write-ahead log failed: {0}")]
     Wal(WalStageError),
     #[error("cannot create the voting record: {0}")]

@@ -26,10 +26,11 @@ pub trait TrafficFilter: Send + Sync + 'static {
     fn filter_inbound(&self, sender: Endpoint, frame: &[u8]) -> bool;
 
     /// Appends to `output` the frames to send in place of `frame`, each with a delay. Frames to one
-    /// receiver keep their order. A broadcast calls this once per receiver.
+    /// receiver keep their order. A broadcast calls this once per receiver. `wire_version` is that of the connection.
     fn filter_outbound(
         &self,
         receiver: Endpoint,
+        wire_version: u16,
         frame: Bytes,
         output: &mut Vec<(Duration, Bytes)>,
     );

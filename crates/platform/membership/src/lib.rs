@@ -11,8 +11,8 @@ use std::time::Duration;
 use heronfield_files::{Access, replace_file};
 use heronfield_protocol::status::{ArchiveStatus, DetailsStatus};
 use heronfield_protocol::{
-    Committee, Epoch, EpochProof, ReplicaIndex, ReplicaStatus, SigningKey, decode_value,
-    encode_value,
+    Committee, Epoch, EpochProof, ReplicaIndex, ReplicaStatus, RulesVersion, SigningKey,
+    decode_value, encode_value,
 };
 use heronfield_transport::{
     ANY_REMOTE_KEY, ConnectionKind, ConnectionLimits, DialOptions, Hello, Identity, RawPublicKey,
@@ -24,6 +24,8 @@ const SAVED_FILE_NAME: &str = "epochs.json";
 const PROOFS_TAG: u8 = 1;
 /// This byte and an epoch ask whether the replica is ready in that epoch and has its whole archive, with payment details.
 const COMPLETENESS_TAG: u8 = 2;
+/// This byte and any epoch ask for the newest rules that the replica's program has.
+const RULES_TAG: u8 = 10;
 /// This many proofs of the largest committee fit in a frame.
 const MAX_ANSWER_PROOF_COUNT: usize = 64;
 const LIMITS: ConnectionLimits = ConnectionLimits {
@@ -151,16 +153,39 @@ pub fn list_complete_replicas(
     configured: &[Location],
     key: &SigningKey,
 ) -> Vec<ReplicaIndex> {
-    let replicas = resolve_locations(committee, configured)
-        .into_iter()
-        .zip(committee.get_members());
-    let targets = replicas.map(|(location, member)| (location.address, member.tls_key.0));
-    let answers = send_question(committee, targets, key, COMPLETENESS_TAG).unwrap_or_default();
-    let answers = committee.list_replicas().zip(answers);
+    let answers =
+        committee
+            .list_replicas()
+            .zip(ask_members(committee, configured, key, COMPLETENESS_TAG));
     answers
         .filter(|(_, answer)| *answer == Some(encode_value(&true)))
         .map(|(index, _)| index)
         .collect()
+}
+
+/// Returns the newest rules that each replica of `committee` states that its program has, if it answers.
+pub fn list_max_rules_versions(
+    committee: &Committee,
+    configured: &[Location],
+    key: &SigningKey,
+) -> Vec<Option<RulesVersion>> {
+    let answers = ask_members(committee, configured, key, RULES_TAG).into_iter();
+    answers.map(|answer| decode_value(&answer?).ok()).collect()
+}
+
+/// Returns the answer of each replica of `committee`, which must prove its key.
+fn ask_members(
+    committee: &Committee,
+    configured: &[Location],
+    key: &SigningKey,
+    tag: u8,
+) -> Vec<Option<Vec<u8>>> {
+    let replicas = resolve_locations(committee, configured)
+        .into_iter()
+        .zip(committee.get_members());
+    let targets = replicas.map(|(location, member)| (location.address, member.tls_key.0));
+    send_question(committee, targets, key, tag)
+        .unwrap_or_else(|| vec![None; committee.get_replica_count()])
 }
 
 fn ask_for_proofs(
@@ -238,6 +263,7 @@ pub fn answer_question(
             let is_ready = status.is_ready && status.height.get_epoch() == epoch;
             Some(encode_value(&(is_ready && has_archive && has_details)))
         }
+        (RULES_TAG, _) => Some(encode_value(&status.max_rules_version)),
         _ => None,
     }
 }

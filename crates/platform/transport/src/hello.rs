@@ -5,14 +5,34 @@
 //! versions, it appends the highest one that both ends speak. All of this is borsh-encoded, and no
 //! version may change this layout, so that any two can agree or refuse each other clearly.
 
+use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::CloseReason;
 
-/// The versions of the wire format, including the messages inside frames, that this program speaks.
-pub(crate) const FORMAT_VERSIONS: VersionRange = VersionRange { min: 4, max: 4 };
+/// The newest version of the wire format, including the messages inside frames, that this release speaks.
+pub const WIRE_VERSION: u16 = 4;
+/// Earlier versions had another dissemination, and no program speaks them beside this one.
+const MIN_WIRE_VERSION: u16 = 4;
+
+static OWN_WIRE_VERSION: AtomicU16 = AtomicU16::new(WIRE_VERSION);
+
+/// Makes this process offer the version after [`WIRE_VERSION`], so that a test needs no second build for an upgrade.
+/// The product never calls it.
+pub fn offer_next_wire_version() {
+    OWN_WIRE_VERSION.store(WIRE_VERSION + 1, Ordering::Relaxed);
+}
+
+/// Returns the versions that this process speaks: its own and the one before.
+pub(crate) fn get_format_versions() -> VersionRange {
+    let max = OWN_WIRE_VERSION.load(Ordering::Relaxed);
+    VersionRange {
+        min: MIN_WIRE_VERSION.max(max - 1),
+        max,
+    }
+}
 
 /// The wire versions from `min` to `max`, inclusive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -226,7 +246,7 @@ mod tests {
     use super::*;
 
     fn decode_hello(frame: &[u8]) -> Result<Hello, Refusal> {
-        Ok(ReceivedHello::decode_frame(frame, FORMAT_VERSIONS, &[1; 32])?.hello)
+        Ok(ReceivedHello::decode_frame(frame, get_format_versions(), &[1; 32])?.hello)
     }
 
     /// Returns the version on which a dialer and a listener with these `(min, max)` agree.
@@ -267,7 +287,7 @@ mod tests {
     fn answer_a_range_with_the_selected_version() {
         let compute_answer = |suffix: &[u8]| {
             let frame = [&[4, 0], &[1; 32][..], &[0; 6], suffix].concat();
-            ReceivedHello::decode_frame(&frame, FORMAT_VERSIONS, &[1; 32])
+            ReceivedHello::decode_frame(&frame, get_format_versions(), &[1; 32])
                 .map(|received| received.encode_acceptance())
         };
         assert_eq!(compute_answer(&[]), Ok(vec![1]));
@@ -323,14 +343,14 @@ mod tests {
     #[test]
     fn refuse_truncated_hello_and_excessive_delay() {
         let hello = Hello::new([1; 32], ConnectionKind::Status);
-        let frame = hello.encode_frame(FORMAT_VERSIONS);
+        let frame = hello.encode_frame(get_format_versions());
         assert_eq!(decode_hello(&frame), Ok(hello));
         for size in 0..frame.len() {
             assert_eq!(decode_hello(&frame[..size]), Err(Refusal::MalformedHello));
         }
         let frame = hello
             .with_injected_delay(2 * MAX_INJECTED_DELAY)
-            .encode_frame(FORMAT_VERSIONS);
+            .encode_frame(get_format_versions());
         assert_eq!(decode_hello(&frame), Err(Refusal::MalformedHello));
     }
 }

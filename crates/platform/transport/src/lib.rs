@@ -35,7 +35,10 @@ pub use file_limit::raise_file_limit;
 pub use handshake::{
     Admission, Authorizer, DialOptions, Dialer, Listener, ListenerOptions, compute_dial_rank,
 };
-pub use hello::{ConnectionKind, Hello, MAX_INJECTED_DELAY, Refusal, Secret};
+pub use hello::{
+    ConnectionKind, Hello, MAX_INJECTED_DELAY, Refusal, Secret, WIRE_VERSION,
+    offer_next_wire_version,
+};
 pub use link::{ConnectionLimits, LinkGate, Peer};
 pub use mailbox::ThreadGuard;
 pub use query::{QueryConnection, QueryError, query_each, query_each_filtered};

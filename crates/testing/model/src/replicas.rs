@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use heronfield_protocol::ResultCode::{
-    InvalidCommittee, KeyInUse, UnsafeChange, WeakKey, WrongEpoch,
+    InvalidCommittee, KeyInUse, UnsafeChange, WeakKey, WrongEpoch, WrongRulesVersion,
 };
 use heronfield_protocol::{
     BankId, Epoch, GenesisReplica, MAX_REPLICA_COUNT, PublicKey, ReplicaChange,
@@ -46,6 +46,9 @@ impl LedgerState {
         let old = self.replicas.clone();
         let epoch = old.epoch.ok_or(WrongEpoch)?;
         require_condition(change.epoch.unwrap_or(epoch) == epoch, WrongEpoch)?;
+        if let Some(version) = change.rules_version {
+            require_condition(version.0 == self.rules.0 + 1, WrongRulesVersion)?;
+        }
         let replica_count = change.replica_count.unwrap_or(old.keys.len() as u16);
         let count = usize::from(replica_count);
         let changed = BTreeMap::from_iter(

@@ -59,8 +59,8 @@ impl Simulation {
         };
         let change = ReplicaChange {
             epoch: Some(epoch),
-            replica_count: None,
             members: [Some(new_member), None, None],
+            ..ReplicaChange::default()
         };
         self.submit_change(epoch, change);
     }

@@ -37,6 +37,9 @@ pub enum OfflineError {
     /// The state is foreign or inconsistent, or a file operation failed.
     #[error(transparent)]
     State(#[from] StateError),
+    /// The state may hold records that this program would misread.
+    #[error(transparent)]
+    Rules(#[from] heronfield_protocol::UnsupportedRules),
     /// A file that the certificate covers is missing or does not match it.
     #[error("{0} is missing or does not match the certificate")]
     BadFile(PathBuf),
@@ -175,6 +178,8 @@ impl StoredState {
     ) -> Result<Self, OfflineError> {
         let open_directory = |path: &Path| Directory::new(Arc::clone(file_system), path);
         let directory = open_directory(state_path);
+        let newest = read_committee(&**file_system, state_path, committee)?;
+        newest.get_rules_version().require_support()?;
         let opening = genesis.build_checkpoint(committee);
         let certified = read_certificate_file(&directory, checkpoint_path, committee, &opening)?
             .ok_or_else(|| OfflineError::BadFile(checkpoint_path.to_owned()))?;
@@ -187,7 +192,7 @@ impl StoredState {
                 })?;
         let archives = Vec::from_iter(archive_paths.iter().map(|path| open_directory(path)));
         Ok(Self {
-            committee: read_committee(&**file_system, state_path, committee)?,
+            committee: newest,
             opening,
             geometry,
             directory,

@@ -13,9 +13,7 @@ use heronfield_files::Access;
 use heronfield_formats::governance::{Action, ProposalFile, build_approved_write, is_operator};
 use heronfield_formats::time::format_time;
 use heronfield_membership::{read_saved_committee, update_committee};
-use heronfield_protocol::{
-    Approval, BankId, Committee, Genesis, GovernanceAction, Proposal, SigningKey,
-};
+use heronfield_protocol::{Approval, BankId, Genesis, Proposal, SigningKey};
 use serde_json::json;
 
 use crate::bank::{ConnectionOptions, execute_write};
@@ -65,6 +63,9 @@ pub enum GovernanceCommand {
         /// The approvals
         #[arg(value_name = "APPROVAL", required = true)]
         approval_files: Vec<PathBuf>,
+        /// Activate rules although this many replicas, at most f, lack them or do not answer
+        #[arg(long = "max-stopped", value_name = "COUNT", default_value_t = 0)]
+        max_stopped_count: usize,
         /// An operator's connection.
         #[command(flatten)]
         connection: ConnectionOptions,
@@ -107,6 +108,7 @@ impl GovernanceCommand {
             Self::Submit {
                 proposal_file,
                 approval_files,
+                max_stopped_count,
                 connection,
             } => {
                 let file: ProposalFile = read_json_file(&proposal_file)?;
@@ -119,7 +121,9 @@ impl GovernanceCommand {
                 let approvals = read_approvals(&approval_files)?;
                 let committee = connection.client.fetch_current_committee();
                 let write = build_approved_write(&proposal, approvals.clone(), &committee)?;
-                check_submitter(&proposal, &committee, &config_path)?;
+                connection
+                    .client
+                    .check_proposal(&proposal, max_stopped_count)?;
                 for (_, approval) in &approvals {
                     save_approval(&config_path, &file, approval);
                 }
@@ -135,22 +139,6 @@ impl GovernanceCommand {
             }
         }
     }
-}
-
-/// Fails if `proposal` retires the key of `config_path`, whose connections would close before the reply.
-fn check_submitter(proposal: &Proposal, committee: &Committee, config_path: &Path) -> Result<()> {
-    if let GovernanceAction::ChangeReplicas(change) = &proposal.action
-        && let Ok(members) = committee.apply_change(change)
-    {
-        let key_file = BankConfig::load_file(config_path)?.key_file;
-        let key = SigningKey::read_file(&key_file)?.get_public_key();
-        ensure!(
-            members.iter().any(|member| member.operator_key == key),
-            "nothing was sent: {} is no operator's key after this proposal, so it cannot receive the outcome; another operator must submit it",
-            key_file.display()
-        );
-    }
-    Ok(())
 }
 
 fn sign_approval(proposal: &Proposal, config_path: &Path) -> Result<Approval> {

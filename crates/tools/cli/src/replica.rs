@@ -69,8 +69,10 @@ impl ReplicaCommand {
 pub(crate) fn locate_replica_files(config_path: &Path) -> Result<ReplicaFiles> {
     let config = ReplicaConfig::read_file(config_path)?;
     let genesis = Genesis::read_file(&config.genesis_file)?;
+    let committee = config.read_committee(&genesis);
+    committee.get_rules_version().require_support()?;
     Ok(ReplicaFiles {
-        committee: config.read_committee(&genesis),
+        committee,
         genesis,
         directory: config.data_directory,
     })

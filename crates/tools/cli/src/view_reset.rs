@@ -159,6 +159,7 @@ impl LockedReplica {
         let genesis = Genesis::read_file(&config.genesis_file)?;
         let keys = config.load_keys(&genesis)?;
         let committee = config.read_committee(&genesis);
+        committee.get_rules_version().require_support()?;
         ensure!(
             keys.committee.get_epoch() == committee.get_epoch(),
             "these keys have retired, and take no part in a view reset of epoch {}",

@@ -4,7 +4,7 @@ use clap::{ArgAction, Args, Subcommand};
 use heronfield_protocol::money::MoneyError;
 use heronfield_protocol::{
     AccountAmount, AccountId, Amount, BankId, Bic, Currency, DirectoryEntry, GovernanceAction,
-    PublicKey,
+    PublicKey, ReplicaChange, RulesVersion,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::openapi::{ObjectBuilder, OneOfBuilder, Type};
@@ -120,6 +120,15 @@ pub enum Action {
         after_help = "Example:\n  heronfield governance propose p.json resize --epoch 4 --replica-count 7"
     )]
     Resize(#[schema(inline)] Resizing),
+    /// Start the next version of the ledger's rules, in a new epoch; older programs stop for good
+    #[command(
+        after_help = "Example:\n  heronfield governance propose p.json activate-rules --rules-version \"$NEXT\""
+    )]
+    ActivateRules {
+        /// The version after the active one, which `status` shows
+        #[arg(long, value_name = "VERSION")]
+        rules_version: u32,
+    },
 }
 
 /// An account number is a JSON number or, as it must be from 2^53 on, a string.
@@ -204,6 +213,12 @@ impl Action {
                 GovernanceAction::ChangeReplicas(replacement.to_change())
             }
             Self::Resize(ref resizing) => GovernanceAction::ChangeReplicas(resizing.to_change()?),
+            Self::ActivateRules { rules_version } => {
+                GovernanceAction::ChangeReplicas(ReplicaChange {
+                    rules_version: Some(RulesVersion(rules_version)),
+                    ..ReplicaChange::default()
+                })
+            }
             Self::AddCurrency { currency } => GovernanceAction::AddCurrency(currency),
             Self::SetCreditLimit(ref limit) => {
                 GovernanceAction::SetCreditLimit(limit.parse_amount()?)

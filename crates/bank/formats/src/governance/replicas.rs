@@ -73,12 +73,12 @@ impl Replacement {
     pub(super) fn to_change(&self) -> ReplicaChange {
         ReplicaChange {
             epoch: self.epoch.map(Epoch),
-            replica_count: None,
             members: [
                 Some(self.keys.to_member(self.index, self.address)),
                 None,
                 None,
             ],
+            ..ReplicaChange::default()
         }
     }
 }
@@ -123,6 +123,7 @@ impl Resizing {
             epoch: Some(Epoch(self.epoch)),
             replica_count: Some(self.replica_count),
             members: std::array::from_fn(build_member),
+            ..ReplicaChange::default()
         })
     }
 }

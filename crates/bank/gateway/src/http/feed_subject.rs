@@ -202,6 +202,9 @@ impl FeedSubject {
                 self.public_key = Some(public_key.to_string());
                 return "revoke_key";
             }
+            GovernanceAction::ChangeReplicas(change) if change.rules_version.is_some() => {
+                return "activate_rules";
+            }
             GovernanceAction::ChangeReplicas(_) => return "change_replicas",
             GovernanceAction::AddCurrency(currency) => {
                 self.currency = Some(CurrencyCode(currency));

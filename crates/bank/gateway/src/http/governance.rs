@@ -83,6 +83,17 @@ pub(super) async fn submit_proposal(
         .map_err(|error| {
         Problem::new(StatusCode::UNPROCESSABLE_ENTITY, "not_approved", error)
     })?;
+    let checking_client = client.clone();
+    tokio::task::spawn_blocking(move || checking_client.check_proposal(&proposal, 0))
+        .await
+        .expect("the check does not panic")
+        .map_err(|refusal| {
+            Problem::new(
+                StatusCode::UNPROCESSABLE_ENTITY,
+                "proposal_refused",
+                refusal,
+            )
+        })?;
     let write_id = WriteId {
         id: write.id,
         created_at: write.created_at,

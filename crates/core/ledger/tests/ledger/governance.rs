@@ -369,7 +369,8 @@ fn never_accept_a_revoked_key_again() {
         public_key: get_bank_key(60),
     };
     for (action, signer) in [(RevokeKey(get_bank_key(50)), 1), (replacement, 60)] {
-        use RulesVersion::{V2, V3};
+        const V2: RulesVersion = RulesVersion::V2;
+        const V3: RulesVersion = RulesVersion::V3;
         for (revocation_rules, rules, expected) in
             [(V2, V2, Ok), (V2, V3, KeyInUse), (V3, V3, KeyInUse)]
         {

@@ -29,6 +29,7 @@ fn build_action(epoch: u32, replica_count: u16, members: &[NewMember]) -> Govern
         epoch: Some(Epoch(epoch)),
         replica_count: Some(replica_count),
         members,
+        ..ReplicaChange::default()
     })
 }
 

@@ -135,7 +135,7 @@ pub fn decode_versioned_operations<'a>(
     let is_newer = |operation: &Operation<'_>| operation.get_min_rules() > rules;
     if rules < RulesVersion::CURRENT && operations[original_length..].iter().any(is_newer) {
         operations.truncate(original_length);
-        return FormatError::reject_value("operation for rules version", rules as u64);
+        return FormatError::reject_value("operation for rules version", rules.0.into());
     }
     Ok(())
 }

@@ -1,4 +1,4 @@
-//! The governance action that ends an epoch, and names the replicas of the next.
+//! The governance action that ends an epoch, and names the replicas and the rules of the next.
 
 use std::fmt;
 use std::str::FromStr;
@@ -8,6 +8,8 @@ use heronfield_primitives::compact::{
 };
 use heronfield_primitives::{Epoch, PublicKey, ReplicaIndex};
 use serde::{Deserialize, Serialize};
+
+use crate::RulesVersion;
 
 /// The most members that one change sets. A step from 3f+1 to 3(f+1)+1 replicas needs three.
 pub const MAX_CHANGED_MEMBER_COUNT: usize = 3;
@@ -112,8 +114,8 @@ impl NewMember {
     }
 }
 
-/// The difference between the replicas of two consecutive epochs. A replica that stays keeps its index.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// The difference between two consecutive epochs. A replica that stays keeps its index.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ReplicaChange {
     /// If given, the change is `wrong_epoch` unless it ends this epoch.
     pub epoch: Option<Epoch>,
@@ -121,6 +123,8 @@ pub struct ReplicaChange {
     pub replica_count: Option<u16>,
     /// The members that differ.
     pub members: [Option<NewMember>; MAX_CHANGED_MEMBER_COUNT],
+    /// The next rules, if they differ. A program that lacks them accepts the change too, and stops at the next epoch.
+    pub rules_version: Option<RulesVersion>,
 }
 
 impl ReplicaChange {
@@ -137,17 +141,19 @@ impl Compact<'_> for ReplicaChange {
         for member in &self.members {
             member.encode_into(output);
         }
+        self.rules_version.encode_into(output);
     }
 
     fn decode_from(input: &mut &[u8]) -> Result<Self, FormatError> {
         let mut change = Self {
             epoch: Compact::decode_from(input)?,
             replica_count: Compact::decode_from(input)?,
-            members: Default::default(),
+            ..Self::default()
         };
         for member in &mut change.members {
             *member = Compact::decode_from(input)?;
         }
+        change.rules_version = Compact::decode_from(input)?;
         Ok(change)
     }
 }

@@ -145,6 +145,8 @@ define_result_codes! {
     InvalidCommittee = 101 "invalid_committee",
     /// More than f replicas would leave, or those that join and f others could form a quorum.
     UnsafeChange = 102 "unsafe_change",
+    /// The rules version to activate is not the one after the active one.
+    WrongRulesVersion = 109 "wrong_rules_version",
 }
 
 impl ResultCode {

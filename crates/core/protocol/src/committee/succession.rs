@@ -23,6 +23,12 @@ impl Committee {
         if change.epoch.is_some_and(|epoch| epoch != self.epoch) || self.epoch >= Epoch::MAX {
             return Err(ResultCode::WrongEpoch);
         }
+        if change
+            .rules_version
+            .is_some_and(|version| version != self.rules_version.get_next())
+        {
+            return Err(ResultCode::WrongRulesVersion);
+        }
         let members = self
             .merge_members(change)
             .ok_or(ResultCode::InvalidCommittee)?;
@@ -140,6 +146,7 @@ impl Committee {
             epoch: epoch.get_next(),
             start_block,
             members: members.into(),
+            rules_version: change.rules_version.unwrap_or(self.rules_version),
             origin: Some(Arc::new(Origin {
                 previous,
                 proof,

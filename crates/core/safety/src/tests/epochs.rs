@@ -20,6 +20,7 @@ fn build_successor(seal_view: u64) -> Committee {
     let change = ReplicaChange {
         epoch: None,
         replica_count: None,
+        rules_version: None,
         members: [
             Some(NewMember {
                 address: "other:7400".parse().unwrap(),

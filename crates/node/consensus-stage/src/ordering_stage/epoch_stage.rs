@@ -36,7 +36,7 @@ enum Step {
     Ordering,
     /// The epoch has ended, and the stage waits for the results of its WAL commands and verification jobs.
     Draining,
-    /// The replica is no member of the newest committee.
+    /// The replica is no member of the newest committee, or lacks its rules and is about to exit.
     Retired,
 }
 
@@ -382,7 +382,8 @@ impl EpochStage {
                 Box::new(proof.clone()),
             )));
         }
-        if !committee.shares_replica(&previous, self.setup.index) {
+        let lacks_rules = committee.get_rules_version().require_support().is_err();
+        if lacks_rules || !committee.shares_replica(&previous, self.setup.index) {
             (self.step, self.held) = (Step::Retired, None);
             return;
         }

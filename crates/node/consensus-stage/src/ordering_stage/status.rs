@@ -11,6 +11,7 @@ impl OrderingStage {
     pub fn get_status(&self, now: Now) -> ReplicaStatus {
         let mut status = self.consensus.get_status(now);
         status.is_ready = self.is_ready;
+        status.rules_version = self.consensus.get_committee().get_rules_version();
         status.progress = self.get_progress(now);
         status.executed_height = self
             .feed

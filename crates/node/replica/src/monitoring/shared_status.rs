@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use heronfield_protocol::status::DetailsStatus;
 use heronfield_protocol::status::{ArchiveStatus, Phase};
-use heronfield_protocol::{ReplicaIndex, ReplicaStatus};
+use heronfield_protocol::{ReplicaIndex, ReplicaStatus, RulesVersion};
 use parking_lot::Mutex;
 
 use super::duplicate_peers::DuplicatePeers;
@@ -29,6 +29,7 @@ impl SharedStatus {
         let status = ReplicaStatus {
             index,
             version: VERSION.into(),
+            max_rules_version: RulesVersion::get_max_supported(),
             ..ReplicaStatus::default()
         };
         Self {
@@ -63,6 +64,7 @@ impl SharedStatus {
         }
         status.is_ready &= status.progress.phase == Phase::Ready;
         status.version = VERSION.into();
+        status.max_rules_version = RulesVersion::get_max_supported();
         status.archive = self.archive.lock().clone();
         status.details = self.details.lock().clone();
         status.is_archive_discarded = self.is_archive_discarded;

@@ -22,6 +22,14 @@ pub(super) fn register_status(
     let help = "Whether the replica is ready and leads its view";
     let is_leader = status.is_ready && status.is_leader;
     register("leader", help, Some(is_leader.into()));
+    let help = "The rules of the replica's epoch";
+    register("rules_version", help, Some(status.rules_version.0.into()));
+    let help = "The newest rules that the program has";
+    register(
+        "max_rules_version",
+        help,
+        Some(status.max_rules_version.0.into()),
+    );
     let help = "Memory in requests that wait to be ordered";
     register("pool_bytes", help, Some(status.pool_bytes));
     let help = "Replicas proven to have signed conflicting messages";

@@ -40,7 +40,15 @@ impl FilteredIo {
             return;
         };
         let mut output = Vec::new();
-        filter.filter_outbound(receiver, Bytes::copy_from_slice(frame), &mut output);
+        let Some(peer) = connections.get_peer(id) else {
+            return;
+        };
+        filter.filter_outbound(
+            receiver,
+            peer.format_version,
+            Bytes::copy_from_slice(frame),
+            &mut output,
+        );
         for (delay, frame) in output {
             if delay.is_zero() && !self.delayed_frames.contains_key(&id) {
                 connections.send_frame(id, &frame);

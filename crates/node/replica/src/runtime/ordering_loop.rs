@@ -151,6 +151,9 @@ impl OrderingLoop {
                     Ok(()) => {
                         self.router.peers.set_committee(&committee);
                         self.links.follow_committee(connections);
+                        if let Err(error) = committee.get_rules_version().require_support() {
+                            self.router.report_outcome(Err(error.into()));
+                        }
                     }
                     Err(error) => {
                         self.has_failed = true;

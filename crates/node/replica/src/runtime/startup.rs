@@ -51,6 +51,8 @@ pub(super) fn start_replica(
 ) -> Result<Replica, ReplicaError> {
     let genesis = Genesis::read_file(&config.genesis_file)?;
     let (keys, newest) = load_identity(config, &genesis)?;
+    // The proofs are stored before any block of their epoch, so no file of later rules is ever opened.
+    newest.get_rules_version().require_support()?;
     let committee = keys.committee.clone();
     let identity = Identity::from_seed(&keys.tls_key.expose_seed())?;
     let file_limit = raise_file_limit(genesis.banks.len() as u64 + RESERVED_FILE_COUNT)?;

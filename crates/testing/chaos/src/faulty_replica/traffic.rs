@@ -79,6 +79,7 @@ impl TrafficFilter for FaultyTraffic {
     fn filter_outbound(
         &self,
         receiver: Endpoint,
+        _: u16,
         frame: Bytes,
         output: &mut Vec<(Duration, Bytes)>,
     ) {

@@ -6,7 +6,9 @@ use std::fmt::Display;
 use heronfield_protocol::statement::Equivocation;
 use heronfield_protocol::status::DetailsStatus;
 use heronfield_protocol::status::{ArchiveStatus, PeerStatus, Phase, RecoveryProgress};
-use heronfield_protocol::{Committee, Digest, Epoch, ReplicaIndex, ReplicaStatus, encode_value};
+use heronfield_protocol::{
+    Committee, Digest, Epoch, ReplicaIndex, ReplicaStatus, RulesVersion, encode_value,
+};
 use serde::Serialize;
 
 /// The status of every replica, in index order.
@@ -79,6 +81,10 @@ pub struct ReplicaReport {
     pub evidence: Vec<EvidenceReport>,
     /// The version of its program.
     pub version: Option<String>,
+    /// The rules of its epoch.
+    pub rules_version: Option<RulesVersion>,
+    /// The newest rules that its program has.
+    pub max_rules_version: Option<RulesVersion>,
     /// Why it is unreachable.
     pub error: Option<String>,
 }
@@ -176,6 +182,8 @@ impl ReplicaReport {
             peers: status.peers,
             alarms: status.alarms,
             version: Some(status.version),
+            rules_version: Some(status.rules_version),
+            max_rules_version: Some(status.max_rules_version),
             error: None,
         }
     }

@@ -17,7 +17,7 @@ impl ReplicaReport {
         }
     }
 
-    fn format_row(&self) -> [String; 9] {
+    fn format_row(&self) -> [String; 10] {
         let format_number =
             |number: Option<u64>| number.map_or("-".into(), |number| number.to_string());
         let state = match self.state {
@@ -38,6 +38,11 @@ impl ReplicaReport {
             self.version.as_ref().map_or("-".into(), |version| {
                 version.escape_debug().take(32).collect()
             }),
+            match self.rules_version.zip(self.max_rules_version) {
+                Some((active, max)) if max > active => format!("{active} (has {max})"),
+                Some((active, _)) => active.to_string(),
+                None => "-".into(),
+            },
             self.describe_condition(),
         ]
     }
@@ -54,6 +59,7 @@ impl Display for StatusReport {
             "CHECKPOINT",
             "STATE ROOT",
             "VERSION",
+            "RULES",
             "DETAIL",
         ];
         formatter.write_str(&format_table(

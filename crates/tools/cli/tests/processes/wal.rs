@@ -80,6 +80,7 @@ impl TrafficFilter for CheckpointVoteFilter {
     fn filter_outbound(
         &self,
         receiver: Endpoint,
+        _: u16,
         frame: Bytes,
         output: &mut Vec<(Duration, Bytes)>,
     ) {

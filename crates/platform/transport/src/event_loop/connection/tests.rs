@@ -16,7 +16,7 @@ fn build_connection(kind: ConnectionKind, now: Instant) -> Connection {
         session: rustls::ServerConnection::new(config).unwrap().into(),
         link: Link {
             peer: Peer {
-                format_version: crate::hello::FORMAT_VERSIONS.max,
+                format_version: crate::hello::get_format_versions().max,
                 public_key: identity.get_public_key(),
                 hello: Hello::new([0; 32], kind),
             },

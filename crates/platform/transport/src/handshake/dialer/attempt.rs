@@ -13,7 +13,7 @@ use super::DialOptions;
 use crate::CloseReason;
 use crate::handshake::exchange::Exchange;
 use crate::handshake::{CLIENT_SERVER_NAME, HANDSHAKE_TIMEOUT, REPLICA_SERVER_NAME};
-use crate::hello::FORMAT_VERSIONS;
+use crate::hello::get_format_versions;
 use crate::timeouts::MAX_DIAL_STEP_TIMEOUT;
 
 /// A step may take this many times as long as the slowest earlier one, since it waits in the same queue.
@@ -49,7 +49,7 @@ impl Attempt {
             started_at,
             progress_at: started_at,
             max_step_time: Duration::ZERO,
-            format_version: FORMAT_VERSIONS.min,
+            format_version: get_format_versions().min,
         })
     }
 
@@ -79,7 +79,7 @@ impl Attempt {
         }
         match result {
             Ok(Some(answer)) => {
-                self.format_version = FORMAT_VERSIONS.decode_answer(&answer)?;
+                self.format_version = get_format_versions().decode_answer(&answer)?;
                 Ok(true)
             }
             Ok(None) => Ok(false),
@@ -138,7 +138,7 @@ fn start_exchange(options: &DialOptions) -> Result<Exchange, CloseReason> {
         Arc::new(config),
         server_name,
     )?);
-    exchange.queue_frame(&options.hello.encode_frame(FORMAT_VERSIONS))?;
+    exchange.queue_frame(&options.hello.encode_frame(get_format_versions()))?;
     Ok(exchange)
 }
 

@@ -10,7 +10,7 @@ use rustls::server::{Accepted, Acceptor};
 use super::{Admission, Authorizer};
 use crate::handshake::exchange::{Exchange, read_handshake_bytes};
 use crate::handshake::{REPLICA_SERVER_NAME, parse_rank};
-use crate::hello::{FORMAT_VERSIONS, ReceivedHello};
+use crate::hello::{ReceivedHello, get_format_versions};
 use crate::link::Link;
 use crate::{CloseReason, LinkGate, Peer, tls};
 
@@ -113,7 +113,8 @@ impl Handshake {
             exchange.flush_records(&mut self.stream)?;
             return Err(CloseReason::UnknownRemoteKey(public_key));
         }
-        let received = ReceivedHello::decode_frame(&frame, FORMAT_VERSIONS, &policy.cluster_id);
+        let received =
+            ReceivedHello::decode_frame(&frame, get_format_versions(), &policy.cluster_id);
         let verdict = received.and_then(|received| {
             let mut hello = received.hello;
             if !policy.is_injected_delay_allowed {

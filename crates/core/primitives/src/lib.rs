@@ -18,5 +18,5 @@ pub use digest::Digest;
 pub use encoding::{DecodeError, decode_value, encode_value};
 pub use identifiers::{BankId, ClusterId, Epoch, Height, ReplicaIndex, SessionId, View};
 pub use keys::{PublicKey, Signature, SigningKey};
-pub use replica_mask::{MAX_REPLICA_COUNT, ReplicaMask};
+pub use replica_mask::{MAX_REPLICA_COUNT, OBSERVER_INDEXES, ReplicaMask};
 pub use time::{Now, Timestamp};

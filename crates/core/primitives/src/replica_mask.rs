@@ -1,6 +1,6 @@
 //! A set of replicas as a bit mask.
 
-use std::ops::Sub;
+use std::ops::{Range, Sub};
 
 use crate::ReplicaIndex;
 use crate::compact::{Compact, FormatError, Output};
@@ -8,7 +8,17 @@ use crate::compact::{Compact, FormatError, Output};
 /// The largest supported number of replicas.
 pub const MAX_REPLICA_COUNT: usize = 100;
 
-const _: () = assert!(MAX_REPLICA_COUNT <= u128::BITS as usize);
+/// The indexes of observers. They lie above those of all voters.
+pub const OBSERVER_INDEXES: Range<usize> = MAX_REPLICA_COUNT..MAX_REPLICA_COUNT + 8;
+
+const _: () = assert!(OBSERVER_INDEXES.end <= u128::BITS as usize);
+
+impl ReplicaIndex {
+    /// Returns whether this is one of [`OBSERVER_INDEXES`].
+    pub fn is_observer(self) -> bool {
+        OBSERVER_INDEXES.contains(&self.into())
+    }
+}
 
 /// Bit `i` stands for replica `i`. It is encoded as two integers, the low 64 bits first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

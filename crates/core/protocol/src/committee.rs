@@ -1,7 +1,9 @@
 //! The replica set and its quorum sizes.
 
+mod observers;
 mod succession;
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
@@ -54,7 +56,9 @@ impl From<&NewMember> for Member {
     }
 }
 
-/// The n = 3f+1 replicas of one epoch, with the chain of proofs from the genesis file. Cloning is cheap.
+/// The n = 3f+1 voters of one epoch, with the chain of proofs from the genesis file. Cloning is cheap.
+///
+/// *Member* and *replica* mean a voter. Only the methods that say so include the observers.
 #[derive(Clone)]
 pub struct Committee {
     cluster_id: ClusterId,
@@ -62,6 +66,7 @@ pub struct Committee {
     start_block: BlockRef,
     members: Arc<[Member]>,
     rules_version: RulesVersion,
+    observers: Arc<BTreeMap<ReplicaIndex, Member>>,
     /// `None` in epoch 0.
     origin: Option<Arc<Origin>>,
 }
@@ -109,6 +114,7 @@ impl Committee {
             },
             members: members.into(),
             rules_version: RulesVersion::V4,
+            observers: Arc::default(),
             origin: None,
         }
     }

@@ -316,3 +316,91 @@ fn follow_an_activation_of_only_the_next_rules_although_the_program_lacks_them()
         ]
     );
 }
+
+fn enact_change(committee: &Committee, change: ReplicaChange) -> Committee {
+    let proof = build_proof(committee, &[0, 1, 2, 3, 4], change, 9);
+    committee.verify_successor(proof).unwrap()
+}
+
+#[test]
+fn admit_promote_and_remove_observers_without_counting_them() {
+    let [standby, regulator] = [100, 101].map(|index| build_member(index, index));
+    let committee = enact_change(
+        &build_committee(7),
+        build_change(0, 7, &[standby, regulator]),
+    );
+    assert_eq!(
+        (committee.get_replica_count(), committee.get_quorum_size()),
+        (7, 5)
+    );
+    assert_eq!(committee.get_key(standby.index), None);
+    assert_eq!(
+        committee.find_participant(regulator.tls_key),
+        Some(regulator.index)
+    );
+
+    let change = build_change(1, 7, &[]);
+    let promoted = build_member(6, 100);
+    let remove_observer = |index, change| ReplicaChange {
+        removed_observer: Some(ReplicaIndex(index)),
+        ..change
+    };
+    let partly_promoted = NewMember {
+        tls_key: build_member(6, 200).tls_key,
+        ..promoted
+    };
+    for (change, expected) in [
+        (
+            build_change(1, 7, &[build_member(100, 200)]),
+            InvalidCommittee,
+        ),
+        (
+            build_change(1, 7, &[build_member(108, 200)]),
+            InvalidCommittee,
+        ),
+        (
+            build_change(1, 7, &[build_member(102, 200), build_member(102, 201)]),
+            InvalidCommittee,
+        ),
+        (remove_observer(102, change), InvalidCommittee),
+        (remove_observer(6, change), InvalidCommittee),
+        (build_change(1, 7, &[build_member(102, 100)]), KeyInUse),
+        (build_change(1, 7, &[build_member(102, 6)]), KeyInUse),
+        (build_change(1, 7, &[partly_promoted]), KeyInUse),
+        (
+            build_change(1, 7, &[promoted, build_member(5, 100)]),
+            KeyInUse,
+        ),
+        (
+            remove_observer(100, build_change(1, 7, &[promoted])),
+            KeyInUse,
+        ),
+    ] {
+        assert_eq!(committee.apply_change(&change), Err(expected), "{change:?}");
+    }
+    // The approval of an observer's operator is worth nothing.
+    let mut proof = build_proof(&committee, &[0, 1, 2, 3, 4], change, 9);
+    proof.proposal = build_proof(&committee, &[0, 1, 2, 3, 100], change, 9).proposal;
+    assert_eq!(
+        committee.verify_successor(proof).unwrap_err(),
+        EpochProofError::Proposal
+    );
+
+    let committee = enact_change(
+        &committee,
+        remove_observer(101, build_change(1, 7, &[promoted])),
+    );
+    assert!(committee.get_observers().is_empty());
+    assert_eq!(
+        committee.find_participant(standby.tls_key),
+        Some(promoted.index)
+    );
+    assert_eq!(
+        [5, 6].map(|index| committee.has_promoted(ReplicaIndex(index))),
+        [false, true]
+    );
+    assert_eq!(
+        committee.apply_change(&build_change(2, 7, &[regulator])),
+        Err(KeyInUse)
+    );
+}

@@ -11,7 +11,7 @@ use utoipa::openapi::{ObjectBuilder, OneOfBuilder, Type};
 use utoipa::{PartialSchema, ToSchema};
 
 use super::ProposalError;
-use super::replicas::{Replacement, Resizing};
+use super::replicas::{ObserverAdmission, ObserverRemoval, Replacement, Resizing};
 use crate::identity::{parse_bank_id, parse_public_key};
 
 /// Both the subcommands of `governance propose` and the `action` of a proposal file.
@@ -110,7 +110,7 @@ pub enum Action {
         #[schema(schema_with = build_optional_account_schema)]
         settlement_account: Option<AccountId>,
     },
-    /// Give a replica new keys, a new operator or a new address, in a new epoch
+    /// Give a voter new keys, a new operator or a new address, or replace it by an observer, in a new epoch
     #[command(
         after_help = "Example:\n  heronfield governance propose p.json replace-replica --index 3 --descriptor descriptor.json --address d.example:7400"
     )]
@@ -129,6 +129,16 @@ pub enum Action {
         #[arg(long, value_name = "VERSION")]
         rules_version: u32,
     },
+    /// Let a replica copy the whole ledger without a vote, or change its address, in a new epoch
+    #[command(
+        after_help = "Example:\n  heronfield governance propose p.json admit-observer --index 100 --descriptor descriptor.json --address standby.example:7400"
+    )]
+    AdmitObserver(#[schema(inline)] Box<ObserverAdmission>),
+    /// End the access of an observer, in a new epoch
+    #[command(
+        after_help = "Example:\n  heronfield governance propose p.json remove-observer --index 100"
+    )]
+    RemoveObserver(#[schema(inline)] ObserverRemoval),
 }
 
 /// An account number is a JSON number or, as it must be from 2^53 on, a string.
@@ -219,6 +229,10 @@ impl Action {
                     ..ReplicaChange::default()
                 })
             }
+            Self::AdmitObserver(ref admission) => {
+                GovernanceAction::ChangeReplicas(admission.to_change()?)
+            }
+            Self::RemoveObserver(removal) => GovernanceAction::ChangeReplicas(removal.to_change()?),
             Self::AddCurrency { currency } => GovernanceAction::AddCurrency(currency),
             Self::SetCreditLimit(ref limit) => {
                 GovernanceAction::SetCreditLimit(limit.parse_amount()?)

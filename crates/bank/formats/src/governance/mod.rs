@@ -51,6 +51,9 @@ pub enum ProposalError {
         /// The number of addresses.
         address_count: usize,
     },
+    /// An action on an observer has the index of none.
+    #[error("an observer's index is {0}, expected 100 to 107")]
+    ObserverIndex(u16),
 }
 
 /// Why approvals do not enact a proposal.

@@ -1,8 +1,11 @@
 //! The actions that change the replicas, as operators type and read them.
 
-use clap::Args;
+use clap::{Args, value_parser};
 use heronfield_protocol::operation::MAX_CHANGED_MEMBER_COUNT;
-use heronfield_protocol::{Epoch, HostAddress, NewMember, PublicKey, ReplicaChange, ReplicaIndex};
+use heronfield_protocol::{
+    Epoch, HostAddress, MAX_REPLICA_COUNT, NewMember, OBSERVER_INDEXES, PublicKey, ReplicaChange,
+    ReplicaIndex,
+};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -54,10 +57,10 @@ fn read_descriptor(path: &str) -> Result<ReplicaKeys, String> {
 #[derive(Clone, Debug, Args, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Replacement {
-    /// The index of the replica
-    #[arg(long, value_name = "N")]
+    /// The index of the voter
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(..MAX_REPLICA_COUNT as i64))]
     index: u16,
-    /// The descriptor.json with its keys, which may be new or its present ones
+    /// The descriptor.json with its keys, which may be new, its present ones, or those of an observer to promote
     #[arg(long = "descriptor", value_name = "FILE", value_parser = read_descriptor)]
     keys: ReplicaKeys,
     /// Where peers and banks reach it
@@ -125,5 +128,60 @@ impl Resizing {
             members: std::array::from_fn(build_member),
             ..ReplicaChange::default()
         })
+    }
+}
+
+/// The index of an observer.
+#[derive(Clone, Copy, Debug, Args, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ObserverRemoval {
+    /// The index of the observer, as `status` shows it
+    #[arg(long, value_name = "N")]
+    index: u16,
+}
+
+impl ObserverRemoval {
+    pub(super) fn to_change(self) -> Result<ReplicaChange, ProposalError> {
+        Ok(ReplicaChange {
+            removed_observer: Some(check_observer_index(self.index)?),
+            ..ReplicaChange::default()
+        })
+    }
+}
+
+/// The keys and the address of an observer.
+#[derive(Clone, Debug, Args, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ObserverAdmission {
+    /// An index from 100 to 107 that no other observer has
+    #[arg(long, value_name = "N")]
+    index: u16,
+    /// The descriptor.json with its keys
+    #[arg(long = "descriptor", value_name = "FILE", value_parser = read_descriptor)]
+    keys: ReplicaKeys,
+    /// Where `status` reaches it
+    #[arg(long, value_name = "HOST:PORT")]
+    #[schema(value_type = String)]
+    address: HostAddress,
+}
+
+impl ObserverAdmission {
+    pub(super) fn to_change(&self) -> Result<ReplicaChange, ProposalError> {
+        check_observer_index(self.index)?;
+        Ok(ReplicaChange {
+            members: [
+                Some(self.keys.to_member(self.index, self.address)),
+                None,
+                None,
+            ],
+            ..ReplicaChange::default()
+        })
+    }
+}
+
+fn check_observer_index(index: u16) -> Result<ReplicaIndex, ProposalError> {
+    match OBSERVER_INDEXES.contains(&index.into()) {
+        true => Ok(ReplicaIndex(index)),
+        false => Err(ProposalError::ObserverIndex(index)),
     }
 }

@@ -106,7 +106,23 @@ fn accept_one_valid_change_per_epoch_and_replace_the_operator_key() {
             ),
             KeyInUse,
         ),
-        (build_action(0, 4, &[member]), Ok),
+        (
+            build_action(
+                0,
+                4,
+                &[NewMember {
+                    tls_key: get_bank_key(1),
+                    ..build_member(100, 110)
+                }],
+            ),
+            KeyInUse,
+        ),
+        (
+            build_action(0, 4, &[build_member(108, 110)]),
+            InvalidCommittee,
+        ),
+        // The operator key of the observer joins no table.
+        (build_action(0, 4, &[member, build_member(100, 110)]), Ok),
         // The approvals include that of the operator who has just left.
         (GovernanceAction::AddCurrency(Currency::EUR), NotApproved),
     ];

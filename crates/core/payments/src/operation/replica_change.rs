@@ -93,7 +93,7 @@ impl Compact<'_> for HostAddress {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NewMember {
-    /// An index that is in use, or that the change adds.
+    /// An index that is in use, or that the change adds. It tells a voter from an observer.
     pub index: ReplicaIndex,
     /// Signs votes.
     pub consensus_key: PublicKey,
@@ -121,15 +121,23 @@ pub struct ReplicaChange {
     pub epoch: Option<Epoch>,
     /// The next number of replicas, if it differs. A lower one removes the highest indexes.
     pub replica_count: Option<u16>,
-    /// The members that differ.
+    /// The voters and observers that differ. An observer whose three keys a voter gets is promoted, and leaves its index.
     pub members: [Option<NewMember>; MAX_CHANGED_MEMBER_COUNT],
     /// The next rules, if they differ. A program that lacks them accepts the change too, and stops at the next epoch.
     pub rules_version: Option<RulesVersion>,
+    /// An observer that leaves.
+    pub removed_observer: Option<ReplicaIndex>,
 }
 
 impl ReplicaChange {
-    /// Returns the members that are present.
+    /// Returns the voters among `members`.
     pub fn list_members(&self) -> impl Iterator<Item = &NewMember> + Clone {
+        self.list_all_members()
+            .filter(|member| !member.index.is_observer())
+    }
+
+    /// Returns the voters and the observers in `members`.
+    pub fn list_all_members(&self) -> impl Iterator<Item = &NewMember> + Clone {
         self.members.iter().flatten()
     }
 }
@@ -138,6 +146,7 @@ impl Compact<'_> for ReplicaChange {
     fn encode_into(&self, output: &mut impl Output) {
         self.epoch.encode_into(output);
         self.replica_count.encode_into(output);
+        self.removed_observer.encode_into(output);
         for member in &self.members {
             member.encode_into(output);
         }
@@ -148,6 +157,7 @@ impl Compact<'_> for ReplicaChange {
         let mut change = Self {
             epoch: Compact::decode_from(input)?,
             replica_count: Compact::decode_from(input)?,
+            removed_observer: Compact::decode_from(input)?,
             ..Self::default()
         };
         for member in &mut change.members {

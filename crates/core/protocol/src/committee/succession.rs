@@ -30,7 +30,8 @@ impl Committee {
             return Err(ResultCode::WrongRulesVersion);
         }
         let members = self
-            .merge_members(change)
+            .merge_observers(change)
+            .and(self.merge_members(change))
             .ok_or(ResultCode::InvalidCommittee)?;
         self.check_new_keys(change)?;
         let is_staying = |(old, new): &(&Member, &Member)| old.consensus_key == new.consensus_key;
@@ -58,11 +59,14 @@ impl Committee {
         members.into_iter().collect()
     }
 
-    /// A key either keeps its replica and its role, or has never been a replica's.
+    /// A key keeps its index and its role, follows its observer's promotion, or has never been used.
     fn check_new_keys(&self, change: &ReplicaChange) -> Result<(), ResultCode> {
         let mut used_keys = self.list_used_keys();
-        for member in change.list_members() {
-            let old_keys = self.get_member(member.index).map(Member::list_keys);
+        for (_, observer) in self.list_promoted_observers(change) {
+            used_keys.retain(|key| !observer.list_keys().contains(key));
+        }
+        for member in change.list_all_members() {
+            let old_keys = self.get_participant(member.index).map(Member::list_keys);
             for (role, key) in member.list_keys().into_iter().enumerate() {
                 if key.has_small_order() {
                     return Err(ResultCode::WeakKey);
@@ -75,9 +79,12 @@ impl Committee {
         Ok(())
     }
 
-    /// Returns whether `replica` has the same consensus key and TLS key in both committees, so that one process serves both.
+    /// Returns whether the voter or observer `replica` has the same consensus key and TLS key in both committees, so that
+    /// one process serves both.
     pub fn shares_replica(&self, other: &Self, replica: ReplicaIndex) -> bool {
-        let members = self.get_member(replica).zip(other.get_member(replica));
+        let members = self
+            .get_participant(replica)
+            .zip(other.get_participant(replica));
         members.is_some_and(|(first, second)| {
             (first.consensus_key, first.tls_key) == (second.consensus_key, second.tls_key)
         })
@@ -89,10 +96,10 @@ impl Committee {
             .is_some_and(|ancestor| ancestor.start_block == earlier.start_block)
     }
 
-    /// Returns every key of this committee and of its predecessors.
+    /// Returns every key of the voters and observers of this committee and of its predecessors.
     pub fn list_used_keys(&self) -> BTreeSet<PublicKey> {
-        let members = self.list_committees().flat_map(Self::get_members);
-        members.flat_map(Member::list_keys).collect()
+        let members = self.list_committees().flat_map(Self::list_participants);
+        members.flat_map(|(_, member)| member.list_keys()).collect()
     }
 
     /// Returns whether 2f+1 of this committee's operators have approved the proposal.
@@ -131,6 +138,7 @@ impl Committee {
             .filter(is_certified)
             .ok_or(EpochProofError::Seal)?;
         let members = self.apply_change(change).map_err(EpochProofError::Change)?;
+        let observers = self.merge_observers(change).unwrap_or_default().into();
         let view = proof.compute_first_view(&seal);
         let start_block = BlockRef {
             view,
@@ -147,6 +155,7 @@ impl Committee {
             start_block,
             members: members.into(),
             rules_version: change.rules_version.unwrap_or(self.rules_version),
+            observers,
             origin: Some(Arc::new(Origin {
                 previous,
                 proof,

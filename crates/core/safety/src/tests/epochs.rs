@@ -18,9 +18,6 @@ fn build_successor(seal_view: u64) -> Committee {
             .collect(),
     );
     let change = ReplicaChange {
-        epoch: None,
-        replica_count: None,
-        rules_version: None,
         members: [
             Some(NewMember {
                 address: "other:7400".parse().unwrap(),
@@ -29,6 +26,7 @@ fn build_successor(seal_view: u64) -> Committee {
             None,
             None,
         ],
+        ..ReplicaChange::default()
     };
     let block = build_child(&committee.get_start_block(), seal_view, 1);
     let (time, action) = (block.timestamp, GovernanceAction::ChangeReplicas(change));

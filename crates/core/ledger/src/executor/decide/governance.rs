@@ -1,8 +1,8 @@
 //! Actions approved by a quorum of operators.
 
 use heronfield_protocol::{
-    AccountAmount, BankId, DirectoryEntry, Governance, GovernanceAction, NewMember, OperationId,
-    Proposal, PublicKey, ReplicaChange, ResultCode, Timestamp,
+    AccountAmount, BankId, DirectoryEntry, Governance, GovernanceAction, Member, NewMember,
+    OperationId, Proposal, PublicKey, ReplicaChange, ResultCode, Timestamp,
 };
 
 use super::{Acceptance, Decider, Verdict, require_condition};
@@ -120,8 +120,9 @@ impl<'a> Decider<'a> {
     fn decide_replica_change(&self, change: &ReplicaChange) -> Verdict<Acceptance<'static>> {
         let committee = self.committee.ok_or(ResultCode::WrongEpoch)?;
         let next_members = committee.apply_change(change)?;
-        let old_keys = committee.list_used_keys();
-        let keys = change.list_members().flat_map(NewMember::list_keys);
+        // A bank may have been given a key of an observer since its admission, so a promotion checks them again.
+        let old_keys = Vec::from_iter(committee.get_members().iter().flat_map(Member::list_keys));
+        let keys = change.list_all_members().flat_map(NewMember::list_keys);
         for key in keys.filter(|key| !old_keys.contains(key)) {
             self.check_new_key(key)?;
         }

@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 pub struct BankConfig {
     /// The bank; 0 for an operator.
     pub bank_id: BankId,
-    /// The key that signs requests and authenticates connections.
+    /// The key that signs requests and authenticates connections: its secret, or its [location](heronfield_signer::Pkcs11Settings) in an HSM.
     pub key_file: PathBuf,
     /// The genesis file, which names the replicas' keys.
     pub genesis_file: PathBuf,

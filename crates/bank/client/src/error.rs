@@ -84,6 +84,9 @@ pub enum NotSent {
         /// The index of that operation.
         index: usize,
     },
+    /// The HSM returned errors, or did not return, until the timeout. The log has its error.
+    #[error("the HSM does not sign")]
+    Signer,
     /// The client was shut down.
     #[error("the client is closed")]
     Closed,

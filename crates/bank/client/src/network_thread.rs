@@ -5,6 +5,7 @@
 //! callbacks happen here, outside the queue's lock.
 
 mod epochs;
+mod signing_queue;
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
@@ -13,12 +14,14 @@ use std::time::{Duration, Instant};
 
 use heronfield_protocol::bank_message::RefusalReason;
 use heronfield_protocol::{
-    BankMessage, Compact, Digest, Now, Operation, ReplicaIndex, decode_value, encode_value,
+    BankMessage, Compact, Digest, Now, Operation, ReplicaIndex, Signature, decode_value,
+    encode_value,
 };
 use heronfield_transport::{CloseReason, ConnectionId, Connections, DialOptions, Handler, Peer};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+pub(crate) use self::signing_queue::SigningQueue;
 use crate::CallResult;
 use crate::epoch_follower::EpochFollower;
 use crate::query::{QueryCommand, QueryTable};
@@ -61,8 +64,14 @@ pub(crate) enum Command {
         client_index: u32,
         session: Box<Session<Callback>>,
         shared: Arc<SharedSession>,
-
+        signing_queue: Box<SigningQueue>,
         queries: Box<QueryTable>,
+    },
+    /// The HSM has signed the request `digest`, or has failed to.
+    Signed {
+        client_index: u32,
+        digest: Digest,
+        signature: Option<Signature>,
     },
     Wake {
         client_index: u32,
@@ -82,6 +91,7 @@ struct ClientEntry {
     queries: QueryTable,
     session: Box<Session<Callback>>,
     shared: Arc<SharedSession>,
+    signing_queue: Box<SigningQueue>,
     /// By replica index.
     connection_ids: Vec<ConnectionId>,
     /// This client's entry in `NetworkThread::timers`.
@@ -143,6 +153,7 @@ impl NetworkThread {
         {
             connections.abort_connection(get_id(replica));
         }
+        session.set_signer_ready_time(client.signing_queue.get_ready_time());
         session.handle_input(input, now, &mut self.actions);
         let deadline = session.get_next_deadline();
         client
@@ -168,14 +179,19 @@ impl NetworkThread {
                         .get_queued_size(id)
                         .is_some_and(can_queue_request)
                     {
-                        connections.send_frame(id, request.as_bytes());
+                        client.signing_queue.send_request(connections, id, &request);
                     }
                 }
                 Action::Demand(replica, demand) => {
                     let id = client.connection_ids[usize::from(replica)];
-                    connections.send_frame(id, &encode_value(&demand));
+                    client
+                        .signing_queue
+                        .send_encoded(connections, id, encode_value(&demand));
                 }
-                Action::Complete(completion) => {
+                Action::Complete(mut completion) => {
+                    completion.result = completion
+                        .result
+                        .map_err(|error| client.signing_queue.explain_error(error));
                     self.base_latency = client.session.get_base_latency();
                     let reset_number = completion.reset_number;
                     client
@@ -208,7 +224,7 @@ impl NetworkThread {
         };
         if let Some(request) = client.queries.apply_command(command, sign_query) {
             for &id in &client.connection_ids {
-                connections.send_frame(id, request.as_bytes());
+                client.signing_queue.send_request(connections, id, &request);
             }
         }
     }
@@ -233,10 +249,10 @@ impl NetworkThread {
         while let Some((_, id, digest)) = self.query_resends.pop_front_if(|resend| resend.0 <= now)
         {
             let (client_index, replica) = split_tag(id);
-            if let Some(queries) = self.get_queries(client_index)
-                && let Some(request) = queries.take_refused_request(replica, digest)
+            if let Some(client) = self.clients.get_mut(&client_index)
+                && let Some(request) = client.queries.take_refused_request(replica, digest)
             {
-                connections.send_frame(id, request.as_bytes());
+                client.signing_queue.send_request(connections, id, request);
             }
         }
     }
@@ -281,6 +297,7 @@ impl Handler for NetworkThread {
                 client_index,
                 session,
                 shared,
+                signing_queue,
                 queries,
             } => {
                 let replicas = shared.targets.list_dial_options(session.get_committee());
@@ -297,11 +314,24 @@ impl Handler for NetworkThread {
                         queries: *queries,
                         session,
                         shared,
+                        signing_queue,
                         connection_ids,
                         deadline: None,
                     },
                 );
                 self.follow_committee(connections, client_index);
+            }
+            Command::Signed {
+                client_index,
+                digest,
+                signature,
+            } => {
+                if let Some(client) = self.clients.get_mut(&client_index) {
+                    client
+                        .signing_queue
+                        .record_signature(connections, digest, signature);
+                }
+                self.apply_input(connections, client_index, Input::Tick)
             }
             Command::FollowCommittee => {
                 for client_index in Vec::from_iter(self.clients.keys().copied()) {
@@ -326,12 +356,10 @@ impl Handler for NetworkThread {
         self.update_queries(connections, client_index, |queries, now| {
             queries.set_connected(replica, true, now)
         });
-        for request in self
-            .get_queries(client_index)
-            .iter()
-            .flat_map(|queries| queries.list_unanswered_requests())
-        {
-            connections.send_frame(id, request.as_bytes());
+        if let Some(client) = self.clients.get_mut(&client_index) {
+            for request in client.queries.list_unanswered_requests() {
+                client.signing_queue.send_request(connections, id, request);
+            }
         }
     }
 

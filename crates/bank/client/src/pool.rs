@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
-use heronfield_protocol::{Committee, Genesis, SessionId, SigningKey};
+use heronfield_protocol::{Committee, Genesis, SessionId};
+use heronfield_signer::Signer;
 use heronfield_transport::{Dialer, EventLoop, LoopHandle, ThreadGuard};
 use parking_lot::Mutex;
 
 use crate::epoch_follower::EpochFollower;
 use crate::id_index::list_default_directories;
-use crate::network_thread::{Command, NOT_CONNECTED, NetworkThread, SharedSession};
+use crate::network_thread::{Command, NOT_CONNECTED, NetworkThread, SharedSession, SigningQueue};
 use crate::payments::Keyring;
 use crate::query::QueryTable;
 use crate::session::ClusterParameters;
@@ -78,25 +79,36 @@ impl ClientPool {
     /// Creates a client and starts to dial every replica. It accepts calls at once.
     /// `config.genesis_file` is not read: the pool's genesis applies.
     pub fn connect_bank(&self, config: &BankConfig, limits: Limits) -> Result<Client, ConfigError> {
-        let (key, limits) = (
-            SigningKey::read_file(&config.key_file)?,
-            limits.clamp_timeout(),
-        );
+        self.connect_with_signer(config, limits, Signer::open_file(&config.key_file)?)
+    }
+
+    /// Like [`Self::connect_bank`], with a key from any source. `config.key_file` is not read, but the
+    /// bank's other files are still beside it.
+    pub fn connect_with_signer(
+        &self,
+        config: &BankConfig,
+        limits: Limits,
+        key: Signer,
+    ) -> Result<Client, ConfigError> {
+        let limits = limits.clamp_timeout();
         let session_id = SessionId(rand::random());
         let targets = ReplicaTargets::new(config, &self.0.genesis, key.clone(), session_id)?;
         self.0.follower.add_key_file(&config.key_file);
         let committee = self.get_current_committee();
-        let keyring = Keyring::new(&config.key_file, config.bank_id, &key);
-        let session = Box::new(Session::new(
-            ClusterParameters {
-                committee: committee.clone(),
-                ..self.0.cluster
-            },
-            config.bank_id,
-            session_id,
-            key,
-            limits,
-        ));
+        let keyring = Keyring::new(&config.key_file, config.bank_id, key.get_local_key());
+        let session = Box::new(
+            Session::new(
+                ClusterParameters {
+                    committee: committee.clone(),
+                    ..self.0.cluster
+                },
+                config.bank_id,
+                session_id,
+                key.get_local_key().clone(),
+                limits,
+            )
+            .with_public_key(key.get_public_key()),
+        );
         let shared = Arc::new(SharedSession {
             queue: session.share_queue(),
             request_count: 0.into(),
@@ -110,12 +122,24 @@ impl ClientPool {
             targets,
         });
         let client_index = self.0.client_count.fetch_add(1, Ordering::Relaxed);
+        let (cluster_id, thread) = (
+            committee.get_cluster_id(),
+            self.get_thread(client_index).clone(),
+        );
+        let signing_queue = Box::new(SigningQueue::new(
+            key,
+            cluster_id,
+            thread,
+            client_index,
+            self.0.origin,
+        ));
         self.send_command(
             client_index,
             Command::Open {
                 client_index,
                 session,
                 shared: shared.clone(),
+                signing_queue,
                 queries: Box::new(QueryTable::new(committee, config.spare_feed_replica_count)),
             },
         );
@@ -150,7 +174,10 @@ impl ClientPool {
     }
 
     pub(crate) fn send_command(&self, client_index: u32, command: Command) {
-        let (handle, _) = &self.0.threads[client_index as usize % self.0.threads.len()];
-        handle.send_command(command);
+        self.get_thread(client_index).send_command(command);
+    }
+
+    fn get_thread(&self, client_index: u32) -> &LoopHandle<Command> {
+        &self.0.threads[client_index as usize % self.0.threads.len()].0
     }
 }

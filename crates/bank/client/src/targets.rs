@@ -6,7 +6,8 @@ use heronfield_membership::{Location, resolve_locations};
 use heronfield_protocol::authenticator::SessionKey;
 use heronfield_protocol::outcome::MAX_OUTCOME_BYTES;
 use heronfield_protocol::request::{BANK_WINDOW_BYTES, MAX_REQUEST_OPERATIONS};
-use heronfield_protocol::{BankId, Committee, Genesis, SessionId, SigningKey};
+use heronfield_protocol::{BankId, Committee, Genesis, SessionId};
+use heronfield_signer::{Signer, TlsKey as _};
 use heronfield_transport::{
     ConnectionKind, ConnectionLimits, DialOptions, Hello, Identity, Secret, compute_dial_rank,
 };
@@ -30,7 +31,7 @@ impl BankConfig {
 
 /// See the module documentation.
 pub(crate) struct ReplicaTargets {
-    pub key: SigningKey,
+    pub key: Signer,
     pub locations: Vec<Location>,
     identity: Identity,
     bank_id: BankId,
@@ -41,7 +42,7 @@ impl ReplicaTargets {
     pub fn new(
         config: &BankConfig,
         genesis: &Genesis,
-        key: SigningKey,
+        key: Signer,
         session_id: SessionId,
     ) -> Result<Self, ConfigError> {
         let (configured_count, expected_count) = (config.replicas.len(), genesis.replicas.len());
@@ -51,7 +52,7 @@ impl ReplicaTargets {
                 expected_count,
             });
         }
-        let identity = Identity::from_seed(&key.expose_seed())?;
+        let identity = key.build_identity()?;
         Ok(Self {
             key,
             locations: config.list_locations(),
@@ -73,8 +74,12 @@ impl ReplicaTargets {
             replicas
                 .zip(resolve_locations(committee, &self.locations))
                 .map(|((index, member), location)| {
-                    let session_key =
-                        SessionKey::derive_from_bank_key(&self.key, cluster_id, session_id, index);
+                    let session_key = SessionKey::derive_from_bank_key(
+                        self.key.get_local_key(),
+                        cluster_id,
+                        session_id,
+                        index,
+                    );
                     let hello = Hello {
                         secret: Some(Secret(session_key.0)),
                         ..Hello::new(cluster_id.0.0, kind)

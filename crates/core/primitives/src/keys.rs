@@ -10,7 +10,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use aws_lc_rs::encoding::AsBigEndian as _;
-use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair as _};
+use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair as _, UnparsedPublicKey};
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_codec::{Copying, DecodeExt as _};
 use commonware_cryptography_curve25519::signing as ed25519;
@@ -55,6 +55,13 @@ impl PublicKey {
         self.0[31] &= 0x7f;
         SMALL_ORDER_Y_COORDINATES.contains(&hex::encode(self.0).as_str())
     }
+
+    /// Checks a signature of one's own, for `bytes` that need not be a [`Message`]. The ledger's validity
+    /// rule is [`SignatureClaim::verify_signature`].
+    pub fn verify_bytes(self, bytes: &[u8], signature: &Signature) -> bool {
+        let key = UnparsedPublicKey::new(&ED25519, self.0);
+        key.verify(bytes, &signature.0).is_ok()
+    }
 }
 
 /// An Ed25519 signature.
@@ -77,7 +84,8 @@ impl Message {
         }
     }
 
-    fn encode_bytes(&self) -> Vec<u8> {
+    /// Returns the bytes that Ed25519 signs.
+    pub fn encode_bytes(&self) -> Vec<u8> {
         let length =
             i8::try_from(self.domain.len()).expect("a domain's length is a varint of one byte");
         [

@@ -214,6 +214,19 @@ impl Request {
         self.0.bytes.len() + 2 * size_of::<Content>()
     }
 
+    /// Returns what the signature covers.
+    pub fn build_message(&self, cluster_id: ClusterId) -> Message {
+        Message::new(DOMAIN, cluster_id, self.0.digest)
+    }
+
+    /// Returns the whole request with another signature.
+    pub fn replace_signature(&self, signature: &Signature) -> Vec<u8> {
+        let mut bytes = self.0.bytes.to_vec();
+        let start = bytes.len() - self.0.header.get_trailer_bytes();
+        bytes[start..][..SIGNATURE_BYTES].copy_from_slice(&signature.0);
+        bytes
+    }
+
     fn split_trailer(&self) -> (&[u8; SIGNATURE_BYTES], &[[u8; AUTHENTICATOR_BYTES]]) {
         let trailer = &self.0.bytes[self.0.bytes.len() - self.0.header.get_trailer_bytes()..];
         let (signature, authenticators) =
@@ -225,7 +238,7 @@ impl Request {
         let (signature, _) = self.split_trailer();
         SignatureClaim {
             public_key: self.0.header.public_key,
-            message: Message::new(DOMAIN, cluster_id, self.0.digest),
+            message: self.build_message(cluster_id),
             signature: Signature(*signature),
         }
     }

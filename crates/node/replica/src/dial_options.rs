@@ -1,17 +1,18 @@
 //! Connections from a command to every replica of a network.
 
-use heronfield_protocol::{Committee, SigningKey};
-use heronfield_transport::{ConnectionLimits, DialOptions, Hello, Identity, TransportError};
+use heronfield_protocol::Committee;
+use heronfield_signer::TlsKey;
+use heronfield_transport::{ConnectionLimits, DialOptions, Hello, TransportError};
 
 /// Returns one connection, authenticated by `key`, to each of `addresses`, which are in index order.
 pub fn list_dial_options(
     committee: &Committee,
     addresses: impl IntoIterator<Item = impl Into<String>>,
-    key: &SigningKey,
+    key: &impl TlsKey,
     hello: Hello,
     limits: ConnectionLimits,
 ) -> Result<Vec<DialOptions>, TransportError> {
-    let identity = Identity::from_seed(&key.expose_seed())?;
+    let identity = key.build_identity()?;
     let replicas = addresses.into_iter().zip(committee.get_members());
     let options = replicas.map(|(address, replica)| DialOptions {
         address: address.into(),

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use heronfield_protocol::{Committee, DecodeError, ReplicaStatus, SigningKey, decode_value};
+use heronfield_protocol::{Committee, DecodeError, ReplicaStatus, decode_value};
+use heronfield_signer::TlsKey;
 use heronfield_transport::{
     ConnectionKind, ConnectionLimits, DialOptions, Hello, QueryError, TransportError, query_each,
 };
@@ -55,7 +56,7 @@ impl From<&str> for ReplicaAddress {
 pub fn query_statuses(
     committee: &Committee,
     addresses: impl IntoIterator<Item = impl Into<ReplicaAddress>>,
-    key: &SigningKey,
+    key: &impl TlsKey,
     timeout: Duration,
 ) -> Result<Vec<Result<ReplicaStatus, StatusQueryError>>, TransportError> {
     query_targets(list_status_targets(committee, addresses, key)?, timeout)
@@ -64,7 +65,7 @@ pub fn query_statuses(
 pub(crate) fn list_status_targets(
     committee: &Committee,
     addresses: impl IntoIterator<Item = impl Into<ReplicaAddress>>,
-    key: &SigningKey,
+    key: &impl TlsKey,
 ) -> Result<Vec<DialOptions>, TransportError> {
     let replicas = Vec::from_iter(addresses.into_iter().map(Into::into));
     let hello = Hello::new(committee.get_cluster_id().0.0, ConnectionKind::Status);
@@ -110,6 +111,8 @@ pub(crate) fn query_targets(
 
 #[cfg(test)]
 mod tests {
+    use heronfield_protocol::SigningKey;
+
     use heronfield_protocol::{ClusterId, View};
 
     use super::*;

@@ -11,12 +11,12 @@ use std::time::Duration;
 use heronfield_files::{Access, replace_file};
 use heronfield_protocol::status::{ArchiveStatus, DetailsStatus};
 use heronfield_protocol::{
-    Committee, Epoch, EpochProof, ReplicaIndex, ReplicaStatus, RulesVersion, SigningKey,
-    decode_value, encode_value,
+    Committee, Epoch, EpochProof, ReplicaIndex, ReplicaStatus, RulesVersion, decode_value,
+    encode_value,
 };
+use heronfield_signer::TlsKey;
 use heronfield_transport::{
-    ANY_REMOTE_KEY, ConnectionKind, ConnectionLimits, DialOptions, Hello, Identity, RawPublicKey,
-    query_each,
+    ANY_REMOTE_KEY, ConnectionKind, ConnectionLimits, DialOptions, Hello, RawPublicKey, query_each,
 };
 
 const SAVED_FILE_NAME: &str = "epochs.json";
@@ -112,7 +112,7 @@ pub fn save_committee(key_file: &Path, committee: &Committee) {
 pub fn fetch_committee(
     committee: &Committee,
     configured: &[Location],
-    key: &SigningKey,
+    key: &impl TlsKey,
 ) -> Committee {
     let mut newest = committee.clone();
     loop {
@@ -137,7 +137,7 @@ pub fn fetch_committee(
 pub fn update_committee(
     committee: &Committee,
     configured: &[Location],
-    key: &SigningKey,
+    key: &impl TlsKey,
     key_file: &Path,
 ) -> Committee {
     let newest = fetch_committee(committee, configured, key);
@@ -151,7 +151,7 @@ pub fn update_committee(
 pub fn list_complete_replicas(
     committee: &Committee,
     configured: &[Location],
-    key: &SigningKey,
+    key: &impl TlsKey,
 ) -> Vec<ReplicaIndex> {
     let answers =
         committee
@@ -167,7 +167,7 @@ pub fn list_complete_replicas(
 pub fn list_max_rules_versions(
     committee: &Committee,
     configured: &[Location],
-    key: &SigningKey,
+    key: &impl TlsKey,
 ) -> Vec<Option<RulesVersion>> {
     let answers = ask_members(committee, configured, key, RULES_TAG).into_iter();
     answers.map(|answer| decode_value(&answer?).ok()).collect()
@@ -177,7 +177,7 @@ pub fn list_max_rules_versions(
 fn ask_members(
     committee: &Committee,
     configured: &[Location],
-    key: &SigningKey,
+    key: &impl TlsKey,
     tag: u8,
 ) -> Vec<Option<Vec<u8>>> {
     let replicas = resolve_locations(committee, configured)
@@ -191,7 +191,7 @@ fn ask_members(
 fn ask_for_proofs(
     committee: &Committee,
     configured: &[Location],
-    key: &SigningKey,
+    key: &impl TlsKey,
 ) -> Option<Vec<Vec<u8>>> {
     let locations = resolve_locations(committee, configured);
     let addresses = BTreeSet::from_iter(
@@ -214,10 +214,10 @@ fn ask_for_proofs(
 fn send_question(
     committee: &Committee,
     targets: impl Iterator<Item = (String, RawPublicKey)>,
-    key: &SigningKey,
+    key: &impl TlsKey,
     tag: u8,
 ) -> Option<Vec<Option<Vec<u8>>>> {
-    let identity = Identity::from_seed(&key.expose_seed()).ok()?;
+    let identity = key.build_identity().ok()?;
     let targets = targets.map(|(address, remote_key)| DialOptions {
         address,
         identity: identity.clone(),

@@ -1,5 +1,8 @@
 //! TLS 1.3 configuration with Ed25519 raw public keys (RFC 7250) and no session resumption.
 
+mod callback_key;
+
+use std::io;
 use std::sync::{Arc, LazyLock};
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
@@ -14,6 +17,7 @@ use rustls::{
     PeerIncompatible, ServerConfig, SignatureScheme,
 };
 
+use self::callback_key::CallbackKey;
 use crate::TransportError;
 
 /// An Ed25519 public key in the encoding of RFC 8032.
@@ -50,6 +54,17 @@ impl Identity {
         let public_key = decode_public_key(&encoded_key)?;
         let key = Arc::new(CertifiedKey::new(vec![encoded_key.into()], signing_key));
         Ok(Self { key, public_key })
+    }
+
+    /// Creates the identity of a private key that is elsewhere. `sign_bytes` runs on a handshake thread, and may block.
+    pub fn from_callback(
+        public_key: RawPublicKey,
+        sign_bytes: impl Fn(&[u8]) -> io::Result<[u8; 64]> + Send + Sync + 'static,
+    ) -> Self {
+        let encoded_key = [PUBLIC_KEY_PREFIX, &public_key].concat();
+        let signing_key = Arc::new(CallbackKey(Arc::new(sign_bytes)));
+        let key = Arc::new(CertifiedKey::new(vec![encoded_key.into()], signing_key));
+        Self { key, public_key }
     }
 
     /// Returns the public key that remote ends see.

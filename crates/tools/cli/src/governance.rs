@@ -13,7 +13,8 @@ use heronfield_files::Access;
 use heronfield_formats::governance::{Action, ProposalFile, build_approved_write, is_operator};
 use heronfield_formats::time::format_time;
 use heronfield_membership::{read_saved_committee, update_committee};
-use heronfield_protocol::{Approval, BankId, Genesis, Proposal, SigningKey};
+use heronfield_protocol::{Approval, BankId, Genesis, Proposal};
+use heronfield_signer::Signer;
 use serde_json::json;
 
 use crate::bank::{ConnectionOptions, execute_write};
@@ -145,7 +146,7 @@ fn sign_approval(proposal: &Proposal, config_path: &Path) -> Result<Approval> {
     let config = BankConfig::load_file(config_path)?;
     let (genesis, key) = (
         Genesis::read_file(&config.genesis_file)?,
-        SigningKey::read_file(&config.key_file)?,
+        Signer::open_file(&config.key_file)?,
     );
     let mut committee = read_saved_committee(&config.key_file, &genesis.build_committee());
     if !committee.list_used_keys().contains(&key.get_public_key()) {
@@ -156,7 +157,10 @@ fn sign_approval(proposal: &Proposal, config_path: &Path) -> Result<Approval> {
         "{} is not an operator's key",
         config.key_file.display()
     );
-    Ok(proposal.sign_approval(committee.get_cluster_id(), &key))
+    Ok(Approval {
+        public_key: key.get_public_key(),
+        signature: key.sign_message(&proposal.build_message(committee.get_cluster_id()))?,
+    })
 }
 
 /// Returns each approval with its path.

@@ -7,7 +7,8 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use heronfield_console::json_file::read_json_file;
-use heronfield_protocol::{BankId, Committee, Genesis, GenesisBank, PublicKey, SigningKey};
+use heronfield_protocol::{BankId, Committee, Genesis, GenesisBank, PublicKey};
+use heronfield_signer::Signer;
 use serde_json::json;
 
 use crate::Descriptor;
@@ -160,7 +161,7 @@ pub(super) fn read_bank_descriptor(directory: &Path) -> Result<Option<GenesisBan
 }
 
 fn read_public_key(directory: &Path, file_name: &str) -> Result<PublicKey> {
-    Ok(SigningKey::read_file(&directory.join(file_name))?.get_public_key())
+    Ok(Signer::open_file(&directory.join(file_name))?.get_public_key())
 }
 
 /// Returns `None` if `directory` holds only keys.

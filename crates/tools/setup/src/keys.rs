@@ -13,9 +13,11 @@ use heronfield_files::{Access, create_private_directories};
 use heronfield_protocol::{
     BankId, Bic, Digest, GenesisBank, GenesisReplica, PublicKey, SigningKey,
 };
+use heronfield_signer::Signer;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
+use crate::hsm_options::HsmOptions;
 use crate::unfinished_run::UnfinishedRun;
 
 pub(super) const CONSENSUS_KEY_NAME: &str = "consensus.key";
@@ -33,6 +35,9 @@ pub enum KeysCommand {
         /// The replica's directory, created if missing
         #[arg(value_name = "DIR")]
         directory: PathBuf,
+        /// The HSM for the operator key.
+        #[command(flatten)]
+        hsm: HsmOptions,
     },
     /// Generate a bank's key and a public descriptor
     #[command(
@@ -48,6 +53,9 @@ pub enum KeysCommand {
         /// The bank's ISO 9362 code, by which ISO 20022 messages name it
         #[arg(long)]
         bic: Option<Bic>,
+        /// The HSM for the bank's key.
+        #[command(flatten)]
+        hsm: HsmOptions,
     },
     /// Show the public key of a key file
     #[command(after_help = "Example:\n  heronfield keys show my-bank/bank.key")]
@@ -62,11 +70,12 @@ impl KeysCommand {
     /// Runs the subcommand and prints its result to `output`.
     pub fn run_command(self, output: &Output) -> Result<()> {
         let (run, descriptor, directory) = match self {
-            Self::Replica { directory } => {
+            Self::Replica { directory, hsm } => {
                 let run = start_key_run(
                     &directory,
                     &[CONSENSUS_KEY_NAME, TLS_KEY_NAME, OPERATOR_KEY_NAME],
                 )?;
+                hsm.create_key_file(&directory.join(OPERATOR_KEY_NAME))?;
                 (
                     run,
                     Descriptor::Replica(generate_replica_keys(&directory, None)?),
@@ -77,8 +86,10 @@ impl KeysCommand {
                 directory,
                 bank_id,
                 bic,
+                hsm,
             } => {
                 let run = start_key_run(&directory, &[BANK_KEY_NAME])?;
+                hsm.create_key_file(&directory.join(BANK_KEY_NAME))?;
                 let bank = generate_bank_keys(&directory, bank_id, None)?;
                 (
                     run,
@@ -87,7 +98,7 @@ impl KeysCommand {
                 )
             }
             Self::Show { key_file } => {
-                let public_key = SigningKey::read_file(&key_file)?.get_public_key();
+                let public_key = Signer::open_file(&key_file)?.get_public_key();
                 return output.print_result(&json!({ "public_key": public_key }), public_key);
             }
         };
@@ -152,7 +163,11 @@ pub fn generate_bank_keys(
 ) -> Result<GenesisBank> {
     let public_key = generate_key(directory, BANK_KEY_NAME, seed)?;
     let key_path = directory.join(BANK_KEY_NAME);
-    let keyring = Keyring::new(&key_path, bank_id, &SigningKey::read_file(&key_path)?);
+    let keyring = Keyring::new(
+        &key_path,
+        bank_id,
+        Signer::open_file(&key_path)?.get_local_key(),
+    );
     Ok(GenesisBank {
         bank_id,
         public_key,
@@ -167,7 +182,7 @@ fn generate_key(directory: &Path, file_name: &str, seed: Option<Digest>) -> Resu
         .with_context(|| format!("cannot create directory {}", directory.display()))?;
     let path = directory.join(file_name);
     if path.exists() {
-        return Ok(SigningKey::read_file(&path)?.get_public_key());
+        return Ok(Signer::open_file(&path)?.get_public_key());
     }
     let key = seed.map_or_else(SigningKey::generate_random, |seed| {
         let member_name = directory.file_name().unwrap_or_default().as_encoded_bytes();

@@ -11,6 +11,7 @@ pub mod accounts_file;
 pub mod cluster;
 mod genesis;
 mod genesis_entry;
+mod hsm_options;
 mod keys;
 mod member;
 mod opening_state;

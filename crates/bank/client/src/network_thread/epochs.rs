@@ -78,7 +78,7 @@ impl NetworkThread {
                 .queries
                 .set_connected(replica, errors[index].is_none(), now.monotonic);
             for request in client.queries.list_unanswered_requests() {
-                connections.send_frame(id, request.as_bytes());
+                client.signing_queue.send_request(connections, id, request);
             }
         }
         drop(errors);

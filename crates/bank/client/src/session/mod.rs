@@ -74,6 +74,8 @@ pub struct Session<Token> {
     public_key: PublicKey,
     /// By replica index.
     session_keys: Vec<SessionKey>,
+    /// No batch is closed before this time.
+    signer_ready_at: Duration,
     timeout: Duration,
     /// The backward steps of calendar time that the ledger last reported. Each nonce states it.
     step_count: u32,
@@ -125,6 +127,7 @@ impl<Token> Session<Token> {
             session_id,
             public_key: key.get_public_key(),
             key,
+            signer_ready_at: Duration::ZERO,
             timeout: limits.timeout,
             step_count: 0,
             request_count: 0,

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use heronfield_protocol::Now;
 use heronfield_protocol::request::REQUEST_OVERHEAD_BYTES;
+use heronfield_protocol::{Now, PublicKey};
 
 use super::in_flight::InFlightBatch;
 use super::queue::{Batch, BatchQueue};
@@ -40,6 +40,16 @@ impl NextBatch {
 }
 
 impl<Token> Session<Token> {
+    /// Names `public_key` in each request. The driver must then replace the signatures.
+    pub(crate) fn with_public_key(self, public_key: PublicKey) -> Self {
+        Self { public_key, ..self }
+    }
+
+    /// Keeps batches open until the monotonic time `ready_at`, so that a slow signer signs larger requests.
+    pub(crate) fn set_signer_ready_time(&mut self, ready_at: Duration) {
+        self.signer_ready_at = ready_at;
+    }
+
     /// Returns the longest latency of a request that waits in no queue.
     pub(super) fn estimate_commit_time(&self) -> Duration {
         let fault_limit = self.cluster.committee.get_fault_limit();
@@ -76,7 +86,8 @@ impl<Token> Session<Token> {
             due_at: match queue.is_sealed(index) {
                 true => batch.opened_at,
                 false => self.pacer.get_next_send_time(),
-            },
+            }
+            .max(self.signer_ready_at),
             allowed_bytes: self
                 .credit
                 .count_allowed_bytes(backlog_bytes, self.last_input_at),

@@ -157,7 +157,8 @@ impl Proposal {
         Digest::hash_bytes(DOMAIN, &self.encode_to_vec())
     }
 
-    fn build_message(&self, cluster_id: ClusterId) -> Message {
+    /// Returns what an approval signs.
+    pub fn build_message(&self, cluster_id: ClusterId) -> Message {
         Message::new(DOMAIN, cluster_id, self.compute_digest())
     }
 }

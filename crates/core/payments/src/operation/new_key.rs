@@ -23,7 +23,7 @@ impl NewKey {
         let public_key = key.get_public_key();
         Self {
             public_key,
-            proof: key.sign_message(&build_message(cluster_id, bank_id, public_key)),
+            proof: key.sign_message(&Self::build_message(cluster_id, bank_id, public_key)),
         }
     }
 
@@ -31,17 +31,18 @@ impl NewKey {
     pub fn verify_proof(&self, cluster_id: ClusterId, bank_id: BankId) -> bool {
         let claim = SignatureClaim {
             public_key: self.public_key,
-            message: build_message(cluster_id, bank_id, self.public_key),
+            message: Self::build_message(cluster_id, bank_id, self.public_key),
             signature: self.proof,
         };
         claim.verify_signature()
     }
-}
 
-fn build_message(cluster_id: ClusterId, bank_id: BankId, public_key: PublicKey) -> Message {
-    Message::new(
-        DOMAIN,
-        cluster_id,
-        Digest::compute_encoded(DOMAIN, &(bank_id, public_key)),
-    )
+    /// Returns what the proof signs.
+    pub fn build_message(cluster_id: ClusterId, bank_id: BankId, public_key: PublicKey) -> Message {
+        Message::new(
+            DOMAIN,
+            cluster_id,
+            Digest::compute_encoded(DOMAIN, &(bank_id, public_key)),
+        )
+    }
 }

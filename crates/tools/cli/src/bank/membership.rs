@@ -10,8 +10,9 @@ use heronfield_console::Output;
 use heronfield_console::parsers::{parse_public_key, parse_seconds};
 use heronfield_protocol::time::convert_to_microseconds;
 use heronfield_protocol::{
-    BankName, Command, Currency, Detail, Genesis, NewKey, Operation, PublicKey, SigningKey,
+    BankName, Command, Currency, Detail, Genesis, NewKey, Operation, PublicKey,
 };
+use heronfield_signer::Signer;
 use serde_json::json;
 
 use super::ConnectionOptions;
@@ -128,6 +129,12 @@ impl BankCommand {
 fn prove_key(key_file: &Path, config_file: &Path) -> Result<NewKey> {
     let config = BankConfig::load_file(config_file)?;
     let cluster_id = Genesis::read_file(&config.genesis_file)?.compute_cluster_id();
-    let key = SigningKey::read_file(key_file)?;
-    Ok(NewKey::sign_proof(cluster_id, config.bank_id, &key))
+    let key = Signer::open_file(key_file)?;
+    let public_key = key.get_public_key();
+    let proof = key.sign_message(&NewKey::build_message(
+        cluster_id,
+        config.bank_id,
+        public_key,
+    ))?;
+    Ok(NewKey { public_key, proof })
 }

@@ -12,11 +12,12 @@ use heronfield_membership::{
     Location, list_complete_replicas, read_saved_committee, resolve_locations, update_committee,
 };
 use heronfield_protocol::status::Phase;
-use heronfield_protocol::{Committee, Genesis, ReplicaIndex, ReplicaStatus, SigningKey};
+use heronfield_protocol::{Committee, Genesis, ReplicaIndex, ReplicaStatus};
 use heronfield_replica::{
     ReplicaConfig, STATUS_TIMEOUT, StatusQueryError, find_leader_index, query_statuses,
 };
 use heronfield_setup::cluster::ClusterDirectory;
+use heronfield_signer::Signer;
 
 use super::{ReplicaReport, StatusReport};
 
@@ -27,10 +28,10 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 pub struct ClusterMonitor {
     committee: Mutex<Committee>,
     configured: Vec<Location>,
-    key: SigningKey,
+    key: Signer,
     key_file: PathBuf,
     /// Used once `key` has retired.
-    fallback_key: Option<SigningKey>,
+    fallback_key: Option<Signer>,
 }
 
 impl ClusterMonitor {
@@ -38,7 +39,7 @@ impl ClusterMonitor {
     pub fn open_cluster(directory: &ClusterDirectory) -> Result<Self> {
         let bank = BankConfig::load_file(directory.get_bank_config_path(1)).ok();
         Ok(Self {
-            fallback_key: bank.and_then(|bank| SigningKey::read_file(&bank.key_file).ok()),
+            fallback_key: bank.and_then(|bank| Signer::open_file(&bank.key_file).ok()),
             ..Self::open_config(&directory.get_replica_config_path(0))?
         })
     }
@@ -78,7 +79,7 @@ impl ClusterMonitor {
         Ok(Self {
             committee: read_saved_committee(key_file, &genesis.build_committee()).into(),
             configured,
-            key: SigningKey::read_file(key_file)?,
+            key: Signer::open_file(key_file)?,
             key_file: key_file.to_owned(),
             fallback_key: None,
         })

@@ -1,0 +1,137 @@
+//! A bank's or an operator's private key. Its key file holds either the secret, or the [`Pkcs11Settings`]
+//! with which an HSM signs.
+
+mod pkcs11;
+mod settings;
+mod worker;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::Path;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use heronfield_primitives::keys::Message;
+use heronfield_primitives::{ClusterId, Digest, PublicKey, Signature, SigningKey};
+use heronfield_transport::{Identity, TransportError};
+use parking_lot::Mutex;
+
+use self::pkcs11::Pkcs11Device;
+pub use self::settings::Pkcs11Settings;
+pub use self::worker::{DeviceKey, SigningDevice};
+
+const LOCAL_KEY_DOMAIN: &str = "heronfield/local-key";
+
+/// The users of one HSM key in this process share its session and its rate limit.
+static OPEN_KEYS: Mutex<BTreeMap<Pkcs11Settings, (SigningKey, Weak<DeviceKey>)>> =
+    Mutex::new(BTreeMap::new());
+
+/// A private key. Clones share it.
+#[derive(Clone, Debug)]
+pub struct Signer {
+    local_key: SigningKey,
+    device_key: Option<Arc<DeviceKey>>,
+}
+
+impl From<SigningKey> for Signer {
+    fn from(local_key: SigningKey) -> Self {
+        Self {
+            local_key,
+            device_key: None,
+        }
+    }
+}
+
+impl Signer {
+    /// Reads a key file. If it names an HSM, this logs in and checks one signature.
+    pub fn open_file(path: &Path) -> io::Result<Self> {
+        let open_key = |settings: io::Result<_>| Self::open_pkcs11(&settings?);
+        match Pkcs11Settings::read_file(path).map(open_key) {
+            None => SigningKey::read_file(path).map(Self::from),
+            Some(result) => result.map_err(|error| {
+                io::Error::other(format!("cannot use key file {}: {error}", path.display()))
+            }),
+        }
+    }
+
+    /// Opens the key that `settings` name.
+    pub fn open_pkcs11(settings: &Pkcs11Settings) -> io::Result<Self> {
+        let mut open_keys = OPEN_KEYS.lock();
+        if let Some((local_key, device_key)) = open_keys.get(settings)
+            && let Some(device_key) = device_key.upgrade()
+        {
+            return Ok(Self {
+                local_key: local_key.clone(),
+                device_key: Some(device_key),
+            });
+        }
+        let device = Pkcs11Device::open_key(settings)?;
+        let signer = Self::from_device(device, settings.get_min_interval())?;
+        let device_key = signer.device_key.as_ref().map(Arc::downgrade);
+        let entry = (signer.local_key.clone(), device_key.unwrap_or_default());
+        open_keys.insert(settings.clone(), entry);
+        Ok(signer)
+    }
+
+    /// Signs with `device`, which starts a signature at most once per `min_interval`.
+    pub fn from_device(device: impl SigningDevice, min_interval: Duration) -> io::Result<Self> {
+        let device_key = DeviceKey::start_thread(device, min_interval)?;
+        // Ed25519 is deterministic, and this signature is never published.
+        let message = Message::new(LOCAL_KEY_DOMAIN, ClusterId::default(), Digest::default());
+        let signature = device_key.sign_bytes(message.encode_bytes())?;
+        Ok(Self {
+            local_key: SigningKey::from_seed(Digest::hash_bytes(LOCAL_KEY_DOMAIN, &signature.0).0),
+            device_key: Some(Arc::new(device_key)),
+        })
+    }
+
+    /// Returns the public key.
+    pub fn get_public_key(&self) -> PublicKey {
+        self.get_device_key().map_or_else(
+            || self.local_key.get_public_key(),
+            DeviceKey::get_public_key,
+        )
+    }
+
+    /// Returns the key from which MAC keys and the first encryption key derive: the private key itself, or for
+    /// an HSM one that only its users can compute. The ledger knows no signature of the latter.
+    pub fn get_local_key(&self) -> &SigningKey {
+        &self.local_key
+    }
+
+    /// Returns `None` if the private key is in memory.
+    pub fn get_device_key(&self) -> Option<&DeviceKey> {
+        self.device_key.as_deref()
+    }
+
+    /// Signs `message`. With an HSM this blocks, for a few seconds at most.
+    pub fn sign_message(&self, message: &Message) -> io::Result<Signature> {
+        match &self.device_key {
+            None => Ok(self.local_key.sign_message(message)),
+            Some(key) => key.sign_bytes(message.encode_bytes()),
+        }
+    }
+}
+
+/// A key that can authenticate a connection.
+pub trait TlsKey {
+    /// Returns the identity that proves possession of the key.
+    fn build_identity(&self) -> Result<Identity, TransportError>;
+}
+
+impl TlsKey for SigningKey {
+    fn build_identity(&self) -> Result<Identity, TransportError> {
+        Identity::from_seed(&self.expose_seed())
+    }
+}
+
+impl TlsKey for Signer {
+    fn build_identity(&self) -> Result<Identity, TransportError> {
+        let Some(key) = self.device_key.clone() else {
+            return self.local_key.build_identity();
+        };
+        let public_key = key.get_public_key().0;
+        let sign_bytes = move |bytes: &[u8]| Ok(key.sign_bytes(bytes.to_vec())?.0);
+        Ok(Identity::from_callback(public_key, sign_bytes))
+    }
+}

@@ -356,7 +356,10 @@ impl Handler for MockReplica {
             );
             return;
         }
-        let request = Request::parse_bytes(frame).unwrap();
+        // After a failed handshake the SDK asks for epoch proofs, of which the mock has none.
+        let Ok(request) = Request::parse_bytes(frame) else {
+            return connections.close_connection(id);
+        };
         let mut operations = Vec::new();
         decode_operations(
             request.get_payload(),

@@ -110,7 +110,7 @@ pub enum OutcomeUnknown {
     },
     /// The ledger answered with a result that it does not record, such as `too_old` or
     /// `unauthorized`, which says nothing about another attempt with the same id.
-    #[error("the ledger answered {0}, which says nothing about another attempt with this id")]
+    #[error("the ledger answered {0}, which says nothing about another attempt with this id{hint}", hint = describe_result(*.0))]
     Indeterminate(ResultCode),
     /// The id belongs to an earlier write, whose record has left the state and was not read from the archives.
     #[error(
@@ -143,6 +143,16 @@ pub enum OutcomeUnknown {
     /// The client was shut down before the replies arrived.
     #[error("the client was closed before the replies arrived")]
     Closed,
+}
+
+fn describe_result(result: ResultCode) -> &'static str {
+    match result {
+        ResultCode::MissingRole => "; the signing key lacks a role or permission that this needs",
+        ResultCode::LimitExceeded => {
+            "; the amount is above the signing key's limit or in another currency"
+        }
+        _ => "",
+    }
 }
 
 fn describe_refusal(reason: Option<RefusalReason>) -> &'static str {

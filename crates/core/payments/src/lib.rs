@@ -12,6 +12,7 @@ pub mod money;
 pub mod operation;
 pub mod outcome;
 pub mod payment;
+pub mod permissions;
 pub mod record;
 pub mod reset;
 pub mod rules;
@@ -23,8 +24,8 @@ pub use listing::{KeyState, ListQuery, Listing};
 pub use money::{Amount, Currency};
 pub use operation::{
     AccountAmount, AccountId, Approval, ApprovedProposal, Command, Governance, GovernanceAction,
-    Group, GroupLeg, Hold, HoldPosting, HostAddress, NewKey, NewMember, Operation, OperationId,
-    Proposal, Reference, ReplicaChange, TermsDigest, Transfer, Write, WriteKind,
+    Group, GroupLeg, Hold, HoldPosting, HostAddress, KeyGrant, NewKey, NewMember, Operation,
+    OperationId, Proposal, Reference, ReplicaChange, TermsDigest, Transfer, Write, WriteKind,
 };
 pub use outcome::{
     AccountState, Detail, EncodedReceipt, EndedHold, HoldState, Outcome, ResultCode, StoredWrite,
@@ -33,6 +34,7 @@ pub use payment::{
     Notice, NoticeKind, Offer, Payment, PaymentEnd, PaymentEndEvent, PaymentKey, PaymentRef,
     PaymentReturn, PaymentState, ReasonCode, Receiver, ReceivingMode,
 };
+pub use permissions::{AmountLimit, Permissions, Role, Roles};
 pub use record::{
     ConfirmedTime, Event, Movement, Posting, Record, RecordedWrite, ReleaseReason, RepeatEvent,
     WriteEvent,

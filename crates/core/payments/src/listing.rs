@@ -5,7 +5,7 @@ use heronfield_primitives::compact::{
 };
 use heronfield_primitives::{PublicKey, Timestamp};
 
-use crate::{AccountState, HoldState, OperationId};
+use crate::{AccountState, HoldState, OperationId, Permissions};
 
 /// The number of entries in a full [`Listing`]. A shorter one is the last of its list.
 pub const MAX_LISTING_LENGTH: usize = 500;
@@ -89,6 +89,8 @@ pub struct KeyState {
     pub public_key: PublicKey,
     /// The first block time at which it is invalid, if it is being retired.
     pub expires_at: Option<Timestamp>,
+    /// What it may do.
+    pub permissions: Permissions,
 }
 
-implement_compact_struct!(<'a> KeyState { public_key, expires_at });
+implement_compact_struct!(<'a> KeyState { public_key, expires_at, permissions });

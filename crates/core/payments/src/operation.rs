@@ -14,7 +14,7 @@ mod write_kind;
 
 pub use command::{
     Command, Group, GroupLeg, Hold, HoldPosting, MAX_BANK_KEYS, MAX_GROUP_LEGS,
-    MAX_HOLD_TIMEOUT_US, Transfer,
+    MAX_HOLD_TIMEOUT_US, MAX_V3_BANK_KEYS, Transfer,
 };
 pub use governance::{
     AccountAmount, Approval, ApprovedProposal, Governance, GovernanceAction, MAX_APPROVALS,
@@ -23,7 +23,7 @@ pub use governance::{
 pub use identifiers::{
     AccountId, MAX_REFERENCE_BYTES, MAX_V3_REFERENCE_BYTES, OperationId, Reference, ReferenceError,
 };
-pub use new_key::NewKey;
+pub use new_key::{KeyGrant, NewKey};
 pub use payload::{
     PayloadEncoder, decode_operations, decode_versioned_operations, encode_operations,
 };
@@ -163,7 +163,8 @@ impl<'a> Operation<'a> {
                         | Command::ReturnPayment(_)
                         | Command::SendNotice(_)
                         | Command::SetEncryptionKey(_)
-                        | Command::SetReceiving(_),
+                        | Command::SetReceiving(_)
+                        | Command::AddKeyWithPermissions(_),
                     ..
                 },
             )

@@ -184,9 +184,15 @@ pub struct CarriedRestriction {
     /// The proposal that it comes from. If the kept history has an outcome for that, it is not imposed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub proposal_id: Option<OperationId>,
+    /// The key of a logged request whose outcome no report has. It must have had the role for the write.
+    #[serde(skip)]
+    pub signer: Option<KeyPrefix>,
 }
 
-implement_compact_struct!(<'a> CarriedRestriction { restriction, proposal_id });
+implement_compact_struct!(<'a> CarriedRestriction { restriction, proposal_id, signer });
+
+/// The first bytes of a public key. Whole keys would not fit in the request of a reset.
+pub type KeyPrefix = [u8; 8];
 
 /// The record of a restriction that a reset has imposed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

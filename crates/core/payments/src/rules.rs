@@ -104,6 +104,8 @@ pub struct RuleSwitches {
     pub indexes_expired_ids: bool,
     /// An old page costs a fraction of `old_read_cost_us`.
     pub discounts_old_pages: bool,
+    /// A bank may have 16 valid keys instead of 4.
+    pub allows_more_keys: bool,
 }
 
 impl RulesVersion {
@@ -180,6 +182,7 @@ impl RulesVersion {
             records_confirmed_time: self >= Self::V4,
             indexes_expired_ids: self >= Self::V4,
             discounts_old_pages: self >= Self::V4,
+            allows_more_keys: self >= Self::V4,
         }
     }
 }

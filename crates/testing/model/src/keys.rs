@@ -1,8 +1,11 @@
 //! The keys of banks.
 
-use heronfield_protocol::ResultCode::{KeyInUse, LastKey, QuotaExceeded, UnknownKey, WeakKey};
-use heronfield_protocol::operation::MAX_BANK_KEYS;
-use heronfield_protocol::{BankId, PublicKey, RulesVersion, Timestamp};
+use heronfield_protocol::ResultCode::{
+    InvalidAmount, InvalidProof, KeyInUse, LastKey, QuotaExceeded, UnknownKey, WeakKey,
+};
+use heronfield_protocol::{
+    BankId, ClusterId, NewKey, Permissions, PublicKey, RulesVersion, Timestamp,
+};
 
 use crate::ledger_state::{Bank, LedgerState, Verdict, require_condition};
 
@@ -13,6 +16,7 @@ pub struct Key {
     pub expires_at: Option<Timestamp>,
     /// An ended key is remembered, so that nobody adds it again, until a new one takes its slot.
     pub is_ended: bool,
+    pub permissions: Permissions,
 }
 
 impl Key {
@@ -21,6 +25,7 @@ impl Key {
             public_key,
             expires_at: None,
             is_ended: false,
+            permissions: Permissions::UNRESTRICTED,
         }
     }
 
@@ -43,20 +48,44 @@ impl LedgerState {
         }
     }
 
+    pub fn find_permissions(&self, public_key: PublicKey) -> Option<Permissions> {
+        let mut keys = self.banks.values().flat_map(|bank| &bank.keys);
+        Some(keys.find(|key| key.public_key == public_key)?.permissions)
+    }
+
+    pub fn grant_key(
+        &mut self,
+        cluster_id: ClusterId,
+        bank_id: BankId,
+        new_key: &NewKey,
+        permissions: Permissions,
+    ) -> Verdict {
+        self.require_permissions(permissions)?;
+        let limit = permissions.max_amount;
+        require_condition(limit.is_none_or(|limit| limit.amount.0 >= 1), InvalidAmount)?;
+        require_condition(new_key.verify_proof(cluster_id, bank_id), InvalidProof)?;
+        self.add_key(bank_id, new_key.public_key)?;
+        let keys = self.get_bank_mut(bank_id).keys.iter_mut();
+        find_key(keys, new_key.public_key)?.permissions = permissions;
+        Ok(())
+    }
+
     pub fn add_key(&mut self, bank_id: BankId, public_key: PublicKey) -> Verdict {
         require_condition(!public_key.has_small_order(), WeakKey)?;
         let mut all_keys = self.banks.values().flat_map(|bank| &bank.keys);
         require_condition(all_keys.all(|key| key.public_key != public_key), KeyInUse)?;
         require_condition(!self.revoked_keys.contains(&public_key), KeyInUse)?;
         self.revoke_first_ended_keys(bank_id);
-        let keys = &mut self.get_bank_mut(bank_id).keys;
-        if keys.len() < MAX_BANK_KEYS {
-            keys.push(Key::new(public_key));
+        let max_count = if self.rules >= RulesVersion::V4 {
+            16
         } else {
-            *keys
-                .iter_mut()
-                .find(|key| key.is_ended)
-                .ok_or(QuotaExceeded)? = Key::new(public_key);
+            4
+        };
+        let keys = &mut self.get_bank_mut(bank_id).keys;
+        match keys.iter().position(|key| key.is_ended) {
+            Some(index) if keys.len() >= 4 => keys[index] = Key::new(public_key),
+            _ if keys.len() < max_count => keys.push(Key::new(public_key)),
+            _ => return Err(QuotaExceeded),
         }
         Ok(())
     }
@@ -71,11 +100,14 @@ impl LedgerState {
         let keys = &mut self.get_bank_mut(bank_id).keys;
         let key = find_key(keys.iter_mut(), public_key)?;
         key.expires_at = Some(key.expires_at.map_or(end, |time| time.min(end)));
-        require_condition(
-            keys.iter()
-                .any(|key| !key.is_ended && key.expires_at.is_none()),
-            LastKey,
-        )
+        let permissions = key.permissions;
+        let has_successor = keys.iter().any(|key| {
+            !key.is_ended
+                && key.expires_at.is_none()
+                && key.permissions == Permissions::UNRESTRICTED
+        });
+        self.require_permissions(permissions)?;
+        require_condition(has_successor, LastKey)
     }
 
     pub fn revoke_key(&mut self, public_key: PublicKey) -> Verdict {

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use heronfield_protocol::{
     AccountId, AccountState, BankId, Bic, ClusterId, Command, Currency, EncryptionKey, EndedHold,
-    GenesisBank, HoldState, OperationId, Parameters, PaymentKey, PublicKey, ReceivingMode,
-    ReleaseReason, ResultCode, RulesVersion, Timestamp, Write,
+    GenesisBank, HoldState, OperationId, Parameters, PaymentKey, Permissions, PublicKey,
+    ReceivingMode, ReleaseReason, ResultCode, RulesVersion, Timestamp, Write,
 };
 
 use crate::keys::Key;
@@ -50,6 +50,8 @@ pub struct LedgerState {
     pub revoked_keys: BTreeSet<PublicKey>,
     pub currencies: BTreeSet<Currency>,
     pub replicas: Replicas,
+    /// Those of the current request's key.
+    pub signer: Option<Permissions>,
     /// The changes of balances by the current write, in order.
     pub changes: Vec<(AccountId, i64)>,
 }
@@ -178,11 +180,10 @@ impl LedgerState {
             Command::Marker | Command::Tombstone => Ok(()),
             Command::CancelId => Err(ResultCode::Cancelled),
             Command::AddKey(ref new_key) => {
-                require_condition(
-                    new_key.verify_proof(cluster_id, bank_id),
-                    ResultCode::InvalidProof,
-                )?;
-                self.add_key(bank_id, new_key.public_key)
+                self.grant_key(cluster_id, bank_id, new_key, Permissions::UNRESTRICTED)
+            }
+            Command::AddKeyWithPermissions(ref grant) => {
+                self.grant_key(cluster_id, bank_id, &grant.new_key, grant.permissions)
             }
             Command::RetireKey {
                 public_key,

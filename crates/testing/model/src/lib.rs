@@ -13,6 +13,7 @@ mod keys;
 mod ledger_state;
 mod listing;
 mod payments;
+mod permissions;
 mod reads;
 mod replicas;
 mod resets;
@@ -54,6 +55,8 @@ pub struct Model {
     sequence: u64,
     /// How many of the request's next operations require a write that has no outcome.
     skipped_count: u32,
+    /// Their result.
+    skipped_result: ResultCode,
     /// How many of the request's next operations require an index that is behind.
     unindexed_count: u32,
     /// Whether the current operation does.
@@ -84,6 +87,7 @@ impl Model {
             block_keys: BTreeSet::new(),
             sequence: 0,
             skipped_count: 0,
+            skipped_result: ResultCode::Throttled,
             unindexed_count: 0,
             is_unindexed: false,
             writes: BTreeMap::new(),
@@ -137,6 +141,7 @@ impl Model {
         outcomes: &[Outcome],
     ) -> Result<(), Mismatch> {
         let operations = self.admit_request(header, payload);
+        self.state.signer = self.state.find_permissions(header.public_key);
         if operations.is_ok() && self.state.rules > RulesVersion::V1 && self.sequence == 0 {
             self.genesis_time = self.get_min_created_at();
         }
@@ -208,7 +213,16 @@ impl Model {
                 true => count.max(operation.get_dependent_count() as u32),
                 false => count,
             };
-            return require_equal(actual, &throttled);
+            return require_equal(actual, &Outcome::new(self.skipped_result, self.sequence));
+        }
+        self.skipped_result = ResultCode::Throttled;
+        if !self.state.has_role_for(operation) {
+            self.skipped_count = operation.get_dependent_count() as u32;
+            self.skipped_result = ResultCode::MissingRole;
+            return require_equal(
+                actual,
+                &Outcome::new(ResultCode::MissingRole, self.sequence),
+            );
         }
         let has_budget = matches!(
             operation,

@@ -52,9 +52,12 @@ impl LedgerState {
                     .iter()
                     .filter(|key| key.is_usable(self.now));
                 require_equal(
-                    &BTreeMap::from_iter(keys.iter().map(|key| (key.public_key, key.expires_at))),
+                    &BTreeMap::from_iter(
+                        keys.iter()
+                            .map(|key| (key.public_key, (key.expires_at, key.permissions))),
+                    ),
                     &expected
-                        .map(|key| (key.public_key, key.expires_at))
+                        .map(|key| (key.public_key, (key.expires_at, key.permissions)))
                         .collect(),
                 )
             }

@@ -229,6 +229,7 @@ impl Model {
     fn execute_command(&mut self, header: &RequestHeader, write: &Write<'_>) -> Verdict {
         let bank_id = header.bank_id;
         check_sender(header, write)?;
+        self.state.check_limit(bank_id, &write.command)?;
         // A transfer changes nothing before its last check, and is too frequent to copy the state for.
         if let (Command::Transfer(transfer), None) = (&write.command, &write.details) {
             return self.state.execute_transfer(bank_id, transfer);

@@ -102,6 +102,7 @@ impl SettlementBank {
             Sender::Bank => get_member(self.bank_index),
             Sender::Partner => get_member(self.partner_index),
             Sender::Operator(index) => (BankId::OPERATORS, &keys.operator_keys[index]),
+            Sender::Key(bank_id, ref key) => (bank_id, &**key),
         };
         self.record_new_writes(bank_id, operations, now);
         let header = RequestHeader {

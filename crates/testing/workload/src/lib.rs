@@ -1,5 +1,6 @@
 //! Seeded traffic that the simulator and the process harness both send.
 
+pub mod controls;
 pub mod payment_load;
 pub mod payments;
 mod random;

@@ -60,6 +60,8 @@ pub enum Sender {
     Partner,
     /// The operator with this index.
     Operator(usize),
+    /// Another key than the first of this bank.
+    Key(BankId, Box<SigningKey>),
 }
 
 /// The bank and its partner each start with three consecutive accounts: EUR, EUR and USD.
@@ -377,7 +379,7 @@ impl SettlementTraffic {
     }
 }
 
-fn draw_write_id(now: Timestamp, random: &mut Random) -> (OperationId, Timestamp) {
+pub(crate) fn draw_write_id(now: Timestamp, random: &mut Random) -> (OperationId, Timestamp) {
     (OperationId::from_u128(random.draw_id(now)), now)
 }
 

@@ -7,7 +7,7 @@ use heronfield_console::{GlobalOptions, Output};
 
 use crate::{
     archive, audit, backup, bank, cluster, demo, gateway, governance, replica, status, submit,
-    view_reset,
+    token, view_reset,
 };
 
 /// A Byzantine fault tolerant settlement ledger.
@@ -110,6 +110,12 @@ pub enum Command {
         after_help = "Example:\n  heronfield gateway --config network/bank-1/bank.toml --listen 127.0.0.1:8400"
     )]
     Gateway(gateway::GatewayArguments),
+    /// Create and revoke the named tokens of a gateway
+    #[command(
+        subcommand,
+        after_help = "Example:\n  heronfield token create reporting --roles read --tokens tokens.toml"
+    )]
+    Token(token::TokenCommand),
     /// Set up a member bank and rotate its keys
     #[command(
         subcommand,
@@ -191,6 +197,7 @@ impl Command {
             Self::Inbox(arguments) => run_async(bank::run_inbox(&arguments, output)),
             Self::Receipt(command) => command.run_command(output),
             Self::Gateway(arguments) => gateway::run_gateway(arguments, output),
+            Self::Token(command) => command.run_command(output),
             Self::Bank(command) => command.run_command(output),
             Self::Keys(command) => command.run_command(output),
             Self::Genesis(command) => command.run_command(output),

@@ -8,12 +8,13 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use heronfield_console::Output;
 use heronfield_console::system::{
-    ignore_reload_signals, raise_file_limit, watch_termination_signals,
+    handle_reload_signals, raise_file_limit, watch_termination_signals,
 };
 use heronfield_files::{Access, create_file};
-use heronfield_gateway::http::{self, Server, TlsFiles, Token};
+use heronfield_gateway::http::{self, Server, TlsFiles, TokenFile, Tokens};
 
 use crate::bank::ConnectionOptions;
+use crate::token::generate_token;
 
 const MIN_OPEN_FILE_COUNT: u64 = 256;
 
@@ -26,10 +27,13 @@ pub struct GatewayArguments {
     /// The address to listen on. Any but a loopback address requires TLS
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:8400")]
     listen: String,
-    /// The bearer token, generated if the file is missing [default: gateway.token beside --config]
+    /// One bearer token with all roles, generated if the file is missing [default: gateway.token beside --config]
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
-    /// Let the token add and retire the bank's keys; an added key outlasts the token
+    /// The named tokens of `heronfield token create`; --token-file is then not used. SIGHUP reads either file again
+    #[arg(long = "tokens", value_name = "FILE")]
+    named_tokens_file: Option<PathBuf>,
+    /// Let a token with all roles add and retire the bank's keys; an added key outlasts the token
     #[arg(long = "allow-key-changes")]
     can_change_keys: bool,
     /// The TLS certificate chain, in PEM format
@@ -52,14 +56,15 @@ pub fn run_gateway(arguments: GatewayArguments, output: &Output) -> Result<()> {
         let document = http::build_openapi();
         return output.print_result(&document, document.to_pretty_json()?);
     };
-    ignore_reload_signals()?;
     let file_limit = raise_file_limit(MIN_OPEN_FILE_COUNT)?;
     let client = connection.open_connection()?.client;
-    let token_file = arguments
-        .token_file
-        .unwrap_or_else(|| connection.config.with_file_name("gateway.token"));
-    let token =
-        load_token(&token_file).with_context(|| format!("token file {}", token_file.display()))?;
+    let token_file = match (arguments.named_tokens_file, arguments.token_file) {
+        (Some(path), _) => TokenFile::Named(path),
+        (None, Some(path)) => TokenFile::Single(path),
+        (None, None) => TokenFile::Single(connection.config.with_file_name("gateway.token")),
+    };
+    let token_path = token_file.get_path().display().to_string();
+    let tokens = load_tokens(token_file).with_context(|| format!("token file {token_path}"))?;
     let tls_files =
         arguments
             .tls_certificate
@@ -72,15 +77,15 @@ pub fn run_gateway(arguments: GatewayArguments, output: &Output) -> Result<()> {
         let shutdown = watch_termination_signals()?;
         let server =
             Server::bind_address(resolve_address(&arguments.listen).await?, tls_files).await?;
-        let (url, token_file) = (server.get_url(), token_file.display().to_string());
+        let url = server.get_url();
         output.print_result(
-            &serde_json::json!({ "url": url, "token_file": token_file }),
-            format_args!("Listening on {url}; the bearer token is in {token_file}"),
+            &serde_json::json!({ "url": url, "token_file": token_path }),
+            format_args!("Listening on {url}; the token file is {token_path}"),
         )?;
         Ok(server
             .serve_api(
                 client,
-                token,
+                tokens,
                 arguments.can_change_keys,
                 file_limit,
                 shutdown,
@@ -109,17 +114,29 @@ async fn resolve_address(text: &str) -> Result<SocketAddr> {
         .with_context(|| format!("--listen {text:?} is not a resolvable HOST:PORT"))
 }
 
-fn load_token(path: &Path) -> Result<Token> {
-    if !path.try_exists()? {
+/// Loads `file` now and on each SIGHUP.
+fn load_tokens(file: TokenFile) -> Result<Tokens> {
+    if let TokenFile::Single(path) = &file
+        && !path.try_exists()?
+    {
         generate_token_file(path)?;
     }
-    Ok(Token::parse_text(&std::fs::read_to_string(path)?)?)
+    let tokens = Tokens::default();
+    tokens.load_file(&file)?;
+    let shared_tokens = tokens.clone();
+    handle_reload_signals(Some(move || match shared_tokens.load_file(&file) {
+        Ok(token_count) => tracing::info!(token_count, "tokens reloaded"),
+        Err(error) => {
+            let path = file.get_path().display();
+            tracing::error!(%path, %error, "cannot reload the tokens; the previous ones stay valid")
+        }
+    }))?;
+    Ok(tokens)
 }
 
 /// The file has mode 600. If two gateways start at once, both use the token of the first.
 fn generate_token_file(path: &Path) -> io::Result<()> {
-    let token = hex::encode(rand::random::<[u8; 32]>());
-    match create_file(path, Access::Private, token + "\n") {
+    match create_file(path, Access::Private, generate_token() + "\n") {
         Err(error) if error.kind() != io::ErrorKind::AlreadyExists => Err(error),
         _ => Ok(()),
     }

@@ -17,6 +17,7 @@ mod record_fields;
 mod replica;
 pub mod status;
 mod submit;
+mod token;
 mod view_reset;
 
 pub use command::{Command, CommandLine};

@@ -32,13 +32,21 @@ pub fn watch_termination_signals() -> Result<impl Future<Output = ()>> {
 
 /// Keeps a service running when its terminal closes, or when it is asked to reload or to reopen its log.
 pub fn ignore_reload_signals() -> Result<()> {
+    handle_reload_signals(None::<fn()>)
+}
+
+/// Like [`ignore_reload_signals`], but SIGHUP runs `reload` on another thread.
+pub fn handle_reload_signals(reload: Option<impl Fn() + Send + 'static>) -> Result<()> {
     let mut signals = Signals::new([SIGHUP, SIGUSR1, SIGUSR2]).context("cannot handle SIGHUP")?;
     let log_signals = move || {
-        for signal in signals.forever().filter_map(signal_name) {
-            tracing::info!(
-                signal,
-                "signal ignored; the configuration is read only at the start"
-            );
+        for signal in signals.forever() {
+            match &reload {
+                Some(reload) if signal == SIGHUP => reload(),
+                _ => tracing::info!(
+                    signal = signal_name(signal),
+                    "signal ignored; the configuration is read only at the start"
+                ),
+            }
         }
     };
     let thread = std::thread::Builder::new().name("signals".into());

@@ -1,4 +1,4 @@
-//! What happens to every request before its handler: the token check, the size limits and
+//! What happens to every request before its handler: the check of its token and roles, the size limits and
 //! the shape of JSON.
 
 use std::convert::Infallible;
@@ -8,13 +8,13 @@ use std::time::Instant;
 use axum::body::{Body, Bytes, HttpBody};
 use axum::extract::{DefaultBodyLimit, Request};
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, Uri, Version, header};
+use axum::http::{HeaderValue, Method, StatusCode, Uri, Version, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use axum::{BoxError, Router};
+use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
 use heronfield_formats::text::Quoted;
-use heronfield_protocol::Digest;
 use tokio::sync::Semaphore;
 use tower::Service;
 
@@ -24,60 +24,20 @@ use super::idle::ConnectionActivity;
 use super::json_shape::ArrayProperties;
 use super::metrics::Metrics;
 use super::problem::{Problem, convert_to_problem};
+use super::tokens::{Caller, Tokens};
 
-const MIN_TOKEN_LENGTH: usize = 16;
 pub(super) const MAX_HEADER_COUNT: usize = 100;
 /// Includes the path and the query.
 pub(super) const MAX_HEADER_BYTES: usize = 32 << 10;
 const MAX_JSON_BYTES: u32 = 8 << 20;
 const MAX_XML_BYTES: u32 = 32 << 20;
 
-/// The bearer token of the API. Only its hash is kept and compared, so the time that a comparison
-/// takes reveals nothing about the token.
-#[derive(PartialEq, Eq)]
-pub struct Token(Digest);
-
-/// Text that cannot serve as a token.
-#[derive(Debug, thiserror::Error)]
-#[error(
-    "a token consists of at least {MIN_TOKEN_LENGTH} printable ASCII characters without spaces"
-)]
-pub struct TokenError;
-
-impl Token {
-    /// Accepts `text` without its surrounding white space.
-    pub fn parse_text(text: &str) -> Result<Self, TokenError> {
-        let text = text.trim();
-        let is_valid =
-            text.len() >= MIN_TOKEN_LENGTH && text.bytes().all(|byte| byte.is_ascii_graphic());
-        is_valid
-            .then(|| {
-                Self(Digest::hash_bytes(
-                    "heronfield/gateway-token",
-                    text.as_bytes(),
-                ))
-            })
-            .ok_or(TokenError)
-    }
-
-    fn find_in_headers(headers: &HeaderMap) -> Option<Self> {
-        let (scheme, text) = headers
-            .get(header::AUTHORIZATION)?
-            .to_str()
-            .ok()?
-            .split_once(' ')?;
-        Self::parse_text(text)
-            .ok()
-            .filter(|_| scheme.eq_ignore_ascii_case("bearer"))
-    }
-}
-
 /// It wraps the router instead of being a layer of it, because a layer costs each request several allocations.
 pub(super) struct Admission {
     router: Router,
     /// No write reads the query, so a parameter such as `dry_run=true` would be ignored and money would move.
     read_only_router: Router,
-    token: Token,
+    tokens: Tokens,
     budget: BodyBudget,
     anonymous_budget: Arc<Semaphore>,
     array_properties: ArrayProperties,
@@ -85,7 +45,7 @@ pub(super) struct Admission {
 }
 
 impl Admission {
-    pub(super) fn new(router: Router, token: Token, metrics: Arc<Metrics>) -> Self {
+    pub(super) fn new(router: Router, tokens: Tokens, metrics: Arc<Metrics>) -> Self {
         let document = super::build_openapi();
         let paths = &document.paths.paths;
         let write_paths = paths.iter().filter(|(_, item)| item.post.is_some());
@@ -97,7 +57,7 @@ impl Admission {
         Self {
             router,
             read_only_router,
-            token,
+            tokens,
             metrics,
             budget: BodyBudget::default(),
             anonymous_budget: Arc::new(Semaphore::new(MAX_ANONYMOUS_REQUEST_COUNT)),
@@ -135,8 +95,8 @@ where
             activity,
         } = self.clone();
         let mut request = request.map(Body::new);
-        let has_token =
-            Token::find_in_headers(request.headers()).as_ref() == Some(&admission.token);
+        let caller = admission.tokens.find_caller(request.headers());
+        let has_token = caller.is_some();
         if has_token {
             activity.authentication.record_token();
         } else if request.version() == Version::HTTP_2 {
@@ -147,10 +107,10 @@ where
         }
         Box::pin(async move {
             let (started_at, is_write) = (Instant::now(), request.method() == Method::POST);
-            let response = match request.uri().path() {
-                super::readiness::PATH => answer_probe(&admission, request).await,
-                _ if !has_token => build_token_problem().into_response(),
-                _ => admit_request(&admission, activity, request)
+            let response = match (request.uri().path(), caller) {
+                (super::readiness::PATH, _) => answer_probe(&admission, request).await,
+                (_, None) => build_token_problem().into_response(),
+                (_, Some(caller)) => admit_request(&admission, activity, caller, request)
                     .await
                     .into_response(),
             };
@@ -207,17 +167,19 @@ fn check_headers(parts: &Parts) -> Result<(), Problem> {
 }
 
 fn build_token_problem() -> Problem {
-    let detail = "expected the header `Authorization: Bearer TOKEN` with the gateway's token";
+    let detail =
+        "expected the header `Authorization: Bearer TOKEN` with one of the gateway's tokens";
     Problem::new(StatusCode::UNAUTHORIZED, "invalid_token", detail)
 }
 
-/// Reads the body of a request that has the token, and runs its handler.
+/// Reads the body of a request of `caller`, and runs its handler.
 async fn admit_request(
     admission: &Admission,
     activity: Arc<ConnectionActivity>,
+    caller: Caller,
     request: Request,
 ) -> Result<Response, Problem> {
-    let (parts, body) = request.into_parts();
+    let (mut parts, body) = request.into_parts();
     check_headers(&parts)?;
     let guard = activity.start_request();
     let has_query = parts.uri.query().is_some_and(|query| !query.is_empty());
@@ -231,7 +193,12 @@ async fn admit_request(
         _ => MAX_JSON_BYTES,
     };
     let (contents, mut permit) = admission.budget.read_body(body, max_bytes).await?;
+    if is_write {
+        caller.authorize_path(parts.uri.path())?;
+        caller.log_write(parts.uri.path(), &contents);
+    }
     if parts.uri.path() == super::iso20022::PATH {
+        parts.extensions.insert(caller.clone());
         let byte_count = super::iso20022::estimate_transaction_bytes(&contents);
         permit.merge(admission.budget.reserve_bytes(byte_count)?);
     } else {
@@ -240,13 +207,27 @@ async fn admit_request(
     let mut request = Request::from_parts(parts, Body::from(contents));
     DefaultBodyLimit::disable().apply(&mut request);
     let Ok(response) = router.clone().call(request).await;
-    let response = convert_to_problem(response).await;
+    let mut response = convert_to_problem(response).await;
     // The response to a write is about as large as its request, and must not be refused.
     if !is_write {
         let byte_count = u32::try_from(response.size_hint().lower()).unwrap_or(u32::MAX);
         permit.merge(admission.budget.reserve_bytes(byte_count)?);
     }
+    if response.size_hint().exact().is_none() {
+        response = response.map(|body| abort_on_revocation(body, admission.tokens.clone(), caller));
+    }
     Ok(response.map(|body| guard.track_body(body, permit)))
+}
+
+/// A feed has no end, so it must not outlast the token that has opened it.
+fn abort_on_revocation(body: Body, tokens: Tokens, caller: Caller) -> Body {
+    Body::from_stream(
+        body.into_data_stream()
+            .map(move |chunk| match tokens.has_caller(&caller) {
+                true => chunk,
+                false => Err(axum::Error::new("the token is revoked")),
+            }),
+    )
 }
 
 #[cfg(test)]
@@ -256,11 +237,9 @@ mod tests {
     use super::super::connection_limit::ConnectionLimit;
     use super::*;
 
-    const TOKEN: &str = "0123456789abcdef";
-
     fn build_admission(router: Router) -> Admission {
         let metrics = Metrics::new(ConnectionLimit::new(1024, 7).into());
-        Admission::new(router, Token::parse_text(TOKEN).unwrap(), metrics.into())
+        Admission::new(router, Tokens::default(), metrics.into())
     }
 
     #[tokio::test]
@@ -268,12 +247,11 @@ mod tests {
         let contents = Bytes::from(vec![0; 1 << 20]);
         let admission = build_admission(Router::new().fallback(async || contents));
         let send_request = async || {
-            let request =
-                Request::get("/").header(header::AUTHORIZATION, format!("Bearer {TOKEN}"));
             admit_request(
                 &admission,
                 Arc::default(),
-                request.body(Body::empty()).unwrap(),
+                Caller::build_unrestricted(),
+                Request::default(),
             )
             .await
         };
@@ -291,10 +269,14 @@ mod tests {
         let admission = build_admission(Router::new().fallback(std::future::pending::<()>));
         let count_admitted_requests = |body: &[u8]| {
             let start_request = |_| {
-                let request = Request::post(super::super::iso20022::PATH)
-                    .header(header::AUTHORIZATION, format!("Bearer {TOKEN}"))
-                    .body(Body::from(body.to_vec()));
-                Box::pin(admit_request(&admission, Arc::default(), request.unwrap()))
+                let request =
+                    Request::post(super::super::iso20022::PATH).body(Body::from(body.to_vec()));
+                Box::pin(admit_request(
+                    &admission,
+                    Arc::default(),
+                    Caller::build_unrestricted(),
+                    request.unwrap(),
+                ))
             };
             let mut requests = Vec::from_iter((0..4).map(start_request));
             let mut context = Context::from_waker(Waker::noop());

@@ -260,6 +260,7 @@ fn describe_write(write: &WriteEvent, timestamp: Timestamp) -> Option<(FeedEvent
             _ => (FeedEventType::BankChanged, Content::None),
         },
         Command::AddKey(_)
+        | Command::AddKeyWithPermissions(_)
         | Command::RetireKey { .. }
         | Command::SetEncryptionKey(_)
         | Command::SetReceiving(_) => (FeedEventType::BankChanged, Content::None),

@@ -7,17 +7,18 @@ use heronfield_protocol::{
 use serde::Serialize;
 use utoipa::ToSchema;
 
+use super::permissions::{Limit, RoleName, list_role_names};
 use super::values::{AccountNumber, CurrencyCode, Decimal, Id, Time};
 
 macro_rules! define_subject {
-    ($($(#[$documentation:meta])* $field:ident: $value:ident,)*) => {
+    ($($(#[$documentation:meta])* $field:ident: $value:ident $(<$element:ident>)?,)*) => {
         /// What an action concerns, and the values that it sets. Fields that do not apply are absent.
         #[derive(Default, Serialize, ToSchema)]
         pub(super) struct FeedSubject {$(
             $(#[$documentation])*
             #[serde(skip_serializing_if = "Option::is_none")]
             #[schema(nullable = false)]
-            $field: Option<$value>,
+            $field: Option<$value $(<$element>)?>,
         )*}
     };
 }
@@ -30,6 +31,10 @@ define_subject! {
     hold_id: Id,
     /// The key that is added or ended, in hexadecimal; for `replace_keys`, the new one.
     public_key: String,
+    /// The roles of an added key.
+    roles: Vec<RoleName>,
+    /// The limit of an added key.
+    max_amount: Limit,
     /// The latest time at which a retired key ends.
     valid_until: Time,
     /// The credit limit, or the money that `fund` or `defund` moves.
@@ -52,6 +57,11 @@ impl FeedSubject {
             hold_id: write.command.get_hold_id().map(Id),
             ..Self::default()
         };
+        if let Some(grant) = write.command.get_key_grant() {
+            subject.public_key = Some(grant.new_key.public_key.to_string());
+            subject.roles = Some(list_role_names(grant.permissions.roles));
+            subject.max_amount = grant.permissions.max_amount.map(Limit::from);
+        }
         let mut action = write.command.get_kind().as_str();
         match write.command {
             Command::Govern(ref governance) => {
@@ -77,7 +87,6 @@ impl FeedSubject {
             Command::CloseAccount(account_id) => {
                 subject.account_id = Some(AccountNumber(account_id))
             }
-            Command::AddKey(ref key) => subject.public_key = Some(key.public_key.to_string()),
             Command::RetireKey {
                 public_key,
                 overlap_us,
@@ -97,6 +106,8 @@ impl FeedSubject {
             | Command::AnswerPayment { .. }
             | Command::ReturnPayment(_)
             | Command::SendNotice(_)
+            | Command::AddKey(_)
+            | Command::AddKeyWithPermissions(_)
             | Command::Marker
             | Command::CancelId
             | Command::Tombstone => {}

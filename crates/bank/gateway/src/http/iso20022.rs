@@ -2,6 +2,7 @@
 
 use std::io::BufReader;
 
+use axum::Extension;
 use axum::body::Bytes;
 use axum::extract::State;
 use axum::http::{StatusCode, header};
@@ -12,6 +13,7 @@ use heronfield_submission::execution::run_blocking;
 
 use super::SharedGateway;
 use super::problem::Problem;
+use super::tokens::Caller;
 
 pub(super) const PATH: &str = "/v1/iso20022";
 
@@ -44,12 +46,15 @@ impl From<IsoError> for Problem {
 /// Submit pacs.008, pacs.009, pain.001, pacs.028, pacs.002, pacs.004, camt.056 or camt.029.
 ///
 /// The document may be bare or in any envelope. If it is malformed, nothing is sent.
+///
+/// The token needs the role `answer` for pacs.002 and camt.029, `read` for pacs.028, and `pay` for the others.
 #[utoipa::path(post, path = PATH, tag = "iso20022",
     request_body(content = String, content_type = "application/xml"),
     responses((status = OK, description = "A pacs.002.001.10 with one status per transaction.",
         body = String, content_type = "application/xml")))]
 pub(super) async fn submit_iso20022(
     State(gateway): SharedGateway,
+    Extension(caller): Extension<Caller>,
     body: Bytes,
 ) -> Result<Response, Problem> {
     let time_zone = heronfield_iso20022::get_time_zone(&gateway.client)
@@ -58,6 +63,7 @@ pub(super) async fn submit_iso20022(
         read_document(BufReader::new(decode_text(&body[..], None)), &time_zone)
     })
     .await?;
+    caller.authorize_document(&document)?;
     let statuses =
         process_document(&gateway.client, &gateway.ledger_cache, &document, |_| {}).await?;
     let report = run_blocking(move || {

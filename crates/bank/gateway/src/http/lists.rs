@@ -8,6 +8,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::SharedGateway;
 use super::accounts::Account;
 use super::holds::Hold;
+use super::permissions::{Limit, RoleName, list_role_names};
 use super::problem::Problem;
 use super::values::{Id, KeyText, Time};
 
@@ -91,6 +92,11 @@ pub(super) async fn list_holds(
 #[derive(Serialize, ToSchema)]
 struct BankKey {
     public_key: KeyText,
+    roles: Vec<RoleName>,
+    /// The most that one of its writes may move or reserve.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    max_amount: Option<Limit>,
     /// Set if the key is being retired.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
@@ -109,6 +115,8 @@ pub(super) async fn list_keys(State(gateway): SharedGateway) -> Result<Json<KeyL
     let keys = gateway.client.list_keys().await?;
     let keys = keys.into_iter().map(|key| BankKey {
         public_key: KeyText(key.public_key),
+        roles: list_role_names(key.permissions.roles),
+        max_amount: key.permissions.max_amount.map(Limit::from),
         valid_until: key.expires_at.map(Time),
     });
     Ok(Json(KeyList {

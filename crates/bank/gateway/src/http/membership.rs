@@ -7,10 +7,11 @@ use axum::extract::{Path, State};
 use axum::http::StatusCode;
 use heronfield_client::WriteId;
 use heronfield_protocol::time::convert_to_microseconds;
-use heronfield_protocol::{Command, Detail, NewKey, Operation};
+use heronfield_protocol::{Command, Detail, KeyGrant, NewKey, Operation};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use super::permissions::{Limit, RoleName, parse_permissions};
 use super::problem::Problem;
 use super::values::{AccountNumber, CurrencyCode, Id, KeyText, MemberName, SignatureText, Time};
 use super::writes::{WriteResponse, WriteResult, execute_write, parse_write_id};
@@ -60,6 +61,10 @@ pub(super) async fn find_bank(
 pub(super) struct NewKeyRequest {
     /// The proof of possession, as `heronfield bank prove-key` prints it.
     proof: SignatureText,
+    /// What the key may send. By default it has all roles.
+    roles: Option<Vec<RoleName>>,
+    /// The most that one of its writes may move or reserve.
+    max_amount: Option<Limit>,
     id: Id,
     /// When `id` was first used. Required unless `id` is a UUIDv7; never change it in a retry.
     created_at: Option<Time>,
@@ -76,10 +81,14 @@ pub(super) async fn add_key(
     Json(request): Json<NewKeyRequest>,
 ) -> WriteResponse {
     let SignatureText(proof) = request.proof;
+    let grant = KeyGrant {
+        new_key: NewKey { public_key, proof },
+        permissions: parse_permissions(request.roles, request.max_amount)?,
+    };
     change_keys(
         &gateway,
         parse_write_id(&request.id, &request.created_at)?,
-        Command::AddKey(NewKey { public_key, proof }.into()),
+        grant.into(),
     )
     .await
 }
@@ -94,7 +103,7 @@ pub(super) struct RetirementRequest {
     created_at: Option<Time>,
 }
 
-/// End one of the bank's keys; another must remain.
+/// End one of the bank's keys; one with all roles and no limit must remain.
 ///
 /// The gateway must run with `--allow-key-changes`.
 #[utoipa::path(post, path = "/v1/keys/{public_key}/retire", tag = "membership", params(("public_key" = KeyText, Path)),

@@ -6,6 +6,7 @@
 mod accounts;
 mod admission;
 mod anonymous;
+mod authorization;
 mod body;
 mod connection;
 mod connection_limit;
@@ -27,10 +28,12 @@ mod membership;
 mod metrics;
 mod payment_view;
 mod payments;
+mod permissions;
 mod problem;
 mod readiness;
 mod server;
 mod statements;
+mod tokens;
 mod transfers;
 mod values;
 mod writes;
@@ -48,13 +51,13 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-pub use admission::{Token, TokenError};
 pub use event_reader::{EventBatch, EventReader, describe_records};
 pub use feed_event::FeedEvent;
 pub use inbox::InboxMessage;
 pub use payment_view::{PaymentStatus, PaymentView};
 pub use server::{Server, ServerError, TlsFiles};
 pub use statements::StatementEntry;
+pub use tokens::{NamedToken, NamedTokens, TokenError, TokenFile, Tokens};
 
 use self::metrics::Metrics;
 use self::problem::Problem;
@@ -159,6 +162,7 @@ pub fn build_openapi() -> utoipa::openapi::OpenApi {
         .get_or_insert_default()
         .add_security_scheme("token", scheme);
     problem::add_problem_responses(&mut document);
+    authorization::describe_required_roles(&mut document);
     document
 }
 

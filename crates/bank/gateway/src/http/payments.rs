@@ -40,7 +40,11 @@ pub(super) async fn set_up_encryption(client: Client) {
     while client.get_bank_id() != BankId::OPERATORS {
         match client.set_up_encryption().await {
             Ok(_) => return,
-            Err(PaymentError::Call(_)) => tokio::time::sleep(KEY_RETRY_DELAY).await,
+            Err(PaymentError::Call(error))
+                if error.get_result_code() != Some(ResultCode::MissingRole) =>
+            {
+                tokio::time::sleep(KEY_RETRY_DELAY).await
+            }
             Err(error) => {
                 return tracing::warn!(%error, "this gateway cannot read the details of new payments");
             }

@@ -76,7 +76,10 @@ impl Problem {
     /// Describes an indeterminate result, or the refusal of a query.
     pub(super) fn from_result(result: ResultCode, detail: impl Display) -> Self {
         let status = match result {
-            ResultCode::Unauthorized | ResultCode::NotApproved => StatusCode::FORBIDDEN,
+            ResultCode::Unauthorized
+            | ResultCode::NotApproved
+            | ResultCode::MissingRole
+            | ResultCode::LimitExceeded => StatusCode::FORBIDDEN,
             ResultCode::Throttled => StatusCode::TOO_MANY_REQUESTS,
             ResultCode::IndexBehind | ResultCode::HistoryUnavailable | ResultCode::IdUsed => {
                 StatusCode::SERVICE_UNAVAILABLE
@@ -181,7 +184,7 @@ pub(super) fn add_problem_responses(document: &mut OpenApi) {
         (401, "The token is missing or wrong."),
         (
             403,
-            "This gateway may not send the write, or the ledger answered `unauthorized`. The outcome of a write is unknown.",
+            "The token or this gateway may not send the write, or the ledger answered `unauthorized`, `missing_role` or `limit_exceeded`. This attempt had no effect, but another with the id may have.",
         ),
         (404, "The ledger does not have what was requested."),
         (408, "The body did not arrive in time."),

@@ -16,7 +16,7 @@ use super::admission::Admission;
 use super::connection::ConnectionContext;
 use super::connection_limit::ConnectionLimit;
 use super::metrics::Metrics;
-use super::{Token, build_router};
+use super::{Tokens, build_router};
 
 /// How long a connection may make no progress, in any of its states.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -104,12 +104,12 @@ impl Server {
     }
 
     /// Serves the API of the bank of `client` until `shutdown` completes and the requests in
-    /// progress have ended. With `can_change_keys`, `token` may also add and retire the bank's keys.
+    /// progress have ended. With `can_change_keys`, a token with all roles may also add and retire the bank's keys.
     /// The server and `client` together open at most `file_limit` files.
     pub async fn serve_api(
         self,
         client: Client,
-        token: Token,
+        tokens: Tokens,
         can_change_keys: bool,
         file_limit: u64,
         shutdown: impl Future<Output = ()> + Send + 'static,
@@ -131,7 +131,7 @@ impl Server {
             metrics.clone(),
         );
         let context = ConnectionContext {
-            admission: Arc::new(Admission::new(router, token, metrics)),
+            admission: Arc::new(Admission::new(router, tokens, metrics)),
             tls_config: self.tls_config,
             idle_timeout,
             is_stopping,

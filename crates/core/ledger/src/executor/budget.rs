@@ -32,8 +32,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use heronfield_protocol::record::DigestPrefix;
 use heronfield_protocol::{
-    ActivityQuery, BankId, BlockContext, Command, Event, Operation, Parameters, PublicKey,
-    RequestHeader, RuleSwitches, Timestamp,
+    ActivityQuery, BankId, BlockContext, Event, Operation, Parameters, PublicKey, RequestHeader,
+    RuleSwitches, Timestamp,
 };
 
 use super::RequestContent;
@@ -273,9 +273,7 @@ impl ReadBudgets {
     #[inline]
     pub fn costs_query(&self, tables: &Tables, operation: &Operation<'_>) -> bool {
         match *operation {
-            Operation::Write(ref write) => {
-                matches!(write.command, Command::AddKey(_) | Command::SendNotice(_))
-            }
+            Operation::Write(ref write) => write.command.costs_query(),
             Operation::Query(ref query) => self.is_charged(query),
             Operation::CheckOwner { account_id, owner } => tables.is_wrong_owner(account_id, owner),
             _ => false,

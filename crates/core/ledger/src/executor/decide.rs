@@ -8,12 +8,13 @@ mod governance;
 mod groups;
 mod holds;
 mod keys;
+mod limits;
 mod payments;
 mod transfers;
 
 use heronfield_protocol::{
     AccountId, BankId, BankName, ClusterId, Command, Committee, Detail, Event, Operation,
-    PublicKey, RequestHeader, ResultCode, RuleSwitches, Timestamp, Write,
+    Permissions, PublicKey, RequestHeader, ResultCode, RuleSwitches, Timestamp, Write,
 };
 
 use crate::Tables;
@@ -25,6 +26,8 @@ pub(super) struct Sender<'a> {
     pub header: &'a RequestHeader,
     /// The index of the bank's row.
     pub bank_index: u32,
+    /// Those of the request's key.
+    pub permissions: &'a Permissions,
 }
 
 /// Everything that a decision depends on.
@@ -111,6 +114,7 @@ impl<'a> Decider<'a> {
             write.created_at,
             matches!(write.command, Command::Govern(_)),
         )?;
+        self.check_limit(&write.command)?;
         let (id, created_at) = (write.id, write.created_at);
         Ok(match &mut write.command {
             Command::Transfer(transfer) if write.details.is_some() => {
@@ -168,12 +172,9 @@ impl<'a> Decider<'a> {
             }
             Command::Marker | Command::Tombstone | Command::SetReceiving(_) => ().into(),
             Command::CancelId => return Err(ResultCode::Cancelled),
-            Command::AddKey(new_key) => {
-                self.decide_new_key(new_key)?;
-                Acceptance {
-                    revoked_keys: self.list_revoked_keys(self.sender.bank_index, []),
-                    ..Acceptance::default()
-                }
+            Command::AddKey(new_key) => self.decide_new_key(new_key, Permissions::UNRESTRICTED)?,
+            Command::AddKeyWithPermissions(grant) => {
+                self.decide_new_key(&grant.new_key, grant.permissions)?
             }
             Command::RetireKey { public_key, .. } => self.decide_retirement(*public_key)?.into(),
             Command::Govern(governance) => {

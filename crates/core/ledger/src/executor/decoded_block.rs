@@ -8,7 +8,8 @@ use heronfield_prefetch::PREFETCH_BURST_SIZE;
 use heronfield_protocol::operation::decode_versioned_operations;
 use heronfield_protocol::record::RecordHeader;
 use heronfield_protocol::{
-    AccountId, BankId, BlockContext, Command, Operation, OperationId, ResultCode, Write,
+    AccountId, BankId, BlockContext, Command, Operation, OperationId, Permissions, ResultCode,
+    Roles, Write,
 };
 
 use super::RequestContent;
@@ -32,6 +33,8 @@ pub(super) struct RequestPlan<'a> {
     pub content: RequestContent<'a>,
     /// The index of the bank's row, or the result of every operation.
     pub admission: Result<u32, ResultCode>,
+    /// Those of its key, if it is admitted.
+    pub permissions: Permissions,
     /// The request's part of [`DecodedBlock::operations`]; empty if it is refused.
     pub operation_indexes: Range<usize>,
     /// Whether one of them satisfies [`may_cost_query`].
@@ -51,6 +54,8 @@ pub(super) enum Step {
     Found { record_index: u64, offset: usize },
     /// The bank's read budget is exhausted.
     Throttled,
+    /// The key lacks the role for the operation, which therefore reads no history and costs no budget.
+    Forbidden,
 }
 
 /// A record that may have the id of an operation, or may end the hold or offer that it names.
@@ -125,18 +130,17 @@ impl<'a> DecodedBlock<'a> {
         request: &RequestContent<'a>,
     ) {
         let (header, start) = (request.header, self.operations.len());
-        let admission = tables
-            .authorize_key(header.bank_id, header.public_key, context.timestamp)
-            .ok_or(ResultCode::Unauthorized)
-            .and_then(|bank_index| {
-                decode_versioned_operations(
-                    context.rules,
-                    request.payload,
-                    count_operations(request),
-                    &mut self.operations,
-                )
-                .map_or(Err(ResultCode::Malformed), |()| Ok(bank_index))
-            });
+        let key = tables.authorize_key(header.bank_id, header.public_key, context.timestamp);
+        let permissions = key.map_or(Permissions::UNRESTRICTED, |key| key.get_permissions());
+        let admission = key.ok_or(ResultCode::Unauthorized).and_then(|key| {
+            decode_versioned_operations(
+                context.rules,
+                request.payload,
+                count_operations(request),
+                &mut self.operations,
+            )
+            .map_or(Err(ResultCode::Malformed), |()| Ok(key.bank_index))
+        });
         let (mut may_cost_queries, mut has_end_key) = (false, false);
         self.steps
             .extend(self.operations[start..].iter().map(|operation| {
@@ -146,21 +150,44 @@ impl<'a> DecodedBlock<'a> {
                     Step::Absent(index.hash_id(bank_id, id), ProbeEnd::default())
                 })
             }));
+        if permissions.roles != Roles::ALL {
+            self.mark_forbidden_operations(permissions.roles, start);
+        }
         if has_end_key && context.rules.get_switches().reports_hold_ends {
             self.probe_ends(tables, index, header.bank_id, start);
         }
         self.requests.push(RequestPlan {
             content: *request,
             admission,
+            permissions,
             operation_indexes: start..self.operations.len(),
             may_cost_queries,
         });
+    }
+
+    /// Marks the operations from `start` that need more than `roles`.
+    fn mark_forbidden_operations(&mut self, roles: Roles, start: usize) {
+        for (operation, step) in self.operations[start..]
+            .iter()
+            .zip(&mut self.steps[start..])
+        {
+            let is_permitted = match operation {
+                Operation::Write(write) => roles.permits_command(&write.command),
+                // It is charged like a write, so a key that only reads could throttle the bank's payments.
+                Operation::RequireWrite { .. } => roles != Roles::READ,
+                _ => true,
+            };
+            if !is_permitted {
+                *step = Step::Forbidden;
+            }
+        }
     }
 
     /// Collects the end candidates of the holds and offers that the operations from `start` name, unless they are open.
     fn probe_ends(&mut self, tables: &Tables, index: &HistoryIndex, bank_id: BankId, start: usize) {
         for (operation_index, operation) in self.operations.iter().enumerate().skip(start) {
             if let Some(key) = get_end_key(bank_id, operation)
+                && !matches!(self.steps[operation_index], Step::Forbidden)
                 && !tables.has_hold_row(key.bank_id, key.id, key.is_offer)
             {
                 let retained_indexes = tables.get_first_retained_index()..tables.get_record_count();
@@ -216,9 +243,7 @@ fn get_accounts(operation: &Operation<'_>) -> Option<[AccountId; 2]> {
 #[inline]
 fn may_cost_query(operation: &Operation<'_>) -> bool {
     match operation {
-        Operation::Write(write) => {
-            matches!(write.command, Command::AddKey(_) | Command::SendNotice(_))
-        }
+        Operation::Write(write) => write.command.costs_query(),
         _ => matches!(operation, Operation::CheckOwner { .. }),
     }
 }

@@ -11,7 +11,9 @@ pub(super) fn add_expired_candidates(block: &mut DecodedBlock<'_>, reader: &impl
     let mut ids = Vec::with_capacity(block.operations.len());
     for request in &block.requests {
         for index in request.operation_indexes.clone() {
-            if let Some(id) = get_id(request.content.header.bank_id, &block.operations[index]) {
+            if let Some(id) = get_id(request.content.header.bank_id, &block.operations[index])
+                && !matches!(block.steps[index], Step::Forbidden)
+            {
                 operation_indexes.push(index);
                 ids.push(id);
             }
@@ -39,6 +41,6 @@ pub(super) fn may_have_expired(step: Step, found_records: &[u8]) -> bool {
             .ok()
             .and_then(|record| record.into_recorded_write(record_index))
             .is_some_and(|first| matches!(first.write.command, Command::Tombstone)),
-        Step::NoId | Step::Expired(_) | Step::Throttled => false,
+        Step::NoId | Step::Expired(_) | Step::Throttled | Step::Forbidden => false,
     }
 }

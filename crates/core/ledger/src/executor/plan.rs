@@ -132,6 +132,9 @@ impl<'a> BlockPlan<'a> {
             for index in start..end {
                 let (operation, step) =
                     (&self.block.operations[index], &mut self.block.steps[index]);
+                if matches!(step, Step::Forbidden) {
+                    continue;
+                }
                 let bucket = self.budgets.select_bucket(operation);
                 if !self.budgets.admit_operation(requester, debt, operation) {
                     *step = Step::Throttled;
@@ -161,7 +164,7 @@ impl<'a> BlockPlan<'a> {
                         // A repeated write is answered from its own record.
                         let needs_end = match *step {
                             Step::Found { .. } => matches!(operation, Operation::GetPayment(_)),
-                            Step::Expired(_) | Step::Throttled => false,
+                            Step::Expired(_) | Step::Throttled | Step::Forbidden => false,
                             Step::Absent(..) | Step::NoId => true,
                         };
                         if needs_end

@@ -94,13 +94,18 @@ impl Runner<'_, '_> {
             self.recorder
                 .get_tables()
                 .authorize_key(header.bank_id, header.public_key, self.recorder.timestamp)
+                .map(|key| key.bank_index)
                 .ok_or(ResultCode::Unauthorized)
         });
         let admission = admission
             .map_err(|result| Outcome::new(result, 0))
             .and_then(|bank_index| self.check_step_count(request).map(|()| bank_index));
         let sender = match admission {
-            Ok(bank_index) => Sender { header, bank_index },
+            Ok(bank_index) => Sender {
+                header,
+                bank_index,
+                permissions: &request.permissions,
+            },
             Err(refusal) => {
                 (0..header.operation_count).for_each(|_| encoder.push_outcome(&refusal));
                 return Ok(());
@@ -164,6 +169,9 @@ impl Runner<'_, '_> {
         ) else {
             return Ok(None);
         };
+        if decider.check_transfer_limit(&transfer).is_err() {
+            return Ok(None);
+        }
         let event = WriteEvent {
             bank_id: sender.header.bank_id,
             id: write.id,
@@ -210,7 +218,10 @@ impl Runner<'_, '_> {
                         .clamp(skipped_count, later_count);
                     offset += 1;
                 }
-                let skipped = self.build_outcome(ResultCode::Throttled);
+                let skipped = self.build_outcome(match result {
+                    ResultCode::MissingRole => result,
+                    _ => ResultCode::Throttled,
+                });
                 (0..skipped_count).for_each(|_| encoder.push_outcome(&skipped));
                 return Ok(skipped_count);
             }

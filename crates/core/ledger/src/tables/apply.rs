@@ -267,6 +267,11 @@ impl Tables {
             Command::AddKey(ref new_key) => {
                 self.insert_key(self.locate_bank(write.bank_id)?, new_key.public_key)
             }
+            Command::AddKeyWithPermissions(ref grant) => self.insert_key_with_permissions(
+                self.locate_bank(write.bank_id)?,
+                grant.new_key.public_key,
+                grant.permissions,
+            ),
             Command::RetireKey {
                 public_key,
                 overlap_us,

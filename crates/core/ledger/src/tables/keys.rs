@@ -1,11 +1,11 @@
 //! The table of bank keys.
 //!
 //! An ended key keeps its row, which stops anyone from adding it again, until its bank has
-//! [`MAX_BANK_KEYS`] rows and needs one for a new key. The row of a revoked key stays for good, and is not
+//! [`MAX_V3_BANK_KEYS`] rows and needs one for a new key. The row of a revoked key stays for good, and is not
 //! one of those.
 
-use heronfield_protocol::operation::MAX_BANK_KEYS;
-use heronfield_protocol::{BankId, PublicKey, Timestamp};
+use heronfield_protocol::operation::MAX_V3_BANK_KEYS;
+use heronfield_protocol::{BankId, Permissions, PublicKey, Timestamp};
 
 use super::rows::{BankRow, KeyRow};
 use super::{ApplyError, Tables};
@@ -27,17 +27,17 @@ impl Tables {
         self.banks.iterate_rows().map(describe_bank).collect()
     }
 
-    /// Returns the index of the bank's row, if `public_key` is one of its keys at `timestamp`.
+    /// Returns the row of `public_key`, if it is one of the keys of `bank_id` at `timestamp`.
     #[inline]
     pub(crate) fn authorize_key(
         &self,
         bank_id: BankId,
         public_key: PublicKey,
         timestamp: Timestamp,
-    ) -> Option<u32> {
+    ) -> Option<&KeyRow> {
         let (_, key) = self.find_key(public_key)?;
         let is_owner = self.get_bank(key.bank_index).bank_id == bank_id.0;
-        (is_owner && timestamp.0 < key.expires_at).then_some(key.bank_index)
+        (is_owner && timestamp.0 < key.expires_at).then_some(key)
     }
 
     #[inline]
@@ -70,10 +70,20 @@ impl Tables {
         (expires_at <= timestamp).then_some(public_key)
     }
 
+    /// Adds an unrestricted key.
     pub(super) fn insert_key(
         &mut self,
         bank_index: u32,
         public_key: PublicKey,
+    ) -> Result<(), ApplyError> {
+        self.insert_key_with_permissions(bank_index, public_key, Permissions::UNRESTRICTED)
+    }
+
+    pub(super) fn insert_key_with_permissions(
+        &mut self,
+        bank_index: u32,
+        public_key: PublicKey,
+        Permissions { roles, max_amount }: Permissions,
     ) -> Result<(), ApplyError> {
         if self.find_key(public_key).is_some() {
             return Err(ApplyError::DuplicateKey(public_key));
@@ -82,12 +92,15 @@ impl Tables {
             public_key: public_key.0,
             expires_at: u64::MAX,
             bank_index,
+            limit_currency: max_amount.map_or([0; 3], |limit| limit.currency.to_bytes()),
+            max_amount: max_amount.map_or(0, |limit| limit.amount.0),
+            denied_roles: roles.to_denied_bits(),
             ..KeyRow::default()
         };
         let mut row_indexes = self.lookups.bank_key_indexes[bank_index as usize].clone();
         row_indexes.retain(|&index| self.keys.get_row(index).is_revoked == 0);
         let reusable_index = row_indexes.iter().copied().find(|&index| {
-            row_indexes.len() >= MAX_BANK_KEYS && !self.keys.get_row(index).is_valid()
+            row_indexes.len() >= MAX_V3_BANK_KEYS && !self.keys.get_row(index).is_valid()
         });
         if let Some(row_index) = reusable_index {
             let old_row = std::mem::replace(self.keys.get_row_mut(row_index), row);

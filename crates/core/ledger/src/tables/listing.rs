@@ -43,6 +43,7 @@ impl Tables {
                     .map(|key| KeyState {
                         public_key: PublicKey(key.public_key),
                         expires_at: key.is_retiring().then_some(Timestamp(key.expires_at)),
+                        permissions: key.get_permissions(),
                     }),
             )),
         }

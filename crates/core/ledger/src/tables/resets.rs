@@ -1,8 +1,8 @@
 //! The table of view resets, and the restrictions that a reset imposes.
 
-use heronfield_protocol::reset::ImposedRestriction;
+use heronfield_protocol::reset::{ImposedRestriction, KeyPrefix};
 use heronfield_protocol::{
-    BankId, CarriedRestriction, PublicKey, RecordedReset, ResetList, Restriction,
+    BankId, CarriedRestriction, PublicKey, RecordedReset, ResetList, Restriction, Role,
 };
 
 use super::rows::{KeyRow, ResetRow};
@@ -37,6 +37,12 @@ impl Tables {
     ) -> Option<ImposedRestriction> {
         let (mut restriction, mut currency) = (carried.restriction, None);
         let bank = self.get_bank(self.find_restricted_bank(restriction)?);
+        if carried
+            .signer
+            .is_some_and(|signer| !self.may_have_imposed(signer, restriction))
+        {
+            return None;
+        }
         match &mut restriction {
             Restriction::LimitQuotas {
                 account_quota,
@@ -74,6 +80,34 @@ impl Tables {
             restriction,
             proposal_id: carried.proposal_id,
             currency,
+        })
+    }
+
+    /// Returns whether the key `signer` has the permissions for the write that `restriction` comes from.
+    /// The dropped history may have added it, so an unknown key counts as the weakest of its bank.
+    fn may_have_imposed(&self, signer: KeyPrefix, restriction: Restriction) -> bool {
+        let (bank_id, retired_key) = match restriction {
+            Restriction::RetireKey {
+                bank_id,
+                public_key,
+                ..
+            } => (bank_id, self.find_key(public_key)),
+            Restriction::BlockAccount { bank_id, .. } => (bank_id, None),
+            _ => return false,
+        };
+        let is_permitted = |key: &KeyRow| {
+            let permissions = key.get_permissions();
+            permissions.roles.includes_roles(Role::Administer)
+                && retired_key.is_none_or(|(_, retired)| {
+                    permissions.includes_permissions(retired.get_permissions())
+                })
+        };
+        self.find_bank(bank_id).is_some_and(|(bank_index, _)| {
+            let iterate_keys = || self.iterate_valid_keys(bank_index);
+            match iterate_keys().find(|key| key.public_key.starts_with(&signer)) {
+                Some(key) => is_permitted(key),
+                None => iterate_keys().all(is_permitted),
+            }
         })
     }
 

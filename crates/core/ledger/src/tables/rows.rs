@@ -1,6 +1,8 @@
 //! The fixed-size rows. Their bytes, with little-endian integers, are hashed and stored as they are.
 
-use heronfield_protocol::{AccountId, AccountState, Amount, BankId, Currency, Timestamp};
+use heronfield_protocol::{
+    AccountId, AccountState, Amount, AmountLimit, BankId, Currency, Permissions, Roles, Timestamp,
+};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
 const _: () = assert!(cfg!(target_endian = "little"), "rows are little-endian");
@@ -109,7 +111,12 @@ pub(crate) struct KeyRow {
     pub bank_index: u32,
     /// Whether governance has ended the key. Its row is then never reused.
     pub is_revoked: u8,
-    pub reserved: [u8; 19],
+    /// Zeros if the key has no `max_amount`.
+    pub limit_currency: [u8; 3],
+    pub max_amount: i64,
+    /// The roles that the key lacks, so that a row of earlier rules has all.
+    pub denied_roles: u8,
+    pub reserved: [u8; 7],
 }
 
 impl KeyRow {
@@ -118,6 +125,17 @@ impl KeyRow {
 
     pub fn is_valid(&self) -> bool {
         self.expires_at != Self::ENDED.0
+    }
+
+    #[inline]
+    pub fn get_permissions(&self) -> Permissions {
+        Permissions {
+            roles: Roles::from_denied_bits(self.denied_roles),
+            max_amount: Currency::from_bytes(self.limit_currency).map(|currency| AmountLimit {
+                amount: Amount(self.max_amount),
+                currency,
+            }),
+        }
     }
 
     pub fn is_retiring(&self) -> bool {

@@ -254,7 +254,7 @@ fn rotate_a_key_with_an_overlap() {
 #[test]
 fn end_stolen_keys_within_the_block() {
     let mut ledger = TestLedger::default();
-    ledger.expect_results((50..54).map(|seed| {
+    ledger.expect_results((38..54).map(|seed| {
         (
             1,
             build_addition(CLUSTER_ID, seed),

@@ -132,6 +132,29 @@ impl HistoryReader for MemoryHistory {
     }
 }
 
+/// All records, without an index.
+struct RecordSource<'a>(&'a [Vec<u8>]);
+
+impl IndexSource for RecordSource<'_> {
+    fn read_activity_index(&self, _: Span, _: std::ops::Range<usize>) -> Option<bytes::Bytes> {
+        None
+    }
+
+    fn discard_activity_index(&self, _: Span) {}
+}
+
+impl PageSource for RecordSource<'_> {
+    type Error = std::convert::Infallible;
+
+    fn read_records(
+        &self,
+        indexes: std::ops::Range<u64>,
+    ) -> Result<Option<bytes::Bytes>, Self::Error> {
+        let records = &self.0[indexes.start as usize..indexes.end as usize];
+        Ok(Some(records.concat().into()))
+    }
+}
+
 #[derive(Clone)]
 pub struct TestRequest {
     pub header: RequestHeader,
@@ -242,6 +265,18 @@ impl TestLedger {
         }
     }
 
+    /// Like [`Self::build_request`], under the key `key_number`.
+    pub fn build_request_with_key(
+        &self,
+        bank_id: u32,
+        key_number: u32,
+        operations: &[Operation<'_>],
+    ) -> TestRequest {
+        let mut request = self.build_request(bank_id, operations);
+        request.header.public_key = get_bank_key(key_number);
+        request
+    }
+
     fn generate_id(&mut self) -> OperationId {
         self.last_id += 1;
         OperationId::from_u128(self.last_id)
@@ -325,6 +360,27 @@ impl TestLedger {
             .zip(&replies)
             .map(|(request, reply)| decode_reply(reply, request.header.operation_count.into()))
             .collect()
+    }
+
+    /// Like [`Self::execute_block`], for distinct requests that may read pages of the history.
+    pub fn execute_with_queries(&mut self, requests: &[TestRequest]) -> Vec<Vec<Outcome>> {
+        let mut output = self.try_execute_block(requests).unwrap();
+        for mut job in output.page_jobs {
+            let mut steps = std::iter::repeat_with(|| {
+                job.run_step(&RecordSource(&self.history.records)).unwrap()
+            });
+            output.replies.extend(steps.find_map(|reply| reply));
+        }
+        let find_outcomes = |TestRequest { header, payload }: &TestRequest| {
+            let digest = Digest::compute_encoded("test", &(header, payload));
+            let mut replies = output.replies.iter();
+            let index = replies.position(|reply| reply.request_digest == digest);
+            decode_reply(
+                &output.replies.remove(index.unwrap()),
+                header.operation_count.into(),
+            )
+        };
+        requests.iter().map(find_outcomes).collect()
     }
 
     pub fn submit_operations(

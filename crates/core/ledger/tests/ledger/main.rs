@@ -3,12 +3,14 @@
 mod accounts;
 mod activity;
 mod clocks;
+mod controls;
 mod exactly_once;
 mod expired_ids;
 mod governance;
 mod harness;
 mod holds;
 mod images;
+mod key_roles;
 mod listings;
 mod live_feeds;
 mod owners;

@@ -7,7 +7,7 @@ use rand::RngExt as _;
 use crate::harness::*;
 use crate::workload::Workload;
 
-fn execute_reset(ledger: &mut TestLedger, reset_number: u32, carried: &[CarriedRestriction]) {
+pub fn execute_reset(ledger: &mut TestLedger, reset_number: u32, carried: &[CarriedRestriction]) {
     let mut request = ledger.build_request(0, &[Operation::CheckTime(Timestamp(0))]);
     request.payload = ResetPayload::try_from(carried.to_vec())
         .unwrap()
@@ -55,6 +55,7 @@ fn generate_restriction(workload: &mut Workload, now: Timestamp) -> CarriedRestr
     CarriedRestriction {
         restriction,
         proposal_id: None,
+        signer: None,
     }
 }
 
@@ -110,6 +111,7 @@ fn impose_no_proposal_that_the_kept_history_has_decided() {
         let carried = CarriedRestriction {
             restriction: Restriction::SuspendBank { bank_id },
             proposal_id: Some(proposal.id),
+            signer: None,
         };
         execute_reset(&mut ledger, reset_number, &[carried]);
         assert_eq!(

@@ -5,10 +5,10 @@ use heronfield_primitives::compact::{
 };
 use heronfield_primitives::{Digest, PublicKey};
 
-use super::{AccountId, Governance, NewKey, OperationId, Reference};
+use super::{AccountId, Governance, KeyGrant, NewKey, OperationId, Reference};
 use crate::{
-    Amount, Currency, EncryptionKey, Notice, Offer, PaymentKey, PaymentReturn, ReasonCode,
-    ReceivingMode,
+    Amount, Currency, EncryptionKey, Notice, Offer, PaymentKey, PaymentReturn, Permissions,
+    ReasonCode, ReceivingMode,
 };
 
 /// The largest number of legs in a [`Group`].
@@ -16,7 +16,9 @@ pub const MAX_GROUP_LEGS: usize = 16;
 /// The longest timeout of a [`Hold`]: 31 days.
 pub const MAX_HOLD_TIMEOUT_US: u64 = 31 * 24 * 3600 * 1_000_000;
 /// The largest number of valid keys of one bank.
-pub const MAX_BANK_KEYS: usize = 4;
+pub const MAX_BANK_KEYS: usize = 16;
+/// The same before rules version 4.
+pub const MAX_V3_BANK_KEYS: usize = 4;
 
 /// A change to the ledger.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -57,9 +59,9 @@ pub enum Command<'a> {
     VoidHold(OperationId),
     /// Makes several transfers, or none of them.
     TransferGroup(Group<'a>),
-    /// Adds a key to the bank. It is valid from the next block.
+    /// Adds an unrestricted key to the bank. It is valid from the next block.
     AddKey(Box<NewKey>),
-    /// Ends one of the bank's keys. Another key that is not being retired must remain.
+    /// Ends one of the bank's keys. An unrestricted key that is not being retired must remain.
     RetireKey {
         /// The key.
         public_key: PublicKey,
@@ -98,6 +100,8 @@ pub enum Command<'a> {
     SetEncryptionKey(EncryptionKey),
     /// Selects what happens to later offers to this bank.
     SetReceiving(ReceivingMode),
+    /// Like [`Self::AddKey`], for a key with fewer roles or a limit.
+    AddKeyWithPermissions(Box<KeyGrant>),
 }
 
 implement_compact_enum!(<'a> Command<'a> {
@@ -122,6 +126,7 @@ implement_compact_enum!(<'a> Command<'a> {
     43 => SendNotice(notice),
     44 => SetEncryptionKey(key),
     45 => SetReceiving(mode),
+    80 => AddKeyWithPermissions(grant),
 });
 
 impl<'a> Command<'a> {
@@ -139,6 +144,27 @@ impl<'a> Command<'a> {
     /// Returns whether a write with this command may have [details](super::Write::details).
     pub fn can_have_details(&self) -> bool {
         self.get_payment_transfer().is_some() || matches!(self, Self::SendNotice(_))
+    }
+
+    /// Returns the key that this command adds.
+    pub fn get_key_grant(&self) -> Option<KeyGrant> {
+        match self {
+            Self::AddKey(new_key) => Some(KeyGrant {
+                new_key: **new_key,
+                permissions: Permissions::UNRESTRICTED,
+            }),
+            Self::AddKeyWithPermissions(grant) => Some(**grant),
+            _ => None,
+        }
+    }
+
+    /// Returns whether a write with this command costs one query of the read budget.
+    #[inline]
+    pub fn costs_query(&self) -> bool {
+        matches!(
+            self,
+            Self::AddKey(_) | Self::AddKeyWithPermissions(_) | Self::SendNotice(_)
+        )
     }
 
     /// Returns the hold that this command posts or voids. The holds of a group do not count.

@@ -4,6 +4,8 @@ use heronfield_primitives::compact::implement_compact_struct;
 use heronfield_primitives::keys::{Message, SignatureClaim};
 use heronfield_primitives::{BankId, ClusterId, Digest, PublicKey, Signature, SigningKey};
 
+use crate::{Command, Permissions};
+
 const DOMAIN: &str = "heronfield/new-key";
 
 /// A key with its proof of possession.
@@ -44,5 +46,25 @@ impl NewKey {
             cluster_id,
             Digest::compute_encoded(DOMAIN, &(bank_id, public_key)),
         )
+    }
+}
+
+/// A new key with what it may do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct KeyGrant {
+    /// The key.
+    pub new_key: NewKey,
+    /// They must be among those of the key that adds it.
+    pub permissions: Permissions,
+}
+
+implement_compact_struct!(<'a> KeyGrant { new_key, permissions });
+
+impl From<KeyGrant> for Command<'_> {
+    fn from(grant: KeyGrant) -> Self {
+        match grant.permissions {
+            Permissions::UNRESTRICTED => Self::AddKey(grant.new_key.into()),
+            _ => Self::AddKeyWithPermissions(grant.into()),
+        }
     }
 }

@@ -29,6 +29,7 @@ macro_rules! define_write_kinds {
                 match self {
                     $(Self::$variant { .. } => WriteKind::$variant,)*
                     Self::PostHoldInCurrency(_) => WriteKind::PostHold,
+                    Self::AddKeyWithPermissions(_) => WriteKind::AddKey,
                 }
             }
         }

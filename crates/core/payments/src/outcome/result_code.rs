@@ -71,7 +71,7 @@ define_result_codes! {
     UnknownKey = 18 "unknown_key",
     /// The key is registered, or recently was.
     KeyInUse = 19 "key_in_use",
-    /// Retiring the key would leave the bank without one.
+    /// Retiring the key would leave the bank without an unrestricted one.
     LastKey = 20 "last_key",
     /// No member bank has this name, or the named one does not own the account.
     UnknownBank = 21 "unknown_bank",
@@ -145,6 +145,10 @@ define_result_codes! {
     InvalidCommittee = 101 "invalid_committee",
     /// More than f replicas would leave, or those that join and f others could form a quorum.
     UnsafeChange = 102 "unsafe_change",
+    /// The key lacks the role for the operation, or a permission of the key that it would add or retire.
+    MissingRole = 110 "missing_role",
+    /// The amount is above the sender's limit, or in another currency. Another key can still send this id.
+    LimitExceeded = 111 "limit_exceeded",
     /// The rules version to activate is not the one after the active one.
     WrongRulesVersion = 109 "wrong_rules_version",
 }
@@ -167,6 +171,8 @@ impl ResultCode {
                 | Self::ClockStepped
                 | Self::HistoryUnavailable
                 | Self::IdUsed
+                | Self::MissingRole
+                | Self::LimitExceeded
         )
     }
 

@@ -168,6 +168,7 @@ impl Driver {
                 Sender::Bank => bank_id,
                 Sender::Partner => partner_id,
                 Sender::Operator(_) => BankId::OPERATORS,
+                Sender::Key(..) => unreachable!("only ControlTraffic has further keys"),
             };
             self.execute_request(sender_id, operations, &mut answers)?;
             // The banks compete for the same new account ids, and so pay each other.

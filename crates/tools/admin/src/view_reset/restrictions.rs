@@ -11,7 +11,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use heronfield_consensus::FullBlock;
 use heronfield_protocol::operation::decode_operations;
-use heronfield_protocol::reset::{ImposedRestriction, MAX_RESTRICTION_COUNT};
+use heronfield_protocol::reset::{ImposedRestriction, KeyPrefix, MAX_RESTRICTION_COUNT};
 use heronfield_protocol::{
     BankId, BlockRef, CarriedRestriction, ClusterId, Command, Committee, Compact, Event, Operation,
     OperationId, Proposal, Record, ReplicaIndex, Request, RequestHeader, ResetPayload, Restriction,
@@ -113,8 +113,11 @@ pub(crate) fn collect_restrictions(
         let blocks = report.blocks.iter();
         let dropped_blocks = blocks
             .filter(|full| full.block.timestamp > kept_time && !is_kept(&full.block.get_ref()));
-        let stored_writes = report.restricting_writes.iter().cloned();
-        for reported in dropped_blocks
+        let stored_writes = report
+            .restricting_writes
+            .iter()
+            .map(|write| (write.clone(), None));
+        for (reported, signer) in dropped_blocks
             .flat_map(list_restricting_writes)
             .chain(stored_writes)
         {
@@ -131,6 +134,7 @@ pub(crate) fn collect_restrictions(
             let mut carried = CarriedRestriction {
                 restriction,
                 proposal_id: None,
+                signer: None,
             };
             match &write.command {
                 Command::Govern(governance)
@@ -154,7 +158,7 @@ pub(crate) fn collect_restrictions(
                 }
                 Command::Govern(_) => continue,
                 _ if timestamp <= kept_time => continue,
-                _ => {}
+                _ => carried.signer = signer,
             }
             restrictions
                 .entry(carried)
@@ -162,6 +166,7 @@ pub(crate) fn collect_restrictions(
                 .insert(report.index);
         }
     }
+    merge_recorded_requests(&mut restrictions);
     let mut omitted = ReportedRestrictions::new();
     for (carried, public_keys) in approvers {
         let operator_keys = committee
@@ -180,6 +185,21 @@ pub(crate) fn collect_restrictions(
         omitted.extend(restrictions.remove_entry(&carried));
     }
     (restrictions, omitted)
+}
+
+/// Lists a restriction once if one report has its request and another, or the same, its record.
+fn merge_recorded_requests(restrictions: &mut ReportedRestrictions) {
+    // The entry without a signer precedes the others.
+    for (carried, reporters) in std::mem::take(restrictions) {
+        let recorded = CarriedRestriction {
+            signer: None,
+            ..carried
+        };
+        match restrictions.get_mut(&recorded) {
+            Some(all_reporters) => all_reporters.extend(reporters),
+            None => drop(restrictions.insert(carried, reporters)),
+        }
+    }
 }
 
 /// Returns the restrictions beyond [`MAX_RESTRICTION_COUNT`]. Proposals rank first. The banks share the
@@ -203,21 +223,26 @@ fn list_excess(restrictions: &ReportedRestrictions) -> Vec<CarriedRestriction> {
     excess.map(|(_, carried)| carried).collect()
 }
 
-fn list_restricting_writes(full: &FullBlock) -> Vec<RestrictingWrite> {
+/// Returns each write with the key that has signed it.
+fn list_restricting_writes(full: &FullBlock) -> Vec<(RestrictingWrite, Option<KeyPrefix>)> {
     let mut writes = Vec::new();
     for request in full.requests.iter() {
         let (bank_id, mut operations) = (request.get_header().bank_id, Vec::new());
+        let signer = request.get_header().public_key.0.first_chunk().copied();
         // A malformed request has no operations.
         _ = decode_operations(
             request.get_payload(),
             request.get_operation_count(),
             &mut operations,
         );
-        writes.extend(operations.iter().filter_map(|operation| match operation {
-            Operation::Write(write) => {
-                RestrictingWrite::from_write(bank_id, write, full.block.timestamp)
+        writes.extend(operations.iter().filter_map(|operation| {
+            match operation {
+                Operation::Write(write) => {
+                    RestrictingWrite::from_write(bank_id, write, full.block.timestamp)
+                        .map(|write| (write, signer))
+                }
+                _ => None,
             }
-            _ => None,
         }));
     }
     writes

@@ -45,8 +45,12 @@ pub(super) fn print_keys(connection: &ConnectionOptions, output: &Output) -> Res
     let client = connection.open_connection()?.client;
     let keys = pollster::block_on(client.list_keys()).context("cannot read the list")?;
     let describe_key = |key: &heronfield_protocol::KeyState| {
+        let limit = key.permissions.max_amount;
         json!({
             "public_key": key.public_key,
+            "roles": key.permissions.roles,
+            "max_amount": limit.map(|limit| limit.amount.format_decimal(limit.currency)),
+            "currency": limit.map(|limit| limit.currency),
             "valid_until": key.expires_at.map(|time| format_time(time).to_string()),
         })
     };
@@ -54,7 +58,13 @@ pub(super) fn print_keys(connection: &ConnectionOptions, output: &Output) -> Res
         "keys",
         &keys,
         describe_key,
-        ["public_key", "valid_until"],
+        [
+            "public_key",
+            "roles",
+            "max_amount",
+            "currency",
+            "valid_until",
+        ],
         output,
     )
 }
@@ -94,6 +104,7 @@ fn print_list<T, const N: usize>(
     let format_row = |fields: Value| {
         columns.map(|column| match &fields[column] {
             Value::String(text) => text.clone(),
+            Value::Array(names) => Vec::from_iter(names.iter().filter_map(Value::as_str)).join(","),
             Value::Null => "-".into(),
             value => value.to_string(),
         })

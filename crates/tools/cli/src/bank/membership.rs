@@ -3,14 +3,15 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Result, bail};
-use clap::Subcommand;
+use anyhow::{Result, bail, ensure};
+use clap::{Args, Subcommand};
 use heronfield_client::BankConfig;
 use heronfield_console::Output;
 use heronfield_console::parsers::{parse_public_key, parse_seconds};
 use heronfield_protocol::time::convert_to_microseconds;
 use heronfield_protocol::{
-    BankName, Command, Currency, Detail, Genesis, NewKey, Operation, PublicKey,
+    Amount, AmountLimit, BankName, Command, Currency, Detail, Genesis, KeyGrant, NewKey, Operation,
+    Permissions, PublicKey, Roles,
 };
 use heronfield_signer::Signer;
 use serde_json::json;
@@ -44,11 +45,17 @@ pub enum BankCommand {
     /// List the bank's valid keys
     #[command(after_help = "Example:\n  heronfield bank list-keys --config bank.toml")]
     ListKeys(ConnectionOptions),
-    /// Add a key to the bank, the first step of a rotation
-    #[command(after_help = "Example:\n  heronfield bank add-key new/bank.key --config bank.toml")]
+    /// Add a key to the bank, for a rotation or with fewer permissions
+    #[command(
+        after_help = "Example:\n  heronfield bank add-key new/bank.key --config bank.toml\n  \
+        heronfield bank add-key instant/bank.key --roles pay --max-amount 100000 --currency EUR --config bank.toml"
+    )]
     AddKey {
         /// The new private key, which signs the proof of possession
         key_file: PathBuf,
+        /// What the key may do.
+        #[command(flatten)]
+        permissions: PermissionOptions,
         /// The identity of this write.
         #[command(flatten)]
         options: WriteOptions,
@@ -62,7 +69,7 @@ pub enum BankCommand {
         #[arg(long, value_name = "FILE")]
         config: PathBuf,
     },
-    /// End one of the bank's keys; another must remain
+    /// End one of the bank's keys; one with all roles and no limit must remain
     #[command(
         after_help = "Example:\n  heronfield bank retire-key $(heronfield keys show old/bank.key) --overlap 3600 --config bank.toml"
     )]
@@ -77,6 +84,38 @@ pub enum BankCommand {
         #[command(flatten)]
         options: WriteOptions,
     },
+}
+
+/// The roles and the limit of a new key.
+#[derive(Debug, Args)]
+pub struct PermissionOptions {
+    /// A comma-separated list of read, answer, pay and administer. Each includes read [default: all]
+    #[arg(long)]
+    roles: Option<Roles>,
+    /// The most that one write of the key may move or reserve, in major units
+    #[arg(long, value_name = "AMOUNT", requires = "currency")]
+    max_amount: Option<String>,
+    /// The currency of --max-amount. The key pays in no other
+    #[arg(long, value_name = "CODE", requires = "max_amount")]
+    currency: Option<Currency>,
+}
+
+impl PermissionOptions {
+    fn parse_permissions(self) -> Result<Permissions> {
+        let parse_limit = |(text, currency): (String, Currency)| {
+            let amount = Amount::parse_decimal(&text, currency)?;
+            ensure!(amount.0 > 0, "--max-amount must be positive, but is {text}");
+            Ok(AmountLimit { amount, currency })
+        };
+        Ok(Permissions {
+            roles: self.roles.unwrap_or(Roles::ALL),
+            max_amount: self
+                .max_amount
+                .zip(self.currency)
+                .map(parse_limit)
+                .transpose()?,
+        })
+    }
 }
 
 impl BankCommand {
@@ -101,9 +140,21 @@ impl BankCommand {
                 }))
             }
             Self::ListKeys(connection) => super::lists::print_keys(&connection, output),
-            Self::AddKey { key_file, options } => {
+            Self::AddKey {
+                key_file,
+                permissions,
+                options,
+            } => {
+                let permissions = permissions.parse_permissions()?;
                 let new_key = prove_key(&key_file, &options.connection.config)?;
-                options.execute_command(Command::AddKey(new_key.into()), output)
+                options.execute_command(
+                    KeyGrant {
+                        new_key,
+                        permissions,
+                    }
+                    .into(),
+                    output,
+                )
             }
             Self::ProveKey { key_file, config } => {
                 output.print_fields(&json!(prove_key(&key_file, &config)?))

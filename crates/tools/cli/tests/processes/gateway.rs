@@ -9,6 +9,7 @@ mod payments;
 mod postings;
 mod proposals;
 mod receipts;
+mod roles;
 mod statements;
 
 use std::fs;

@@ -238,6 +238,7 @@ pub(super) fn find_record<'a>(
             Ok(Some(record.expect("the plan confirmed the record")))
         }
         Step::Throttled => Err(ResultCode::Throttled),
+        Step::Forbidden => Err(ResultCode::MissingRole),
         Step::NoId => unreachable!("the plan hashes the id of every write and look-up"),
     }
 }

@@ -222,7 +222,7 @@ fn charge_and_record_nothing_for_the_writes_of_a_reading_key() {
         Operation::Write(first),
         Operation::Write(addition),
         requirement,
-        lookup.clone(),
+        Operation::GetAccount(AccountId(1)),
     ];
     let mut operations = Vec::from_iter(forbidden.into_iter().cycle().take(2000));
     operations.extend([lookup, Operation::GetAccount(AccountId(1))]);

@@ -57,7 +57,8 @@ impl StateModel {
                 }
             }
             StateCommand::Stable(certificate) => self.unmatched = Some(certificate),
-            StateCommand::Reset(_) | StateCommand::EnterEpoch(_) => {}
+            StateCommand::Reset(_) | StateCommand::EnterEpoch(_) | StateCommand::FetchBlocks(_) => {
+            }
             StateCommand::Synchronize { .. } => self.is_synchronizing = true,
         }
         let is_reachable = |certificate: &mut StableCertificate| {

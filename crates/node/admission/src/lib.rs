@@ -28,6 +28,7 @@ pub use key_directory::KeyDirectory;
 pub use pause_schedule::PauseSchedule;
 pub use send_limits::{
     ARCHIVE_CHUNK_SIZE, can_queue_peer_message, can_queue_transfer_message, get_limits,
+    get_observer_limits,
 };
 pub use transfer_stage::TransferStage;
 

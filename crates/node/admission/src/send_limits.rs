@@ -28,6 +28,14 @@ pub fn get_limits(kind: ConnectionKind) -> ConnectionLimits {
     }
 }
 
+/// Returns the limits for a state-transfer connection of an observer, which sends only requests.
+pub fn get_observer_limits() -> ConnectionLimits {
+    ConnectionLimits {
+        max_frame_size: 128,
+        ..get_limits(ConnectionKind::StateTransfer)
+    }
+}
+
 /// Returns whether `message` is sent on a consensus connection on which `queued_size` bytes wait.
 pub fn can_queue_peer_message(message: &PeerMessage, queued_size: usize) -> bool {
     let has_bodies = matches!(

@@ -1,8 +1,9 @@
 //! The limit on each peer's state-transfer messages that wait for the state stages.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use heronfield_protocol::ReplicaIndex;
+use heronfield_protocol::{OBSERVER_INDEXES, ReplicaIndex};
 
 use crate::ConnectionTable;
 use crate::budget::{ByteBudget, Charge};
@@ -13,21 +14,36 @@ const PEER_BUDGET_SIZE: usize = 16 << 20;
 const MESSAGE_OVERHEAD_SIZE: usize = 16 << 10;
 /// How often the budget of a paused peer is checked.
 const RESUME_INTERVAL: Duration = Duration::from_millis(1);
+/// An observer's frames are read at most this often, after a burst. That is four times the rate at which it is answered.
+const OBSERVER_FRAME_INTERVAL: Duration = Duration::from_micros(250);
+const OBSERVER_BURST: Duration = Duration::from_millis(100);
 
-/// Stops reading a peer whose budget is exhausted.
+/// Stops reading a peer whose budget is exhausted, and an observer that sends too often.
 pub struct TransferStage<Id> {
     /// Indexed by peer.
     budgets: Vec<ByteBudget>,
+    /// For each observer, the time at which its frames so far are paid for. A new connection inherits it.
+    charged_until: BTreeMap<ReplicaIndex, Instant>,
     paused_connections: Vec<(ReplicaIndex, Id)>,
 }
 
-impl<Id: Copy + Ord> TransferStage<Id> {
-    /// Creates a stage with a full budget for each of `replica_count` replicas.
-    pub fn new(replica_count: usize) -> Self {
+impl<Id> Default for TransferStage<Id> {
+    fn default() -> Self {
         Self {
-            budgets: Vec::from_iter((0..replica_count).map(|_| ByteBudget::new(PEER_BUDGET_SIZE))),
+            budgets: Vec::from_iter(
+                (0..OBSERVER_INDEXES.end).map(|_| ByteBudget::new(PEER_BUDGET_SIZE)),
+            ),
+            charged_until: BTreeMap::new(),
             paused_connections: Vec::new(),
         }
+    }
+}
+
+impl<Id: Copy + Ord> TransferStage<Id> {
+    fn is_readable(&self, peer: ReplicaIndex, now: Instant) -> bool {
+        let charged_until = self.charged_until.get(&peer);
+        !self.budgets[usize::from(peer)].is_exhausted()
+            && charged_until.is_none_or(|&time| time <= now + OBSERVER_BURST)
     }
 
     /// Charges a frame of `frame_size` bytes from `sender`. The charge must live until a state stage
@@ -39,11 +55,15 @@ impl<Id: Copy + Ord> TransferStage<Id> {
         sender: ReplicaIndex,
         frame_size: usize,
     ) -> Option<Charge> {
-        let budget = &self.budgets[usize::from(sender)];
+        let (budget, now) = (&self.budgets[usize::from(sender)], connections.get_time());
+        if sender.is_observer() {
+            let charged_until = self.charged_until.entry(sender).or_insert(now);
+            *charged_until = now.max(*charged_until) + OBSERVER_FRAME_INTERVAL;
+        }
         // Frames that were read before the pause still arrive, up to a margin; then they are dropped.
         let charge = (budget.get_charged_size() < 2 * PEER_BUDGET_SIZE)
             .then(|| budget.charge_bytes(frame_size + MESSAGE_OVERHEAD_SIZE));
-        if budget.is_exhausted() && !self.paused_connections.contains(&(sender, id)) {
+        if !self.is_readable(sender, now) && !self.paused_connections.contains(&(sender, id)) {
             connections.set_paused(id, true);
             self.paused_connections.push((sender, id));
         }
@@ -55,11 +75,14 @@ impl<Id: Copy + Ord> TransferStage<Id> {
         &mut self,
         connections: &mut impl ConnectionTable<Id = Id>,
     ) -> Option<Instant> {
-        let has_budget =
-            |(peer, _): &mut (ReplicaIndex, Id)| !self.budgets[usize::from(*peer)].is_exhausted();
-        for (_, id) in self.paused_connections.extract_if(.., has_budget) {
+        let (mut paused, now) = (
+            std::mem::take(&mut self.paused_connections),
+            connections.get_time(),
+        );
+        for (_, id) in paused.extract_if(.., |(peer, _)| self.is_readable(*peer, now)) {
             connections.set_paused(id, false);
         }
+        self.paused_connections = paused;
         (!self.paused_connections.is_empty()).then(|| connections.get_time() + RESUME_INTERVAL)
     }
 }

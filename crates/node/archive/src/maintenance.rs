@@ -91,6 +91,11 @@ impl ArchiveMaintenance {
         })
     }
 
+    /// Refills from the `peers` of a new epoch.
+    pub fn replace_peers(&mut self, peers: &[ReplicaIndex]) {
+        self.refill.replace_peers(peers);
+    }
+
     /// Keeps `payload` if it answers [`ArchiveHost::request_stored_segments`].
     pub fn handle_response(&mut self, sender: ReplicaIndex, request_id: u64, payload: &[u8]) {
         self.refill.handle_response(sender, request_id, payload);

@@ -47,6 +47,17 @@ struct Source {
 }
 
 impl Source {
+    fn new(peer: ReplicaIndex) -> Self {
+        Self {
+            peer,
+            stored_segments: Vec::new(),
+            awaited_until: Duration::ZERO,
+            last_number: u64::MAX,
+            stall_count: 0,
+            excluded_until: Duration::ZERO,
+        }
+    }
+
     fn select_segment(&mut self, needed: &RangeSet<u64>) -> Option<u64> {
         let find_newest = |end: u64| {
             let ranges = self
@@ -85,16 +96,8 @@ pub struct Refill {
 
 impl Refill {
     pub fn new(config: ArchiveConfig, store: Arc<StateStore>, archive: Directory) -> Self {
-        let create_source = |peer| Source {
-            peer,
-            stored_segments: Vec::new(),
-            awaited_until: Duration::ZERO,
-            last_number: u64::MAX,
-            stall_count: 0,
-            excluded_until: Duration::ZERO,
-        };
         Self {
-            sources: config.peers.iter().copied().map(create_source).collect(),
+            sources: config.peers.iter().copied().map(Source::new).collect(),
             config,
             store,
             archive,
@@ -102,6 +105,12 @@ impl Refill {
             next_poll: None,
             has_changed: false,
         }
+    }
+
+    /// Continues with the `peers` of a new epoch, of which any may be another machine.
+    pub fn replace_peers(&mut self, peers: &[ReplicaIndex]) {
+        self.sources = peers.iter().copied().map(Source::new).collect();
+        (self.next_poll, self.has_changed) = (None, true);
     }
 
     /// Keeps `payload` if it answers a poll.

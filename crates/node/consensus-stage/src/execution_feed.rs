@@ -6,6 +6,16 @@ use heronfield_consensus::Consensus;
 use heronfield_pipeline::{CommittedBlock, StateCommand};
 use heronfield_protocol::{BlockRef, Checkpoint, Height, ReplicaIndex};
 
+/// Logs that the state at `height` is off the committed chain, and returns the text of the alarm `fork`.
+pub(crate) fn report_fork(height: Height) -> String {
+    let text = format!(
+        "the state at height {height} is not on the committed chain; \
+         if a view reset dropped it, restart with an empty data directory"
+    );
+    tracing::error!("{text}");
+    text
+}
+
 /// The position of execution in one generation of the state.
 #[derive(Debug)]
 pub(crate) struct ExecutionFeed {

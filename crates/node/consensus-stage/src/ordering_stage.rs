@@ -31,7 +31,7 @@ pub use self::epoch_stage::EpochStage;
 use self::slow_syncs::SlowSyncs;
 use self::storage_lag::StorageLag;
 use self::sync_stall::SyncStall;
-use crate::execution_feed::ExecutionFeed;
+use crate::execution_feed::{ExecutionFeed, report_fork};
 use crate::handshake::Handshake;
 use crate::{OrderingAction, OrderingInput, RecoveredLog, WalCommand};
 
@@ -290,7 +290,10 @@ impl OrderingStage {
             }
             (StateEvent::Matched(checkpoint), Some(feed)) => feed.record_match(checkpoint),
             (StateEvent::Executed { .. } | StateEvent::Matched(_), None)
-            | (StateEvent::Sealed(_), _) => {}
+            | (
+                StateEvent::Sealed(_) | StateEvent::Fetched { .. } | StateEvent::NextCommittee(_),
+                _,
+            ) => {}
             (StateEvent::CheckpointReady(checkpoint), _) => {
                 self.consensus.handle_local_checkpoint(checkpoint);
             }
@@ -343,12 +346,7 @@ impl OrderingStage {
             }
             fed_height = feed.get_executed_height();
             if feed.is_forked() {
-                let text = format!(
-                    "the state at height {fed_height} is not on the committed chain; \
-                     if a view reset dropped it, restart with an empty data directory"
-                );
-                tracing::error!("{text}");
-                self.alarms.insert("fork", text);
+                self.alarms.insert("fork", report_fork(fed_height));
                 self.close_feed(now);
                 self.state_progress.phase = Phase::NotExecuting;
             } else if feed.get_next_height() < self.consensus.get_tail_start_height() {

@@ -4,6 +4,8 @@
 //! *generation*, and [`StateEvent::Unavailable`] closes it. Commands that were in flight meanwhile
 //! name the old generation, and the state ignores them.
 
+use std::time::Duration;
+
 use heronfield_protocol::status::RecoveryProgress;
 use heronfield_protocol::{
     Block, BlockRef, Checkpoint, Committee, EpochProof, Height, ReplicaIndex, Request,
@@ -39,12 +41,35 @@ pub enum StateCommand {
     /// Ordering has stored the proofs of this committee, and orders its epoch from now on. The state reports
     /// [`StateEvent::Loaded`] once it is at the start block or beyond, after a state transfer if it lacks the seal.
     EnterEpoch(Committee),
+    /// An observer needs the blocks after this checkpoint. It gets one [`StateEvent::Fetched`], unless a later command
+    /// replaces this one.
+    FetchBlocks(Checkpoint),
     /// The next block is no longer available: reach the newest stable certificate by state
     /// transfer, then report [`StateEvent::Loaded`]. No more blocks of this generation follow.
     Synchronize {
         /// The generation of the last [`StateEvent::Loaded`].
         generation: u64,
     },
+}
+
+/// The committed blocks after one checkpoint, up to a later one.
+#[derive(Clone, Debug)]
+pub struct CertifiedBlocks {
+    /// The blocks, in order. Each is an ancestor of the certified one, or that block itself.
+    pub blocks: Vec<CommittedBlock>,
+    /// The verified certificate of the later checkpoint.
+    pub certificate: StableCertificate,
+    /// The monotonic time at which a voter showed that certificate.
+    pub discovered_at: Duration,
+}
+
+/// Why an observer cannot continue from a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FetchFailure {
+    /// The voters no longer have the next blocks, or too many wait for execution.
+    Unavailable,
+    /// A certified chain lacks the block, because a view reset has dropped it.
+    Forked,
 }
 
 /// From state to ordering.
@@ -77,6 +102,15 @@ pub enum StateEvent {
     Durable(Checkpoint),
     /// The stored state is sealed, and this proves it.
     Sealed(Box<EpochProof>),
+    /// Answers [`StateCommand::FetchBlocks`].
+    Fetched {
+        /// The block of the command's checkpoint.
+        parent: BlockRef,
+        /// At least one run of blocks, in order.
+        result: Result<Vec<CertifiedBlocks>, FetchFailure>,
+    },
+    /// A voter has proven this committee to an observer. It follows that of the state.
+    NextCommittee(Committee),
     /// The state has diverged or is damaged. It sends no more replies, repairs itself, and then
     /// reports [`Self::Loaded`].
     Unavailable,

@@ -21,7 +21,7 @@ use crate::{StateTuning, WalTuning};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ReplicaConfig {
-    /// This replica's index, which never changes.
+    /// The index at which this replica was set up. A promoted observer keeps it here, and finds its present one by its keys.
     pub index: ReplicaIndex,
     /// The genesis file.
     pub genesis_file: PathBuf,
@@ -53,7 +53,7 @@ pub struct ReplicaConfig {
     /// threads need that core; set it there if one is spare. See `journal/decisions/latency.md`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub busy_poll_us: Option<u16>,
-    /// Up to f peers, such as one whose keys are stolen, with which this replica exchanges nothing but its status.
+    /// Observers and up to f voters, such as one whose keys are stolen, with which this replica exchanges nothing but its status.
     #[serde(default, skip_serializing_if = "is_default")]
     pub blocked_peers: BTreeSet<ReplicaIndex>,
     /// Every replica of the genesis file in index order. An address that governance has set replaces its entry.
@@ -142,6 +142,8 @@ pub struct ReplicaKeys {
     pub tls_key: SigningKey,
     /// The newest known committee in which the replica has these keys.
     pub committee: Committee,
+    /// Its index in that committee.
+    pub index: ReplicaIndex,
 }
 
 impl ReplicaConfig {
@@ -226,12 +228,13 @@ impl ReplicaConfig {
         {
             return Err(ConfigError::InjectedDelay(replica.injected_delay_us));
         }
+        let blocked_voters = self.blocked_peers.iter().filter(|peer| !peer.is_observer());
         let is_invalid =
             |peer: &&ReplicaIndex| **peer == self.index || usize::from(**peer) >= replica_count;
-        if let Some(&peer) = self.blocked_peers.iter().find(is_invalid) {
+        if let Some(&peer) = blocked_voters.clone().find(is_invalid) {
             return Err(ConfigError::BlockedPeer(peer));
         }
-        let (peer_count, fault_limit) = (self.blocked_peers.len(), replica_count / 3);
+        let (peer_count, fault_limit) = (blocked_voters.count(), replica_count / 3);
         if peer_count > fault_limit {
             return Err(ConfigError::BlockedPeerCount {
                 peer_count,
@@ -264,11 +267,12 @@ impl ReplicaConfig {
         let (index, replica_count) = (self.index, newest.get_replica_count());
         self.check_peers(newest)?;
         self.consensus.validate_settings()?;
-        let members = Vec::from_iter(
-            newest
-                .list_committees()
-                .filter_map(|committee| Some((committee, committee.get_member(index)?))),
-        );
+        let members = Vec::from_iter(newest.list_committees().flat_map(|committee| {
+            let participants = committee.list_participants();
+            participants
+                .filter(|&(other, _)| other == index || index.is_observer())
+                .map(move |(index, member)| ((committee, index), member))
+        }));
         if members.is_empty() {
             return Err(ConfigError::Index {
                 index,
@@ -289,13 +293,14 @@ impl ReplicaConfig {
             .peek()
             .ok_or_else(|| report_mismatch(&self.consensus_key_file))?;
         let tls_key = read_key(&self.tls_key_file)?;
-        let (committee, _) = candidates
+        let ((committee, index), _) = candidates
             .find(|(_, member)| member.tls_key == tls_key.get_public_key())
             .ok_or_else(|| report_mismatch(&self.tls_key_file))?;
         Ok(ReplicaKeys {
             consensus_key,
             tls_key,
             committee: committee.clone(),
+            index,
         })
     }
 

@@ -1,6 +1,6 @@
 //! Connections from a command to every replica of a network.
 
-use heronfield_protocol::Committee;
+use heronfield_protocol::{Committee, Member};
 use heronfield_signer::TlsKey;
 use heronfield_transport::{ConnectionLimits, DialOptions, Hello, TransportError};
 
@@ -12,8 +12,18 @@ pub fn list_dial_options(
     hello: Hello,
     limits: ConnectionLimits,
 ) -> Result<Vec<DialOptions>, TransportError> {
-    let identity = key.build_identity()?;
     let replicas = addresses.into_iter().zip(committee.get_members());
+    build_dial_options(replicas, key, hello, limits)
+}
+
+/// Returns one connection, authenticated by `key`, to each of `replicas` at its address.
+pub(crate) fn build_dial_options<'a>(
+    replicas: impl Iterator<Item = (impl Into<String>, &'a Member)>,
+    key: &impl TlsKey,
+    hello: Hello,
+    limits: ConnectionLimits,
+) -> Result<Vec<DialOptions>, TransportError> {
+    let identity = key.build_identity()?;
     let options = replicas.map(|(address, replica)| DialOptions {
         address: address.into(),
         identity: identity.clone(),

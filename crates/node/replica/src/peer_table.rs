@@ -1,6 +1,6 @@
 //! The keys and addresses of the replicas, which change with the epoch and with the configuration file.
 
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicU16, AtomicU32, Ordering};
 
 use heronfield_membership::{Location, resolve_locations};
 use heronfield_protocol::{Committee, Epoch, PublicKey, ReplicaIndex};
@@ -11,14 +11,17 @@ pub(crate) struct PeerTable {
     committee: RwLock<Committee>,
     /// That of `committee`, for loops that look at every iteration.
     epoch: AtomicU32,
+    /// It changes when an observer is promoted.
+    own_index: AtomicU16,
     /// As the configuration file lists them now.
     pub configured_locations: RwLock<Vec<Location>>,
 }
 
 impl PeerTable {
-    pub fn new(committee: Committee, locations: Vec<Location>) -> Self {
+    pub fn new(committee: Committee, own_index: ReplicaIndex, locations: Vec<Location>) -> Self {
         Self {
             epoch: committee.get_epoch().0.into(),
+            own_index: own_index.0.into(),
             committee: committee.into(),
             configured_locations: locations.into(),
         }
@@ -28,12 +31,19 @@ impl PeerTable {
         Epoch(self.epoch.load(Ordering::Acquire))
     }
 
+    pub fn get_own_index(&self) -> ReplicaIndex {
+        ReplicaIndex(self.own_index.load(Ordering::Relaxed))
+    }
+
     pub fn get_committee(&self) -> Committee {
         self.committee.read().clone()
     }
 
     pub fn set_committee(&self, committee: &Committee) {
-        *self.committee.write() = committee.clone();
+        let mut current = self.committee.write();
+        let own_index = committee.follow_promotion(&current, self.get_own_index());
+        self.own_index.store(own_index.0, Ordering::Relaxed);
+        *current = committee.clone();
         self.epoch.store(committee.get_epoch().0, Ordering::Release);
     }
 
@@ -42,10 +52,9 @@ impl PeerTable {
         resolve_locations(committee, &self.configured_locations.read())
     }
 
+    /// Returns the index of the present voter or observer with `tls_key`.
     pub fn find_replica(&self, tls_key: &PublicKey) -> Option<ReplicaIndex> {
-        let committee = self.committee.read();
-        let mut members = committee.list_replicas().zip(committee.get_members());
-        Some(members.find(|(_, member)| member.tls_key == *tls_key)?.0)
+        self.committee.read().find_participant(*tls_key)
     }
 
     /// Returns whether `tls_key` has been a replica's in any epoch. Such a key may still ask for the epoch proofs.
@@ -53,7 +62,7 @@ impl PeerTable {
         let committee = self.committee.read();
         committee
             .list_committees()
-            .flat_map(Committee::get_members)
-            .any(|member| member.tls_key == *tls_key)
+            .flat_map(Committee::list_participants)
+            .any(|(_, member)| member.tls_key == *tls_key)
     }
 }

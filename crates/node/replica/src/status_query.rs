@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use heronfield_protocol::{Committee, DecodeError, ReplicaStatus, decode_value};
+use heronfield_protocol::{ClusterId, Committee, DecodeError, Member, ReplicaStatus, decode_value};
 use heronfield_signer::TlsKey;
 use heronfield_transport::{
     ConnectionKind, ConnectionLimits, DialOptions, Hello, QueryError, TransportError, query_each,
 };
 
+use crate::dial_options::build_dial_options;
 use crate::{ReplicaAddress, list_dial_options};
 
 /// Covers a resolver's fall-back to its second server, or four round trips of a second each. A stopped
@@ -62,6 +63,19 @@ pub fn query_statuses(
     query_targets(list_status_targets(committee, addresses, key)?, timeout)
 }
 
+/// Like [`query_statuses`], for `observers`.
+pub fn query_observers<'a>(
+    cluster_id: ClusterId,
+    observers: impl Iterator<Item = &'a Member>,
+    key: &impl TlsKey,
+    timeout: Duration,
+) -> Result<Vec<Result<ReplicaStatus, StatusQueryError>>, TransportError> {
+    let observers =
+        observers.map(|member| (member.address.map(String::from).unwrap_or_default(), member));
+    let hello = Hello::new(cluster_id.0.0, ConnectionKind::Status);
+    query_targets(build_dial_options(observers, key, hello, LIMITS)?, timeout)
+}
+
 pub(crate) fn list_status_targets(
     committee: &Committee,
     addresses: impl IntoIterator<Item = impl Into<ReplicaAddress>>,
@@ -111,9 +125,7 @@ pub(crate) fn query_targets(
 
 #[cfg(test)]
 mod tests {
-    use heronfield_protocol::SigningKey;
-
-    use heronfield_protocol::{ClusterId, View};
+    use heronfield_protocol::{SigningKey, View};
 
     use super::*;
 

@@ -39,6 +39,8 @@ pub struct StateTuning {
     pub image_bytes_per_second: Option<NonZeroU64>,
     /// See [`StateConfig::serve_bytes_per_second`].
     pub serve_bytes_per_second: Option<NonZeroU64>,
+    /// See [`StateConfig::observer_bytes_per_second`].
+    pub observer_bytes_per_second: Option<NonZeroU64>,
     /// See [`StateConfig::catch_up_bytes_per_second`].
     pub catch_up_bytes_per_second: Option<NonZeroU64>,
     /// See [`StateConfig::archive_refill_bytes_per_second`].
@@ -66,6 +68,10 @@ impl StateTuning {
             (
                 self.serve_bytes_per_second.map(Into::into),
                 &mut config.serve_bytes_per_second,
+            ),
+            (
+                self.observer_bytes_per_second.map(Into::into),
+                &mut config.observer_bytes_per_second,
             ),
             (
                 self.catch_up_bytes_per_second.map(Into::into),

@@ -9,7 +9,7 @@ use heronfield_protocol::ReplicaIndex;
 /// The local settings of the state stages.
 #[derive(Clone, Debug)]
 pub struct StateConfig {
-    /// This replica.
+    /// This replica at its start.
     pub replica_index: ReplicaIndex,
     /// Holds the certificate, the base images and the retained segments. Created if missing.
     pub state_directory: PathBuf,
@@ -27,6 +27,10 @@ pub struct StateConfig {
     pub image_bytes_per_second: u64,
     /// The limit on serving state transfer. Twice the commit rate applies if that is higher.
     pub serve_bytes_per_second: u64,
+    /// The limit on serving all observers together.
+    pub observer_bytes_per_second: u64,
+    /// The memory of the executed blocks that are kept while there are observers. An observer buffers twice as much.
+    pub recent_block_bytes: usize,
     /// The limit on fetching the records that a loaded state has missed. A refill is not limited.
     pub catch_up_bytes_per_second: u64,
     /// The limit on fetching the segments that the archive lacks, and again on verifying those that
@@ -72,6 +76,8 @@ impl StateConfig {
             hashing_thread_count: 4,
             image_bytes_per_second: 40_000_000,
             serve_bytes_per_second: 200_000_000,
+            observer_bytes_per_second: 16_000_000,
+            recent_block_bytes: 96 << 20,
             catch_up_bytes_per_second: 350_000_000,
             archive_refill_bytes_per_second: 32_000_000,
             scrub_bytes_per_second: 4_000_000,

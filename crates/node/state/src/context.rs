@@ -6,7 +6,8 @@
 //! | The id indexes in [`StateStore`] | Recovery during a load, then execution and ids | Server, recovery |
 //! | [`ArchiveState`] | Recovery | Server, query |
 //! | `images` | Recovery | Server |
-//! | `committee` | Execution | Recovery |
+//! | `committee`, `own_index` | Execution | Recovery, details, server, follower |
+//! | [`RecentBlocks`] | Execution | Server |
 //! | `has_queued_certificates` | History | Recovery |
 //! | `served_bytes` | Server adds | Index takes |
 
@@ -30,6 +31,7 @@ use heronfield_state_files::{StateStore, run_both};
 use heronfield_storage::FileSystem;
 use parking_lot::RwLock;
 
+use crate::recent_blocks::RecentBlocks;
 use crate::{StateConfig, StateStage, stages};
 
 /// The base images that are verified and synced.
@@ -38,6 +40,8 @@ type StoredImages = RwLock<BTreeMap<ImageRef, Arc<ImageLayout>>>;
 pub struct ExecutionContext {
     pub parameters: Parameters,
     pub committee: Arc<RwLock<Committee>>,
+    pub own_index: Arc<RwLock<ReplicaIndex>>,
+    pub recent_blocks: Arc<RecentBlocks>,
     pub opening: Checkpoint,
     pub geometry: Geometry,
     pub history: Arc<HistoryStore>,
@@ -62,7 +66,10 @@ pub struct ServerContext {
     pub store: Arc<StateStore>,
     pub archive: Arc<ArchiveState>,
     images: Arc<StoredImages>,
+    pub committee: Arc<RwLock<Committee>>,
+    pub recent_blocks: Arc<RecentBlocks>,
     pub serve_bytes_per_second: u64,
+    pub observer_bytes_per_second: u64,
     /// The bytes served to peers since the index stage last took this count.
     pub served_bytes: Arc<AtomicUsize>,
 }
@@ -98,10 +105,13 @@ pub fn build_stages(
     } = *recovery;
     let queries = Arc::new(QueryContext::new(Arc::clone(store), Arc::clone(archive)));
     let served_bytes = Arc::default();
+    let recent_blocks = Arc::new(RecentBlocks::new(config.recent_block_bytes));
     vec![
         Box::new(stages::ExecutionStage::new(ExecutionContext {
             parameters,
             committee: Arc::clone(&recovery.committee),
+            own_index: Arc::clone(&recovery.own_index),
+            recent_blocks: Arc::clone(&recent_blocks),
             opening,
             geometry,
             history: Arc::clone(&store.history),
@@ -123,7 +133,10 @@ pub fn build_stages(
             store: Arc::clone(store),
             archive: Arc::clone(archive),
             images: Arc::clone(&recovery.images),
+            committee: Arc::clone(&recovery.committee),
+            recent_blocks,
             serve_bytes_per_second: config.serve_bytes_per_second,
+            observer_bytes_per_second: config.observer_bytes_per_second,
             served_bytes: Arc::clone(&served_bytes),
         })),
         Box::new(QueryScheduler::new(
@@ -137,6 +150,7 @@ pub fn build_stages(
         )),
         Box::new(crate::details::DetailsStage::new(Arc::clone(&recovery))),
         Box::new(stages::IdsStage::new(Arc::clone(store))),
+        Box::new(crate::follower::FollowerStage::new(Arc::clone(&recovery))),
     ]
 }
 
@@ -147,6 +161,8 @@ pub struct RecoveryContext {
     pub parameters: Parameters,
     pub geometry: Geometry,
     pub committee: Arc<RwLock<Committee>>,
+    /// It changes when an observer is promoted.
+    pub own_index: Arc<RwLock<ReplicaIndex>>,
     /// Checkpoint 0, from the genesis file.
     pub opening: Checkpoint,
     pub store: Arc<StateStore>,
@@ -176,6 +192,7 @@ impl RecoveryContext {
             parameters: genesis.parameters,
             geometry,
             committee: Arc::new(RwLock::new(committee.clone())),
+            own_index: Arc::new(RwLock::new(config.replica_index)),
             opening: genesis.build_checkpoint(committee),
             store: Arc::new(StateStore::new(
                 &genesis.parameters,
@@ -220,12 +237,10 @@ impl RecoveryContext {
         self.committee.read().clone()
     }
 
-    /// Returns the other replicas.
+    /// Returns the voters other than this replica.
     pub fn list_peers(&self) -> Vec<ReplicaIndex> {
-        let replicas = self.get_committee().list_replicas();
-        replicas
-            .filter(|&index| index != self.config.replica_index)
-            .collect()
+        let (replicas, own_index) = (self.get_committee().list_replicas(), *self.own_index.read());
+        replicas.filter(|&index| index != own_index).collect()
     }
 
     /// Returns whether one of `images` is on disk.

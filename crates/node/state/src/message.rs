@@ -8,12 +8,13 @@
 //! certificate ─► summary ─┬─► segment roots ─► page hashes ─► records ─► details
 //!                         ├─► image manifest ─► image chunks
 //!                         └─► id manifest ─► page digests of a partition ─► its pages
+//! certificate ─► block ─► its ancestors, for an observer
 //! ```
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use heronfield_protocol::merkle::{FAN_OUT, MerklePath, compute_height};
-use heronfield_protocol::{Digest, ImageRef};
+use heronfield_protocol::{Digest, Epoch, Height, ImageRef};
 use heronfield_state_files::ids::{PAGE_BYTES, PartitionName};
 
 /// The largest encoding of a [`TransferMessage`].
@@ -91,6 +92,17 @@ pub enum TransferRequest {
     },
     /// A piece of the id index.
     Ids(IdRequest),
+    /// A recently executed block and its ancestors, with their requests, the newest first. The answer may end early.
+    Blocks {
+        /// The height of that block.
+        height: Height,
+        /// Its digest.
+        digest: Digest,
+        /// The height of the oldest needed ancestor.
+        min_height: Height,
+    },
+    /// The proof that ends this epoch.
+    EpochProof(Epoch),
 }
 
 /// A piece of the id index. Each names its hash, so a peer with other content refuses it.

@@ -13,6 +13,7 @@ use heronfield_protocol::status::{ArchiveStatus, DetailsStatus};
 use heronfield_protocol::{BankId, Now, PublicKey, ReplicaIndex};
 
 use crate::details::is_details_request;
+use crate::follower::is_follower_request;
 use crate::internal::InternalMessage;
 use crate::message::TransferMessage;
 use crate::{FeedInput, StateCounter, StateError};
@@ -38,11 +39,13 @@ pub enum StageId {
     Details,
     /// Adds segments to the id index before they expire.
     Ids,
+    /// Fetches the committed blocks while the replica is an observer.
+    Follower,
 }
 
 impl StageId {
     /// Every stage, in the order of [`crate::build_stages`] and of `stage_id as usize`.
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Execution,
         Self::Checkpoint,
         Self::History,
@@ -52,6 +55,7 @@ impl StageId {
         Self::Index,
         Self::Details,
         Self::Ids,
+        Self::Follower,
     ];
 
     /// Returns a name for threads and metrics.
@@ -66,6 +70,7 @@ impl StageId {
             Self::Index => "index",
             Self::Details => "details",
             Self::Ids => "ids",
+            Self::Follower => "follower",
         }
     }
 }
@@ -152,16 +157,22 @@ pub fn route_command(command: StateCommand) -> (StageId, StateInput) {
         | StateCommand::Synchronize { .. }
         | StateCommand::EnterEpoch(_) => StageId::Execution,
         StateCommand::Stable(_) => StageId::History,
+        StateCommand::FetchBlocks(_) => StageId::Follower,
         StateCommand::Reset(_) => StageId::Recovery,
     };
     (stage_id, StateInput::Command(command))
 }
 
-/// Decodes a frame from a peer's transfer connection. Returns `None` if it is malformed.
+/// Decodes a frame from a peer's transfer connection. Returns `None` if it is malformed, or if it is
+/// an answer of an observer, which no replica asks.
 pub fn route_peer_message(sender: ReplicaIndex, frame: &[u8]) -> Option<(StageId, StateInput)> {
     let message = heronfield_protocol::decode_value(frame).ok()?;
     let stage_id = match message {
         TransferMessage::Request { .. } => StageId::Server,
+        TransferMessage::Response { .. } if sender.is_observer() => return None,
+        TransferMessage::Response { request_id, .. } if is_follower_request(request_id) => {
+            StageId::Follower
+        }
         TransferMessage::Response { request_id, .. } if is_details_request(request_id) => {
             StageId::Details
         }

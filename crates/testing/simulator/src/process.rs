@@ -10,7 +10,7 @@ use heronfield_admission::{
     compute_bank_loop_count,
 };
 use heronfield_consensus_stage::{
-    ConsensusSetup, EpochStage, OrderingAction, OrderingInput, Persisted, VerificationJob,
+    ConsensusSetup, OrderingAction, OrderingInput, Persisted, RoleStage, VerificationJob,
     VerificationResult, WalCommand, WalStage,
 };
 use heronfield_protocol::authenticator::SessionCredential;
@@ -97,7 +97,7 @@ pub struct Process {
     pub bank_keys: KeyDirectory,
     pub credit_scheduler: SharedCreditScheduler,
     pub transfer: TransferStage<NodeId>,
-    pub ordering: EpochStage,
+    pub ordering: RoleStage,
     pub wal: WalStage,
     state_stages: Vec<Box<dyn StateStage>>,
     pub ordering_inputs: Vec<OrderingInput>,
@@ -176,8 +176,8 @@ impl Process {
             bank_loops: (0..loop_count).map(create_loop).collect(),
             credit_scheduler,
             bank_keys: KeyDirectory::from_genesis(&keys.genesis),
-            transfer: TransferStage::new(settings.replica_count),
-            ordering: EpochStage::new(setup, log, nonce, machine.read_clocks(now))?,
+            transfer: TransferStage::default(),
+            ordering: RoleStage::new(setup, log, nonce, machine.read_clocks(now))?,
             wal,
             state_stages: build_stages(state_config, &keys.genesis, committee, file_system),
             ordering_charges: Vec::new(),
@@ -294,8 +294,10 @@ impl Process {
         let mut actions = Vec::new();
         self.ordering.flush_actions(now, &mut actions);
         self.ordering_step_count += 1;
-        if self.ordering_step_count.is_multiple_of(self.check_interval) {
-            self.ordering.check_invariants();
+        if self.ordering_step_count.is_multiple_of(self.check_interval)
+            && let Some(voter) = self.ordering.get_voter()
+        {
+            voter.check_invariants();
         }
         actions.into_iter().map(StageOutput::Ordering).collect()
     }

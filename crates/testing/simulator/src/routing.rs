@@ -152,6 +152,7 @@ impl Simulation {
                     }
                     StateCommand::Stable(_)
                     | StateCommand::Reset(_)
+                    | StateCommand::FetchBlocks(_)
                     | StateCommand::EnterEpoch(_) => {}
                 }
                 let (stage_id, input) = route_command(command);

@@ -149,7 +149,7 @@ fn sign_approval(proposal: &Proposal, config_path: &Path) -> Result<Approval> {
         Signer::open_file(&config.key_file)?,
     );
     let mut committee = read_saved_committee(&config.key_file, &genesis.build_committee());
-    if !committee.list_used_keys().contains(&key.get_public_key()) {
+    if !is_operator(&committee, key.get_public_key()) {
         committee = update_committee(&committee, &config.list_locations(), &key, &config.key_file);
     }
     ensure!(

@@ -22,7 +22,7 @@ pub enum ReplicaCommand {
         --accounts-file accounts.csv --addresses a.example:7400,b.example:7400,c.example:7400,d.example:7400"
     )]
     Init(heronfield_setup::ReplicaInitArguments),
-    /// Set up a replica that the operators have admitted to a running network; it takes its state from its peers
+    /// Set up a voter or an observer that the operators have admitted to a running network; it takes its state from its peers
     #[command(
         after_help = "Example:\n  heronfield replica join /var/lib/heronfield --genesis genesis.json --fingerprint 5f1c... \\\n    \
 --addresses a.example:7400,b.example:7400,c.example:7400,d.example:7400 --listen 0.0.0.0:7400"

@@ -165,6 +165,10 @@ impl LockedReplica {
             "these keys have retired, and take no part in a view reset of epoch {}",
             committee.get_epoch()
         );
+        ensure!(
+            !keys.index.is_observer(),
+            "an observer takes no part in a view reset"
+        );
         let directory = open_data_directory(&OsFileSystem, &config, &committee)?;
         let mut wal = WalStage::open_log(
             Arc::new(OsFileSystem),
@@ -174,8 +178,8 @@ impl LockedReplica {
         )?;
         wal.1.enter_epoch(&committee)?;
         Ok(Self {
-            index: config.index,
-            replica: StoppedReplica::new(committee, config.index, keys.consensus_key, wal),
+            index: keys.index,
+            replica: StoppedReplica::new(committee, keys.index, keys.consensus_key, wal),
             tls_key: keys.tls_key,
             _directory: directory,
         })

@@ -18,19 +18,17 @@ use crate::keys::{
     BANK_KEY_NAME, CONSENSUS_KEY_NAME, DESCRIPTOR_NAME, OPERATOR_KEY_NAME, TLS_KEY_NAME,
 };
 
-/// Returns the index of the replica in `committee` that has all three keys in `directory`.
+/// Returns the index of the voter or observer in `committee` that has all three keys in `directory`.
 pub(super) fn verify_replica_entry(directory: &Path, committee: &Committee) -> Result<usize> {
     let source = match committee.get_epoch().0 {
         0 => "the genesis file".to_owned(),
         epoch => format!("epoch {epoch}"),
     };
     let public_key = read_public_key(directory, CONSENSUS_KEY_NAME)?;
-    let index = committee
-        .get_members()
-        .iter()
-        .position(|replica| replica.consensus_key == public_key)
+    let (index, entry) = committee
+        .list_participants()
+        .find(|(_, replica)| replica.consensus_key == public_key)
         .with_context(|| format!("{source} has no replica with consensus key {public_key}"))?;
-    let entry = &committee.get_members()[index];
     for (field, listed_key, file_name) in [
         ("tls_key", entry.tls_key, TLS_KEY_NAME),
         ("operator_key", entry.operator_key, OPERATOR_KEY_NAME),
@@ -49,7 +47,7 @@ pub(super) fn verify_replica_entry(directory: &Path, committee: &Committee) -> R
             "{source} gives replica {index} the {field} {listed_key}, but this operator's is {own_key}"
         );
     }
-    Ok(index)
+    Ok(index.into())
 }
 
 /// Returns the id of the bank whose key is in `directory`. A key that `genesis` does not list needs

@@ -179,7 +179,6 @@ impl EpochPollers {
 
 /// Queries the replicas while somebody views the page.
 pub(super) struct ClusterPoller {
-    local_index: ReplicaIndex,
     peers: Arc<PeerTable>,
     tls_key: SigningKey,
     pollers: parking_lot::Mutex<Arc<EpochPollers>>,
@@ -188,7 +187,6 @@ pub(super) struct ClusterPoller {
 impl ClusterPoller {
     pub(super) fn new(sources: &MonitoringSources) -> Result<Self, TransportError> {
         Ok(Self {
-            local_index: sources.config.index,
             peers: sources.peers.clone(),
             tls_key: sources.tls_key.clone(),
             pollers: EpochPollers::new(&sources.peers, &sources.tls_key)?.into(),
@@ -243,7 +241,7 @@ impl ClusterPoller {
             });
         ClusterView {
             cluster_id: committee.get_cluster_id(),
-            local_index: self.local_index,
+            local_index: self.peers.get_own_index(),
             quorum_size: committee.get_quorum_size(),
             replicas: rows.collect(),
             latency,

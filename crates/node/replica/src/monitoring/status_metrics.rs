@@ -19,6 +19,8 @@ pub(super) fn register_status(
     let mut register = |name, help, value| register_gauge(registry, name, help, value);
     let help = "Whether the replica votes and answers banks, and blocks commit";
     register("ready", help, Some(status.is_ready.into()));
+    let help = "Whether the replica is an observer, which is ready while it is current";
+    register("observer", help, Some(status.index.is_observer().into()));
     let help = "Whether the replica is ready and leads its view";
     let is_leader = status.is_ready && status.is_leader;
     register("leader", help, Some(is_leader.into()));

@@ -36,7 +36,14 @@ impl Announcer {
         if connections.get_time() >= self.due_at {
             self.due_at = connections.get_time() + ANNOUNCEMENT_INTERVAL;
             let targets = self.dialer.list_targets(&router.peers.get_committee());
-            for target in targets.into_iter().take(router.index.into()) {
+            // An observer dials all voters anyway.
+            let own_index = router.peers.get_own_index();
+            let lower_count = if own_index.is_observer() {
+                0
+            } else {
+                own_index.into()
+            };
+            for target in targets.into_iter().take(lower_count) {
                 if self.ids.iter().all(|id| id.get_tag() != target.tag) {
                     self.ids.insert(connections.dial_destination(target));
                 }

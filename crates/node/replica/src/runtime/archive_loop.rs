@@ -10,12 +10,11 @@ use std::time::{Duration, Instant};
 
 use heronfield_admin::format_segment_name;
 use heronfield_admission::{ARCHIVE_CHUNK_SIZE, PauseSchedule};
-use heronfield_protocol::{Parameters, decode_value, encode_value};
+use heronfield_protocol::{Parameters, PublicKey, decode_value, encode_value};
 use heronfield_state_files::history::PageHasher;
 use heronfield_storage::{DataDirectory, FileSystem, IoError, OpenMode};
 use heronfield_transport::{CloseReason, ConnectionId, Connections, Handler, Peer};
 
-use super::peer_links::get_peer_index;
 use super::router::Router;
 use crate::archive_query::{ArchiveRequest, iterate_chunks};
 
@@ -108,7 +107,13 @@ impl Handler for ArchiveLoop {
         let is_waiting = connections
             .get_queued_size(id)
             .is_some_and(|size| size < ARCHIVE_CHUNK_SIZE);
-        let is_allowed = is_waiting && !self.router.is_peer_blocked(get_peer_index(id));
+        // The key may have retired since the handshake.
+        let key = connections
+            .get_peer(id)
+            .map(|peer| PublicKey(peer.public_key));
+        let index = key.and_then(|key| self.router.find_replica(&key));
+        let is_allowed =
+            is_waiting && index.is_some_and(|index| !self.router.is_peer_blocked(index));
         let Some(request) = decode_value(frame).ok().filter(|_| is_allowed) else {
             return connections.close_connection(id);
         };

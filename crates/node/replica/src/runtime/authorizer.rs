@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use heronfield_admission::get_limits;
+use heronfield_admission::{get_limits, get_observer_limits};
 use heronfield_protocol::{BankId, PublicKey, SessionId};
 use heronfield_transport::{
     Admission, Authorizer, ConnectionId, ConnectionKind, Connections, LinkGate, Peer, RawPublicKey,
@@ -31,7 +31,8 @@ impl Router {
     /// Records the process id in the hello of `peer`, if it is a replica that has dialled `id`.
     pub fn record_peer_process(&self, connections: &Connections, id: ConnectionId, peer: &Peer) {
         if let Some(index) = self.find_replica(&PublicKey(peer.public_key))
-            && (index < self.index) == (peer.hello.kind == ConnectionKind::Consensus)
+            && (index < self.peers.get_own_index())
+                == (peer.hello.kind == ConnectionKind::Consensus)
             && !self.is_peer_blocked(index)
             && let Some((process_id, address)) =
                 peer.hello.secret.zip(connections.get_remote_address(id))
@@ -55,7 +56,11 @@ impl Authorizer for Router {
 
     fn admit_peer(&self, peer: &Peer) -> Result<Admission, Refusal> {
         let public_key = PublicKey(peer.public_key);
+        let (own_index, mut limits) = (self.peers.get_own_index(), get_limits(peer.hello.kind));
         let (event_loop, tag) = match self.identify_endpoint(peer) {
+            Some(Endpoint::Status) => (self.status_loop.get_address(), 0),
+            // An observer serves nothing else.
+            _ if own_index.is_observer() => return Err(Refusal::Forbidden(peer.hello.kind)),
             Some(
                 Endpoint::Consensus(index)
                 | Endpoint::StateTransfer(index)
@@ -63,10 +68,18 @@ impl Authorizer for Router {
             ) if self.is_peer_blocked(index) => {
                 return Err(Refusal::Forbidden(peer.hello.kind));
             }
-            Some(Endpoint::Consensus(index)) if index < self.index => {
+            Some(Endpoint::Consensus(index)) if index < own_index => {
                 (self.ordering_loop.get_address(), index.0.into())
             }
-            Some(Endpoint::StateTransfer(index)) if index < self.index => {
+            Some(Endpoint::StateTransfer(index)) if index.is_observer() => {
+                limits = get_observer_limits();
+                (self.transfer_loop.get_address(), index.0.into())
+            }
+            // A promoted observer dials every voter until it has executed the seal.
+            Some(Endpoint::StateTransfer(index))
+                if index < own_index
+                    || self.peers.get_committee().has_promoted(index) && index != own_index =>
+            {
                 (self.transfer_loop.get_address(), index.0.into())
             }
             Some(Endpoint::Bank(bank_id, _))
@@ -77,13 +90,15 @@ impl Authorizer for Router {
                     bank_id.0.into(),
                 )
             }
-            Some(Endpoint::Status) => (self.status_loop.get_address(), 0),
-            Some(Endpoint::Archive(index)) => (self.archive_loop.get_address(), index.0.into()),
+            // An observer refills its archive within its budget for state transfer.
+            Some(Endpoint::Archive(index)) if !index.is_observer() => {
+                (self.archive_loop.get_address(), index.0.into())
+            }
             _ => return Err(Refusal::Forbidden(peer.hello.kind)),
         };
         Ok(Admission {
             event_loop,
-            limits: get_limits(peer.hello.kind),
+            limits,
             tag,
         })
     }

@@ -48,7 +48,6 @@ impl EpochFiles {
     /// directory. The WAL of that epoch may be needed to reach its seal.
     pub fn choose_committee(
         &self,
-        config: &ReplicaConfig,
         keys: &ReplicaKeys,
         record_epoch: Epoch,
     ) -> Result<Committee, ReplicaError> {
@@ -58,7 +57,7 @@ impl EpochFiles {
             .map_err(ReplicaError::EpochFile)?;
         let min_epoch = record_epoch.max(stored.get_epoch());
         let is_usable = |committee: &&Committee| {
-            committee.get_epoch() >= min_epoch && committee.shares_replica(last, config.index)
+            committee.get_epoch() >= min_epoch && committee.shares_replica(last, keys.index)
         };
         Ok(last
             .list_committees()
@@ -89,9 +88,11 @@ pub(super) fn start_proof_polling(
             .map(|router| (router.status.get_status(), router.peers.clone()))?;
         let (committee, phase) = (peers.get_committee(), status.progress.phase);
         let connected_count = status.peers.iter().filter(|peer| peer.is_connected).count();
-        if phase == Phase::NoCommits
-            || phase != Phase::Retired && connected_count < committee.get_quorum_peer_count()
-        {
+        let is_isolated = match status.index.is_observer() {
+            true => phase != Phase::Ready,
+            false => connected_count < committee.get_quorum_peer_count(),
+        };
+        if phase == Phase::NoCommits || phase != Phase::Retired && is_isolated {
             let locations = peers.configured_locations.read().clone();
             let newest = fetch_committee(&committee, &locations, &tls_key);
             router

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use heronfield_admission::{Charge, can_queue_peer_message};
 use heronfield_consensus_stage::{
-    EpochStage, OrderingAction, OrderingInput, Persisted, VerificationResult,
+    OrderingAction, OrderingInput, Persisted, RoleStage, VerificationResult,
 };
 use heronfield_pipeline::{StateCommand, StateEvent};
 use heronfield_protocol::authenticator::SessionCredential;
@@ -42,7 +42,7 @@ pub(super) enum OrderingCommand {
 }
 
 pub(super) struct OrderingLoop {
-    stage: EpochStage,
+    stage: RoleStage,
     epoch_files: EpochFiles,
     router: Arc<Router>,
     links: PeerLinks,
@@ -61,7 +61,7 @@ pub(super) struct OrderingLoop {
 
 impl OrderingLoop {
     pub fn new(
-        stage: EpochStage,
+        stage: RoleStage,
         epoch_files: EpochFiles,
         links: PeerLinks,
         busy_polling: BusyPolling,
@@ -127,8 +127,10 @@ impl OrderingLoop {
                 self.send_message(connections, [peer], &message)
             }
             OrderingAction::Broadcast(message) => {
-                if matches!(message, PeerMessage::Proposal(_)) {
-                    let (now, interval) = (connections.get_time(), self.stage.get_block_interval());
+                if matches!(message, PeerMessage::Proposal(_))
+                    && let Some(voter) = self.stage.get_voter()
+                {
+                    let (now, interval) = (connections.get_time(), voter.get_block_interval());
                     self.router.block_schedule.record_proposal(now, interval);
                 }
                 self.broadcast_message(connections, &message)

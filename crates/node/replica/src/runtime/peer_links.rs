@@ -1,4 +1,5 @@
-//! One connection of one kind to each peer. The lower index dials, and the tag is the peer's index.
+//! One connection of one kind to each peer, whose index is the tag. Of two voters, the lower index dials. An observer
+//! dials every voter, and only for state transfer.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,7 +18,8 @@ pub(super) struct PeerLinks {
     dialer: PeerDialer,
     /// The committee that `links` connect.
     committee: Committee,
-    /// How each peer with a higher index is dialled.
+    own_index: ReplicaIndex,
+    /// The peers that this replica dials.
     dial_options: BTreeMap<ReplicaIndex, DialOptions>,
     links: Vec<Link>,
 }
@@ -63,7 +65,7 @@ impl PeerDialer {
     /// Returns a connection to each replica of `committee`, in index order, or none if this replica has retired.
     pub fn list_targets(&self, committee: &Committee) -> Vec<DialOptions> {
         let own_key = committee
-            .get_member(self.router.index)
+            .get_participant(self.router.peers.get_own_index())
             .map(|member| member.tls_key.0);
         let locations = self.router.peers.list_locations(committee);
         let replicas = (0..).zip(committee.get_members()).zip(locations);
@@ -90,6 +92,7 @@ impl PeerLinks {
             router: Arc::clone(router),
             dialer: PeerDialer::new(kind, identity, router),
             committee: router.peers.get_committee(),
+            own_index: router.peers.get_own_index(),
             dial_options: BTreeMap::new(),
             links: Vec::new(),
         };
@@ -102,21 +105,35 @@ impl PeerLinks {
             .committee
             .list_replicas()
             .zip(self.dialer.list_targets(&self.committee));
+        let has_observers = self.kind == ConnectionKind::StateTransfer;
         self.dial_options = targets
-            .filter(|&(peer, _)| peer > self.router.index)
+            .filter(|&(peer, _)| {
+                peer > self.own_index || has_observers && self.own_index.is_observer()
+            })
             .collect();
-        self.links
-            .resize(self.committee.get_replica_count(), Link::default());
+        let last_observer = self
+            .committee
+            .get_observers()
+            .keys()
+            .last()
+            .filter(|_| has_observers);
+        let link_count = last_observer.map_or(self.committee.get_replica_count(), |&index| {
+            usize::from(index) + 1
+        });
+        self.links.resize(link_count, Link::default());
     }
 
-    /// Removes the connections of the replicas that a new epoch has replaced or removed, without a call to the handler.
+    /// Removes the connections of the replicas that a new epoch has replaced or removed, or all after this one's promotion,
+    /// without a call to the handler.
     pub fn follow_committee(&mut self, connections: &mut Connections) {
         if self.committee.get_epoch() == self.router.peers.get_epoch() {
             return;
         }
         let previous = std::mem::replace(&mut self.committee, self.router.peers.get_committee());
-        for (peer, link) in previous.list_replicas().zip(&mut self.links) {
-            if !self.committee.shares_replica(&previous, peer) {
+        let own_index = self.committee.follow_promotion(&previous, self.own_index);
+        let is_promoted = std::mem::replace(&mut self.own_index, own_index) != own_index;
+        for (peer, link) in (0..).map(ReplicaIndex).zip(&mut self.links) {
+            if is_promoted || !self.committee.shares_replica(&previous, peer) {
                 let Link { id, dial_id, .. } = std::mem::take(link);
                 id.into_iter()
                     .chain(dial_id)
@@ -184,7 +201,7 @@ impl PeerLinks {
         self.follow_committee(connections);
         let keys = self
             .committee
-            .get_member(peer)
+            .get_participant(peer)
             .zip(connections.get_peer(id));
         if keys.is_none_or(|(member, remote)| member.tls_key.0 != remote.public_key) {
             connections.remove_connection(id);
@@ -197,6 +214,8 @@ impl PeerLinks {
         let link = &mut self.links[usize::from(peer)];
         link.failure_text.clear();
         if let Some(old_id) = link.id.replace(id).filter(|old_id| *old_id != id) {
+            // A promoted observer may replace a connection that this replica has dialled.
+            link.dial_id.take_if(|dial_id| *dial_id == old_id);
             connections.remove_connection(old_id);
         }
         true

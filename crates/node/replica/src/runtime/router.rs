@@ -28,7 +28,6 @@ use crate::{ReplicaError, TrafficFilter};
 pub(super) type ChargedStateInput = (StateInput, Option<Charge>);
 
 pub(super) struct Router {
-    pub index: ReplicaIndex,
     pub cluster_id: ClusterId,
     pub peers: Arc<PeerTable>,
     /// For each possible replica index, whether the configuration file lists it in `blocked_peers` now.

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, bounded, unbounded};
 use heronfield_admission::{CreditScheduler, KeyDirectory, compute_bank_loop_count};
-use heronfield_consensus_stage::{ConsensusSetup, EpochStage, WalCommand, WalStage};
-use heronfield_protocol::{Committee, EpochConfig, Genesis, MAX_REPLICA_COUNT};
+use heronfield_consensus_stage::{ConsensusSetup, RoleStage, WalCommand, WalStage};
+use heronfield_protocol::{Committee, EpochConfig, Genesis, OBSERVER_INDEXES};
 use heronfield_state::{FeedInput, StageId, StateConfig};
 use heronfield_storage::{DataDirectory, FileSystem, TimeoutFileSystem};
 use heronfield_transport::{
@@ -56,7 +56,7 @@ pub(super) fn start_replica(
     let committee = keys.committee.clone();
     let identity = Identity::from_seed(&keys.tls_key.expose_seed())?;
     let file_limit = raise_file_limit(genesis.banks.len() as u64 + RESERVED_FILE_COUNT)?;
-    let (router, inputs) = build_router(config, &genesis, &committee, &environment)?;
+    let (router, inputs) = build_router(config, &genesis, &keys, &environment)?;
     let directory = open_data_directory(&*environment.file_system, config, &committee)?;
     let [.., archive_marker] = DataDirectory::build_volume_markers(&config.data_directory);
     let file_system = Arc::new(
@@ -152,7 +152,7 @@ pub(super) fn start_replica(
         inputs.state_queues,
     )?;
     start_proof_polling(Arc::downgrade(&router), keys.tls_key)?;
-    tracing::info!(index = %config.index, address = config.listen_address, "replica started");
+    tracing::info!(index = %keys.index, address = config.listen_address, "replica started");
     Ok(replica)
 }
 
@@ -173,7 +173,9 @@ struct Inputs {
 fn build_router(
     config: &ReplicaConfig,
     genesis: &Genesis,
-    committee: &Committee,
+    ReplicaKeys {
+        committee, index, ..
+    }: &ReplicaKeys,
     environment: &Environment,
 ) -> Result<(Arc<Router>, Inputs), ReplicaError> {
     let dialer = Dialer::start_threads(1)?;
@@ -201,14 +203,17 @@ fn build_router(
         state_queues,
         outcome_queue,
     };
-    let mut status = SharedStatus::new(config.index);
+    let mut status = SharedStatus::new(*index);
     status.is_archive_discarded = config.archive == ArchivePolicy::Discard;
     let router = Router {
         block_schedule: Default::default(),
-        index: config.index,
         cluster_id: committee.get_cluster_id(),
-        peers: Arc::new(PeerTable::new(committee.clone(), config.list_locations())),
-        blocked_flags: (0..MAX_REPLICA_COUNT).map(|_| false.into()).collect(),
+        peers: Arc::new(PeerTable::new(
+            committee.clone(),
+            *index,
+            config.list_locations(),
+        )),
+        blocked_flags: (0..OBSERVER_INDEXES.end).map(|_| false.into()).collect(),
         credit_scheduler: CreditScheduler::new_shared(Instant::now()),
         bank_keys: RwLock::new(KeyDirectory::from_genesis(genesis)),
         status: Arc::new(status),
@@ -267,7 +272,7 @@ impl Replica {
         keys: &ReplicaKeys,
         epoch_files: &EpochFiles,
         queue: Receiver<WorkerMessage<WalCommand>>,
-    ) -> Result<EpochStage, ReplicaError> {
+    ) -> Result<RoleStage, ReplicaError> {
         let (router, wal_path) = (&self.router, self.data_directory.get_wal_path());
         let (wal_stage, recovered_log) = WalStage::open_log(
             epoch_files.file_system.clone(),
@@ -287,15 +292,15 @@ impl Replica {
             run,
         )?);
         let committee =
-            epoch_files.choose_committee(config, keys, recovered_log.get_record().get_epoch())?;
+            epoch_files.choose_committee(keys, recovered_log.get_record().get_epoch())?;
         epoch_files.store_committee(&committee)?;
         let setup = ConsensusSetup {
             epoch: EpochConfig::from_genesis(genesis, &committee),
-            index: router.index,
+            index: keys.index,
             consensus_key: keys.consensus_key.clone(),
             config: config.consensus,
         };
-        Ok(EpochStage::new(
+        Ok(RoleStage::new(
             setup,
             recovered_log,
             rand::random(),
@@ -347,7 +352,7 @@ impl Replica {
         let archive_path =
             (config.archive == ArchivePolicy::Keep).then(|| self.data_directory.get_archive_path());
         let mut state_config = StateConfig::new(
-            config.index,
+            self.router.peers.get_own_index(),
             self.data_directory.get_state_path(),
             archive_path,
             rand::random(),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use heronfield_admission::{TransferStage, can_queue_transfer_message};
-use heronfield_protocol::{MAX_REPLICA_COUNT, ReplicaIndex};
+use heronfield_protocol::ReplicaIndex;
 use heronfield_transport::{CloseReason, ConnectionId, Connections, Handler, Peer};
 
 use super::filtered_io::FilteredIo;
@@ -31,7 +31,7 @@ impl TransferLoop {
         Self {
             links,
             io: FilteredIo::new(router.traffic_filter.clone()),
-            stage: TransferStage::new(MAX_REPLICA_COUNT),
+            stage: TransferStage::default(),
             router,
         }
     }

@@ -328,8 +328,10 @@ impl Downloads {
         Ok(match request {
             TransferRequest::Checkpoint
             | TransferRequest::StoredSegments
+            | TransferRequest::Blocks { .. }
+            | TransferRequest::EpochProof(_)
             | TransferRequest::Details { .. } => {
-                unreachable!("polls and details bypass the fetcher")
+                unreachable!("polls, blocks and details bypass the fetcher")
             }
             TransferRequest::Ids(request) => self.ids.add_answer(request, payload),
             TransferRequest::SegmentRoots { group, .. } => self

@@ -132,6 +132,13 @@ impl Maintenance {
         self.repair.finish_rewrite(number, actions);
     }
 
+    /// Continues with the peers of a new epoch.
+    pub fn update_peers(&mut self) {
+        if let Some(archive) = &mut self.archive {
+            archive.replace_peers(&self.context.list_peers());
+        }
+    }
+
     /// Considers a peer's response that may belong to no download.
     pub fn handle_response(&mut self, sender: ReplicaIndex, request_id: u64, payload: &[u8]) {
         if let Some(archive) = &mut self.archive {

@@ -353,6 +353,10 @@ impl StateStage for ExecutionStage {
         match input {
             StateInput::Command(StateCommand::Execute { generation, block }) => {
                 self.handle_block(generation, &block, actions)?;
+                let has_observers = !self.context.committee.read().get_observers().is_empty();
+                self.context
+                    .recent_blocks
+                    .record_block(block, has_observers);
             }
             StateInput::Command(StateCommand::Synchronize { generation })
                 if get_current(&mut self.loaded, generation).is_some() =>

@@ -70,6 +70,9 @@ impl RecoveryStage {
 
     fn handle_message(&mut self, message: Message, actions: &mut Vec<StateAction>) {
         if let Message::EpochEntered = message {
+            if let Mode::Maintaining(maintenance) = &mut self.mode {
+                maintenance.update_peers();
+            }
             self.resources.downloads.update_peers();
             return self.resources.archive_downloads.update_peers();
         }

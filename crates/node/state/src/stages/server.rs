@@ -1,7 +1,8 @@
 //! Answers peers' transfer requests from whatever the replica has verified or archived.
 //!
 //! The server keeps no state per transfer and pins no file, so a peer that stalls costs it nothing.
-//! Peers take turns, each with a bounded queue, and answers are paced.
+//! Peers take turns, each with a bounded queue, and answers are paced. Observers come after the voters, and all of them
+//! share one smaller budget of bytes and of this thread's time.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -10,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use heronfield_archive::ArchiveReader;
-use heronfield_protocol::{Digest, Now, ReplicaIndex, encode_value};
+use heronfield_protocol::{Committee, Digest, Now, ReplicaIndex, encode_value};
 use heronfield_state_files::details::MAX_SPAN_BYTES;
 use heronfield_state_files::directory::StateFile;
 use heronfield_state_files::history::ReadError;
@@ -31,36 +32,29 @@ use crate::{
 const MIN_ANSWER_COST_BYTES: usize = 16 << 10;
 const RATE_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
+/// The time that an answer to an observer has taken, times this, passes before the next one.
+const OBSERVER_PAUSE_FACTOR: u32 = 3;
+
 /// The payload, `None` if the replica lacks the piece, or the file that is damaged.
 type Lookup = Result<Option<Bytes>, StateFile>;
 
-/// See the module documentation.
-pub struct ServerStage {
-    context: ServerContext,
-    archive: ArchiveReader,
+/// The waiting requests of the peers that share one budget.
+#[derive(Default)]
+struct RequestQueues {
     /// Only peers with waiting requests have an entry.
     queues: BTreeMap<ReplicaIndex, VecDeque<(u64, TransferRequest)>>,
     next_peer: ReplicaIndex,
     pacer: Pacer,
-    /// When the certified `history_bytes` were last sampled, and their value.
-    rate_sample: Option<(Duration, u64)>,
-    commit_bytes_per_second: u64,
+    paused_until: Duration,
 }
 
-impl ServerStage {
-    pub fn new(context: ServerContext) -> Self {
-        Self {
-            archive: ArchiveReader::new(Arc::clone(&context.store)),
-            context,
-            queues: BTreeMap::new(),
-            next_peer: ReplicaIndex(0),
-            pacer: Pacer::default(),
-            rate_sample: None,
-            commit_bytes_per_second: 0,
-        }
+impl RequestQueues {
+    fn get_deadline(&self) -> Option<Duration> {
+        (!self.queues.is_empty()).then(|| self.pacer.get_next_start().max(self.paused_until))
     }
 
-    fn take_request(&mut self) -> Option<(ReplicaIndex, u64, TransferRequest)> {
+    fn take_request(&mut self, now: Duration) -> Option<(ReplicaIndex, u64, TransferRequest)> {
+        self.get_deadline().filter(|&deadline| deadline <= now)?;
         let mut peers = self.queues.range(self.next_peer..).chain(&self.queues);
         let peer = *peers.next()?.0;
         self.next_peer = ReplicaIndex(peer.0 + 1);
@@ -71,9 +65,39 @@ impl ServerStage {
         }
         Some((peer, request_id, request))
     }
+}
+
+/// See the module documentation.
+pub struct ServerStage {
+    context: ServerContext,
+    archive: ArchiveReader,
+    voters: RequestQueues,
+    observers: RequestQueues,
+    /// When the last step began, if it has answered an observer. The next step follows at once, and so measures it.
+    observer_step_start: Option<Duration>,
+    /// When the certified `history_bytes` were last sampled, and their value.
+    rate_sample: Option<(Duration, u64)>,
+    commit_bytes_per_second: u64,
+}
+
+impl ServerStage {
+    pub fn new(context: ServerContext) -> Self {
+        Self {
+            archive: ArchiveReader::new(Arc::clone(&context.store)),
+            context,
+            voters: RequestQueues::default(),
+            observers: RequestQueues::default(),
+            observer_step_start: None,
+            rate_sample: None,
+            commit_bytes_per_second: 0,
+        }
+    }
 
     fn serve_next_request(&mut self, now: Duration, actions: &mut Vec<StateAction>) {
-        let Some((receiver, request_id, request)) = self.take_request() else {
+        let next = self.voters.take_request(now);
+        let Some((receiver, request_id, request)) =
+            next.or_else(|| self.observers.take_request(now))
+        else {
             return;
         };
         let payload = self.look_up(request).unwrap_or_else(|file| {
@@ -81,9 +105,15 @@ impl ServerStage {
             None
         });
         let cost = MIN_ANSWER_COST_BYTES.max(payload.as_ref().map_or(0, Bytes::len));
-        self.context.served_bytes.fetch_add(cost, Ordering::Relaxed);
-        let rate = self.update_rate(now);
-        self.pacer.charge_work(cost, rate, now);
+        if receiver.is_observer() {
+            let rate = self.context.observer_bytes_per_second;
+            self.observers.pacer.charge_work(cost, rate, now);
+            self.observer_step_start = Some(now);
+        } else {
+            self.context.served_bytes.fetch_add(cost, Ordering::Relaxed);
+            let rate = self.update_rate(now);
+            self.voters.pacer.charge_work(cost, rate, now);
+        }
         let message = TransferMessage::Response {
             request_id,
             payload,
@@ -136,6 +166,23 @@ impl ServerStage {
                 sealed_count,
                 group,
             } => return Ok(self.build_root_group(sealed_count, group)),
+            TransferRequest::Blocks {
+                height,
+                digest,
+                min_height,
+            } => {
+                return Ok(context
+                    .recent_blocks
+                    .encode_blocks(height, digest, min_height));
+            }
+            TransferRequest::EpochProof(epoch) => {
+                let committee = context.committee.read().clone();
+                let mut proofs = committee
+                    .list_committees()
+                    .filter_map(Committee::get_opening_proof);
+                let proof = proofs.find(|proof| proof.get_epoch() == epoch);
+                return Ok(proof.map(|proof| encode_value(proof).into()));
+            }
             TransferRequest::Ids(request) => return self.look_up_ids(request),
             TransferRequest::ImageManifest(image) => {
                 return Ok(context
@@ -271,6 +318,10 @@ impl StateStage for ServerStage {
         now: Now,
         actions: &mut Vec<StateAction>,
     ) -> Result<(), StateError> {
+        if let Some(start) = self.observer_step_start.take() {
+            self.observers.paused_until =
+                now.monotonic + (now.monotonic - start) * OBSERVER_PAUSE_FACTOR;
+        }
         match input {
             StateInput::Peer {
                 sender,
@@ -280,20 +331,27 @@ impl StateStage for ServerStage {
                         request,
                     },
             } => {
-                let queue = self.queues.entry(sender).or_default();
+                let class = match sender.is_observer() {
+                    true => &mut self.observers,
+                    false => &mut self.voters,
+                };
+                let queue = class.queues.entry(sender).or_default();
                 if queue.len() < 2 * MAX_REQUESTS_IN_FLIGHT {
                     queue.push_back((request_id, request));
                 }
             }
-            StateInput::Timer if self.pacer.is_due(now.monotonic) => {
-                self.serve_next_request(now.monotonic, actions);
-            }
+            StateInput::Timer => self.serve_next_request(now.monotonic, actions),
             _ => {}
         }
         Ok(())
     }
 
     fn get_deadline(&self) -> Option<Duration> {
-        (!self.queues.is_empty()).then(|| self.pacer.get_next_start())
+        let deadlines = [
+            self.observer_step_start,
+            self.voters.get_deadline(),
+            self.observers.get_deadline(),
+        ];
+        deadlines.into_iter().flatten().min()
     }
 }

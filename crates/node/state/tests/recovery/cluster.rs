@@ -218,7 +218,9 @@ impl Cluster {
     fn handle_event(&mut self, index: usize, event: StateEvent) {
         let replica = &mut self.replicas[index];
         match event {
-            StateEvent::Sealed(_) => unreachable!("no block changes the replicas"),
+            StateEvent::Sealed(_) | StateEvent::Fetched { .. } | StateEvent::NextCommittee(_) => {
+                unreachable!("no block changes the replicas")
+            }
             StateEvent::Loaded {
                 generation,
                 checkpoint,

@@ -3,11 +3,11 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use heronfield_admin::StoredState;
 use heronfield_membership::resolve_locations;
 use heronfield_protocol::{Committee, Genesis, ReplicaIndex};
-use heronfield_replica::{ArchiveQueryError, PeerArchive, ReplicaConfig};
+use heronfield_replica::{ArchiveQueryError, PeerArchive, ReplicaConfig, ReplicaKeys};
 
 /// A peer that takes longer for a segment is asked last for the next one.
 const SLOW_SEGMENT_TIME: Duration = Duration::from_secs(5);
@@ -22,19 +22,27 @@ impl PeerSources {
         genesis: &Genesis,
         committee: &Committee,
     ) -> Result<Self> {
-        let tls_key = config.load_keys(genesis)?.tls_key;
+        let ReplicaKeys {
+            tls_key,
+            index: own_index,
+            ..
+        } = config.load_keys(genesis)?;
+        ensure!(
+            !own_index.is_observer(),
+            "the voters serve no `archive fetch` of an observer; it refills its archive while it runs"
+        );
         let mut peers = VecDeque::new();
         for (index, location) in committee
             .list_replicas()
             .zip(resolve_locations(committee, &config.list_locations()))
         {
-            if index != config.index {
+            if index != own_index {
                 let archive = PeerArchive::connect_peer(committee, index, location, &tls_key)?;
                 peers.push_back((index, archive));
             }
         }
         // Each replica starts at its successor, so that no peer serves everyone.
-        peers.rotate_left(peers.len().min(config.index.into()));
+        peers.rotate_left(peers.len().min(own_index.into()));
         Ok(Self(peers))
     }
 

@@ -11,7 +11,7 @@ use heronfield_console::progress::start_item_progress;
 use heronfield_protocol::status::{ArchiveStatus, DetailsStatus};
 use heronfield_replica::{ArchivePolicy, ReplicaConfig};
 
-use crate::status::{ClusterMonitor, StatusReport};
+use crate::status::{ClusterMonitor, ReplicaReport, StatusReport};
 
 /// The arguments of `archive status`.
 #[derive(Debug, Args)]
@@ -26,45 +26,52 @@ pub struct StatusArguments {
 
 pub fn run_status(arguments: &StatusArguments, output: &Output) -> Result<()> {
     let config = ReplicaConfig::read_file(&arguments.config)?;
-    let index = usize::from(config.index);
+    let monitor = ClusterMonitor::open_replica(&config)?;
+    let find_own = |report: &StatusReport| {
+        let index = monitor.find_own_index().unwrap_or(config.index).into();
+        let own = report
+            .list_all_replicas()
+            .find(|replica| replica.index == index);
+        own.cloned().unwrap_or(ReplicaReport {
+            index,
+            ..ReplicaReport::default()
+        })
+    };
     if config.archive == ArchivePolicy::Discard {
         output.print_result(&ArchiveStatus::default(), "The replica keeps no archive.")?;
         let is_complete = |report: &StatusReport| {
-            report.replicas[index]
+            find_own(report)
                 .details
                 .as_ref()
                 .is_none_or(DetailsStatus::is_complete)
         };
-        return check_details(
-            &ClusterMonitor::open_replica(&config)?.poll_until(arguments.wait, is_complete)?,
-            index,
-        );
+        return check_details(find_own(&monitor.poll_until(arguments.wait, is_complete)?));
     }
     let (progress, mut max_pending_count) = (
         start_item_progress("Verifying and refilling segments", 0),
         0,
     );
     let is_complete = |report: &StatusReport| {
-        report.replicas[index]
+        find_own(report)
             .get_current_archive()
             .is_some_and(|status| {
                 let pending_count = status.missing_count + status.unverified_count;
                 max_pending_count = pending_count.max(max_pending_count);
                 progress.set_length(max_pending_count);
                 progress.set_position(max_pending_count - pending_count);
-                status.is_complete() && report.replicas[index].has_all_details()
+                status.is_complete() && find_own(report).has_all_details()
             })
     };
-    let report = ClusterMonitor::open_replica(&config)?.poll_until(arguments.wait, is_complete)?;
+    let report = monitor.poll_until(arguments.wait, is_complete)?;
+    let own = find_own(&report);
+    let index = own.index;
     progress.finish_and_clear();
-    let status = report.replicas[index]
-        .get_current_archive()
-        .with_context(|| {
-            format!(
-                "replica {index} is not ready or has not listed its archive: {}",
-                report.summarize_readiness()
-            )
-        })?;
+    let status = own.get_current_archive().with_context(|| {
+        format!(
+            "replica {index} is not ready or has not listed its archive: {}",
+            report.summarize_readiness()
+        )
+    })?;
     let text = format!(
         "{} segments are missing, and {} await verification.",
         status.missing_count, status.unverified_count
@@ -80,11 +87,11 @@ pub fn run_status(arguments: &StatusArguments, output: &Output) -> Result<()> {
         "replica {index} has not verified its whole archive since it started (unverified_count={}); pass --wait",
         status.unverified_count
     );
-    check_details(&report, index)
+    check_details(own)
 }
 
-fn check_details(report: &StatusReport, index: usize) -> Result<()> {
-    let details = report.replicas[index].details.clone().unwrap_or_default();
+fn check_details(ReplicaReport { index, details, .. }: ReplicaReport) -> Result<()> {
+    let details = details.unwrap_or_default();
     ensure!(
         details.is_complete(),
         "replica {index} has not verified or refilled all payment details (missing_segments={:?}, unverified_segments={:?}); pass --wait",

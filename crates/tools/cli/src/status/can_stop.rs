@@ -44,22 +44,27 @@ struct Verdict {
 /// Succeeds if the replica can stop now without costing the quorum or any history.
 pub fn run_can_stop(arguments: &CanStopArguments, output: &Output) -> Result<()> {
     let config = ReplicaConfig::read_file(&arguments.config)?;
-    let index = config.index.into();
     let monitor = ClusterMonitor::open_replica(&config)?;
+    let get_index = || monitor.find_own_index().unwrap_or(config.index);
     let evaluate_report = |report: &StatusReport| {
         compute_verdict(
             &monitor.get_committee(),
             report,
-            index,
+            get_index().into(),
             arguments.spare.into(),
         )
     };
     let deadline = Instant::now() + arguments.wait;
     let report = monitor.poll_until(arguments.wait, |report| {
-        monitor.is_key_retired() || evaluate_report(report).can_stop
+        monitor.is_key_retired() || get_index().is_observer() || evaluate_report(report).can_stop
     })?;
     if monitor.is_key_retired() {
         return wait_for_handover(&monitor, arguments.spare.into(), deadline, output);
+    }
+    let index = get_index();
+    if index.is_observer() {
+        let verdict = serde_json::json!({ "can_stop": true, "role": "observer" });
+        return output.print_result(&verdict, "yes: no replica depends on an observer");
     }
     let verdict = evaluate_report(&report);
     let Verdict {
@@ -277,6 +282,7 @@ mod tests {
             ..ReplicaReport::default()
         };
         StatusReport {
+            observers: Vec::new(),
             replicas: (0..7).map(build_replica).collect(),
         }
     }

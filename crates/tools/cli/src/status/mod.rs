@@ -32,7 +32,7 @@ pub struct StatusArguments {
     /// A replica.toml or a bank.toml
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
-    /// Wait until every replica is ready, and fail after this time
+    /// Wait until every voter is ready, and the observer of --config if it is one; fail after this time
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     wait_ready: Option<Duration>,
 }
@@ -48,7 +48,12 @@ pub fn run_status(arguments: &StatusArguments, output: &Output) -> Result<()> {
         arguments.wait_ready.unwrap_or_default(),
         StatusReport::is_settled,
     )?;
-    output.print_result(&report, &report)?;
+    let mut full_report = report.clone();
+    full_report
+        .observers
+        .extend(monitor.fetch_observers(|index| Some(index) != monitor.find_own_index())?);
+    full_report.observers.sort_by_key(|observer| observer.index);
+    output.print_result(&full_report, &full_report)?;
     if let Some(timeout) = arguments.wait_ready {
         ensure!(
             report.is_all_ready(),

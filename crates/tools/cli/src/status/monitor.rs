@@ -14,7 +14,8 @@ use heronfield_membership::{
 use heronfield_protocol::status::Phase;
 use heronfield_protocol::{Committee, Genesis, ReplicaIndex, ReplicaStatus};
 use heronfield_replica::{
-    ReplicaConfig, STATUS_TIMEOUT, StatusQueryError, find_leader_index, query_statuses,
+    ReplicaConfig, STATUS_TIMEOUT, StatusQueryError, find_leader_index, query_observers,
+    query_statuses,
 };
 use heronfield_setup::cluster::ClusterDirectory;
 use heronfield_signer::Signer;
@@ -93,15 +94,16 @@ impl ClusterMonitor {
             .clone()
     }
 
+    /// Returns the index that has the key as its TLS key in the newest known epoch.
+    pub fn find_own_index(&self) -> Option<ReplicaIndex> {
+        self.get_committee()
+            .find_participant(self.key.get_public_key())
+    }
+
     /// Returns whether the key has been a replica's TLS key, and is not one in the newest known epoch.
     pub fn is_key_retired(&self) -> bool {
         let (committee, key) = (self.get_committee(), self.key.get_public_key());
-        let has_key = |committee: &Committee| {
-            committee
-                .get_members()
-                .iter()
-                .any(|member| member.tls_key == key)
-        };
+        let has_key = |committee: &Committee| committee.find_participant(key).is_some();
         !has_key(&committee) && committee.list_committees().any(has_key)
     }
 
@@ -123,15 +125,52 @@ impl ClusterMonitor {
         is_later
     }
 
-    /// Queries every replica once, in parallel, and again if they have changed.
+    fn get_query_key(&self) -> &Signer {
+        let fallback_key = self.fallback_key.as_ref();
+        fallback_key
+            .filter(|_| self.is_key_retired())
+            .unwrap_or(&self.key)
+    }
+
+    /// Queries the observers whose index satisfies `is_selected`.
+    pub fn fetch_observers(
+        &self,
+        is_selected: impl Fn(ReplicaIndex) -> bool,
+    ) -> Result<Vec<ReplicaReport>> {
+        let committee = self.get_committee();
+        let mut observers = committee.get_observers().clone();
+        observers.retain(|&index, _| is_selected(index));
+        if observers.is_empty() {
+            return Ok(Vec::new());
+        }
+        let answers = query_observers(
+            committee.get_cluster_id(),
+            observers.values(),
+            self.get_query_key(),
+            STATUS_TIMEOUT,
+        )?;
+        let reports = observers
+            .into_iter()
+            .zip(answers)
+            .map(|((index, observer), answer)| {
+                let address = observer.address.map(String::from).unwrap_or_default();
+                match answer {
+                    Ok(status) => ReplicaReport {
+                        is_leader: false,
+                        ..ReplicaReport::from_status(index.into(), &address, status, &committee)
+                    },
+                    Err(error) => ReplicaReport::from_error(index.into(), &address, error),
+                }
+            });
+        Ok(reports.collect())
+    }
+
+    /// Queries every voter once, in parallel, and again if they have changed. Of the observers it asks only the key's
+    /// own, so that no other can delay or fail an operator's procedure.
     pub fn fetch_report(&self) -> Result<StatusReport> {
         let committee = self.get_committee();
         let locations = resolve_locations(&committee, &self.configured);
-        let key = self
-            .fallback_key
-            .as_ref()
-            .filter(|_| self.is_key_retired())
-            .unwrap_or(&self.key);
+        let key = self.get_query_key();
         let answers = query_statuses(&committee, locations.clone(), key, STATUS_TIMEOUT)?;
         let suggests_change = |answer: &Result<ReplicaStatus, StatusQueryError>| match answer {
             Ok(status) => {
@@ -156,6 +195,7 @@ impl ClusterMonitor {
         );
         Ok(StatusReport {
             replicas: replicas.collect(),
+            observers: self.fetch_observers(|index| Some(index) == self.find_own_index())?,
         })
     }
 

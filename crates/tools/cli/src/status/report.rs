@@ -7,22 +7,31 @@ use heronfield_protocol::statement::Equivocation;
 use heronfield_protocol::status::DetailsStatus;
 use heronfield_protocol::status::{ArchiveStatus, PeerStatus, Phase, RecoveryProgress};
 use heronfield_protocol::{
-    Committee, Digest, Epoch, ReplicaIndex, ReplicaStatus, RulesVersion, encode_value,
+    Committee, Digest, Epoch, OBSERVER_INDEXES, ReplicaIndex, ReplicaStatus, RulesVersion,
+    encode_value,
 };
 use serde::Serialize;
 
 /// The status of every replica, in index order.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug)]
 pub struct StatusReport {
-    /// One entry per replica of the newest epoch.
+    /// One entry per voter of the newest epoch.
     pub replicas: Vec<ReplicaReport>,
+    /// The observers that were asked. JSON lists them in `replicas`, after the voters.
+    pub observers: Vec<ReplicaReport>,
+}
+
+impl Serialize for StatusReport {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_map([("replicas", Vec::from_iter(self.list_all_replicas()))])
+    }
 }
 
 /// Whether a replica takes part.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ReplicaState {
-    /// It votes and answers banks, and blocks commit.
+    /// It votes and answers banks, and blocks commit. An observer has a state of the last five seconds.
     Ready,
     /// It runs, but is recovering, stopping or impaired, or sees no commits.
     NotReady,
@@ -38,6 +47,17 @@ pub enum ReplicaRole {
     /// It counts in every quorum.
     #[default]
     Voter,
+    /// It executes the committed blocks, and counts for nothing.
+    Observer,
+}
+
+impl ReplicaRole {
+    fn from_index(index: usize) -> Self {
+        match OBSERVER_INDEXES.contains(&index) {
+            true => Self::Observer,
+            false => Self::Voter,
+        }
+    }
 }
 
 /// One replica's own account of its status. The optional fields are absent if it is unreachable.
@@ -103,9 +123,14 @@ pub struct EvidenceReport {
 }
 
 impl StatusReport {
+    /// Returns the voters and then the observers.
+    pub fn list_all_replicas(&self) -> impl Iterator<Item = &ReplicaReport> {
+        self.replicas.iter().chain(&self.observers)
+    }
+
     /// Returns whether every replica is ready.
     pub fn is_all_ready(&self) -> bool {
-        self.replicas.iter().all(ReplicaReport::is_ready)
+        self.list_all_replicas().all(ReplicaReport::is_ready)
     }
 
     /// Returns whether every replica is ready and in one view, which therefore has a leader.
@@ -125,12 +150,13 @@ impl StatusReport {
 
     /// Counts the ready replicas and describes each other one, in one line.
     pub fn summarize_readiness(&self) -> String {
-        let (ready, others): (Vec<_>, Vec<_>) =
-            self.replicas.iter().partition(|replica| replica.is_ready());
+        let (ready, others): (Vec<_>, Vec<_>) = self
+            .list_all_replicas()
+            .partition(|replica| replica.is_ready());
         let count = format!(
             "{} of {} replicas are ready",
             ready.len(),
-            self.replicas.len()
+            ready.len() + others.len()
         );
         others.into_iter().fold(count, |text, replica| {
             format!(
@@ -166,7 +192,7 @@ impl ReplicaReport {
             epoch_fingerprint: committee
                 .find_committee(epoch)
                 .map(Committee::get_fingerprint),
-            role: ReplicaRole::Voter,
+            role: ReplicaRole::from_index(index),
             view: Some(status.view.0),
             is_leader: status.is_ready && status.is_leader,
             height: Some(status.height.0),
@@ -192,6 +218,7 @@ impl ReplicaReport {
         Self {
             index,
             address: address.to_owned(),
+            role: ReplicaRole::from_index(index),
             error: Some(error.to_string()),
             ..Self::default()
         }
@@ -291,7 +318,11 @@ mod tests {
         };
         let replicas = vec![ReplicaReport::from_status(0, "", status, &committee)];
         assert_eq!(replicas[0].evidence.len(), 1);
-        let text = StatusReport { replicas }.to_string();
+        let text = StatusReport {
+            replicas,
+            observers: Vec::new(),
+        }
+        .to_string();
         assert!(
             text.ends_with("replica 2 signed two heronfield/prepare messages for (1, 5)"),
             "{text}"

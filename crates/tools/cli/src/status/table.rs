@@ -5,7 +5,7 @@ use std::fmt::{self, Display};
 use heronfield_console::format_table;
 use heronfield_protocol::status::{Phase, RecoveryProgress};
 
-use super::report::{EvidenceReport, ReplicaReport, ReplicaState, StatusReport};
+use super::report::{EvidenceReport, ReplicaReport, ReplicaRole, ReplicaState, StatusReport};
 
 impl ReplicaReport {
     /// Describes why the replica is not ready. Empty if it is.
@@ -28,7 +28,12 @@ impl ReplicaReport {
         [
             self.index.to_string(),
             state.into(),
-            if self.is_leader { "leader" } else { "" }.into(),
+            match self.role {
+                ReplicaRole::Observer => "observer",
+                ReplicaRole::Voter if self.is_leader => "leader",
+                ReplicaRole::Voter => "",
+            }
+            .into(),
             format_number(self.view),
             format_number(self.height),
             format_number(self.stable_checkpoint),
@@ -64,7 +69,7 @@ impl Display for StatusReport {
         ];
         formatter.write_str(&format_table(
             header,
-            self.replicas.iter().map(ReplicaReport::format_row),
+            self.list_all_replicas().map(ReplicaReport::format_row),
         ))?;
         let epochs = self
             .replicas
@@ -78,7 +83,7 @@ impl Display for StatusReport {
             alarms,
             evidence,
             ..
-        } in &self.replicas
+        } in self.list_all_replicas()
         {
             // A faulty replica chooses this text, so control characters must not reach the terminal.
             for (kind, message) in alarms {

@@ -1,4 +1,6 @@
-//! The procedures of `docs/epochs.md`, run as written.
+//! The procedures of `docs/epochs.md`, and those of the runbook for observers, run as written.
+
+mod observers;
 
 use std::path::Path;
 use std::process::Command;
@@ -17,7 +19,10 @@ use crate::support::{
 };
 use crate::view_reset::reset_view;
 
-const PAGE: &str = include_str!("../../../../../docs/epochs.md");
+const PAGES: &str = concat!(
+    include_str!("../../../../../docs/epochs.md"),
+    include_str!("../../../../../docs/runbook.md")
+);
 /// It prints the outcome to `outcome.json`.
 const ENACT_PROPOSAL: &str = r#"enact_proposal() {
   for index in $APPROVERS; do
@@ -63,10 +68,7 @@ impl Network {
 
     /// Runs the script of the section `title`, with the space-separated `NAME=value` of `variables`.
     fn run_section(&self, title: &str, approvers: &str, variables: &str) -> CommandResult {
-        let section = PAGE
-            .split("\n## ")
-            .find(|section| section.starts_with(title))
-            .unwrap();
+        let section = PAGES.split_once(&format!("## {title}\n")).unwrap().1;
         let script = section
             .split("```sh\n")
             .nth(1)

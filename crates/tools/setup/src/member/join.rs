@@ -1,4 +1,4 @@
-//! `replica join`: sets up a replica that the operators have admitted to a running network.
+//! `replica join`: sets up a voter or an observer that the operators have admitted to a running network.
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
@@ -56,14 +56,16 @@ pub fn run_replica_join(arguments: &ReplicaJoinArguments, output: &Output) -> Re
         "--addresses lists {address_count} replicas, but the network has {replica_count}"
     );
     let mut locations = resolve_locations(&committee, &configured);
-    let listen_address = arguments
-        .listen
-        .as_ref()
-        .unwrap_or(&locations[index].address)
-        .clone();
-    // Every replica beyond those of the genesis file has its address in a proof.
-    locations.resize(genesis.replicas.len(), locations[index].clone());
     let index = ReplicaIndex(index.try_into()?);
+    let observer_address = committee
+        .get_observers()
+        .get(&index)
+        .and_then(|observer| observer.address);
+    let own_address =
+        observer_address.map_or_else(|| locations[usize::from(index)].address.clone(), Into::into);
+    let listen_address = arguments.listen.clone().unwrap_or(own_address);
+    // Every replica beyond those of the genesis file has its address in a proof.
+    locations.resize(genesis.replicas.len(), locations[0].clone());
     let mut config = ReplicaConfig::new(
         index,
         GENESIS_NAME.into(),
@@ -79,7 +81,7 @@ pub fn run_replica_join(arguments: &ReplicaJoinArguments, output: &Output) -> Re
         ..config.clone()
     };
     // An older key may have voted. Without a voting record it starts as after the loss of its disk.
-    let data_directory = has_new_consensus_key(&committee, index)
+    let data_directory = (index.is_observer() || has_new_consensus_key(&committee, index))
         .then(|| initialize_data_directory(&data_config, &committee))
         .transpose()?;
     write_replica_configs(directory, &config, &genesis).with_context(|| {
@@ -92,10 +94,15 @@ pub fn run_replica_join(arguments: &ReplicaJoinArguments, output: &Output) -> Re
         .iter()
         .try_for_each(|data_directory| data_directory.finish_creation(&OsFileSystem))?;
     let (epoch, fingerprint) = (committee.get_epoch(), committee.get_fingerprint());
+    let role = if index.is_observer() {
+        "observer"
+    } else {
+        "voter"
+    };
     output.print_result(
-        &json!({ "index": index, "epoch": epoch, "epoch_fingerprint": fingerprint, "role": "voter", "config_file": config_path }),
+        &json!({ "index": index, "epoch": epoch, "epoch_fingerprint": fingerprint, "role": role, "config_file": config_path }),
         format!(
-            "Joined as replica {index} of epoch {epoch}, with fingerprint {fingerprint}. Start it with:\n  heronfield replica run --config {}",
+            "Joined as {role} {index} of epoch {epoch}, with fingerprint {fingerprint}. Start it with:\n  heronfield replica run --config {}",
             config_path.display()
         ),
     )

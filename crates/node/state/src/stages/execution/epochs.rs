@@ -29,7 +29,9 @@ impl ExecutionStage {
     }
 
     pub(super) fn enter_epoch(&mut self, committee: Committee, actions: &mut Vec<StateAction>) {
-        *self.context.committee.write() = committee;
+        let previous = std::mem::replace(&mut *self.context.committee.write(), committee.clone());
+        let own_index = committee.follow_promotion(&previous, *self.context.own_index.read());
+        *self.context.own_index.write() = own_index;
         actions.push(Message::EpochEntered.address_to(StageId::Recovery));
         self.follow_committee(actions);
     }

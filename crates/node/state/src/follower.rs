@@ -1,0 +1,299 @@
+//! Fetches the committed blocks for an observer, which has no consensus connection.
+//!
+//! The stage polls the voters in turn for their newest stable certificate. A certificate names a block, and so
+//! authenticates all blocks back to the one before it. One honest voter suffices, and no voter is trusted.
+
+mod span;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use heronfield_pipeline::{CertifiedBlocks, FetchFailure, StateCommand, StateEvent};
+use heronfield_protocol::{
+    Checkpoint, Committee, EpochProof, Now, ReplicaIndex, StableCertificate, Statement,
+    decode_value,
+};
+use heronfield_state_files::certified::ClaimedState;
+
+use self::span::Span;
+use crate::context::RecoveryContext;
+use crate::{
+    StateAction, StateCounter, StateError, StateInput, StateStage, TransferMessage, TransferRequest,
+};
+
+/// The id of every poll. All ids of this stage have its top byte, by which answers are routed.
+const POLL_REQUEST_ID: u64 = 0x21 << 56;
+const PROOF_REQUEST_ID: u64 = POLL_REQUEST_ID + 1;
+/// The time between two polls, each of one voter.
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// The most spans that are fetched at once.
+const MAX_ACTIVE_SPAN_COUNT: usize = 16;
+/// A voter has this many request timeouts for an answer with blocks.
+const TIMEOUT_FACTOR: u32 = 4;
+/// After a timeout or an invalid answer, a voter is asked last for this many such timeouts.
+const DEMOTION_FACTOR: u32 = 8;
+
+/// Returns whether the follower stage has sent the request `request_id`.
+pub fn is_follower_request(request_id: u64) -> bool {
+    request_id >> 56 == POLL_REQUEST_ID >> 56
+}
+
+/// See the module documentation.
+pub struct FollowerStage {
+    context: Arc<RecoveryContext>,
+    /// The last checkpoint that ordering has, while its epoch is followed.
+    base: Option<Checkpoint>,
+    /// Whether ordering waits for the blocks after `base`.
+    is_requested: bool,
+    /// Consecutive, from `base` on.
+    spans: VecDeque<Span>,
+    failure: Option<FetchFailure>,
+    /// The voter and the id of each unanswered poll or request for a proof. Other answers cost no verification.
+    awaited: BTreeSet<(ReplicaIndex, u64)>,
+    demoted_until: BTreeMap<ReplicaIndex, Duration>,
+    poll_count: usize,
+    next_poll: Duration,
+    next_request_id: u64,
+}
+
+impl FollowerStage {
+    pub fn new(context: Arc<RecoveryContext>) -> Self {
+        Self {
+            context,
+            base: None,
+            is_requested: false,
+            spans: VecDeque::new(),
+            failure: None,
+            awaited: BTreeSet::new(),
+            demoted_until: BTreeMap::new(),
+            poll_count: 0,
+            next_poll: Duration::ZERO,
+            next_request_id: PROOF_REQUEST_ID + 1,
+        }
+    }
+
+    fn is_observing(&self) -> bool {
+        self.context.own_index.read().is_observer()
+    }
+
+    fn get_timeout(&self) -> Duration {
+        self.context.config.request_timeout * TIMEOUT_FACTOR
+    }
+
+    fn set_base(&mut self, base: Option<Checkpoint>) {
+        if std::mem::replace(&mut self.base, base) != base {
+            (self.spans, self.failure) = Default::default();
+        }
+    }
+
+    fn send_poll(
+        &mut self,
+        voter: ReplicaIndex,
+        request_id: u64,
+        request: TransferRequest,
+        actions: &mut Vec<StateAction>,
+    ) {
+        self.awaited.insert((voter, request_id));
+        actions.push(build_request(voter, request_id, request));
+    }
+
+    fn handle_answer(
+        &mut self,
+        committee: &Committee,
+        (sender, request_id): (ReplicaIndex, u64),
+        payload: Option<&[u8]>,
+        now: Duration,
+        actions: &mut Vec<StateAction>,
+    ) -> Option<()> {
+        if request_id > PROOF_REQUEST_ID {
+            let span = self
+                .spans
+                .iter_mut()
+                .find(|span| span.is_awaiting(sender, request_id))?;
+            if !span.add_answer(payload) {
+                actions.push(StateAction::Count(StateCounter::InvalidAnswer));
+                self.demoted_until
+                    .insert(sender, now + self.get_timeout() * DEMOTION_FACTOR);
+            }
+            return None;
+        }
+        self.awaited.take(&(sender, request_id))?;
+        let certificate = if request_id == POLL_REQUEST_ID {
+            decode_value::<ClaimedState>(payload?).ok()?.certificate?
+        } else {
+            let proof: EpochProof = decode_value(payload?).ok()?;
+            let next = committee.verify_successor(proof.clone()).ok()?;
+            actions.push(StateAction::Event(StateEvent::NextCommittee(next)));
+            proof.certificate
+        };
+        if certificate.statement.get_epoch() > committee.get_epoch() {
+            let request = TransferRequest::EpochProof(committee.get_epoch());
+            self.send_poll(sender, PROOF_REQUEST_ID, request, actions);
+        }
+        self.add_certificate(committee, certificate, now)
+    }
+
+    /// Adds a span that ends at `certificate`, if that is valid and newer than all others.
+    fn add_certificate(
+        &mut self,
+        committee: &Committee,
+        certificate: StableCertificate,
+        now: Duration,
+    ) -> Option<()> {
+        let (base, checkpoint) = (self.base?, certificate.statement);
+        let mut last = self.spans.back().map_or(base, Span::get_checkpoint);
+        let is_newer = checkpoint.get_position() > last.get_position();
+        (is_newer && checkpoint.get_epoch() == committee.get_epoch()).then_some(())?;
+        certificate.verify_signatures(committee).ok()?;
+        if last.block.view.precedes_reset_of(checkpoint.block.view) {
+            // The reset may have dropped their blocks.
+            self.spans.clear();
+            last = base;
+        }
+        match checkpoint.block.height > last.block.height {
+            true => self
+                .spans
+                .push_back(Span::new(last.block, certificate, now)),
+            false => self.failure = Some(FetchFailure::Forked),
+        }
+        Some(())
+    }
+
+    fn request_blocks(
+        &mut self,
+        committee: &Committee,
+        now: Duration,
+        actions: &mut Vec<StateAction>,
+    ) {
+        let (timeout, replica_count) = (self.get_timeout(), committee.get_replica_count());
+        let unfinished = self.spans.iter_mut().filter(|span| !span.is_complete());
+        for span in unfinished.take(MAX_ACTIVE_SPAN_COUNT) {
+            if let Some(voter) = span.take_overdue_voter(now) {
+                self.demoted_until
+                    .insert(voter, now + timeout * DEMOTION_FACTOR);
+            }
+            let Some(request) = span.get_next_request() else {
+                continue;
+            };
+            // The voters take turns, but the leader has the least bandwidth to spare.
+            let leader = committee.get_leader(span.get_checkpoint().block.view);
+            let get_rank = |&voter: &ReplicaIndex| {
+                let is_demoted = self.demoted_until.get(&voter) > Some(&now);
+                (
+                    is_demoted,
+                    voter == leader,
+                    (self.next_request_id + u64::from(voter.0)) % replica_count as u64,
+                )
+            };
+            let Some(voter) = span.list_untried_voters(committee).min_by_key(get_rank) else {
+                self.failure = Some(FetchFailure::Unavailable);
+                return;
+            };
+            span.record_request(voter, self.next_request_id, now + timeout);
+            actions.push(build_request(voter, self.next_request_id, request));
+            self.next_request_id += 1;
+        }
+        if self.spans.iter().map(Span::get_byte_count).sum::<usize>()
+            > 2 * self.context.config.recent_block_bytes
+        {
+            self.failure = Some(FetchFailure::Unavailable);
+        }
+    }
+
+    /// Returns the complete spans after `base`, or else the failure. `None` if there is nothing to report.
+    fn take_result(&mut self) -> Option<Result<Vec<CertifiedBlocks>, FetchFailure>> {
+        let mut runs = Vec::new();
+        while let Some(span) = self.spans.pop_front_if(|span| span.is_complete()) {
+            let checkpoint = span.get_checkpoint();
+            let Some(run) = span.into_blocks() else {
+                (self.spans, self.failure) = (VecDeque::new(), Some(FetchFailure::Forked));
+                break;
+            };
+            runs.push(run);
+            self.base = Some(checkpoint);
+        }
+        if !runs.is_empty() {
+            return Some(Ok(runs));
+        }
+        let failure = self.failure?;
+        self.set_base(None);
+        Some(Err(failure))
+    }
+}
+
+fn build_request(receiver: ReplicaIndex, request_id: u64, request: TransferRequest) -> StateAction {
+    let message = TransferMessage::Request {
+        request_id,
+        request,
+    };
+    StateAction::Peer { receiver, message }
+}
+
+impl StateStage for FollowerStage {
+    fn handle_input(
+        &mut self,
+        input: StateInput,
+        now: Now,
+        actions: &mut Vec<StateAction>,
+    ) -> Result<(), StateError> {
+        let (committee, now, is_observing) = (
+            self.context.get_committee(),
+            now.monotonic,
+            self.is_observing(),
+        );
+        if !is_observing
+            || self
+                .base
+                .is_some_and(|base| base.get_epoch() != committee.get_epoch())
+        {
+            self.set_base(None);
+        }
+        match input {
+            _ if !is_observing => {}
+            StateInput::Command(StateCommand::FetchBlocks(base)) => {
+                self.set_base(Some(base));
+                self.is_requested = true;
+            }
+            StateInput::Peer {
+                sender,
+                message:
+                    TransferMessage::Response {
+                        request_id,
+                        payload,
+                    },
+            } => {
+                self.handle_answer(
+                    &committee,
+                    (sender, request_id),
+                    payload.as_deref(),
+                    now,
+                    actions,
+                );
+            }
+            StateInput::Timer if now >= self.next_poll => {
+                (self.next_poll, self.poll_count) = (now + POLL_INTERVAL, self.poll_count + 1);
+                let voter = ReplicaIndex((self.poll_count % committee.get_replica_count()) as u16);
+                self.send_poll(voter, POLL_REQUEST_ID, TransferRequest::Checkpoint, actions);
+            }
+            _ => {}
+        }
+        if self.failure.is_none() {
+            self.request_blocks(&committee, now, actions);
+        }
+        if let Some(base) = self.base.filter(|_| self.is_requested)
+            && let Some(result) = self.take_result()
+        {
+            self.is_requested = false;
+            actions.push(StateAction::Event(StateEvent::Fetched {
+                parent: base.block,
+                result,
+            }));
+        }
+        Ok(())
+    }
+
+    fn get_deadline(&self) -> Option<Duration> {
+        self.is_observing().then_some(self.next_poll)
+    }
+}

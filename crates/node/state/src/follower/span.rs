@@ -1,0 +1,154 @@
+//! The blocks between two stable checkpoints. They are fetched newest first, so that each answer is verified at once.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use heronfield_pipeline::{CertifiedBlocks, CommittedBlock};
+use heronfield_protocol::{
+    Block, BlockRef, Checkpoint, Committee, Digest, Height, ReplicaIndex, Request,
+    StableCertificate, decode_value,
+};
+
+use crate::TransferRequest;
+use crate::recent_blocks::count_block_bytes;
+
+struct PendingRequest {
+    voter: ReplicaIndex,
+    request_id: u64,
+    deadline: Duration,
+}
+
+/// See the module documentation.
+pub struct Span {
+    parent: BlockRef,
+    /// Its blocks are in reverse order.
+    run: CertifiedBlocks,
+    byte_count: usize,
+    /// The height and the digest of the newest block that is missing.
+    next: (Height, Digest),
+    request: Option<PendingRequest>,
+    /// The voters that have been asked for `next`.
+    tried_voters: BTreeSet<ReplicaIndex>,
+    /// How many of those have answered that they lack it.
+    refusal_count: usize,
+}
+
+impl Span {
+    /// `certificate` is verified, and its block is above `parent`.
+    pub fn new(parent: BlockRef, certificate: StableCertificate, discovered_at: Duration) -> Self {
+        let last = certificate.statement.block;
+        Self {
+            parent,
+            run: CertifiedBlocks {
+                blocks: Vec::new(),
+                certificate,
+                discovered_at,
+            },
+            byte_count: size_of::<Self>(),
+            next: (last.height, last.digest),
+            request: None,
+            tried_voters: BTreeSet::new(),
+            refusal_count: 0,
+        }
+    }
+
+    pub fn get_checkpoint(&self) -> Checkpoint {
+        self.run.certificate.statement
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.next.0 == self.parent.height
+    }
+
+    /// Returns what to ask for, unless an answer is awaited.
+    pub fn get_next_request(&self) -> Option<TransferRequest> {
+        let ((height, digest), min_height) = (self.next, self.parent.height.get_next());
+        self.request.is_none().then_some(TransferRequest::Blocks {
+            height,
+            digest,
+            min_height,
+        })
+    }
+
+    /// Returns the voters that may still supply the next block. There are none once a quorum lacks it, or once all have
+    /// been asked and an honest one lacks it. After mere timeouts all are asked again.
+    pub fn list_untried_voters(
+        &mut self,
+        committee: &Committee,
+    ) -> impl Iterator<Item = ReplicaIndex> {
+        if self.tried_voters.len() >= committee.get_replica_count()
+            && !committee.is_weak_quorum(self.refusal_count)
+        {
+            (self.tried_voters, self.refusal_count) = Default::default();
+        }
+        let is_available = !committee.is_quorum(self.refusal_count);
+        committee
+            .list_replicas()
+            .filter(move |voter| is_available && !self.tried_voters.contains(voter))
+    }
+
+    pub fn record_request(&mut self, voter: ReplicaIndex, request_id: u64, deadline: Duration) {
+        self.tried_voters.insert(voter);
+        self.request = Some(PendingRequest {
+            voter,
+            request_id,
+            deadline,
+        });
+    }
+
+    pub fn is_awaiting(&self, sender: ReplicaIndex, request_id: u64) -> bool {
+        self.request
+            .as_ref()
+            .is_some_and(|request| (request.voter, request.request_id) == (sender, request_id))
+    }
+
+    /// Abandons the request if it is overdue, and returns its voter.
+    pub fn take_overdue_voter(&mut self, now: Duration) -> Option<ReplicaIndex> {
+        Some(
+            self.request
+                .take_if(|request| request.deadline <= now)?
+                .voter,
+        )
+    }
+
+    /// Keeps the valid blocks at the start of `payload`. Returns `false` if it has content, but no such block.
+    pub fn add_answer(&mut self, payload: Option<&[u8]>) -> bool {
+        self.request = None;
+        let Some(payload) = payload else {
+            self.refusal_count += 1;
+            return true;
+        };
+        let first_height = self.next.0;
+        for (block, requests) in
+            decode_value::<Vec<(Block, Vec<Request>)>>(payload).unwrap_or_default()
+        {
+            let digests = requests.iter().map(Request::get_digest);
+            if self.is_complete()
+                || block.get_digest() != self.next.1
+                || !digests.eq(block.request_digests.iter().copied())
+            {
+                break;
+            }
+            self.next = (Height(self.next.0.0 - 1), block.parent_digest);
+            let block = CommittedBlock {
+                block,
+                requests,
+                replier: None,
+            };
+            self.byte_count += count_block_bytes(&block);
+            self.run.blocks.push(block);
+            (self.tried_voters, self.refusal_count) = Default::default();
+        }
+        self.next.0 < first_height
+    }
+
+    /// Returns the blocks of a complete span, or `None` if they do not extend its parent.
+    pub fn into_blocks(mut self) -> Option<CertifiedBlocks> {
+        self.run.blocks.reverse();
+        (self.next.1 == self.parent.digest).then_some(self.run)
+    }
+}

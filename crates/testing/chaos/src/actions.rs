@@ -1,11 +1,12 @@
 //! Applies the actions of a schedule to a [`ChaosCluster`].
 
 use std::path::PathBuf;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use heronfield_byzantine::ByzantineBehavior;
 use heronfield_checker::ViolationKind;
+use heronfield_protocol::SigningKey;
 use heronfield_setup::cluster::Signal;
 use rand::RngExt;
 
@@ -30,7 +31,11 @@ impl ChaosCluster {
             );
         }
         match action {
-            Action::WaitReady => self.wait_until_voting(&indexes)?,
+            Action::WaitReady => {
+                self.wait_until(Duration::MAX, |cluster| !cluster.has_pending_change())?;
+                self.wait_until_voting(&indexes)?
+            }
+            Action::Change(change) => self.queue_change(change, &indexes),
             // No replica may outlive the others by the time that it takes to reap a process.
             Action::Kill | Action::PowerLoss(_) | Action::ResetView => indexes
                 .iter()
@@ -61,7 +66,7 @@ impl ChaosCluster {
         Ok(())
     }
 
-    fn apply_to_replica(&mut self, action: &Action, index: usize) -> Result<()> {
+    pub(super) fn apply_to_replica(&mut self, action: &Action, index: usize) -> Result<()> {
         match (action, self.replicas[index].process) {
             (Action::Kill | Action::ResetView, _) => self.kill_replica(index)?,
             (Action::PowerLoss(loss_probability), _) => {
@@ -81,7 +86,7 @@ impl ChaosCluster {
                 self.send_signal(index, Signal::CONT);
                 self.set_process_state(index, ProcessState::Running);
             }
-            (Action::Stop | Action::Pause | Action::Resume, _) => {}
+            (Action::Stop | Action::Pause | Action::Resume | Action::Change(_), _) => {}
             (Action::Diverge | Action::WaitReady, _) => {
                 self.change_settings(index, |settings| {
                     settings.is_diverged = *action == Action::Diverge
@@ -98,12 +103,8 @@ impl ChaosCluster {
                 self.change_settings(index, |settings| settings.busy_thread_count = *count)?;
             }
             (Action::SetBehavior(behavior), _) => {
-                if behavior.is_some_and(is_signed_behavior)
-                    && self.byzantine_replicas.insert(index as u16)
-                {
-                    self.get_message_log()
-                        .write_byzantine_replicas(&self.byzantine_replicas)?;
-                }
+                self.replicas[index].is_byzantine |= behavior.is_some_and(is_signed_behavior);
+                self.update_byzantine_keys(index)?;
                 self.replicas[index].has_flooded |= *behavior == Some(ByzantineBehavior::Flood);
                 self.change_settings(index, |settings| settings.behavior = *behavior)?;
             }
@@ -132,6 +133,17 @@ impl ChaosCluster {
             (Action::DamageFile(damage, pattern), _) => {
                 self.damage_disk(index, *damage, pattern)?
             }
+        }
+        Ok(())
+    }
+
+    /// Exempts the consensus key on the machine of replica `index` from P3, if that machine is Byzantine.
+    pub(super) fn update_byzantine_keys(&mut self, index: usize) -> Result<()> {
+        if self.replicas[index].is_byzantine {
+            let key = SigningKey::read_file(&self.read_config(index)?.consensus_key_file)?;
+            self.byzantine_keys.insert(key.get_public_key());
+            self.get_message_log()
+                .write_byzantine_keys(&self.byzantine_keys)?;
         }
         Ok(())
     }

@@ -11,13 +11,15 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use heronfield_checker::{MessageLog, ViolationKind, Violations};
 use heronfield_protocol::status::Phase;
-use heronfield_protocol::{ReplicaStatus, View};
+use heronfield_protocol::{Committee, Genesis, PublicKey, ReplicaStatus, View};
 use heronfield_setup::cluster::{ClusterDirectory, ReplicaProcesses, Signal};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use serde::Serialize;
 
+use super::changes::ChangeQueue;
 use super::monitor::Monitor;
+use super::operators::ProposalOutcome;
 use super::run::ChaosSetup;
 use super::schedule::Target;
 use crate::faulty_replica::{DiskFault, FaultSettings, HarnessPaths};
@@ -48,6 +50,8 @@ pub(super) struct ReplicaState {
     pub is_disk_damaged: bool,
     /// Whether this process started from a damaged disk.
     pub may_lose_record: bool,
+    /// Whether this machine was told to sign Byzantine messages.
+    pub is_byzantine: bool,
     /// Whether it has signed votes for far future views.
     pub has_flooded: bool,
     /// Whether it has started since then. Its peers show it those votes, so it may never vote again.
@@ -81,6 +85,8 @@ pub(super) struct Observations {
     pub highest_height: u64,
     /// When a replica's clock was first set ahead.
     pub clock_advanced_at: Option<Instant>,
+    /// The proposals that the ledger has answered, with the time of each submission.
+    pub proposals: Vec<(Range<Instant>, ProposalOutcome)>,
     pub violations: Violations,
 }
 
@@ -90,10 +96,13 @@ pub struct ChaosCluster {
     pub(super) processes: ReplicaProcesses,
     pub(super) replicas: Vec<ReplicaState>,
     pub(super) random: StdRng,
-    pub(super) byzantine_replicas: BTreeSet<u16>,
+    pub(super) byzantine_keys: BTreeSet<PublicKey>,
+    /// The newest committee that a replica is known to have stored.
+    pub(super) committee: Committee,
+    pub(super) changes: ChangeQueue,
     pub(super) observations: Observations,
     pub(super) recovery_timeout: Duration,
-    monitor: Monitor,
+    pub(super) monitor: Monitor,
     is_interrupted: Arc<AtomicBool>,
     previous_indexes: Vec<usize>,
     is_in_outage: bool,
@@ -103,14 +112,17 @@ impl ChaosCluster {
     /// Prepares to run the replicas of `setup`. Starts none.
     pub(super) fn new(setup: &ChaosSetup) -> Result<Self> {
         let directory = setup.directory.clone();
+        let committee = Genesis::read_file(&directory.get_genesis_path())?.build_committee();
         let cluster = Self {
             processes: ReplicaProcesses::new(directory.clone(), &setup.program),
             replicas: (0..directory.count_replicas())
                 .map(|_| ReplicaState::default())
                 .collect(),
-            monitor: Monitor::start_polling(&directory)?,
+            monitor: Monitor::start_polling(&directory, &committee)?,
             random: StdRng::seed_from_u64(setup.load.seed),
-            byzantine_replicas: BTreeSet::new(),
+            byzantine_keys: BTreeSet::new(),
+            committee,
+            changes: ChangeQueue::default(),
             observations: Observations::default(),
             recovery_timeout: setup.recovery_timeout,
             is_interrupted: setup.is_interrupted.clone(),
@@ -132,6 +144,16 @@ impl ChaosCluster {
     /// Returns the signed messages that the replicas have received so far.
     pub fn get_message_log(&self) -> MessageLog {
         MessageLog::new(self.get_harness_paths(0).message_directory)
+    }
+
+    /// Returns the newest committee that a replica is known to have stored.
+    pub fn get_committee(&self) -> &Committee {
+        &self.committee
+    }
+
+    /// Returns the consensus keys that were set to sign Byzantine messages.
+    pub fn get_byzantine_keys(&self) -> &BTreeSet<PublicKey> {
+        &self.byzantine_keys
     }
 
     /// Returns the latest status of replica `index` since the last fault that affected it.
@@ -193,6 +215,7 @@ impl ChaosCluster {
         loop {
             ensure!(!self.is_interrupted.load(Ordering::Relaxed), "interrupted");
             self.observe_replicas()?;
+            self.advance_changes()?;
             if condition(self) {
                 return Ok(true);
             }
@@ -269,7 +292,7 @@ impl ChaosCluster {
         let is_loading = match self.get_status(index) {
             Some(status) => matches!(
                 status.progress.phase,
-                Phase::Verifying | Phase::Transferring
+                Phase::Verifying | Phase::Transferring | Phase::Retired
             ),
             None => replica.started_at.is_some(),
         };
@@ -285,6 +308,15 @@ impl ChaosCluster {
         for index in 0..self.replicas.len() {
             self.observe_exit(index)?;
             self.observe_status(index);
+            // The monitor's own key may have retired, so no status need tell of the epoch of a change.
+            let status_epoch = self
+                .get_status(index)
+                .map(|status| status.height.get_epoch());
+            if status_epoch > Some(self.committee.get_epoch())
+                || self.observations.proposals.len() > self.committee.get_epoch().0 as usize
+            {
+                self.follow_epochs(index)?;
+            }
         }
         let faulty_count = (0..self.replicas.len())
             .filter(|&index| self.is_faulty(index))
@@ -322,7 +354,7 @@ impl ChaosCluster {
                 .push((Instant::now(), index, count));
         }
         if status.alarms.contains_key(RECORD_LOST_ALARM)
-            && !self.byzantine_replicas.contains(&(index as u16))
+            && !replica.is_byzantine
             && !std::mem::replace(&mut replica.may_lose_record, true)
         {
             let message = format_args!(
@@ -353,6 +385,7 @@ impl ChaosCluster {
         let Some(status) = self.processes.get_exit_status(index)? else {
             return Ok(());
         };
+        self.follow_epochs(index)?;
         let replica = &self.replicas[index];
         let is_signal = |signal: Signal| status.signal() == Some(signal.as_raw());
         let is_stopped = replica.process == ProcessState::Stopping
@@ -362,7 +395,12 @@ impl ChaosCluster {
         let is_crash_point = matches!(replica.settings.disk_fault, Some(DiskFault::Crash(_)));
         let description = self.processes.describe_exit(index, status);
         tracing::info!("{description}");
-        if !is_stopped && !is_disk_failure {
+        let lacks_rules = status.code() == Some(1)
+            && description.contains(&format!(
+                "activated rules version {}",
+                self.committee.get_rules_version()
+            ));
+        if !is_stopped && !is_disk_failure && !lacks_rules {
             self.observations
                 .violations
                 .add_violation(ViolationKind::UnexpectedExit, description);

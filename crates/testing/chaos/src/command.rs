@@ -122,6 +122,10 @@ fn run_in_directory(options: &ChaosOptions, root: &Path) -> Result<ChaosReport> 
 pub(super) fn find_program(is_shipped_binary: bool) -> Result<PathBuf> {
     let mut path = std::env::current_exe().context("cannot locate this executable")?;
     if is_shipped_binary {
+        // Cargo runs a test from a subdirectory of the one with the binaries.
+        if path.parent().is_some_and(|parent| parent.ends_with("deps")) {
+            path.pop();
+        }
         path.set_file_name("heronfield");
         ensure!(
             path.is_file(),

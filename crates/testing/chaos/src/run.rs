@@ -13,11 +13,12 @@ use anyhow::Result;
 use heronfield_bench::{BenchReport, LoadOptions, RunControl, run_bench};
 use heronfield_checker::report::CommitSample;
 use heronfield_checker::{CheckOptions, CheckReport, ViolationKind, check_records};
-use heronfield_protocol::Genesis;
+use heronfield_protocol::{Epoch, Genesis, RulesVersion};
 use heronfield_setup::cluster::ClusterDirectory;
 use serde::Serialize;
 
 use super::cluster::{ChaosCluster, Observations, Recovery};
+use super::operators::ProposalOutcome;
 
 /// Everything about a run except its faults.
 #[derive(Clone, Debug)]
@@ -59,12 +60,23 @@ pub struct ChaosReport {
     pub view_changes: u64,
     /// The restarts that ended with the replica ready.
     pub recoveries: Vec<Recovery>,
+    /// The epoch at the end.
+    pub epoch: Epoch,
+    /// The rules of that epoch.
+    pub rules_version: RulesVersion,
 }
 
 impl fmt::Display for ChaosReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(formatter, "{}", self.bench)?;
         writeln!(formatter, "view changes {}", self.view_changes)?;
+        if self.epoch > Epoch(0) {
+            writeln!(
+                formatter,
+                "epoch        {}, with rules version {}",
+                self.epoch, self.rules_version
+            )?;
+        }
         if let Some(slowest_ms) = self
             .recoveries
             .iter()
@@ -103,11 +115,17 @@ pub fn run_scenario(
         operation_counts,
         view_change_count,
         clock_advanced_at,
+        proposals,
         mut violations,
         ..
     } = std::mem::take(&mut cluster.observations);
+    let (epoch, rules_version) = (
+        cluster.committee.get_epoch(),
+        cluster.committee.get_rules_version(),
+    );
     drop(cluster);
 
+    append_proposals(&history_path, &proposals, start)?;
     write_commits(&root.join("commits.csv"), &operation_counts, start)?;
     let outages_path = root.join("outages.csv");
     write_outages(&outages_path, &outages, start)?;
@@ -132,6 +150,8 @@ pub fn run_scenario(
         check,
         view_changes: view_change_count,
         recoveries,
+        epoch,
+        rules_version,
     })
 }
 
@@ -199,6 +219,32 @@ fn apply_load(
     cluster.wait_until(Duration::MAX, |_| load.is_finished())?;
     let report = join_load(load.thread.take().expect("the load is joined once"))?;
     Ok((report, load.get_start()))
+}
+
+fn append_proposals(
+    history_path: &Path,
+    proposals: &[(Range<Instant>, ProposalOutcome)],
+    start: Instant,
+) -> Result<()> {
+    let mut rows = String::new();
+    for (
+        times,
+        ProposalOutcome {
+            id,
+            result,
+            sequence,
+        },
+    ) in proposals
+    {
+        let [invoke_us, complete_us] =
+            [times.start, times.end].map(|time| (time - start).as_micros());
+        writeln!(
+            rows,
+            "{invoke_us},{complete_us},0,govern,{id},,,,{result},{sequence},"
+        )?;
+    }
+    let mut file = fs::File::options().append(true).open(history_path)?;
+    Ok(std::io::Write::write_all(&mut file, rows.as_bytes())?)
 }
 
 fn write_commits(path: &Path, counts: &[(Instant, usize, u64)], start: Instant) -> Result<()> {

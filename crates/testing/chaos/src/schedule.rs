@@ -1,13 +1,15 @@
 //! `faults.csv`: `offset_ms,action,target,argument`. `docs/testing.md` describes the actions.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use heronfield_byzantine::ByzantineBehavior;
 use heronfield_formats::table::{Cell, Column, TableError, TableReader};
+use heronfield_protocol::RulesVersion;
 
+use super::changes::Change;
 use super::damage::Damage;
 use crate::faulty_replica::DiskFault;
 
@@ -85,7 +87,9 @@ pub enum Action {
     Diverge,
     /// Kills the replicas and runs a lossless view reset on them. They stay down.
     ResetView,
-    /// Suspends the schedule until the replica is ready and has voted again.
+    /// Queues a change by the operators.
+    Change(Change),
+    /// Suspends the schedule until every change has ended, and the replica is ready and has voted again.
     WaitReady,
 }
 
@@ -140,6 +144,14 @@ impl Action {
             ),
             ("diverge", "") => Self::Diverge,
             ("reset_view", "") => Self::ResetView,
+            ("replace", "") => Self::Change(Change::Replace),
+            ("rotate_keys", "") => Self::Change(Change::RotateKeys),
+            ("upgrade", _) => Self::Change(Change::Upgrade(locate_program(argument)?)),
+            ("activate_rules", _) => Self::Change(Change::ActivateRules(RulesVersion(
+                argument
+                    .parse()
+                    .context("activate_rules needs a rules version")?,
+            ))),
             ("wait_ready", "") => Self::WaitReady,
             _ => bail!("there is no action={name:?} with argument={argument:?}"),
         })
@@ -173,6 +185,20 @@ impl Action {
                 | Self::SetBehavior(Some(_))
         )
     }
+}
+
+/// Returns the executable at the path `argument`. A name without a directory is that of one beside the testkit.
+fn locate_program(argument: &str) -> Result<PathBuf> {
+    let path = match argument.contains(std::path::is_separator) {
+        true => std::path::absolute(argument)?,
+        false => std::env::current_exe()?.with_file_name(argument),
+    };
+    ensure!(
+        path.is_file(),
+        "upgrade needs an executable, and {} is no file",
+        path.display()
+    );
+    Ok(path)
 }
 
 impl FromStr for Target {
@@ -224,7 +250,12 @@ fn parse_fault(
 ) -> Result<Fault, TableError> {
     // File names in a data directory, which an argument may match, are in lower case too.
     let to_lowercase = |cell: Cell<'_>| cell.text.to_ascii_lowercase();
-    let action = Action::parse_columns(&to_lowercase(action_cell), &to_lowercase(argument))
+    let name = to_lowercase(action_cell);
+    let argument = match name.as_str() {
+        "upgrade" => argument.text.to_string(),
+        _ => to_lowercase(argument),
+    };
+    let action = Action::parse_columns(&name, &argument)
         .map_err(|error| action_cell.create_bare_error(error.to_string()))?;
     if is_shipped_binary && action.needs_wrapped_replica() {
         return Err(action_cell.create_error("is not possible with --shipped-binary"));

@@ -32,6 +32,8 @@ enum OperationName {
     Transfer,
     GetAccount,
     GetTransfer,
+    /// An operators' write that changes no account. Only its `sequence` is used.
+    Govern,
 }
 
 #[derive(Deserialize)]
@@ -47,6 +49,12 @@ struct HistoryRecord<'a> {
     result: Option<CallResult>,
     sequence: Option<u64>,
     balance: &'a str,
+}
+
+enum HistoryRow {
+    Call(Call),
+    /// With its sequence, if it was answered.
+    OperatorWrite(Option<u64>),
 }
 
 /// Returns a checker that holds the accounts and the calls of the two files.
@@ -69,9 +77,13 @@ pub fn read_history(accounts_path: &Path, history_path: &Path) -> Result<History
             call.with_context(|| describe_line(history_path, record))
         };
         let calls: Vec<_> = records.par_iter().map(parse_record).collect();
-        calls
-            .into_iter()
-            .try_for_each(|call| call.map(|call| checker.add_call(&call)))
+        for call in calls {
+            match call? {
+                HistoryRow::Call(call) => checker.add_call(&call),
+                HistoryRow::OperatorWrite(sequence) => checker.operator_sequences.extend(sequence),
+            }
+        }
+        Ok(())
     })?;
     Ok(checker)
 }
@@ -149,7 +161,7 @@ fn parse_account(record: &AccountRecord) -> Result<(OpeningAccount, u32)> {
     Ok((account, exponent))
 }
 
-fn parse_call(record: &HistoryRecord, exponents: &HashMap<u64, u32>) -> Result<Call> {
+fn parse_call(record: &HistoryRecord, exponents: &HashMap<u64, u32>) -> Result<HistoryRow> {
     let parse_id = || {
         Uuid::try_parse(record.id)
             .map(|id| id.as_u128())
@@ -171,14 +183,15 @@ fn parse_call(record: &HistoryRecord, exponents: &HashMap<u64, u32>) -> Result<C
             account_id: get_debit_account()?,
         },
         OperationName::GetTransfer => CallOperation::GetTransfer { id: parse_id()? },
+        OperationName::Govern => return Ok(HistoryRow::OperatorWrite(record.sequence)),
     };
     let answer = parse_answer(record, exponent)?;
-    Ok(Call {
+    Ok(HistoryRow::Call(Call {
         invoke_us: record.invoke_us,
         bank_id: record.bank_id,
         operation,
         answer,
-    })
+    }))
 }
 
 fn parse_answer(record: &HistoryRecord, exponent: u32) -> Result<Option<Answer>> {

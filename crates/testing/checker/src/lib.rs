@@ -32,6 +32,8 @@ mod tests;
 mod throughput;
 mod violation;
 
+use std::collections::BTreeSet;
+
 use serde::Serialize;
 
 use self::call::Row;
@@ -41,7 +43,6 @@ pub use self::liveness::LivenessOptions;
 pub use self::message_log::{MessageLog, MessageWriter, ReceivedStatement, SignatureReport};
 use self::model::Model;
 pub use self::model::OpeningAccount;
-pub use self::signatures::SignatureChecker;
 pub use self::signatures::encode_content;
 pub use self::violation::{Violation, ViolationKind, Violations};
 
@@ -49,6 +50,8 @@ pub use self::violation::{Violation, ViolationKind, Violations};
 pub struct HistoryChecker {
     model: Model,
     rows: Vec<Row>,
+    /// The positions of the operators' writes, which must change no account.
+    pub operator_sequences: BTreeSet<u64>,
     /// Whether the load is within the capacity, so that the cluster must keep up with it.
     pub requires_throughput: bool,
     /// No record of the history can have expired before this time, so `too_old` is wrong until then.
@@ -79,6 +82,7 @@ impl HistoryChecker {
         Self {
             model: Model::new(accounts),
             rows: Vec::new(),
+            operator_sequences: BTreeSet::new(),
             requires_throughput: false,
             retained_until_us: 0,
         }
@@ -95,6 +99,7 @@ impl HistoryChecker {
         let Self {
             mut model,
             mut rows,
+            operator_sequences,
             requires_throughput,
             retained_until_us,
         } = self;
@@ -111,6 +116,7 @@ impl HistoryChecker {
             &mut rows,
             &mut model,
             transfers.unresolved_count,
+            &operator_sequences,
             &mut violations,
         );
         HistoryReport {

@@ -1,8 +1,8 @@
 //! The record of signed messages as their receivers saw them.
 //!
 //! ```text
-//! genesis.json                 the keys that verify the signatures
-//! byzantine.json               the indexes of the replicas that were set to sign Byzantine messages
+//! genesis.json, epochs.json    the keys that verify the signatures
+//! byzantine.json               the consensus keys that were set to sign Byzantine messages
 //! receiver-N-TIME.messages     one file per process: borsh-encoded `ReceivedStatement`s
 //! ```
 //!
@@ -18,14 +18,18 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use hashbrown::{HashMap, HashSet};
-use heronfield_protocol::{Genesis, PeerMessage, ReplicaIndex, SignedStatement, Timestamp};
+use heronfield_protocol::{
+    Committee, Epoch, EpochProof, Genesis, PeerMessage, PublicKey, ReplicaIndex, SignedStatement,
+    Timestamp,
+};
 use serde::Serialize;
 
 use super::signatures::{SignatureChecker, encode_content, get_statement_key};
 use super::violation::Violations;
 
 const GENESIS_NAME: &str = "genesis.json";
-const BYZANTINE_REPLICAS_NAME: &str = "byzantine.json";
+const PROOFS_NAME: &str = "epochs.json";
+const BYZANTINE_KEYS_NAME: &str = "byzantine.json";
 const EXTENSION: &str = "messages";
 
 /// One signed statement, alone or from inside a certificate, at the moment of its arrival.
@@ -67,14 +71,21 @@ impl MessageLog {
     pub fn create_directory(&self, genesis_path: &Path) -> Result<()> {
         fs::create_dir_all(&self.directory)?;
         fs::copy(genesis_path, self.directory.join(GENESIS_NAME))?;
-        self.write_byzantine_replicas(&BTreeSet::new())
+        self.write_committee(&Genesis::read_file(genesis_path)?.build_committee())?;
+        self.write_byzantine_keys(&BTreeSet::new())
     }
 
-    /// Records the replicas whose signatures P3 does not cover.
-    pub fn write_byzantine_replicas(&self, byzantine_replicas: &BTreeSet<u16>) -> Result<()> {
+    /// Records the proofs of every epoch up to that of `newest`.
+    pub fn write_committee(&self, newest: &Committee) -> Result<()> {
+        let proofs = serde_json::to_vec(&newest.list_proofs_since(Epoch(0)))?;
+        Ok(fs::write(self.directory.join(PROOFS_NAME), proofs)?)
+    }
+
+    /// Records the consensus keys whose signatures P3 does not cover.
+    pub fn write_byzantine_keys(&self, keys: &BTreeSet<PublicKey>) -> Result<()> {
         Ok(fs::write(
-            self.directory.join(BYZANTINE_REPLICAS_NAME),
-            serde_json::to_vec(byzantine_replicas)?,
+            self.directory.join(BYZANTINE_KEYS_NAME),
+            serde_json::to_vec(keys)?,
         )?)
     }
 
@@ -109,9 +120,12 @@ impl MessageLog {
     /// Checks P3. The first pass keeps 16 bytes per position and finds those with differing
     /// statements; the second examines only these.
     pub fn check_signatures(&self) -> Result<SignatureReport> {
-        let committee = Genesis::read_file(&self.directory.join(GENESIS_NAME))?.build_committee();
-        let byzantine_replicas: BTreeSet<u16> =
-            serde_json::from_slice(&fs::read(self.directory.join(BYZANTINE_REPLICAS_NAME))?)?;
+        let first = Genesis::read_file(&self.directory.join(GENESIS_NAME))?.build_committee();
+        let proofs: Vec<EpochProof> =
+            serde_json::from_slice(&fs::read(self.directory.join(PROOFS_NAME))?)?;
+        let byzantine_keys =
+            serde_json::from_slice(&fs::read(self.directory.join(BYZANTINE_KEYS_NAME))?)?;
+        let mut checker = SignatureChecker::new(first.follow_proofs(&proofs)?, byzantine_keys);
         let hasher = RandomState::new();
         let (mut content_hashes, mut disputed_keys) = (HashMap::new(), HashSet::new());
         let mut signed_messages_checked = 0;
@@ -122,12 +136,15 @@ impl MessageLog {
             let first_hash = *content_hashes
                 .entry(hasher.hash_one(key))
                 .or_insert(content_hash);
-            if first_hash != content_hash && !byzantine_replicas.contains(&statement.get_signer().0)
+            if first_hash != content_hash
+                && checker
+                    .list_honest_committees(statement.get_signer())
+                    .next()
+                    .is_some()
             {
                 disputed_keys.insert(key);
             }
         })?;
-        let mut checker = SignatureChecker::new(committee);
         if !disputed_keys.is_empty() {
             self.visit_statements(|ReceivedStatement { statement, .. }| {
                 if disputed_keys.contains(&get_statement_key(&statement)) {

@@ -1,5 +1,7 @@
 //! Checks that the claimed total order respects real time and replays on the model (P1, P2, P8).
 
+use std::collections::BTreeSet;
+
 use rayon::slice::ParallelSliceMut;
 
 use super::call::{Row, RowKind};
@@ -16,11 +18,18 @@ pub(super) fn check_order(
     rows: &mut [Row],
     model: &mut Model,
     unresolved_count: u64,
+    operator_sequences: &BTreeSet<u64>,
     violations: &mut Violations,
 ) {
     rows.par_sort_unstable_by_key(|row| (get_position(row), row.invoke_us, row.id));
     check_real_time(rows, violations);
-    replay_rows(rows, model, unresolved_count, violations);
+    replay_rows(
+        rows,
+        model,
+        unresolved_count,
+        operator_sequences,
+        violations,
+    );
 }
 
 fn check_real_time(rows: &[Row], violations: &mut Violations) {
@@ -46,6 +55,7 @@ fn replay_rows(
     rows: &[Row],
     model: &mut Model,
     unresolved_count: u64,
+    operator_sequences: &BTreeSet<u64>,
     violations: &mut Violations,
 ) {
     // The history may start at any sequence number, so unresolved transfers may precede it.
@@ -54,7 +64,11 @@ fn replay_rows(
     for (index, row) in rows.iter().enumerate() {
         let is_write = row.kind == RowKind::Transfer;
         if let Some(previous) = index.checked_sub(1).map(|index| &rows[index]) {
-            match (row.sequence - previous.sequence).checked_sub(u64::from(is_write)) {
+            let operator_count = operator_sequences
+                .range(previous.sequence + 1..row.sequence + 1)
+                .count();
+            let claimed_count = operator_count as u64 + u64::from(is_write);
+            match (row.sequence - previous.sequence).checked_sub(claimed_count) {
                 None => violations.add_violation(
                     ViolationKind::SequenceReused,
                     format_args!("{previous} and {row}"),

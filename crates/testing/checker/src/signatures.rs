@@ -1,51 +1,71 @@
 //! Checks that no replica signs two different statements of one kind for one position (P3).
 
-use hashbrown::HashMap;
-use hashbrown::hash_map::Entry;
-use heronfield_protocol::{Committee, ReplicaIndex, SignedStatement, encode_value};
+use std::collections::BTreeSet;
+
+use hashbrown::{HashMap, HashSet};
+use heronfield_protocol::{
+    Committee, Epoch, PublicKey, ReplicaIndex, SignedStatement, encode_value,
+};
 
 use super::violation::{ViolationKind, Violations};
 
 /// The signer, the kind, and the slot, view or checkpoint number of a statement.
 pub(super) type StatementKey = (ReplicaIndex, (&'static str, (u64, u64)));
 
-/// Remembers the first statement that it sees for each signer, kind and position.
+/// Remembers the first valid statement that it sees for each epoch, signer, kind and position.
 ///
-/// Signatures are verified only when two statements differ, so that a forged one blames nobody.
-pub struct SignatureChecker {
-    committee: Committee,
-    first_statements: HashMap<StatementKey, SignedStatement>,
+/// A view can span epochs, and a statement's epoch is the one in which its signature verifies. A forged one has none,
+/// and blames nobody.
+pub(super) struct SignatureChecker {
+    newest: Committee,
+    byzantine_keys: BTreeSet<PublicKey>,
+    /// Each statement is verified once, however many copies arrive.
+    seen_statements: HashSet<Vec<u8>>,
+    first_statements: HashMap<(Epoch, StatementKey), SignedStatement>,
     violations: Violations,
 }
 
 impl SignatureChecker {
-    /// Creates a checker for the signatures of `committee`.
-    pub fn new(committee: Committee) -> Self {
+    /// Creates a checker for the epochs up to that of `newest`, which ignores what `byzantine_keys` sign.
+    pub fn new(newest: Committee, byzantine_keys: BTreeSet<PublicKey>) -> Self {
         Self {
-            committee,
+            newest,
+            byzantine_keys,
+            seen_statements: HashSet::new(),
             first_statements: HashMap::new(),
             violations: Violations::default(),
         }
     }
 
-    /// Adds a statement as a receiver saw it. The caller leaves out those of Byzantine signers.
+    /// Returns the committees in which `signer` has an honest key.
+    pub fn list_honest_committees(&self, signer: ReplicaIndex) -> impl Iterator<Item = &Committee> {
+        self.newest.list_committees().filter(move |committee| {
+            committee
+                .get_key(signer)
+                .is_some_and(|key| !self.byzantine_keys.contains(&key))
+        })
+    }
+
+    /// Adds a statement as a receiver saw it.
     pub fn add_statement(&mut self, statement: SignedStatement) {
-        let is_valid = |statement: &SignedStatement| {
-            statement
-                .get_claim(&self.committee)
-                .is_some_and(|claim| claim.verify_signature())
-        };
-        let first = match self.first_statements.entry(get_statement_key(&statement)) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => entry.insert(statement),
-        };
-        if *first == statement || !is_valid(&statement) {
+        if !self.seen_statements.insert(encode_value(&statement)) {
             return;
         }
-        if !is_valid(first) {
-            *first = statement;
-        } else if encode_content(first) != encode_content(&statement) {
-            let message = format_args!("{first:?} and {statement:?}");
+        let is_valid = |committee: &&Committee| {
+            statement
+                .get_claim(committee)
+                .is_some_and(|claim| claim.verify_signature())
+        };
+        let committee = self
+            .list_honest_committees(statement.get_signer())
+            .find(is_valid);
+        let Some(epoch) = committee.map(Committee::get_epoch) else {
+            return;
+        };
+        let key = (epoch, get_statement_key(&statement));
+        let first = self.first_statements.entry(key).or_insert(statement);
+        if encode_content(first) != encode_content(&statement) {
+            let message = format_args!("{first:?} and {statement:?} in epoch {epoch}");
             self.violations
                 .add_violation(ViolationKind::ConflictingSignatures, message);
         }

@@ -1,10 +1,9 @@
 //! The `heronfield-testkit` binary. Never linked into `heronfield`.
 
-use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use heronfield_chaos::faulty_replica::run_faulty_replica;
+use heronfield_chaos::faulty_replica::{ReplicaCommand, run_faulty_replica};
 use heronfield_chaos::flood::{FloodOptions, run_flood};
 use heronfield_chaos::payment_command::{PaymentsOptions, run_payments};
 use heronfield_chaos::{ChaosOptions, run_chaos};
@@ -56,21 +55,11 @@ enum Command {
     Replica(ReplicaCommand),
 }
 
-#[derive(Subcommand)]
-enum ReplicaCommand {
-    /// Run one replica with its disk and traffic wrapped
-    Run {
-        /// The replica's configuration
-        #[arg(long, value_name = "FILE")]
-        config: PathBuf,
-    },
-}
-
 fn main() -> ExitCode {
     let CommandLine { options, command } = parse_command_line();
     options.run_main(|output| match command {
         Command::Chaos(options) => run_chaos(&options, output),
-        Command::Replica(ReplicaCommand::Run { config }) => run_faulty_replica(&config),
+        Command::Replica(ReplicaCommand::Run { config }) => run_faulty_replica(&config, false),
         Command::Check(options) => run_check(&options, output),
         Command::Report(options) => run_report(&options, output),
         Command::Flood(options) => run_flood(&options, output),

@@ -131,6 +131,10 @@ impl Banks {
         &self.clients
     }
 
+    pub(super) fn get_details_source(&self) -> Option<&DetailsSource> {
+        self.details.as_ref()
+    }
+
     /// Returns how many requests all banks have signed.
     pub(super) fn count_requests(&self) -> u64 {
         self.clients.iter().map(Client::get_request_count).sum()

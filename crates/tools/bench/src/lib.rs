@@ -13,6 +13,7 @@ mod call;
 mod commit_gap;
 mod cpu_usage;
 mod details;
+mod details_check;
 mod feeds;
 mod history;
 mod latency;
@@ -157,6 +158,8 @@ pub fn run_bench(
 
     let excluded_accounts = workload.finish_workload()?;
     let verification = accounts.verify_balances(&banks, clock, &excluded_accounts, &mut recorder);
+    let verification = verification
+        .and_then(|account_count| Ok((account_count, recorder.payments.verify_details(&banks)?)));
     recorder.flush_history()?;
     let statistics = recorder.statistics;
     if let Some(path) = &options.histogram {

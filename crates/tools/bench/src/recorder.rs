@@ -4,11 +4,13 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use heronfield_protocol::ResultCode;
 use smallvec::SmallVec;
 
 use super::accounts::AccountTable;
 use super::balances::BalanceModel;
 use super::call::{Answer, Arrival, Call, CompletedArrival};
+use super::details_check::PaymentSample;
 use super::history::HistoryWriter;
 use super::statistics::Statistics;
 
@@ -20,6 +22,7 @@ pub(super) struct Recorder {
     pub history: Option<HistoryWriter>,
     /// Transfers and retries whose outcome is unknown.
     pub unresolved: VecDeque<Arrival>,
+    pub payments: PaymentSample,
 }
 
 impl Recorder {
@@ -34,6 +37,7 @@ impl Recorder {
             model,
             history,
             unresolved: VecDeque::new(),
+            payments: PaymentSample::default(),
         }
     }
 
@@ -45,6 +49,17 @@ impl Recorder {
             self.model
                 .record_answer(completed.arrival.bank_index, call, answer);
             self.write_history(completed, call, answer)?;
+            if let (
+                Call::Transfer { transfer, .. },
+                Answer::Result {
+                    result: ResultCode::Ok,
+                    ..
+                },
+            ) = (call, answer)
+            {
+                self.payments
+                    .record_payment(completed.arrival.bank_index, transfer.id);
+            }
             if answer == Answer::Unknown && call.get_transfer().is_some() {
                 calls.push(*call);
             }

@@ -46,6 +46,8 @@ pub struct BenchReport {
     pub generator_cpu_cores: f64,
     /// How many balances were compared.
     pub verified_account_count: u64,
+    /// How many payments' details were read back and compared.
+    pub verified_details_count: u64,
     /// What the live feeds delivered, with `--feeds`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub feeds: Option<FeedReport>,
@@ -55,13 +57,13 @@ pub struct BenchReport {
 }
 
 impl BenchReport {
-    /// `verification` holds the number of compared balances.
+    /// `verification` holds the numbers of compared balances and details.
     pub(super) fn build_from_run(
         statistics: &Statistics,
         duration_us: u64,
         request_count: u64,
         cpu_cores: CpuCores,
-        verification: Result<u64>,
+        verification: Result<(u64, u64)>,
         feeds: Option<FeedReport>,
     ) -> Self {
         let compute_rate =
@@ -90,7 +92,8 @@ impl BenchReport {
             generator_lag_p99_ms: statistics.generator_lags.get_quantile_ms(0.99),
             cpu_cores,
             generator_cpu_cores: cpu_cores.generator,
-            verified_account_count: *verification.as_ref().unwrap_or(&0),
+            verified_account_count: verification.as_ref().map_or(0, |counts| counts.0),
+            verified_details_count: verification.as_ref().map_or(0, |counts| counts.1),
             feeds,
             verification_error: verification.err().map(|error| format!("{error:#}")),
         }

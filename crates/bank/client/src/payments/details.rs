@@ -72,6 +72,20 @@ impl Client {
         self.read_sources(vec![source]).await.remove(0)
     }
 
+    /// Like [`Self::get_payment_details`], but returns the bytes as they were sent.
+    pub async fn get_encrypted_details(
+        &self,
+        payment: &Payment,
+    ) -> Result<Option<Vec<u8>>, PaymentError> {
+        let reference = payment
+            .details
+            .map(|reference| (payment.record_index, reference));
+        let mut fetched = self
+            .fetch_details(reference.into_iter().collect(), false)
+            .await;
+        Ok(fetched.remove(&payment.record_index).transpose()?)
+    }
+
     async fn read_sources(
         &self,
         sources: Vec<Option<DetailsSource>>,

@@ -86,7 +86,7 @@ impl Client {
             includes_ends,
             repliers,
         };
-        let (committee, timeout) = (self.get_committee(), self.get_remaining_time());
+        let (committee, timeout) = (self.get_current_committee(), self.get_remaining_time());
         let all_replicas = ReplicaMask::from_iter(committee.list_replicas());
         let (deadline, mut error) = (Instant::now() + timeout, QueryError::Timeout(timeout));
         let permit = self
@@ -157,7 +157,7 @@ impl Client {
 
     fn select_connected_replica(&self) -> Option<ReplicaIndex> {
         let errors = self.list_connection_errors();
-        let replicas = self.get_committee().list_replicas();
+        let replicas = self.get_current_committee().list_replicas();
         replicas
             .filter(|replica| errors.iter().all(|error| error.0 != *replica))
             .choose(&mut rand::rng())

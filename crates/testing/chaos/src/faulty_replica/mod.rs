@@ -4,6 +4,7 @@
 mod cpu_limit;
 mod disk;
 mod divergence;
+mod next_version;
 mod settings;
 mod traffic;
 
@@ -13,14 +14,27 @@ use std::thread;
 
 use anyhow::Result;
 use heronfield_checker::MessageLog;
-use heronfield_protocol::{Genesis, Timestamp};
+use heronfield_protocol::{Genesis, SigningKey, Timestamp};
 use heronfield_replica::{Environment, ReplicaConfig, run_replica};
 
 use self::disk::FaultyFileSystem;
 pub use self::disk::{DiskFault, FAULT_LOG_PREFIX, SITE_LOG_PREFIX, apply_power_loss};
+pub use self::next_version::NEXT_MESSAGE_LOG_PREFIX;
+use self::next_version::adopt_next_version;
 pub use self::settings::FaultSettings;
 use self::settings::{POLL_INTERVAL, SharedSettings};
 use self::traffic::FaultyTraffic;
+
+/// The `replica` command of the testkit's binaries.
+#[derive(clap::Subcommand)]
+pub enum ReplicaCommand {
+    /// Run one replica with its disk and traffic wrapped
+    Run {
+        /// The replica's configuration
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
+}
 
 /// The files that the harness and a replica share, beside `replica.toml`.
 pub struct HarnessPaths {
@@ -43,8 +57,9 @@ impl HarnessPaths {
     }
 }
 
-/// Runs the replica of `config_path` until it stops.
-pub fn run_faulty_replica(config_path: &Path) -> Result<()> {
+/// Runs the replica of `config_path` until it stops. With `is_next_version` it is that of an imaginary next release.
+pub fn run_faulty_replica(config_path: &Path, is_next_version: bool) -> Result<()> {
+    let next_message = is_next_version.then(adopt_next_version);
     let paths = HarnessPaths::new(config_path);
     let config = ReplicaConfig::read_file(config_path)?;
     let genesis = Genesis::read_file(&config.genesis_file)?;
@@ -54,12 +69,15 @@ pub fn run_faulty_replica(config_path: &Path) -> Result<()> {
         &paths.journal_directory,
         settings.clone(),
     )?;
+    let stored_config = config.clone();
     let traffic = FaultyTraffic {
         settings: settings.clone(),
         messages: MessageLog::new(paths.message_directory).create_writer(config.index)?,
-        committee: genesis.build_committee(),
+        read_committee: Box::new(move || stored_config.read_committee(&genesis)),
+        epoch: Default::default(),
+        next_message,
         index: config.index,
-        consensus_seed: config.load_keys(&genesis)?.consensus_key.expose_seed(),
+        consensus_seed: SigningKey::read_file(&config.consensus_key_file)?.expose_seed(),
         byzantine_replica: Default::default(),
     };
     let environment = Environment {

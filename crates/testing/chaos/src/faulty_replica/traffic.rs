@@ -1,6 +1,7 @@
 //! Records, blocks and rewrites the frames of one replica.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,36 +13,44 @@ use heronfield_protocol::{
 use heronfield_replica::{Endpoint, TrafficFilter};
 use parking_lot::Mutex;
 
+use super::next_version::NextMessage;
 use super::settings::SharedSettings;
 
+/// No larger frame is a [`PeerMessage::Epoch`].
+const MAX_ANNOUNCEMENT_BYTES: usize = 8;
 const OWN_FRAME: &str = "the replica sends only valid encodings";
 
 /// The filter of the testkit's replica.
 pub(super) struct FaultyTraffic {
     pub settings: Arc<SharedSettings>,
     pub messages: MessageWriter,
-    pub committee: Committee,
+    /// Returns the newest committee that the replica has stored.
+    pub read_committee: Box<dyn Fn() -> Committee + Send + Sync>,
+    /// The epoch that the replica has last announced.
+    pub epoch: AtomicU32,
+    pub next_message: Option<NextMessage>,
     pub index: ReplicaIndex,
     pub consensus_seed: [u8; 32],
-    pub byzantine_replica: Mutex<Option<(ByzantineBehavior, ByzantineReplica)>>,
+    pub byzantine_replica: Mutex<Option<((ByzantineBehavior, u32), ByzantineReplica)>>,
 }
 
 impl FaultyTraffic {
-    /// Calls `action` with the Byzantine replica for the current Byzantine behavior, if one is set.
+    /// Calls `action` with the Byzantine replica for the current Byzantine behavior and epoch, if one is set.
     fn use_byzantine_replica<T>(
         &self,
         action: impl FnOnce(&mut ByzantineReplica) -> T,
     ) -> Option<T> {
         let behavior = self.settings.load().behavior?;
         let mut current = self.byzantine_replica.lock();
-        current.take_if(|(old_behavior, _)| *old_behavior != behavior);
+        let setting = (behavior, self.epoch.load(Ordering::Relaxed));
+        current.take_if(|(old_setting, _)| *old_setting != setting);
         let (_, byzantine_replica) = current.get_or_insert_with(|| {
             let key = SigningKey::from_seed(self.consensus_seed);
             (
-                behavior,
+                setting,
                 ByzantineReplica::new(
                     behavior,
-                    self.committee.clone(),
+                    (self.read_committee)(),
                     self.index,
                     key,
                     rand::random(),
@@ -66,6 +75,14 @@ impl FaultyTraffic {
 impl TrafficFilter for FaultyTraffic {
     fn filter_inbound(&self, sender: Endpoint, frame: &[u8]) -> bool {
         match sender {
+            Endpoint::Consensus(peer)
+                if self
+                    .next_message
+                    .as_ref()
+                    .is_some_and(|message| message.receive_frame(peer, frame)) =>
+            {
+                false
+            }
             Endpoint::Consensus(peer) => {
                 decode_value(frame).map_or(true, |message| self.filter_peer_message(peer, message))
             }
@@ -79,11 +96,23 @@ impl TrafficFilter for FaultyTraffic {
     fn filter_outbound(
         &self,
         receiver: Endpoint,
-        _: u16,
+        wire_version: u16,
         frame: Bytes,
         output: &mut Vec<(Duration, Bytes)>,
     ) {
         let first_index = output.len();
+        if let Endpoint::Consensus(_) = receiver {
+            if frame.len() <= MAX_ANNOUNCEMENT_BYTES
+                && let Ok(PeerMessage::Epoch(epoch)) = decode_value(&frame)
+            {
+                self.epoch.store(epoch.0, Ordering::Relaxed);
+            }
+            let next_frame = self
+                .next_message
+                .as_ref()
+                .and_then(|message| message.build_frame(wire_version));
+            output.extend(next_frame.map(|frame| (Duration::ZERO, frame)));
+        }
         let rewritten = self.use_byzantine_replica(|byzantine_replica| match receiver {
             Endpoint::Consensus(peer) => {
                 let messages = byzantine_replica

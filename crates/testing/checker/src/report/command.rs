@@ -136,6 +136,8 @@ fn read_waits(path: &Path, call_timeout: Duration) -> Result<Vec<Vec<Wait>>> {
         });
         Ok(())
     })?;
+    // The operators send no load.
+    banks.remove(&0);
     Ok(banks.into_values().collect())
 }
 

@@ -61,7 +61,10 @@ fn has_conflict(messages: &[PeerMessage], byzantine_replicas: &[u16]) -> bool {
     let log_path = directory.path().join("messages");
     let log = MessageLog::new(&log_path);
     log.create_directory(&genesis_path).unwrap();
-    log.write_byzantine_replicas(&BTreeSet::from_iter(byzantine_replicas.iter().copied()))
+    let keys = byzantine_replicas
+        .iter()
+        .map(|&index| create_key(index as u8).get_public_key());
+    log.write_byzantine_keys(&BTreeSet::from_iter(keys))
         .unwrap();
     for (receiver, message) in (0..).map(ReplicaIndex).zip(messages) {
         log.create_writer(receiver)

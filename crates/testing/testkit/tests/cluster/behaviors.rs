@@ -45,13 +45,13 @@ fn keep_evidence_against_equivocating_leader() {
         cluster.wait_for_checkpoints(5)?;
         // The check of P3 finds the same conflict once the Byzantine replicas are not exempt.
         let log = cluster.get_message_log();
-        log.write_byzantine_replicas(&BTreeSet::new())?;
+        log.write_byzantine_keys(&BTreeSet::new())?;
         assert!(
             log.check_signatures()?
                 .violations
                 .contains_kind(ViolationKind::ConflictingSignatures)
         );
-        log.write_byzantine_replicas(&[leader, (leader + 1) % 7].map(|index| index as u16).into())
+        log.write_byzantine_keys(cluster.get_byzantine_keys())
     });
 }
 

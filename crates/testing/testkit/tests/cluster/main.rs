@@ -19,3 +19,4 @@ mod reads;
 mod repeats;
 mod restarts;
 mod settlement;
+mod upgrades;

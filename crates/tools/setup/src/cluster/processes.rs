@@ -26,7 +26,8 @@ const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(5);
 #[derive(Debug)]
 pub struct ReplicaProcesses {
     directory: ClusterDirectory,
-    program: PathBuf,
+    /// The executable of each replica.
+    programs: Vec<PathBuf>,
     spawner: Spawner,
     children: Vec<Option<Child>>,
 }
@@ -34,10 +35,10 @@ pub struct ReplicaProcesses {
 impl ReplicaProcesses {
     /// Prepares to run the replicas of `directory` with the executable `program`. Starts none.
     pub fn new(directory: ClusterDirectory, program: impl Into<PathBuf>) -> Self {
-        let children = (0..directory.count_replicas()).map(|_| None).collect();
+        let children = Vec::from_iter((0..directory.count_replicas()).map(|_| None));
         Self {
             directory,
-            program: program.into(),
+            programs: vec![program.into(); children.len()],
             spawner: Spawner::start_thread(),
             children,
         }
@@ -52,6 +53,11 @@ impl ReplicaProcesses {
     /// Returns the number of replicas in the directory, running or not.
     pub fn get_replica_count(&self) -> usize {
         self.children.len()
+    }
+
+    /// Makes `program` the executable of the later processes of replica `index`.
+    pub fn set_program(&mut self, index: usize, program: PathBuf) {
+        self.programs[index] = program;
     }
 
     /// Starts every replica.
@@ -85,7 +91,7 @@ impl ReplicaProcesses {
             .append(true)
             .open(&log_path)
             .with_context(|| format!("cannot open {}", log_path.display()))?;
-        let mut command = Command::new(&self.program);
+        let mut command = Command::new(&self.programs[index]);
         command
             .args(["replica", "run", "--config"])
             .arg(self.directory.get_replica_config_path(index))
@@ -96,7 +102,10 @@ impl ReplicaProcesses {
             // Ctrl-C reaches only the parent, which then stops the replicas.
             .process_group(0);
         let child = self.spawner.spawn_child(command).with_context(|| {
-            format!("cannot start {} as replica {index}", self.program.display())
+            format!(
+                "cannot start {} as replica {index}",
+                self.programs[index].display()
+            )
         })?;
         self.children[index] = Some(child);
         Ok(())

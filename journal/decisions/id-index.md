@@ -1,5 +1,7 @@
 # The bank's index of its ids
 
+This index was deleted once the replicas [kept the ids](replica-id-index.md#ids-from-before-the-upgrade).
+
 ## Problem
 
 The state keeps an id for about seven hours. After that, the same id under a later `created_at` was paid again: on a

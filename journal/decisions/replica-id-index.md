@@ -54,11 +54,25 @@ No cluster was measured with a large index. `cluster init --history-size 40GB --
 ## Ids from before the upgrade
 
 The records that are retained at the upgrade enter the index as they expire. Those that had expired are only in the archives, which differ between replicas: one may have pruned or lost what another has.
-An index that each built from its own archive would split the state root. So the banks' own index stays, and covers them.
+An index that each built from its own archive would split the state root. So the banks' own index first stayed. It is now deleted, with about 4,000 lines and SQLite.
 
-Deleting it needs three things.
+| Option | Verdict |
+|---|---|
+| A release in between, which a network runs for seven days | Keeps both indexes, and protects no network that skips it |
+| Each replica derives the index at its first start | A replica that lacks a segment cannot execute, and a network that discards its archive never starts |
+| The ids pass through consensus, as tombstones of each bank or of the operators | 300 GB of further history, and four hours at the bulk rate |
+| The SDK asks an uncertified index of the replicas before each write | Doubles every latency for a week, and protects only the SDK |
+| Imported runs that precede the others and are never merged | Two kinds of run in every step, and a manifest file that changes without a step |
+| **A governed import, with expiry suspended until then** | The import is the ordinary index, built by the ordinary steps, and the replicas continue from it. Transfer, backup and audit needed no change |
 
-1. Either a release in between, which a network has run for seven days, or an import: a command that builds runs from an archive, a proposal that names their root, and a refusal of given ids until that is approved.
-   The imported runs would precede the others in the manifest and never be merged.
-2. First outcomes without an archive. With `archive = "discard"`, as on test networks, only the banks' index has them; the replicas' answer is `too_old`.
-3. A faster way to many scattered first outcomes. Each window of 4,000 records is one query, and a bank gets 200 a second.
+No table records that an import is pending: records have expired and `ids_root` is absent. A new UUIDv7 is exempt from the refusal, so that the commands and most gateways keep paying.
+That relies on an id's time being at most half an hour ahead of its use. The approval checks the operator's own replica, because a root that nobody holds would stop execution.
+
+What the banks' index did and the replicas do not:
+
+- **First outcomes without an archive.** The id is refused, as `id_used` or `too_old`. Keeping outcomes and terms in the index would take the history's 89 bytes per id instead of 18.
+- **First outcomes in the callback of `submit_operations`.** It reports `id_used`, where the last release reported `too_old`. Resolving it would copy every submission.
+- **Ids in segments that every archive has lost.** The import is refused until they are seven days old. Only a network that declares `archive = "discard"` can waive that.
+
+The banks' index also kept an id for 100 million further records, so a span now stays until an eighth of a span has followed it.
+Scattered first outcomes took one query each, at 200 a second. A `ReadWrites` of up to 64 records now costs a twenty-fifth; that rate was not measured end to end.

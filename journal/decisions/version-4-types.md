@@ -36,7 +36,7 @@ A tag stays below 128, where the prefixes of a write begin.
 | `Seal`, `EpochProof` | Built; see `epochs.md`. `Committee::find_committee` is the look-up by epoch | Each epoch has its own range of heights, so the order of stored state is unchanged |
 | Details in a write | An optional prefix with tag 130, beside the terms digest: up to 8 KiB that the ledger never parses | A plain transfer gains no byte, and transfers, offers and returns share it |
 | Details in a record | A prefix with tag 131: their hash and length | The bytes lie in one file per segment, which `archive` refills and exports, and which a leaving replica must hand over. Built, with an offset too; see `payment-details.md` |
-| `id_used` | A result whose detail is the record index | Built; see `replica-id-index.md`. Execution needs no record. The SDK reports it as unknown until an archive query has given the outcome |
+| `id_used` | A result whose detail is the record index | Built, with the action `ImportIds` (30) and `wrong_import` (82); see `replica-id-index.md`. Execution needs no record. The SDK reports it as unknown until an archive query has given the outcome |
 | A payment's key | `(debit_bank_id, id)`. A return's id derives from the original's record index | The id index then excludes a second return. Built, with an attempt number |
 | A bank's frame | Built without a tag: one byte of the nonce names the relayer. `BankMessage` has `Redirect` and `Forwarded` | See `relay-budget-and-one-timeout.md` |
 | Peer frames and queued inputs | `EpochStage` discards another epoch's | Streams belong to one engine, so they need no epoch of their own |

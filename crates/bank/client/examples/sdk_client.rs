@@ -1,6 +1,6 @@
 //! Executes SDK calls concurrently. Reads one JSON call per line and prints one JSON answer per call.
 //!
-//! Usage: sdk_client BANK_CONFIG TIMEOUT_SECONDS MAX_QUEUED_BYTES INDEX_DIRECTORY
+//! Usage: sdk_client BANK_CONFIG TIMEOUT_SECONDS MAX_QUEUED_BYTES
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -60,8 +60,6 @@ fn format_result(result: &CallResult) -> Value {
 }
 
 async fn execute_call(client: &Client, feed: &Mutex<Option<Feed>>, call: &Value) -> Value {
-    // The `indexed_` methods wait for a rebuild of the id index.
-    let indexed = client.with_index_timeout(Duration::MAX);
     let values = call["operations"].as_array().into_iter().flatten();
     let operations = Vec::from_iter(values.map(parse_operation));
     let results = match call["method"].as_str().expect("method") {
@@ -72,8 +70,7 @@ async fn execute_call(client: &Client, feed: &Mutex<Option<Feed>>, call: &Value)
             client.submit_operations(&operations, |results| drop(sender.send(results.to_vec())));
             receiver.await.unwrap()
         }
-        "indexed_execute_operation" => vec![indexed.execute_operation(operations[0].clone()).await],
-        "indexed_execute_in_order" => indexed.execute_in_order(&operations, |_| {}).await,
+        "execute_in_order" => client.execute_in_order(&operations, |_| {}).await,
         "open_feed" => {
             *feed.lock().await = Some(client.open_feed(call["cursor"].as_u64()));
             Vec::new()
@@ -104,7 +101,6 @@ fn main() {
     };
     let config = BankConfig::load_file(&arguments[1]).unwrap();
     let client = Client::connect_with_limits(&config, limits).unwrap();
-    let client = client.with_id_index(vec![arguments[4].clone().into()], || false);
     let feed = Arc::new(Mutex::new(None));
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     let runtime = builder.worker_threads(2).enable_time().build().unwrap();

@@ -4,7 +4,6 @@
 use std::sync::LazyLock;
 use std::task::{Context, Waker};
 
-pub(crate) use blocking::unblock as run_blocking;
 use futures_executor::ThreadPool;
 
 static EXECUTOR: LazyLock<ThreadPool> = LazyLock::new(|| {

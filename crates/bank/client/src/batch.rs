@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_timer::Delay;
 use futures_util::future::{join, join_all};
-use heronfield_protocol::{Detail, Operation, Outcome, ResultCode, Timestamp};
+use heronfield_protocol::{Operation, ResultCode, Timestamp};
 
 use crate::{CallResult, Client, ClientError, OutcomeUnknown, WriteId};
 
@@ -132,10 +132,7 @@ impl Client {
         let client = &client;
         let checks = Vec::from_iter((0..operations.len()).filter_map(|index| {
             let write_id = find_absent_requirement(&operations[index], &results[index])?;
-            let check = async move { (index, client.check_not_expired(write_id).await) };
-            client
-                .needs_id_index(&[write_id.build_lookup()])
-                .then_some(check)
+            Some(async move { (index, client.check_not_expired(write_id).await) })
         }));
         // The retries may take the whole timeout, so the checks run beside them.
         let retries = client.retry_units(operations, units, &mut results);
@@ -156,23 +153,9 @@ impl Client {
     }
 
     /// Fails with `too_old` or `id_used` if `write_id` may belong to a write that has left the ledger's state.
-    async fn check_not_expired(&self, mut write_id: WriteId) -> Result<(), ClientError> {
-        let mut results = self
-            .execute_submission(&[write_id.build_lookup()], None)
-            .await;
-        if let Outcome {
-            detail: Detail::StoredWrite(first),
-            ..
-        } = results.remove(0)?
-        {
-            // The id index may have given that answer.
-            write_id.created_at = first.created_at;
-            let results = self
-                .without_id_index()
-                .execute_submission(&[write_id.build_lookup()], None);
-            results.await.remove(0)?;
-        }
-        Ok(())
+    async fn check_not_expired(&self, write_id: WriteId) -> Result<(), ClientError> {
+        let results = self.execute_submission(&[write_id.build_lookup()], None);
+        results.await.remove(0).map(drop)
     }
 
     /// Sends the throttled ones of `units` again until the shared timeout, and updates `results`.

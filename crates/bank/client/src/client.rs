@@ -1,6 +1,5 @@
 //! The handle through which a bank calls the ledger.
 
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -12,12 +11,10 @@ use heronfield_protocol::{
 
 use parking_lot::Mutex;
 
-use crate::id_index::IdIndex;
 use crate::network_thread::{Command, SharedSession};
 use crate::payments::{Encryption, Keyring};
 use crate::query::{QueryCommand, QueryLimiter, RenewalTimer};
 use crate::session::Batchable;
-use crate::write_id::record_backdated_ids;
 use crate::{
     BankConfig, CallResult, ClientError, ClientPool, ConfigError, Limits, OutcomeUnknown,
     QueryError,
@@ -29,17 +26,12 @@ use crate::{
 /// themselves. The futures work on any executor.
 ///
 /// An id that has left the ledger's state gets its first outcome for seven days, whatever its `created_at` is now.
-/// The [id index](crate::id_index) that tells is stored beside the key file, and is created only once a
-/// call has an id that is not a recent one of [`WriteId::generate_unique`](crate::WriteId::generate_unique).
-/// Such a call is `index_behind` if the index cannot be updated within its timeout.
+/// That takes a query, which [`Self::submit_operations`] and its variants omit: they report [`OutcomeUnknown::IdUsed`].
 #[derive(Clone)]
 pub struct Client {
     state: Arc<ClientState>,
     /// When the timeout started that all calls of this handle share, by the pool's clock.
     started_at: Option<Arc<Mutex<Duration>>>,
-    pub(crate) id_index: Option<Arc<IdIndex>>,
-    /// See [`Self::with_index_timeout`].
-    pub(crate) index_timeout: Option<Duration>,
 }
 
 struct ClientState {
@@ -92,8 +84,6 @@ impl Client {
         Self {
             state,
             started_at: None,
-            id_index: None,
-            index_timeout: None,
         }
     }
 
@@ -107,68 +97,6 @@ impl Client {
     pub fn connect_with_limits(config: &BankConfig, limits: Limits) -> Result<Self, ConfigError> {
         ClientPool::start_threads(Genesis::read_file(&config.genesis_file)?, 1)?
             .connect_bank(config, limits)
-    }
-
-    /// Returns a handle whose id index is in the first of `directories` that is writable, or else in memory.
-    ///
-    /// `is_archive_discarded`, which may block, tells whether the replicas declare that they keep no
-    /// archive. The index then skips the records that they lack; otherwise those are a gap.
-    pub fn with_id_index(
-        &self,
-        directories: Vec<PathBuf>,
-        is_archive_discarded: impl Fn() -> bool + Send + Sync + 'static,
-    ) -> Self {
-        let reader = Self {
-            started_at: None,
-            ..self.without_id_index()
-        };
-        Self {
-            id_index: Some(Arc::new(IdIndex::new(
-                reader,
-                directories,
-                is_archive_discarded,
-            ))),
-            ..self.clone()
-        }
-    }
-
-    /// Returns a handle whose calls wait up to `index_timeout` for an update of the id index, after which
-    /// their own timeout starts again. With [`Duration::MAX`] they wait even for a rebuild.
-    pub fn with_index_timeout(&self, index_timeout: Duration) -> Self {
-        Self {
-            index_timeout: Some(index_timeout),
-            ..self.clone()
-        }
-    }
-
-    /// Runs [`IdIndex::follow_history`], if this handle has an index.
-    pub async fn follow_history(&self) {
-        if let Some(index) = &self.id_index {
-            index.follow_history().await;
-        }
-    }
-
-    /// Runs [`IdIndex::save_recent_writes`], if this handle has an index.
-    pub async fn save_recent_writes(&self) {
-        if let Some(index) = &self.id_index {
-            index.save_recent_writes().await;
-        }
-    }
-
-    /// Returns a handle that sends operations as they are. An id that the replicas' id index lacks, because it
-    /// expired before rules version 4, is then **executed again** if its `created_at` is later than the first time.
-    pub fn without_id_index(&self) -> Self {
-        Self {
-            state: self.state.clone(),
-            started_at: self.started_at.clone(),
-            id_index: None,
-            index_timeout: self.index_timeout,
-        }
-    }
-
-    /// Returns the id index, unless this handle is from [`Self::without_id_index`].
-    pub fn get_id_index(&self) -> Option<&IdIndex> {
-        self.id_index.as_deref()
     }
 
     /// Returns a handle whose calls all end within one [`Limits::timeout`] from now, or by the end of
@@ -192,13 +120,6 @@ impl Client {
         self.started_at
             .as_ref()
             .map_or_else(|| self.state.pool.read_clock(), |time| *time.lock())
-    }
-
-    /// Starts the timeout again, for every handle that shares it.
-    pub(crate) fn restart_shared_timeout(&self) {
-        if let Some(started_at) = &self.started_at {
-            *started_at.lock() = self.state.pool.read_clock();
-        }
     }
 
     /// Like [`Self::submit_with_deadline`], with a future instead of a callback.
@@ -244,13 +165,6 @@ impl Client {
         deadline: Option<Timestamp>,
         callback: impl FnOnce(&[CallResult]) + Send + 'static,
     ) {
-        record_backdated_ids(operations);
-        if let Some(index) = &self.id_index
-            && self.needs_id_index(operations)
-        {
-            let client = self.without_id_index().with_shared_timeout();
-            return index.submit_operations(client, operations, deadline, Box::new(callback));
-        }
         let ClientState {
             pool,
             client_index,
@@ -305,10 +219,6 @@ impl Client {
         &self.state.query_limiter
     }
 
-    pub(crate) fn get_min_retention(&self) -> Duration {
-        Duration::from_micros(self.get_genesis().parameters.min_retention_us)
-    }
-
     /// Returns the number of the last view reset, as f+1 replicas state it in their replies to one read.
     pub(crate) async fn read_reset_number(&self) -> Result<u64, QueryError> {
         let ((sender, receiver), shared) = (oneshot::channel(), self.state.shared.clone());
@@ -341,7 +251,7 @@ impl Client {
             .fetch_max(reset_number, Ordering::Relaxed);
     }
 
-    /// Returns the end of the history when [`Self::find_feed_range`] or the id index last asked for it.
+    /// Returns the end of the history when [`Self::find_feed_range`] last asked for it.
     /// It needs no answer from the ledger, and precedes every record that is saved from now on.
     pub fn get_known_cursor(&self) -> Option<u64> {
         *self.state.known_cursor.lock()

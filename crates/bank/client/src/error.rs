@@ -147,6 +147,7 @@ pub enum OutcomeUnknown {
 
 fn describe_result(result: ResultCode) -> &'static str {
     match result {
+        ResultCode::IndexBehind => "; repeat the call once the operators have enacted `import-ids`",
         ResultCode::MissingRole => "; the signing key lacks a role or permission that this needs",
         ResultCode::LimitExceeded => {
             "; the amount is above the signing key's limit or in another currency"

@@ -25,8 +25,8 @@
 //! # }
 //! ```
 //!
-//! An id that has left the ledger's state gets its first outcome under any `created_at` for seven days, from
-//! the client's [index of the bank's ids](id_index) or else from the replicas' archives.
+//! The replicas refuse a used id under any `created_at` for seven days. Once its record has left their state,
+//! the client reads the first outcome from their archives.
 //!
 //! [`Client::open_statement`], [`Client::open_feed`] and [`Client::get_receipt`] read the history.
 //! [`payments`] carries a customer's payment with its details, and the receiver's answer, return and recall.
@@ -41,7 +41,6 @@ mod config;
 mod epoch_follower;
 mod error;
 mod governance;
-pub mod id_index;
 mod in_order;
 mod network_thread;
 pub mod payments;

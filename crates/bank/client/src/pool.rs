@@ -10,7 +10,6 @@ use heronfield_transport::{Dialer, EventLoop, LoopHandle, ThreadGuard};
 use parking_lot::Mutex;
 
 use crate::epoch_follower::EpochFollower;
-use crate::id_index::list_default_directories;
 use crate::network_thread::{Command, NOT_CONNECTED, NetworkThread, SharedSession, SigningQueue};
 use crate::payments::Keyring;
 use crate::query::QueryTable;
@@ -143,10 +142,14 @@ impl ClientPool {
                 queries: Box::new(QueryTable::new(committee, config.spare_feed_replica_count)),
             },
         );
-        let client = Client::new(self.clone(), client_index, shared, config, limits, keyring);
-        let (directories, policy_client) =
-            (list_default_directories(&config.key_file), client.clone());
-        Ok(client.with_id_index(directories, move || policy_client.is_archive_discarded()))
+        Ok(Client::new(
+            self.clone(),
+            client_index,
+            shared,
+            config,
+            limits,
+            keyring,
+        ))
     }
 
     /// Returns the genesis file of the cluster.

@@ -3,12 +3,14 @@
 use std::collections::BTreeMap;
 
 use futures_util::future::join_all;
-use heronfield_protocol::{Command, Operation, RecordedWrite, ResultCode};
+use heronfield_protocol::{ActivityQuery, Command, Operation, RecordedWrite, ResultCode};
 
 use crate::{CallResult, Client, ClientError, OutcomeUnknown, QueryError};
 
 /// One query reads the needed records among this many consecutive ones, such as those of a file.
 const WINDOW_RECORD_COUNT: u64 = 4000;
+/// Such a query costs the bank as much as this many short ones.
+const MIN_WINDOW_ANSWER_COUNT: usize = 25;
 
 const TOO_OLD: CallResult = Err(ClientError::OutcomeUnknown(OutcomeUnknown::Indeterminate(
     ResultCode::TooOld,
@@ -29,7 +31,7 @@ fn get_used_record(operation: &Operation<'_>, answer: &CallResult) -> Option<u64
 /// Answers `operation` as the ledger would if it still had `first`.
 fn answer_from_record(operation: &Operation<'_>, first: &RecordedWrite<'_>) -> CallResult {
     match operation {
-        // The outcome left the replicas' id index before this record did.
+        // The outcome left the id index before this record did.
         _ if first.write.command == Command::Tombstone => TOO_OLD,
         Operation::Write(write) if write.id == first.write.id => Ok(first.answer_repeat(write)),
         Operation::GetTransfer { id, .. } if *id == first.write.id => {
@@ -60,9 +62,15 @@ impl Client {
         let segment_size = self.get_genesis().parameters.segment_record_count;
         let mut windows = Vec::new();
         while let Some((&start, _)) = used_answers.first_key_value() {
-            let end = (start + 1)
-                .next_multiple_of(segment_size)
-                .min(start + WINDOW_RECORD_COUNT);
+            let segment_end = (start + 1).next_multiple_of(segment_size);
+            let mut end = segment_end.min(start + WINDOW_RECORD_COUNT);
+            if used_answers
+                .range(..end)
+                .nth(MIN_WINDOW_ANSWER_COUNT - 1)
+                .is_none()
+            {
+                end = end.min(start + ActivityQuery::SHORT_READ_RECORD_COUNT);
+            }
             let later_answers = used_answers.split_off(&end);
             // The box keeps a query out of the future of every call.
             windows.push(Box::pin(

@@ -8,12 +8,12 @@ use futures_executor::block_on;
 use futures_timer::Delay;
 use futures_util::future::{FutureExt, select};
 use heronfield_client::{
-    BankConfig, Client, ClientError, ConfigError, Limits, OutcomeUnknown, QueryError, WriteId,
+    Client, ClientError, ConfigError, Limits, OutcomeUnknown, QueryError, WriteId,
 };
 use heronfield_mock_cluster::Behavior::*;
-use heronfield_mock_cluster::{ARCHIVED_ID, MockCluster};
+use heronfield_mock_cluster::MockCluster;
 use heronfield_protocol::{
-    AccountId, Amount, Command, Operation, Outcome, Reference, ResultCode, Timestamp, Transfer,
+    AccountId, Amount, Command, Operation, Outcome, Reference, ResultCode, Transfer,
 };
 
 const READ: Operation<'static> = Operation::GetAccount(AccountId(1));
@@ -367,51 +367,6 @@ fn read_all_pages_over_a_link_that_cannot_carry_eight_within_the_timeout() {
     let mut reader = client.open_page_reader(None, 0..32_000);
     while block_on(reader.read_page()).unwrap().is_some() {}
     assert_eq!(reader.get_next_index(), 32_000);
-}
-
-#[test]
-fn build_an_id_index_while_only_records_older_than_seven_days_are_unavailable() {
-    let mut behaviors = [KeepsRecordsFrom(21); 7];
-    behaviors[..3].copy_from_slice(&[NeverReads, KeepsRecordsFrom(0), KeepsRecordsFrom(0)]);
-    let cluster = MockCluster::start_replicas(behaviors);
-    let directory = tempfile::tempdir().unwrap();
-    let client = Client::connect_bank(&cluster.config).unwrap();
-    let client = client.with_id_index(vec![directory.path().join("index")], || false);
-    assert_index_is_complete(&client);
-}
-
-#[test]
-fn keep_the_id_index_in_memory_without_a_writable_directory() {
-    if let Some(config_path) = std::env::var_os("READ_ONLY_BANK_CONFIG") {
-        let client = Client::connect_bank(&BankConfig::load_file(config_path).unwrap()).unwrap();
-        return assert_index_is_complete(&client);
-    }
-    let cluster = MockCluster::start_replicas([KeepsRecordsFrom(0); 7]);
-    // Regular files take the place of every default directory, which not even root can then create.
-    let config_path = cluster.config.key_file.with_file_name("bank.toml");
-    cluster.config.write_file(&config_path).unwrap();
-    std::fs::write(config_path.with_file_name("id-index"), "").unwrap();
-    let mut command = std::process::Command::new(std::env::current_exe().unwrap());
-    command.args([
-        "--exact",
-        "keep_the_id_index_in_memory_without_a_writable_directory",
-    ]);
-    command.envs(
-        ["READ_ONLY_BANK_CONFIG", "XDG_CACHE_HOME", "TMPDIR"].map(|name| (name, &config_path)),
-    );
-    let output = command.output().unwrap();
-    assert!(output.status.success(), "{output:?}");
-}
-
-fn assert_index_is_complete(client: &Client) {
-    let index = client.get_id_index().unwrap();
-    assert!(block_on(index.advance_index(0, Duration::MAX)));
-    let lookup = Operation::GetTransfer {
-        id: ARCHIVED_ID,
-        created_at: Timestamp(0),
-    };
-    let search = block_on(index.search_index(&[lookup], Duration::MAX));
-    assert!(search.end_index == 30 && search.entries[0].is_some());
 }
 
 #[test]

@@ -48,11 +48,4 @@ fn bound_the_memory_of_unanswered_calls_with_given_ids() {
         [Err(NotSent::QueueFull { max_queued_bytes }.into())]
     );
     assert!(call_count > 16_000, "call_count={call_count}");
-
-    // All of those calls may get `index_behind` at once.
-    let update = client
-        .get_id_index()
-        .unwrap()
-        .advance_index(0, limits.timeout);
-    assert!(size_of_val(&update) < 1536, "{}", size_of_val(&update));
 }

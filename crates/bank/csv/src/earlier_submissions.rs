@@ -122,7 +122,7 @@ impl TransferFile {
                     };
                     row_numbers.insert(row.row_number);
                 }
-                Some(ResultCode::TooOld) => used_ids.expired_count += 1,
+                Some(ResultCode::TooOld | ResultCode::IdUsed) => used_ids.expired_count += 1,
                 _ => {}
             }
         }

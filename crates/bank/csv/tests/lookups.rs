@@ -24,10 +24,6 @@ async fn look_up_the_ids_of_a_file_in_one_request_window() {
         );
         std::thread::sleep(Duration::from_millis(10));
     }
-    let index_directory = cluster.config.key_file.with_file_name("id-index");
-    let client = client
-        .with_id_index(vec![index_directory], || false)
-        .with_index_timeout(Duration::MAX);
     let mut text = String::from("id,created_at,debit_account,credit_account,amount,currency\n");
     text.extend((0..16_000).map(|index| format!("TX-{index},2026-12-15,1,2,1.00,EUR\n")));
     let mut file = TransferFile::read_file(text.as_bytes(), Default::default()).unwrap();

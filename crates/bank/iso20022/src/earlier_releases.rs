@@ -99,7 +99,7 @@ impl EarlierTransfers {
                     indexes.push(index);
                     payments.push(payment);
                 }
-                // The index may catch up before the payment is sent.
+                // The operators may import the expired ids before the payment is sent.
                 (Some(ResultCode::IndexBehind), answer) => {
                     attempts[index].withhold_payment(TransactionStatus::from_answer(&answer));
                 }

@@ -124,7 +124,7 @@ pub(super) async fn resolve_own_id(
         id,
         created_at: Timestamp(u64::MAX),
     });
-    let answers = client.execute_submission(&lookups, None).await;
+    let answers = client.execute_in_order(&lookups, |_| {}).await;
     let stored = get_stored_write(&answers[0])
         .and_then(Origin::from_write)
         .and_then(|origin| origin.debtor_agent);

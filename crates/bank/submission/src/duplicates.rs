@@ -257,10 +257,7 @@ async fn find_record_indexes(
         id: generate_undated_id(),
         created_at: min_created_at.max(Timestamp(1)),
     }];
-    let answers = client
-        .without_id_index()
-        .execute_in_order(&probe, |_| {})
-        .await;
+    let answers = client.execute_in_order(&probe, |_| {}).await;
     let is_retained = get_result_code(&answers[0]) == Some(ResultCode::NotFound);
     // The ledger accepts a write that is dated this far ahead of its block.
     let max_lead = client.get_genesis().parameters.get_max_request_lifetime();

@@ -70,7 +70,7 @@ pub fn get_first_created_at(answer: &CallResult) -> Option<Timestamp> {
     }
 }
 
-/// Looks up `ids`. Fails unless each answer is an outcome, `not_found` or `too_old`.
+/// Looks up `ids`. Fails unless each answer is an outcome, `not_found`, `too_old` or `id_used`.
 pub async fn look_up_ids(
     client: &Client,
     ids: impl IntoIterator<Item = (OperationId, Timestamp)>,
@@ -80,7 +80,14 @@ pub async fn look_up_ids(
     // Concurrent calls would each have their own request window, and together overload a slow link.
     let answers = client.execute_in_order(&lookups, |_| {}).await;
     let check_answer = |answer: CallResult| match answer {
-        Err(error) if error.get_result_code() != Some(ResultCode::TooOld) => Err(error),
+        Err(error)
+            if !matches!(
+                error.get_result_code(),
+                Some(ResultCode::TooOld | ResultCode::IdUsed)
+            ) =>
+        {
+            Err(error)
+        }
         answer => Ok(answer),
     };
     answers.into_iter().map(check_answer).collect()

@@ -69,6 +69,14 @@ impl MemoryHistory {
 impl HistoryReader for MemoryHistory {
     type Error = Infallible;
 
+    fn get_first_id_index(&self) -> Option<u64> {
+        Some(0)
+    }
+
+    fn filter_expired_ids(&self, _: &[(BankId, OperationId)]) -> Vec<usize> {
+        Vec::new()
+    }
+
     fn read_record(&self, record_index: u64, output: &mut Vec<u8>) -> Result<(), Infallible> {
         let block_count = self.blocks.partition_point(|block| block.0 <= record_index);
         let (first_index, bytes) = &self.blocks[block_count - 1];

@@ -14,6 +14,7 @@ mod epochs;
 mod expired_ids;
 mod expiry;
 mod genesis_time;
+mod id_import;
 mod plan;
 mod proposals;
 mod recorder;
@@ -23,8 +24,8 @@ mod run;
 
 pub use budget::MAX_RECENT_BYTES;
 use heronfield_protocol::{
-    ApprovedProposal, BankId, BlockContext, ClusterId, Committee, Digest, FormatError, OperationId,
-    Parameters, RequestHeader, Timestamp,
+    ApprovedProposal, BankId, BlockContext, ClusterId, Committee, Digest, FormatError, IdImport,
+    OperationId, Parameters, RequestHeader, Timestamp,
 };
 use plan::BlockPlan;
 use recorder::{BlockRecords, Recorder};
@@ -34,7 +35,7 @@ use crate::{ApplyError, CoverageError, HistoryIndex, LedgerReply, PageJob, RowCh
 
 /// Access to the retained records of earlier blocks, and to the id index of the expired ones.
 ///
-/// The default methods describe a history without an id index.
+/// The default methods describe a history without an id index, which awaits an import once a record has expired.
 pub trait HistoryReader {
     /// Why a record cannot be read.
     type Error;
@@ -138,6 +139,8 @@ pub struct BlockOutput {
     pub feed_block: Option<FeedBlock>,
     /// The change of replicas that the block has accepted. No further block of its epoch may be executed.
     pub replica_change: Option<ApprovedProposal>,
+    /// The import that the block has accepted. The reader of the next block must have its index.
+    pub id_import: Option<IdImport>,
 }
 
 /// The state of execution.

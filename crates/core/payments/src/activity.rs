@@ -125,6 +125,15 @@ implement_compact_enum!(<'a> ActivityQuery {
 });
 
 impl ActivityQuery {
+    /// The longest range of a [short read](Self::is_short_read).
+    pub const SHORT_READ_RECORD_COUNT: u64 = 64;
+
+    /// Returns whether this is a `ReadWrites` of at most two pages, which costs less than another query.
+    pub fn is_short_read(&self) -> bool {
+        matches!(*self, Self::ReadWrites { start_index, end_index, .. }
+            if end_index.saturating_sub(start_index) <= Self::SHORT_READ_RECORD_COUNT)
+    }
+
     /// Returns the account that the query names.
     pub fn get_account_id(&self) -> Option<AccountId> {
         match *self {

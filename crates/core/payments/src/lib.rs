@@ -24,8 +24,9 @@ pub use listing::{KeyState, ListQuery, Listing};
 pub use money::{Amount, Currency};
 pub use operation::{
     AccountAmount, AccountId, Approval, ApprovedProposal, Command, Governance, GovernanceAction,
-    Group, GroupLeg, Hold, HoldPosting, HostAddress, KeyGrant, NewKey, NewMember, Operation,
-    OperationId, Proposal, Reference, ReplicaChange, TermsDigest, Transfer, Write, WriteKind,
+    Group, GroupLeg, Hold, HoldPosting, HostAddress, IdImport, KeyGrant, NewKey, NewMember,
+    Operation, OperationId, Proposal, Reference, ReplicaChange, TermsDigest, Transfer, Write,
+    WriteKind,
 };
 pub use outcome::{
     AccountState, Detail, EncodedReceipt, EndedHold, HoldState, Outcome, ResultCode, StoredWrite,

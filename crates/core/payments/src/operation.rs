@@ -17,8 +17,8 @@ pub use command::{
     MAX_HOLD_TIMEOUT_US, MAX_V3_BANK_KEYS, Transfer,
 };
 pub use governance::{
-    AccountAmount, Approval, ApprovedProposal, Governance, GovernanceAction, MAX_APPROVALS,
-    Proposal, compute_approval_quorum,
+    AccountAmount, Approval, ApprovedProposal, Governance, GovernanceAction, IdImport,
+    MAX_APPROVALS, Proposal, compute_approval_quorum,
 };
 pub use identifiers::{
     AccountId, MAX_REFERENCE_BYTES, MAX_V3_REFERENCE_BYTES, OperationId, Reference, ReferenceError,
@@ -177,7 +177,11 @@ impl<'a> Operation<'a> {
             Self::Write(Write {
                 command: Command::Govern(governance),
                 ..
-            }) if matches!(governance.action, GovernanceAction::ChangeReplicas(_)) => {
+            }) if matches!(
+                governance.action,
+                GovernanceAction::ChangeReplicas(_) | GovernanceAction::ImportIds(_)
+            ) =>
+            {
                 RulesVersion::V4
             }
             Self::Write(Write {

@@ -170,6 +170,7 @@ impl Restriction {
             | GovernanceAction::Fund(_)
             | GovernanceAction::Defund(_)
             | GovernanceAction::SetDirectoryEntry(_)
+            | GovernanceAction::ImportIds(_)
             | GovernanceAction::ChangeReplicas(_) => None,
         }
     }

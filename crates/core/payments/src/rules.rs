@@ -101,8 +101,9 @@ pub struct RuleSwitches {
     /// An `ok` to `CheckTime` is recorded, and still holds after calendar time has stepped back.
     pub records_confirmed_time: bool,
     /// The ids of an expired segment enter the id index, and segments expire no faster than that can take them.
+    /// The ids that expired under earlier rules must be imported first.
     pub indexes_expired_ids: bool,
-    /// An old page costs a fraction of `old_read_cost_us`.
+    /// An old page costs a fraction of `old_read_cost_us`, and a short `ReadWrites` a fraction of a query.
     pub discounts_old_pages: bool,
     /// A bank may have 16 valid keys instead of 4.
     pub allows_more_keys: bool,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use heronfield_ledger::Executor;
-use heronfield_protocol::{RulesVersion, StateSummary};
+use heronfield_protocol::{IdImport, RulesVersion, StateSummary};
 use heronfield_state_files::ids::{BuildError, IdIndex};
 
 use crate::context::ExecutionContext;
@@ -32,6 +32,16 @@ impl ExpiredIds {
         }
     }
 
+    /// Continues from the index of `import`, which the last block has accepted.
+    pub fn import_index(
+        &mut self,
+        context: &ExecutionContext,
+        import: IdImport,
+    ) -> Result<(), BuildError> {
+        self.index = context.store.ids.import_index(import)?;
+        Ok(())
+    }
+
     /// Follows the block that `executor` has executed under `rules`, whose records must be readable.
     pub fn follow_block(
         &mut self,
@@ -43,7 +53,8 @@ impl ExpiredIds {
         let (ids, tables) = (&context.store.ids, executor.get_tables());
         let first_retained_index = tables.get_first_retained_index();
         let end_segment = ids.get_end_segment(first_retained_index);
-        let is_indexed = rules.get_switches().indexes_expired_ids;
+        let awaits_import = self.index.get_root().is_none() && self.index.manifest.end_segment > 0;
+        let is_indexed = rules.get_switches().indexes_expired_ids && !awaits_import;
         if end_segment != self.index.manifest.end_segment {
             self.index = match is_indexed {
                 true => ids.build_index(&context.history, first_retained_index)?,

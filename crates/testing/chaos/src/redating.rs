@@ -42,7 +42,7 @@ impl RedatingLoad {
         let config =
             BankConfig::load_file(directory.get_bank_config_path(debit_account.bank_id.0))?;
         let mut sender = Sender {
-            client: Client::connect_bank(&config)?.without_id_index(),
+            client: Client::connect_bank(&config)?,
             debit_account,
             start: transfer_load.get_start(),
             rows: String::new(),

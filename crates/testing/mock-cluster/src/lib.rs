@@ -16,7 +16,7 @@ use heronfield_protocol::request::{BANK_WINDOW_BYTES, MAX_REQUEST_BYTES};
 use heronfield_protocol::{
     AccountId, ActivityQuery, BankId, BankMessage, Command, Compact, Detail, Digest, Event,
     Genesis, GenesisReplica, Operation, OperationId, Outcome, Parameters, Record, RecordedReset,
-    Reply, Request, ResetList, ResultCode, SigningKey, Timestamp, Write, WriteEvent, encode_value,
+    Reply, Request, ResetList, ResultCode, SigningKey, Timestamp, WriteEvent, encode_value,
 };
 use heronfield_transport::{
     Admission, Authorizer, CloseReason, ConnectionId, ConnectionLimits, Connections, Dialer,
@@ -54,14 +54,6 @@ pub enum Behavior {
     HasArchiveGap,
     /// Sends its pages over a link that takes this long per record index.
     SendsPagesSlowly(Duration),
-    /// Has the records from this index on of the history of `answer_archive_query`.
-    KeepsRecordsFrom(u64),
-    /// Like [`Self::KeepsRecordsFrom`], in the first view after a reset.
-    KeepsRecordsAfterReset(u64),
-    /// Has the history of `answer_archive_query`. Its first `FindRange` ends at a block that is then dropped.
-    DropsBlockAfterFirstRange,
-    /// Has the history of `answer_archive_query`, and answers `too_old` to any id dated up to this time.
-    HasHorizon(Timestamp),
     /// Answers no request that has more operations than this, as if the bank's link were too slow for it.
     AnswersUpTo(usize),
     /// Answers no request that requires an earlier one, as if that had taken the link for the whole timeout.
@@ -90,10 +82,6 @@ pub enum Behavior {
 }
 
 const DAY_US: u64 = 24 * 3600 * 1_000_000;
-/// The id of the write at record index 25 of the mock history.
-pub const ARCHIVED_ID: OperationId = OperationId::from_u128(25);
-/// The id of a write that is older than the seven days which an index requires.
-pub const OLD_ARCHIVED_ID: OperationId = OperationId::from_u128(13);
 
 type DigestSet = Arc<Mutex<HashSet<Digest>>>;
 
@@ -134,13 +122,6 @@ impl MockReplica {
         {
             return Outcome::new(ResultCode::TooOld, 0);
         }
-        if let (
-            Behavior::KeepsRecordsFrom(first_index) | Behavior::KeepsRecordsAfterReset(first_index),
-            Operation::Query(query),
-        ) = (self.behavior, operation)
-        {
-            return answer_archive_query(*query, first_index);
-        }
         if let Behavior::SendsPagesSlowly(_) = self.behavior
             && let Operation::Query(ActivityQuery::ReadPage {
                 start_index,
@@ -170,14 +151,6 @@ impl MockReplica {
             {
                 return Outcome::new(ResultCode::Throttled, 0);
             }
-            (Behavior::DropsBlockAfterFirstRange, Operation::Query(query)) => {
-                let mut outcome = answer_archive_query(*query, 0);
-                if let Detail::Range(range) = &mut outcome.detail {
-                    range.timestamp = Timestamp(31 * DAY_US);
-                    self.behavior = Behavior::KeepsRecordsAfterReset(0);
-                }
-                return outcome;
-            }
             (
                 Behavior::ResetsWithFrozenTime { .. } | Behavior::HasResetWithFrozenTime { .. },
                 Operation::Query(query),
@@ -190,8 +163,8 @@ impl MockReplica {
                 }
                 let is_after_writes = matches!(query, ActivityQuery::FindRange { from, .. } if *from > Some(Timestamp(30 * DAY_US)));
                 let mut outcome = match is_after_writes {
-                    true => answer_archive_query(*query, 0),
-                    false => answer_archive_query(select_whole_history(*query), 0),
+                    true => answer_archive_query(*query),
+                    false => answer_archive_query(select_whole_history(*query)),
                 };
                 if let Behavior::ResetsWithFrozenTime { is_lossy: true, .. } = self.behavior
                     && let Detail::Page(page) = &mut outcome.detail
@@ -200,14 +173,6 @@ impl MockReplica {
                 }
                 return outcome;
             }
-            (Behavior::HasHorizon(_), Operation::Query(query)) => {
-                return answer_archive_query(*query, 0);
-            }
-            (
-                Behavior::HasHorizon(horizon),
-                Operation::Write(Write { created_at, .. })
-                | Operation::GetTransfer { created_at, .. },
-            ) if *created_at <= horizon => return Outcome::new(ResultCode::TooOld, 0),
             (Behavior::LagsBy(_), Operation::GetTransfer { .. }) => {
                 return Outcome::new(ResultCode::NotFound, 0);
             }
@@ -232,10 +197,10 @@ impl MockReplica {
     }
 }
 
-/// The history has 30 records, one per day, of which the last is retained. The bank's writes are
-/// [`OLD_ARCHIVED_ID`], on day 13, and [`ARCHIVED_ID`], on day 25.
-fn answer_archive_query(query: ActivityQuery, first_kept_index: u64) -> Outcome {
-    let (start_index, detail) = match query {
+/// The history has 30 records, one per day, of which the last is retained. The bank's writes are on
+/// days 13 and 25.
+fn answer_archive_query(query: ActivityQuery) -> Outcome {
+    let detail = match query {
         ActivityQuery::FindRange { from, .. } => {
             let start_index = from.map_or(29, |time| time.0.div_ceil(DAY_US).min(30));
             let range = HistoryRange {
@@ -245,7 +210,7 @@ fn answer_archive_query(query: ActivityQuery, first_kept_index: u64) -> Outcome 
                 timestamp: Timestamp(30 * DAY_US),
                 account: None,
             };
-            (start_index, Detail::Range(Box::new(range)))
+            Detail::Range(Box::new(range))
         }
         ActivityQuery::ReadWrites {
             start_index,
@@ -256,14 +221,14 @@ fn answer_archive_query(query: ActivityQuery, first_kept_index: u64) -> Outcome 
                 end_index,
                 ..Page::build_empty(start_index)
             };
-            let writes = [(13, OLD_ARCHIVED_ID), (25, ARCHIVED_ID)].into_iter();
-            for (day, id) in writes.filter(|(day, _)| (start_index..end_index).contains(day)) {
+            let writes = [13, 25].into_iter();
+            for day in writes.filter(|day| (start_index..end_index).contains(day)) {
                 let record = Record {
                     sequence: 1,
                     timestamp: Timestamp(day * DAY_US),
                     event: Event::Write(WriteEvent {
                         bank_id: BankId(1),
-                        id,
+                        id: OperationId::from_u128(day.into()),
                         age_us: 0,
                         result: ResultCode::Ok,
                         counterparty_id: None,
@@ -274,16 +239,13 @@ fn answer_archive_query(query: ActivityQuery, first_kept_index: u64) -> Outcome 
                 };
                 page.entries.push_record(day, &record.encode_to_vec());
             }
-            (start_index, Detail::Page(Box::new(page)))
+            Detail::Page(Box::new(page))
         }
         query => panic!("query={query:?}"),
     };
-    match start_index < first_kept_index {
-        true => Outcome::new(ResultCode::TooOld, 0),
-        false => Outcome {
-            detail,
-            ..Outcome::new(ResultCode::Ok, 0)
-        },
+    Outcome {
+        detail,
+        ..Outcome::new(ResultCode::Ok, 0)
     }
 }
 
@@ -374,9 +336,7 @@ impl Handler for MockReplica {
         );
         let has_reset = matches!(
             self.behavior,
-            Behavior::KeepsRecordsAfterReset(_)
-                | Behavior::SendsReceiptOfReset(_)
-                | Behavior::HasResetWithFrozenTime { .. }
+            Behavior::SendsReceiptOfReset(_) | Behavior::HasResetWithFrozenTime { .. }
         );
         let reply = Reply {
             view: heronfield_protocol::View::for_reset(has_reset.into()),

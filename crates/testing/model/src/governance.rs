@@ -110,6 +110,13 @@ impl LedgerState {
                 self.change_balances(&[(terms.account_id, -terms.amount.0)])?;
             }
             GovernanceAction::SetDirectoryEntry(entry) => self.set_directory_entry(entry)?,
+            GovernanceAction::ImportIds(import) => {
+                let is_expected = self.import_end_segment == Some(import.end_segment)
+                    && self.imported_segment.is_none()
+                    && import.first_segment <= import.end_segment;
+                require_condition(is_expected, heronfield_protocol::ResultCode::WrongImport)?;
+                self.imported_segment = Some(import.first_segment);
+            }
             GovernanceAction::ChangeReplicas(change) => self.change_replicas(&change)?,
         }
         Ok(())

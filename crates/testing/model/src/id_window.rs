@@ -33,14 +33,24 @@ impl IdWindow {
         }
     }
 
+    /// Starts again from `first_segment`, at the next [`Self::expire_records`].
+    pub fn import_ids(&mut self, first_segment: u64) {
+        self.expired_count = first_segment * self.parameters.segment_record_count;
+        self.first_index = Some(self.expired_count);
+    }
+
     /// Takes the encoding of every record that has left the retention since genesis, after a block with `rules`.
     pub fn expire_records(&mut self, records: &[Vec<u8>], rules: RulesVersion) {
         let start = std::mem::replace(&mut self.expired_count, records.len() as u64);
         if rules < RulesVersion::V4 {
             return;
         }
-        let span_size =
-            self.parameters.id_span_segment_count * self.parameters.segment_record_count;
+        let Parameters {
+            id_span_segment_count: segment_count,
+            segment_record_count: segment_size,
+            ..
+        } = self.parameters;
+        let span_size = segment_count * segment_size;
         for (index, record) in (start..).zip(&records[start as usize..]) {
             let header = RecordHeader::decode_prefix(record).expect("the record is valid");
             let span = self.spans.entry(index / span_size).or_default();
@@ -49,9 +59,10 @@ impl IdWindow {
                 span.record_indexes.entry((bank_id, id)).or_insert(index);
             }
             self.first_index.get_or_insert(index);
-            while (index + 1).is_multiple_of(self.parameters.segment_record_count)
+            while (index + 1).is_multiple_of(segment_size)
                 && let span_count @ 2.. = self.spans.len() as u64
                 && let Some(oldest) = self.spans.first_entry()
+                && index / segment_size >= (oldest.key() + 1) * segment_count + segment_count / 8
                 && (header.timestamp.0 - oldest.get().last_timestamp.0
                     >= self.parameters.id_retention_us
                     || span_count > Parameters::MAX_ID_SPAN_COUNT)

@@ -46,6 +46,10 @@ pub struct LedgerState {
     pub offers: BTreeMap<PaymentKey, OfferState>,
     /// The index of the oldest record whose id is known.
     pub id_window_start: u64,
+    /// The `end_segment` of the import of ids that the block awaits.
+    pub import_end_segment: Option<u64>,
+    /// The `first_segment` of the import that the block has accepted.
+    pub imported_segment: Option<u64>,
     /// From rules version 3, these leave their banks' lists.
     pub revoked_keys: BTreeSet<PublicKey>,
     pub currencies: BTreeSet<Currency>,

@@ -61,6 +61,8 @@ pub struct Model {
     unindexed_count: u32,
     /// Whether the current operation does.
     is_unindexed: bool,
+    /// Whether its actual result is `index_behind`.
+    is_answered_index_behind: bool,
     writes: BTreeMap<(BankId, OperationId), FirstWrite>,
     first_retained_index: u64,
     id_window: IdWindow,
@@ -90,6 +92,7 @@ impl Model {
             skipped_result: ResultCode::Throttled,
             unindexed_count: 0,
             is_unindexed: false,
+            is_answered_index_behind: false,
             writes: BTreeMap::new(),
             first_retained_index: 0,
             id_window: IdWindow::new(parameters),
@@ -121,6 +124,11 @@ impl Model {
         if Some(&context.calendar_time) < self.confirmed_times.last() {
             self.confirmed_times.push(Timestamp(0));
         }
+        let awaits_import = context.rules >= RulesVersion::V4
+            && self.first_retained_index > 0
+            && self.id_window.get_first_index().is_none();
+        self.state.import_end_segment = awaits_import
+            .then(|| self.first_retained_index / self.state.parameters.segment_record_count);
         self.state.replicas.start_block();
         self.state.expire_holds();
         self.state.expire_offers();
@@ -207,6 +215,7 @@ impl Model {
         let bank_id = header.bank_id;
         let throttled = Outcome::new(ResultCode::Throttled, self.sequence);
         self.is_unindexed = self.unindexed_count > 0;
+        self.is_answered_index_behind = actual.result == ResultCode::IndexBehind;
         self.unindexed_count = self.unindexed_count.saturating_sub(1);
         if let Some(count) = self.skipped_count.checked_sub(1) {
             self.skipped_count = match self.state.rules >= RulesVersion::V3 {

@@ -1,6 +1,6 @@
 //! A fault of a bank: it resends transfers under a later `created_at`, with the same or other terms,
 //! and then resends each of those unchanged until its record has expired. An id that was answered `id_used` is then
-//! sent under the current date without any requirement, so that only the replicas' id index stops it.
+//! sent under the current date, so that only the replicas' id index stops it.
 //!
 //! No such attempt may take a new sequence number, which the history checker verifies (P8). The
 //! simulator and the process harness draw the same traffic.

@@ -6,8 +6,8 @@ mod replica_files;
 pub mod view_reset;
 
 pub use offline::{
-    AuditReport, MissingFiles, OfflineError, SplitState, StateInventory, StoredState,
-    format_details_name, format_index_name, format_segment_name, parse_details_name,
+    AuditReport, ImportOptions, MissingFiles, OfflineError, SplitState, StateInventory,
+    StoredState, format_details_name, format_index_name, format_segment_name, parse_details_name,
     parse_segment_name, withdraw_checkpoint,
 };
 pub use replica_files::ReplicaFiles;

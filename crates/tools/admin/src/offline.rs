@@ -6,6 +6,7 @@
 mod audit;
 mod backup;
 mod details;
+mod id_import;
 mod ids;
 mod inventory;
 mod restore_space;
@@ -29,6 +30,7 @@ use heronfield_state_files::epochs::read_committee;
 use heronfield_state_files::history::{Geometry, Segment, SegmentIndex, SegmentTarget};
 use heronfield_state_files::ids::IdManifest;
 use heronfield_storage::{FileSystem, IoError, OpenMode};
+pub use id_import::ImportOptions;
 pub use inventory::{MissingFiles, SplitState, StateInventory};
 
 /// Why a stored state cannot be copied or audited.

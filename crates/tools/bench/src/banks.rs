@@ -77,7 +77,6 @@ impl Banks {
                 limits,
             )
             // The load never changes the date of an id, and measures the ledger alone.
-            .map(|client| client.without_id_index())
         };
         let banks = Self {
             clients: bank_ids

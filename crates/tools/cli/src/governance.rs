@@ -13,11 +13,12 @@ use heronfield_files::Access;
 use heronfield_formats::governance::{Action, ProposalFile, build_approved_write, is_operator};
 use heronfield_formats::time::format_time;
 use heronfield_membership::{read_saved_committee, update_committee};
-use heronfield_protocol::{Approval, BankId, Genesis, Proposal};
+use heronfield_protocol::{Approval, BankId, Genesis, GovernanceAction, Proposal};
 use heronfield_signer::Signer;
 use serde_json::json;
 
 use crate::bank::{ConnectionOptions, execute_write};
+use crate::replica::locate_replica_files;
 use crate::view_reset::saved_approvals::save_approval;
 
 /// The subcommands of `governance`.
@@ -52,6 +53,9 @@ pub enum GovernanceCommand {
         /// The file to create
         #[arg(long = "output", value_name = "FILE")]
         approval_file: PathBuf,
+        /// For import-ids: the replica that must hold the index [default: replica.toml beside --config]
+        #[arg(long, value_name = "FILE")]
+        replica_config: Option<PathBuf>,
     },
     /// Enact a proposal that 2f+1 operators have approved; safe to repeat
     #[command(
@@ -99,9 +103,18 @@ impl GovernanceCommand {
                 proposal_file,
                 config,
                 approval_file,
+                replica_config,
             } => {
                 let file: ProposalFile = read_json_file(&proposal_file)?;
-                let approval = sign_approval(&file.parse_proposal()?, &config)?;
+                let proposal = file.parse_proposal()?;
+                // An index that too few replicas hold would stop their execution.
+                if let GovernanceAction::ImportIds(import) = proposal.action {
+                    let path = replica_config.unwrap_or(config.with_file_name("replica.toml"));
+                    locate_replica_files(&path)?
+                        .read_archive_state()?
+                        .check_import(import)?;
+                }
+                let approval = sign_approval(&proposal, &config)?;
                 create_json_file(&approval_file, Access::Private, &approval)?;
                 save_approval(&config, &file, &approval);
                 output.print_fields(&json!(file))

@@ -9,7 +9,6 @@ use heronfield_console::parse_command_line;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 fn main() -> ExitCode {
-    heronfield_client::id_index::install_truncation_handler();
     let CommandLine { options, command } = parse_command_line();
     options.run_main(|output| command.run_command(output))
 }

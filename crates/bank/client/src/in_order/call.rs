@@ -9,7 +9,6 @@ use heronfield_protocol::{Operation, OperationId, Outcome, ResultCode};
 
 use super::window::RequestWindow;
 use crate::batch::THROTTLE_DELAY;
-use crate::id_index::MAX_UPDATE_COUNT;
 use crate::session::discard_reordered_reads;
 use crate::{CallResult, ClientError, NotSent, OutcomeUnknown, get_result_code};
 
@@ -25,10 +24,6 @@ pub(super) enum Action {
     Send(RequestPlan),
     /// Wait for the oldest request in flight, then call [`OrderedCall::handle_answers`].
     Receive,
-    /// Extend the id index beyond `end_index`, then call [`OrderedCall::handle_index_update`].
-    UpdateIndex {
-        end_index: u64,
-    },
     Sleep(Duration),
     /// Call [`OrderedCall::into_answers`].
     Finish,
@@ -42,8 +37,6 @@ pub(super) struct RequestPlan {
     pub max_bytes: usize,
     /// The marker of the request in flight that must execute before it.
     pub required_id: Option<OperationId>,
-    /// If `false`, the ledger must refuse each id that is neither retained nor in the id index.
-    pub can_use_new_ids: bool,
 }
 
 /// What the driver has sent for a [`RequestPlan`].
@@ -54,8 +47,6 @@ pub(super) struct SentRequest {
     pub byte_count: usize,
     /// A write of the caller cannot serve as the marker, because an earlier call may have recorded it.
     pub marker_id: Option<OperationId>,
-    /// How far the id index had read the history when the request was built.
-    pub end_index: u64,
 }
 
 struct InFlightRequest {
@@ -78,10 +69,6 @@ pub(super) struct OrderedCall<'a> {
     pending_action: Option<Action>,
     /// The start of [`THROTTLE_TIMEOUT`].
     progressed_at: Duration,
-    /// The updates of the id index since the last answer.
-    update_count: u32,
-    /// After a failed update, the known ids are still answered, and the others are `index_behind`.
-    can_use_new_ids: bool,
     has_deadline_passed: bool,
     /// The error that has ended the call early.
     final_error: Option<ClientError>,
@@ -98,8 +85,6 @@ impl<'a> OrderedCall<'a> {
             abandoned: AbandonedRequests::default(),
             pending_action: None,
             progressed_at: Duration::ZERO,
-            update_count: 0,
-            can_use_new_ids: true,
             has_deadline_passed: false,
             final_error: None,
         }
@@ -123,7 +108,6 @@ impl<'a> OrderedCall<'a> {
                 start_index,
                 max_bytes: self.window.request_bytes,
                 required_id,
-                can_use_new_ids: self.can_use_new_ids,
             }),
             false => Action::Receive,
         }
@@ -162,7 +146,7 @@ impl<'a> OrderedCall<'a> {
             .take_while(|(index, answer)| !self.is_interruption(*index, answer))
             .count();
         if answered_count > 0 {
-            (self.progressed_at, self.update_count) = (now, 0);
+            self.progressed_at = now;
         }
         self.answers.extend(answers.drain(..answered_count));
         let Some(interruption) = answers.first() else {
@@ -186,7 +170,7 @@ impl<'a> OrderedCall<'a> {
             None => *answer != Err(OutcomeUnknown::ReorderedRead.into()),
             Some(ResultCode::Throttled) => true,
             Some(ResultCode::NotFound) => has_dependents(&self.operations[index..]),
-            Some(result) => result == ResultCode::IndexBehind && self.can_use_new_ids,
+            Some(_) => false,
         }
     }
 
@@ -201,17 +185,9 @@ impl<'a> OrderedCall<'a> {
         // A requirement that stays `not_found` throttles its dependents.
         let error = interruption.clone().err().unwrap_or(THROTTLED);
         let SentRequest {
-            length,
-            byte_count,
-            end_index,
-            ..
+            length, byte_count, ..
         } = request.sent;
         match error.get_result_code() {
-            Some(ResultCode::IndexBehind) if self.update_count < MAX_UPDATE_COUNT => {
-                self.update_count += 1;
-                self.pending_action = Some(Action::UpdateIndex { end_index });
-            }
-            Some(ResultCode::IndexBehind) => self.handle_index_update(false, now),
             Some(_) if now - self.progressed_at >= THROTTLE_TIMEOUT => {
                 self.final_error = Some(error)
             }
@@ -230,10 +206,6 @@ impl<'a> OrderedCall<'a> {
                 }
             }
         }
-    }
-
-    pub fn handle_index_update(&mut self, has_advanced: bool, now: Duration) {
-        (self.can_use_new_ids, self.progressed_at) = (has_advanced, now);
     }
 
     pub fn get_in_flight_count(&self) -> usize {

@@ -70,24 +70,17 @@ impl Client {
                 return vec![answer; operations.len()];
             }
         }
-        // Each request has its own requirements, which also cover its marker.
-        let sender = self.without_id_index();
-        let index = self
-            .id_index
-            .as_ref()
-            .filter(|_| self.needs_id_index(operations));
         let mut call = OrderedCall::new(operations, self.get_limits().timeout);
         let (started_at, mut batches) = (Instant::now(), VecDeque::new());
         let mut link_bytes = 0;
         loop {
             match call.take_action() {
                 Action::Send(plan) => {
-                    let (index, unsent) =
-                        (index.map(AsRef::as_ref), &operations[plan.start_index..]);
+                    let unsent = &operations[plan.start_index..];
                     let (batch, request) =
-                        PendingBatch::submit_prefix(&sender, index, unsent, plan, deadline).await;
+                        PendingBatch::submit_prefix(self, unsent, plan, deadline);
                     link_bytes = self.get_link_bytes();
-                    batches.push_back(Box::pin(batch.receive_answers(&sender)));
+                    batches.push_back(Box::pin(batch.receive_answers(self)));
                     call.handle_sent_request(request, started_at.elapsed());
                 }
                 Action::Receive => {
@@ -107,13 +100,6 @@ impl Client {
                     call.handle_answers(answers, has_overtaken, started_at.elapsed());
                     batches.truncate(call.get_in_flight_count());
                     report_progress(call.get_answer_count());
-                }
-                Action::UpdateIndex { end_index } => {
-                    let has_advanced = match index {
-                        Some(index) => index.wait_for_update(&sender, end_index).await,
-                        None => false,
-                    };
-                    call.handle_index_update(has_advanced, started_at.elapsed());
                 }
                 Action::Sleep(duration) => Delay::new(duration).await,
                 Action::Finish => return call.into_answers(),

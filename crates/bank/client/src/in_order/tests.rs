@@ -36,9 +36,7 @@ fn build_writes(write_count: u128) -> Vec<Operation<'static>> {
 #[derive(Default)]
 struct Simulation {
     deadline: Option<Duration>,
-    can_update_index: bool,
     now: Duration,
-    update_count: usize,
     /// The indexes of the operations of each request.
     requests: Vec<Range<usize>>,
     max_in_flight_count: usize,
@@ -69,7 +67,6 @@ impl Simulation {
                         length: answers.len(),
                         byte_count: answers.len() * OPERATION_BYTES,
                         marker_id: build_marker_id(self.requests.len()),
-                        end_index: 0,
                     };
                     call.handle_sent_request(sent, self.now);
                     let latency = if answers[0] == NO_REPLY {
@@ -90,10 +87,6 @@ impl Simulation {
                     }
                     call.handle_answers(answers, has_overtaken, self.now);
                     replies.truncate(call.get_in_flight_count());
-                }
-                Action::UpdateIndex { .. } => {
-                    self.update_count += 1;
-                    call.handle_index_update(self.can_update_index, self.now);
                 }
                 Action::Sleep(duration) => self.now += duration,
                 Action::Finish => return call.into_answers(),
@@ -120,7 +113,6 @@ fn send_nothing_behind_a_request_without_a_marker() {
         length: 1,
         byte_count: OPERATION_BYTES,
         marker_id: None,
-        end_index: 0,
     };
     call.handle_sent_request(sent, Duration::ZERO);
     assert_eq!(call.take_action(), Action::Receive);
@@ -184,23 +176,4 @@ fn report_not_sent_only_for_operations_that_no_request_has_carried() {
         vec![Err(OutcomeUnknown::Interrupted(refusal).into()); 128]
     );
     assert_eq!(answers[128..], vec![Err(refusal.into()); 72]);
-}
-
-#[test]
-fn answer_known_ids_while_the_index_stays_behind() {
-    for (can_update_index, expected_update_count) in [(false, 1), (true, 32)] {
-        let mut simulation = Simulation {
-            can_update_index,
-            ..Simulation::default()
-        };
-        let index_behind = build_refusal(ResultCode::IndexBehind);
-        let answers = simulation.run_call(&build_writes(2), |plan, index| {
-            match index == 1 && !plan.can_use_new_ids {
-                true => build_outcome(index),
-                false => index_behind.clone(),
-            }
-        });
-        assert_eq!(answers, [index_behind, build_outcome(1)]);
-        assert_eq!(simulation.update_count, expected_update_count);
-    }
 }

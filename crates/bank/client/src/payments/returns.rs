@@ -101,7 +101,7 @@ impl Client {
                 created_at: Timestamp::read_clock(),
             }
             .build_lookup();
-            let first = self.without_id_index().execute_operation(lookup).await?;
+            let first = self.execute_operation(lookup).await?;
             if matches!(first.detail, Detail::StoredWrite(write) if !write.has_moved_money) {
                 return Ok(None);
             }
@@ -144,7 +144,6 @@ impl Client {
         };
         // The ledger refuses a return whose id it may have forgotten.
         Ok(self
-            .without_id_index()
             .execute_operation(write_id.build_write(command).with_details(details))
             .await?)
     }
@@ -200,7 +199,7 @@ impl Client {
         reason: ReasonCode,
         details: Option<&[u8]>,
     ) -> Result<Outcome, PaymentError> {
-        let client = self.with_shared_timeout().without_id_index();
+        let client = self.with_shared_timeout();
         let original = require_settled(client.get_payment(key).await?)?;
         let notice = Notice {
             kind,

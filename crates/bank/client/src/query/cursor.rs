@@ -94,7 +94,7 @@ impl Client {
     }
 
     /// Returns the retained records before the block time `to`, with the lineage of the same history.
-    pub(crate) async fn find_retained_range(
+    async fn find_retained_range(
         &self,
         to: Option<Timestamp>,
     ) -> Result<(HistoryRange, Lineage), QueryError> {

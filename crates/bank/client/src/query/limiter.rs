@@ -13,7 +13,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 /// Enough for the default read budget of 200 queries a second at a latency of 0.6 s.
 const MAX_QUERIES_PER_KIND: usize = 128;
 
-/// Each kind of query has its own limit, so that statements delay neither a receipt nor the id index.
+/// Each kind of query has its own limit, so that statements delay neither a receipt nor the first outcome of a used id.
 #[derive(Default)]
 pub(crate) struct QueryLimiter {
     semaphores: Mutex<HashMap<Discriminant<ActivityQuery>, Arc<Semaphore>>>,

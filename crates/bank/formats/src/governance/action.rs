@@ -3,8 +3,8 @@
 use clap::{ArgAction, Args, Subcommand};
 use heronfield_protocol::money::MoneyError;
 use heronfield_protocol::{
-    AccountAmount, AccountId, Amount, BankId, Bic, Currency, DirectoryEntry, GovernanceAction,
-    PublicKey, ReplicaChange, RulesVersion,
+    AccountAmount, AccountId, Amount, BankId, Bic, Currency, Digest, DirectoryEntry,
+    GovernanceAction, IdImport, PublicKey, ReplicaChange, RulesVersion,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::openapi::{ObjectBuilder, OneOfBuilder, Type};
@@ -110,6 +110,22 @@ pub enum Action {
         #[schema(schema_with = build_optional_account_schema)]
         settlement_account: Option<AccountId>,
     },
+    /// Add the ids that expired before release 0.4 to the id index, as `archive index-ids` prints them
+    #[command(
+        after_help = "Example:\n  heronfield governance propose p.json import-ids --first-segment 0 --end-segment 57000 --root 3d4f..."
+    )]
+    ImportIds {
+        /// The oldest segment whose ids are imported
+        #[arg(long, value_name = "NUMBER")]
+        first_segment: u64,
+        /// The oldest retained segment
+        #[arg(long, value_name = "NUMBER")]
+        end_segment: u64,
+        /// The hash of the index
+        #[arg(long, value_name = "HEX", value_parser = parse_digest)]
+        #[schema(value_type = String)]
+        root: Digest,
+    },
     /// Give a voter new keys, a new operator or a new address, or replace it by an observer, in a new epoch
     #[command(
         after_help = "Example:\n  heronfield governance propose p.json replace-replica --index 3 --descriptor descriptor.json --address d.example:7400"
@@ -139,6 +155,10 @@ pub enum Action {
         after_help = "Example:\n  heronfield governance propose p.json remove-observer --index 100"
     )]
     RemoveObserver(#[schema(inline)] ObserverRemoval),
+}
+
+fn parse_digest(text: &str) -> Result<Digest, hex::FromHexError> {
+    hex::FromHex::from_hex(text).map(Digest)
 }
 
 /// An account number is a JSON number or, as it must be from 2^53 on, a string.
@@ -223,6 +243,15 @@ impl Action {
                 GovernanceAction::ChangeReplicas(replacement.to_change())
             }
             Self::Resize(ref resizing) => GovernanceAction::ChangeReplicas(resizing.to_change()?),
+            Self::ImportIds {
+                first_segment,
+                end_segment,
+                root,
+            } => GovernanceAction::ImportIds(IdImport {
+                first_segment,
+                end_segment,
+                root,
+            }),
             Self::ActivateRules { rules_version } => {
                 GovernanceAction::ChangeReplicas(ReplicaChange {
                     rules_version: Some(RulesVersion(rules_version)),

@@ -1,5 +1,5 @@
-//! Bounds the open connections, so that callers leave the gateway the descriptors for its replicas
-//! and its id index. Further callers wait in the listen backlog.
+//! Bounds the open connections, so that callers leave the gateway the descriptors for its replicas.
+//! Further callers wait in the listen backlog.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -8,7 +8,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Bounds the memory of the connections' buffers.
 const MAX_CONNECTION_COUNT: u64 = 16_384;
-/// For the id index with those that it replaces, the pollers and the standard streams.
+/// For the key files, the pollers and the standard streams.
 const RESERVED_FILE_COUNT: u64 = 96;
 /// A connection, the parallel attempts of a new one, and a status query.
 const FILE_COUNT_PER_REPLICA: u64 = 4;

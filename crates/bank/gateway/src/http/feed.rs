@@ -14,7 +14,7 @@ use axum::http::{HeaderMap, HeaderName, header};
 use axum::response::sse::{Event, KeepAlive, Sse};
 use axum::response::{IntoResponse, Response};
 use futures_util::{Stream, StreamExt, stream};
-use heronfield_client::QueryError;
+use heronfield_client::{Client, QueryError};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
@@ -34,6 +34,18 @@ pub(super) struct FeedQuery {
     /// Without either, the feed starts now.
     #[param(nullable = false)]
     cursor: Option<u64>,
+}
+
+/// Keeps [`Client::get_known_cursor`] recent, for feeds that start while the ledger does not answer.
+pub(super) async fn refresh_known_cursor(client: Client) {
+    const REFRESH_INTERVAL: Duration = Duration::from_secs(15);
+    loop {
+        let interval = match client.find_feed_range(None).await {
+            Err(QueryError::Timeout(_)) => Duration::from_millis(250),
+            _ => REFRESH_INTERVAL,
+        };
+        tokio::time::sleep(interval).await;
+    }
 }
 
 /// Follow everything that touches the bank's accounts, in ledger order.

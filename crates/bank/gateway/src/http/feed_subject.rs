@@ -217,6 +217,7 @@ impl FeedSubject {
                 return "activate_rules";
             }
             GovernanceAction::ChangeReplicas(_) => return "change_replicas",
+            GovernanceAction::ImportIds(_) => return "import_ids",
             GovernanceAction::AddCurrency(currency) => {
                 self.currency = Some(CurrencyCode(currency));
                 return "add_currency";

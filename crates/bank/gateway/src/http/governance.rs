@@ -7,7 +7,7 @@ use heronfield_client::WriteId;
 use heronfield_formats::governance::{ProposalFile, build_approved_write};
 use heronfield_formats::versioned_file::VersionedFile;
 use heronfield_protocol::genesis::MAX_REPLICA_COUNT;
-use heronfield_protocol::{Approval, BankId, ResultCode};
+use heronfield_protocol::{Approval, BankId};
 use serde::Deserialize;
 use utoipa::openapi::{ArrayBuilder, ObjectBuilder};
 use utoipa::{PartialSchema, ToSchema};
@@ -98,13 +98,8 @@ pub(super) async fn submit_proposal(
         id: write.id,
         created_at: write.created_at,
     };
-    // The ledger alone enacts these approvals at most once, so an index that is behind must not stop them.
-    let operation = write_id.build_write(write.command);
-    let answer = match gateway.client.execute_operation(operation.clone()).await {
-        Err(error) if error.get_result_code() == Some(ResultCode::IndexBehind) => {
-            client.execute_operation(operation).await
-        }
-        answer => answer,
-    };
+    let answer = client
+        .execute_operation(write_id.build_write(write.command))
+        .await;
     build_response(write_id, answer)
 }

@@ -1,6 +1,6 @@
 //! The bank's HTTP API. The OpenAPI document is generated from the handlers and their types.
 //!
-//! Every write carries the caller's id, and the id index is derived from the history, so a request
+//! Every write carries the caller's id, so a request
 //! may be repeated against any gateway of the bank.
 
 mod accounts;
@@ -166,17 +166,14 @@ pub fn build_openapi() -> utoipa::openapi::OpenApi {
     document
 }
 
-/// Builds the API of the bank of `client`, and starts the updates of its id index.
+/// Builds the API of the bank of `client`, and starts its background tasks.
 fn build_router(
     client: Client,
     can_change_keys: bool,
     is_stopping: watch::Receiver<bool>,
     metrics: Arc<Metrics>,
 ) -> Router {
-    let timeout = client.get_limits().timeout;
-    let client = client.with_index_timeout(timeout);
-    let follower = client.clone();
-    tokio::spawn(async move { follower.follow_history().await });
+    tokio::spawn(feed::refresh_known_cursor(client.clone()));
     tokio::spawn(payments::set_up_encryption(client.clone()));
     let ledger_cache = LedgerCache::default();
     Router::from(list_routes())

@@ -47,7 +47,7 @@ impl ReadinessProbe {
 #[utoipa::path(get, path = PATH, tag = "monitoring", security(()),
     responses((status = OK, description = "The ledger has just answered a read.", body = String)))]
 pub(super) async fn get_readiness(State(gateway): SharedGateway) -> Result<&'static str, Problem> {
-    let client = gateway.client.without_id_index();
+    let client = gateway.client.clone();
     if gateway.readiness_probe.is_ledger_answering(client).await {
         return Ok("ready\n");
     }

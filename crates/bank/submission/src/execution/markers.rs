@@ -71,7 +71,7 @@ pub async fn write_markers(
             break;
         }
         let new_answers = match find_accepted_date(client, created_at).await {
-            // The date is not the cause: the id has a tombstone, or an unconfirmed entry in the index.
+            // The date is not the cause: the id is used, and no archive has its record.
             Ok(date) if date == created_at => break,
             Ok(date) => {
                 created_at = date.saturating_add(margin).min(Timestamp::read_clock());
@@ -101,7 +101,7 @@ async fn find_accepted_date(
     client: &Client,
     min_date: Timestamp,
 ) -> Result<Timestamp, ClientError> {
-    let (client, id) = (client.without_id_index(), generate_undated_id());
+    let id = generate_undated_id();
     let (mut start, mut end) = (min_date.0, Timestamp::read_clock().0);
     while start < end {
         let step = (end - start).div_ceil(PROBE_COUNT);

@@ -5,7 +5,7 @@
 //! stop at half of the budget, so that they alone never throttle the bank's writes.
 //!
 //! Look-ups and queries have a [`Bucket`] of their own, and only that counts towards their half. Resends
-//! can keep the whole budget exhausted, and new payments need look-ups and the id index's queries.
+//! can keep the whole budget exhausted, and new payments need look-ups and queries.
 //!
 //! A hit is charged for the page that it reads. A resent request repeats consecutive records, which
 //! share pages, so a bank can resend its traffic much faster than it can probe scattered ids.
@@ -359,13 +359,15 @@ impl ReadBudgets {
         self.add_charge(bank_index, Bucket::Main, cost_us / COPIED_BYTES_PER_READ);
     }
 
-    pub fn charge_query(&mut self, bank_index: u32, bucket: Bucket) {
+    pub fn charge_query(&mut self, bank_index: u32, bucket: Bucket, operation: &Operation<'_>) {
+        let read_count = match operation {
+            Operation::Query(query) if self.rules.discounts_old_pages && query.is_short_read() => 1,
+            _ => QUERY_READ_COUNT,
+        };
         self.add_charge(
             bank_index,
             bucket,
-            self.parameters
-                .old_read_cost_us
-                .saturating_mul(QUERY_READ_COUNT),
+            self.parameters.old_read_cost_us.saturating_mul(read_count),
         );
     }
 

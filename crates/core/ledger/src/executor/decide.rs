@@ -40,6 +40,8 @@ pub(super) struct Decider<'a> {
     pub cluster_id: &'a ClusterId,
     /// The index of the oldest record whose id is retained or in the id index.
     pub first_id_index: u64,
+    /// The `end_segment` of the import of ids that can be accepted.
+    pub import_end_segment: Option<u64>,
     /// `None` if no change of replicas can be accepted, as after another in the same block.
     pub committee: Option<&'a Committee>,
 }

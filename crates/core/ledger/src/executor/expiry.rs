@@ -52,13 +52,16 @@ pub(super) fn expire_holds_and_keys(recorder: &mut Recorder<'_>) -> Result<(), A
 /// and then the new start of the history.
 ///
 /// The state keeps at least `retention_bytes` and at least `min_retention_us` of history, apart from the
-/// operators' records, which never leave.
+/// operators' records, which never leave. While an import of ids is pending, only the limit of its size applies.
 pub(super) fn expire_segments(
     recorder: &mut Recorder<'_>,
     parameters: &Parameters,
     context: BlockContext,
     start: ExpiryClock,
 ) -> Result<(), ApplyError> {
+    if recorder.id_import.is_some() {
+        return Ok(());
+    }
     let rules = context.rules.get_switches();
     // Expiry appends records. Counting only the earlier ones guarantees that the loop ends.
     let record_count = recorder.get_tables().get_record_count();
@@ -101,7 +104,9 @@ pub(super) fn expire_segments(
                     .horizons
                     .iter()
                     .all(|horizon| horizon.created_at.0 <= max_horizon));
-        let is_due = is_surplus && (!rules.indexes_expired_ids || ticks.next().is_some());
+        let is_due = is_surplus
+            && recorder.pending_import.is_none()
+            && (!rules.indexes_expired_ids || ticks.next().is_some());
         if !is_due && retained_count <= MAX_RETAINED_RECORD_COUNT {
             return Ok(());
         }

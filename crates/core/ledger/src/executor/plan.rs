@@ -9,6 +9,7 @@ use heronfield_protocol::{BankId, BlockContext, Operation, OperationId};
 use super::budget::ReadBudgets;
 use super::decoded_block::{Candidate, CandidateKind, DecodedBlock, Step, get_end_key, get_id};
 use super::expired_ids::{add_expired_candidates, may_have_expired};
+use super::id_import::PendingImport;
 use super::repeats::needs_record;
 use super::{ExecutionError, Executor, HistoryReader, RequestContent};
 use crate::Tables;
@@ -25,6 +26,7 @@ pub(super) struct BlockPlan<'a> {
     pub expired_records: BTreeMap<usize, u64>,
     /// The index of the oldest record whose id is retained or in the id index.
     pub first_id_index: u64,
+    pub pending_import: Option<PendingImport>,
     pub budgets: ReadBudgets,
 }
 
@@ -45,6 +47,7 @@ impl<'a> BlockPlan<'a> {
             first_id_index: reader
                 .get_first_id_index()
                 .unwrap_or(tables.get_first_retained_index()),
+            pending_import: PendingImport::find_import(executor, context, reader),
             budgets: ReadBudgets::new(executor.parameters, tables, context),
         };
         if reader.get_first_id_index().is_some() {
@@ -139,7 +142,7 @@ impl<'a> BlockPlan<'a> {
                 if !self.budgets.admit_operation(requester, debt, operation) {
                     *step = Step::Throttled;
                 } else if self.budgets.costs_query(tables, operation) {
-                    self.budgets.charge_query(bank_index, bucket);
+                    self.budgets.charge_query(bank_index, bucket, operation);
                     debt = self.budgets.get_debt(tables, bank_index);
                 }
                 while let Some(candidate) = candidates.next_if(|next| next.operation_index == index)

@@ -6,10 +6,11 @@ use std::mem::ManuallyDrop;
 use heronfield_protocol::record::MAX_RECORD_BYTES;
 use heronfield_protocol::{
     AccountState, ActivityQuery, ApprovedProposal, Command, Committee, Compact, Detail, Details,
-    DetailsRef, Event, Outcome, Record, ResultCode, Timestamp, WriteEvent,
+    DetailsRef, Event, IdImport, Outcome, Record, ResultCode, Timestamp, WriteEvent,
 };
 
 use super::epochs::to_replica_change;
+use super::id_import::{PendingImport, to_id_import};
 use super::plan::BlockPlan;
 use super::{BlockOutput, DetailsRun, Executor, RequestContent};
 use crate::activity::{
@@ -26,6 +27,9 @@ pub(super) struct Recorder<'a> {
     /// The committee of the epoch, until a record ends that.
     pub committee: &'a mut Option<Committee>,
     replica_change: Option<ApprovedProposal>,
+    /// That before this block. An import takes effect in the next.
+    pub pending_import: Option<PendingImport>,
+    pub id_import: Option<IdImport>,
     pub records: &'a mut BlockRecords,
     pub replies: Vec<LedgerReply>,
     details: Vec<DetailsRun>,
@@ -95,6 +99,8 @@ impl<'a> Recorder<'a> {
             page_jobs: Vec::new(),
             committee,
             replica_change: None,
+            pending_import: plan.pending_import,
+            id_import: None,
             feed_builder,
         }
     }
@@ -112,6 +118,9 @@ impl<'a> Recorder<'a> {
             && let Some(change) = to_replica_change(write, record.timestamp)
         {
             (*self.committee, self.replica_change) = (None, Some(change));
+        }
+        if let Event::Write(write) = &record.event {
+            self.id_import = self.id_import.or(to_id_import(write));
         }
         let record_index = self.append_record(&record);
         if let Some((bank_id, id)) = record.get_header().ended_write {
@@ -292,6 +301,7 @@ impl<'a> Recorder<'a> {
             replies: self.replies,
             page_jobs: self.page_jobs,
             replica_change: self.replica_change,
+            id_import: self.id_import,
         }
     }
 }

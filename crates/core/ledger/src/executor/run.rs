@@ -12,8 +12,8 @@ use bytes::Bytes;
 use heronfield_prefetch::{PREFETCH_BURST_SIZE, prefetch_lines};
 use heronfield_protocol::outcome::OutcomeEncoder;
 use heronfield_protocol::{
-    ActivityQuery, BlockContext, ClusterId, Command, Operation, Outcome, ResultCode, Timestamp,
-    WriteEvent,
+    ActivityQuery, BlockContext, ClusterId, Command, Operation, OperationId, Outcome, ResultCode,
+    Timestamp, WriteEvent,
 };
 
 use super::decide::{Decider, Sender};
@@ -152,7 +152,8 @@ impl Runner<'_, '_> {
         };
         let (Some(slot), false) = (
             self.recorder.index.find_free_slot(hash, end),
-            self.is_too_old(sender, Some(write.created_at)) || operation_index < self.unindexed_end,
+            self.is_too_old(sender, Some(write.created_at))
+                || self.is_unindexed(sender, write.id, operation_index),
         ) else {
             return Ok(None);
         };
@@ -297,6 +298,16 @@ impl Runner<'_, '_> {
         prefetch_lines(&self.hints[next_indexes]);
     }
 
+    /// Returns whether `id` may have expired although neither the id index nor that of a requirement has it.
+    #[inline(always)]
+    fn is_unindexed(&self, sender: Sender<'_>, id: OperationId, operation_index: usize) -> bool {
+        operation_index < self.unindexed_end
+            || self.recorder.pending_import.is_some_and(|import| {
+                let bank = self.recorder.get_tables().get_bank(sender.bank_index);
+                import.may_include(bank, id, sender.header.expires_at)
+            })
+    }
+
     /// `created_at` is `None` for a look-up that does not know it.
     #[inline(always)]
     fn is_too_old(&self, sender: Sender<'_>, created_at: Option<Timestamp>) -> bool {
@@ -354,6 +365,13 @@ impl Runner<'_, '_> {
             calendar_time: self.context.calendar_time,
             cluster_id: self.cluster_id,
             first_id_index: self.first_id_index,
+            import_end_segment: match self.recorder.id_import {
+                None => self
+                    .recorder
+                    .pending_import
+                    .map(|import| import.end_segment),
+                Some(_) => None,
+            },
             committee: self.recorder.committee.as_ref(),
         }
     }

@@ -121,6 +121,100 @@ fn replay_earlier_rules_without_the_index() {
     );
 }
 
+/// Returns a UUIDv7 that was generated at `time`.
+fn build_dated_id(time: Timestamp) -> OperationId {
+    OperationId::from_u128(u128::from(time.0 / 1000) << 80 | 0x7000_8000 << 48)
+}
+
+#[test]
+fn refuse_each_id_that_may_have_expired_under_earlier_rules_until_the_import() {
+    let (mut ledger, first) = expire_transfer(RulesVersion::V3);
+    let (old_time, import) = (START_TIME, ledger.build_import());
+    (ledger.rules, ledger.now.0) = (RulesVersion::V4, ledger.now.0 + 1_000_000);
+    let mut new_write = ledger.build_write(build_transfer_command(1, 2, 1));
+    let (new_id, future_time) = (new_write.id, Timestamp(ledger.now.0 + 2_000_000));
+    for id in [
+        first.id,
+        new_id,
+        build_dated_id(old_time),
+        build_dated_id(future_time),
+    ] {
+        new_write.id = id;
+        let operations = [
+            build_lookup(&new_write),
+            Operation::Write(new_write.clone()),
+        ];
+        assert_eq!(
+            list_results(&ledger.submit_operations(1, &operations)),
+            [IndexBehind; 2]
+        );
+        ledger.restart_executor(id.0[15]);
+    }
+    // No segment expires meanwhile, however many records follow.
+    for _ in 0..200 {
+        new_write.id = build_dated_id(ledger.now);
+        assert_eq!(ledger.submit_write(1, &new_write).result, Ok);
+    }
+    assert_eq!(ledger.build_import(), import);
+
+    let end_segment = import.end_segment - 1;
+    ledger.expect_governance([
+        (
+            GovernanceAction::ImportIds(IdImport {
+                end_segment,
+                ..import
+            }),
+            WrongImport,
+        ),
+        (GovernanceAction::ImportIds(import), Ok),
+        (GovernanceAction::ImportIds(import), WrongImport),
+    ]);
+    expect_id_used(&[ledger.submit_write(1, &redate_write(&first, ledger.now))]);
+    assert_eq!(
+        ledger.submit_command(1, build_transfer_command(1, 2, 1)),
+        Ok
+    );
+    assert_eq!(ledger.get_balance(1), 794);
+    expire_all_records(&mut ledger);
+}
+
+#[test]
+fn keep_a_span_of_any_age_until_an_eighth_of_a_span_has_followed_it() {
+    let (mut ledger, first) = expire_transfer(RulesVersion::V4);
+    let mut results = Vec::new();
+    while ledger.follower.get_first_retained_index() <= 256 + 32 {
+        results.push(ledger.submit_operations(1, &[build_lookup(&first)])[0].result);
+        ledger.now.0 += ID_RETENTION_US;
+        ledger.submit_command(2, Command::Marker);
+    }
+    assert!(
+        results.iter().all(|&result| result == IdUsed),
+        "results={results:?}"
+    );
+    assert_eq!(
+        ledger.submit_operations(1, &[build_lookup(&first)])[0].result,
+        TooOld
+    );
+}
+
+#[test]
+fn charge_a_short_read_of_writes_a_twenty_fifth_of_a_query() {
+    for (record_count, expected_count) in [(64, 1250), (65, 50)] {
+        let mut ledger = TestLedger::default();
+        let build_request = |start_index| {
+            let query = ActivityQuery::ReadWrites {
+                start_index,
+                end_index: start_index + record_count,
+                max_entry_count: 1,
+            };
+            ledger.build_request(1, &[Operation::Query(query)])
+        };
+        let requests = Vec::from_iter((0..2000).map(build_request));
+        let output = ledger.try_execute_block(&requests).unwrap();
+        assert_eq!(output.page_jobs.len(), expected_count);
+    }
+}
+
 #[test]
 fn never_take_an_unreadable_index_for_an_unused_id() {
     let (mut ledger, first) = expire_transfer(RulesVersion::V4);

@@ -338,9 +338,11 @@ impl TestLedger {
         );
         self.history.first_retained_index = self.follower.get_first_retained_index();
         let expired_records = &self.history.records[..self.history.first_retained_index as usize];
-        self.history
-            .id_window
-            .expire_records(expired_records, self.rules);
+        let id_window = &mut self.history.id_window;
+        if let Some(import) = output.id_import {
+            id_window.import_ids(import.first_segment);
+        }
+        id_window.expire_records(expired_records, self.rules);
         for (currency, totals) in self.follower.compute_currency_totals() {
             assert_eq!(
                 totals.account_sum + totals.issuance_balance,
@@ -415,6 +417,16 @@ impl TestLedger {
                 expected,
                 "case_index={case_index}"
             );
+        }
+    }
+
+    /// Returns the import of every expired id.
+    pub fn build_import(&self) -> IdImport {
+        IdImport {
+            first_segment: 0,
+            end_segment: self.follower.get_first_retained_index()
+                / self.parameters.segment_record_count,
+            root: Digest::default(),
         }
     }
 

@@ -79,7 +79,15 @@ fn compare_with_model(final_rules: RulesVersion) {
         for block_index in 0..150 {
             let mut requests = workload.generate_block(&ledger);
             requests.push(build_hold_and_owner_reads(&ledger, block_index));
-            // A quarter of the ledgers are upgraded every 30 blocks.
+            if seed % 4 == 1 && (96..98).contains(&block_index) {
+                let proposal =
+                    ledger.build_proposal(GovernanceAction::ImportIds(ledger.build_import()));
+                requests.insert(
+                    0,
+                    ledger.build_request(0, &[Operation::Write(approve_proposal(&proposal))]),
+                );
+            }
+            // A quarter of the ledgers are upgraded every 30 blocks, and then import their expired ids.
             ledger.rules = match (seed % 4, block_index) {
                 (1, ..30) => RulesVersion::V1,
                 (1, ..60) => RulesVersion::V2,
@@ -121,7 +129,13 @@ fn compare_with_model(final_rules: RulesVersion) {
             .filter(is_consented_group)
             .count();
     }
-    assert_eq!(results.contains("id_used"), final_rules >= RulesVersion::V4);
+    for result in ["id_used", "wrong_import"] {
+        assert_eq!(
+            results.contains(result),
+            final_rules >= RulesVersion::V4,
+            "result={result}"
+        );
+    }
     assert!(results.len() >= 19, "the workload reached only {results:?}");
     assert!(
         consented_group_count > 40,

@@ -71,6 +71,8 @@ pub enum GovernanceAction {
     Defund(AccountAmount),
     /// Replaces a bank's BIC, its settlement account in the currency of that account, or both.
     SetDirectoryEntry(DirectoryEntry),
+    /// Adds the ids that expired under earlier rules to the id index.
+    ImportIds(IdImport),
     /// Ends the epoch. The block that accepts it is the last that the present replicas execute.
     ChangeReplicas(ReplicaChange),
 }
@@ -86,8 +88,22 @@ implement_compact_enum!(<'a> GovernanceAction {
     7 => Fund(funding),
     8 => Defund(funding),
     9 => SetDirectoryEntry(entry),
+    30 => ImportIds(import),
     60 => ChangeReplicas(change),
 });
+
+/// An id index that the operators have built from their archives.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct IdImport {
+    /// The oldest segment whose ids it has.
+    pub first_segment: u64,
+    /// Must be the oldest retained segment.
+    pub end_segment: u64,
+    /// The hash of its manifest, which becomes the state's `ids_root`.
+    pub root: Digest,
+}
+
+implement_compact_struct!(<'a> IdImport { first_segment, end_segment, root });
 
 /// An amount for one account.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -129,7 +129,8 @@ define_result_codes! {
     Malformed = 70 "malformed",
     /// The approvals are too few, or one is invalid, repeated or not an operator's.
     NotApproved = 71 "not_approved",
-    /// The id is not in the retained history, and the bank's own id index ends before that begins.
+    /// The id is not in the retained history, and may be one of the expired ids that the operators have yet to
+    /// import, or that the index of a `RequireIndex` lacks.
     IndexBehind = 72 "index_behind",
     /// Calendar time has stepped back, and the request may have expired before that. None of its
     /// operations was executed. The SDK signs it again, with the step count in the outcome's detail.
@@ -139,6 +140,8 @@ define_result_codes! {
     /// The id belongs to an earlier write whose record has left the state. Nothing took effect again. That
     /// write's outcome is in the archived record that the detail names.
     IdUsed = 81 "id_used",
+    /// The state awaits no import of ids, or one with another `end_segment`.
+    WrongImport = 82 "wrong_import",
     /// The change of replicas is for another epoch than the present one, or that has already ended.
     WrongEpoch = 100 "wrong_epoch",
     /// The next replicas would not be 3f+1, or an index is repeated, out of range or has no member.

@@ -1,6 +1,6 @@
 //! The first write with an id, and the answers to later uses of that id.
 //!
-//! The ledger and a bank's own id index both answer with these functions.
+//! The ledger, and the SDK for an archived record, both answer with these functions.
 
 use heronfield_primitives::Timestamp;
 use heronfield_primitives::compact::implement_compact_struct;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use heronfield_ledger::HistoryReader;
-use heronfield_protocol::Digest;
+use heronfield_protocol::{BankId, Digest, OperationId};
 use parking_lot::{Mutex, RwLock};
 
 use super::recent::{RecentRecords, RecordBatch};
@@ -194,8 +194,17 @@ impl HistoryStore {
     }
 }
 
+/// For a prefill, which uses no id twice and so needs no id index.
 impl HistoryReader for HistoryStore {
     type Error = ReadError;
+
+    fn get_first_id_index(&self) -> Option<u64> {
+        Some(0)
+    }
+
+    fn filter_expired_ids(&self, _ids: &[(BankId, OperationId)]) -> Vec<usize> {
+        Vec::new()
+    }
 
     fn read_record(&self, record_index: u64, output: &mut Vec<u8>) -> Result<(), ReadError> {
         output.extend_from_slice(&self.read_executed_records(record_index..record_index + 1)?);

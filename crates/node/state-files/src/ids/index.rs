@@ -1,12 +1,14 @@
 //! The index after one step, and the search for an id in it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use heronfield_prefetch::{PREFETCH_BURST_SIZE, prefetch_line};
 use heronfield_protocol::Digest;
 
 use super::manifest::Run;
-use super::{DamagedPartition, IdGeometry, IdKey, IdManifest, Partition};
+use super::{BuildError, DamagedPartition, IdGeometry, IdKey, IdManifest, Partition, PartitionRef};
+use crate::directory::Directory;
 
 /// An immutable index. Successive ones share their partitions.
 #[derive(Debug)]
@@ -65,7 +67,49 @@ impl RunSearch {
 impl IdIndex {
     /// Returns the index of a state from which no segment has expired under rules that index ids.
     pub fn new_empty(geometry: IdGeometry, end_segment: u64) -> Self {
-        Self::from_runs(geometry, end_segment, end_segment, Vec::new())
+        Self {
+            root: None,
+            ..Self::from_no_segment(geometry, end_segment)
+        }
+    }
+
+    /// Returns the index with which an import starts at `first_segment`. Unlike an empty one, it has a root.
+    pub fn from_no_segment(geometry: IdGeometry, first_segment: u64) -> Self {
+        Self::from_runs(geometry, first_segment, first_segment, Vec::new())
+    }
+
+    /// Opens the partitions of `manifest` in `directory`.
+    pub fn open_files(
+        geometry: IdGeometry,
+        directory: &Directory,
+        manifest: &IdManifest,
+    ) -> Result<Self, BuildError> {
+        let mut partitions = BTreeMap::new();
+        for &reference in manifest.iterate_partitions() {
+            let partition = Partition::open_file(directory, reference)?;
+            let partition = partition.ok_or(BuildError::Damaged(reference.get_file()))?;
+            partitions.insert(reference.name, Arc::new(partition));
+        }
+        Ok(Self::from_manifest(geometry, manifest, |reference| {
+            Arc::clone(&partitions[&reference.name])
+        }))
+    }
+
+    pub(super) fn from_manifest(
+        geometry: IdGeometry,
+        manifest: &IdManifest,
+        get_partition: impl Fn(&PartitionRef) -> Arc<Partition>,
+    ) -> Self {
+        let runs = manifest
+            .runs
+            .iter()
+            .map(|run| run.map_partitions(&get_partition));
+        Self::from_runs(
+            geometry,
+            manifest.first_segment,
+            manifest.end_segment,
+            runs.collect(),
+        )
     }
 
     pub(super) fn from_runs(
@@ -82,7 +126,7 @@ impl IdIndex {
         };
         let searches = runs.iter().enumerate();
         Self {
-            root: (first_segment < end_segment).then(|| manifest.compute_root()),
+            root: Some(manifest.compute_root()),
             searches: searches
                 .filter_map(|(index, run)| RunSearch::new(index, run))
                 .collect(),
@@ -92,7 +136,7 @@ impl IdIndex {
         }
     }
 
-    /// Returns the summary's `ids_root`, which is absent before the first step.
+    /// Returns the summary's `ids_root`, which is absent before the first step or an import.
     pub fn get_root(&self) -> Option<Digest> {
         self.root
     }

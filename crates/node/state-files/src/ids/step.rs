@@ -38,7 +38,23 @@ impl IdGeometry {
         }
     }
 
-    fn get_span_segment_count(self) -> u64 {
+    /// Returns whether the step of segment `step`, which ends at `now`, keeps the ids of `span`, which ends at
+    /// `last_timestamp`. Whatever their age, it does so until an eighth of a span has followed them.
+    pub fn keeps_span(
+        self,
+        span: u64,
+        last_timestamp: Timestamp,
+        step: u64,
+        now: Timestamp,
+    ) -> bool {
+        let size = self.get_span_segment_count();
+        let is_young = now.0.saturating_sub(last_timestamp.0) < self.retention_us;
+        step < (span + 1) * size + size / 8
+            || is_young && step / size - span < Parameters::MAX_ID_SPAN_COUNT
+    }
+
+    /// Returns the number of segments whose ids are dropped together.
+    pub fn get_span_segment_count(self) -> u64 {
         FAN_IN.pow(self.top_level.into())
     }
 
@@ -127,11 +143,10 @@ impl Step<'_> {
             let run_count = self
                 .runs
                 .partition_point(|run| run.get_ancestor_number(level) == span);
-            let age_us = now
-                .0
-                .saturating_sub(self.runs[run_count - 1].last_timestamp.0);
-            if age_us < self.geometry.retention_us
-                && current_span - span < Parameters::MAX_ID_SPAN_COUNT
+            let last_timestamp = self.runs[run_count - 1].last_timestamp;
+            if self
+                .geometry
+                .keeps_span(span, last_timestamp, self.number, now)
             {
                 break;
             }

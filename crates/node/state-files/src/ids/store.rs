@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeBounds;
 use std::sync::Arc;
 
-use heronfield_protocol::{Digest, StateSummary};
+use heronfield_protocol::{Digest, IdImport, StateSummary};
 use heronfield_storage::IoError;
 use parking_lot::{Mutex, MutexGuard, RwLock};
 
@@ -114,18 +114,31 @@ impl IdStore {
     /// If one of its partitions is not published.
     pub fn publish_index(&self, manifest: &IdManifest) {
         let get_partition = |reference: &_| self.get_partition(reference).expect("it is published");
-        let runs = manifest
-            .runs
-            .iter()
-            .map(|run| run.map_partitions(get_partition));
-        let end_segment = manifest.end_segment;
-        let index = IdIndex::from_runs(
+        let index = IdIndex::from_manifest(self.geometry, manifest, get_partition);
+        self.indexes
+            .write()
+            .insert(manifest.end_segment, Arc::new(index));
+    }
+
+    /// Loads the files of `import`, which an operator's command has written, and allows steps from its index.
+    pub fn import_index(&self, import: IdImport) -> Result<Arc<IdIndex>, BuildError> {
+        let IdImport {
+            end_segment, root, ..
+        } = import;
+        let manifest = IdManifest::read_file(&self.directory, end_segment, root)?
+            .filter(|manifest| manifest.end_segment == end_segment)
+            .ok_or(BuildError::Damaged(StateFile::IdManifest(end_segment)))?;
+        let index = Arc::new(IdIndex::open_files(
             self.geometry,
-            manifest.first_segment,
-            end_segment,
-            runs.collect(),
-        );
-        self.indexes.write().insert(end_segment, Arc::new(index));
+            &self.directory,
+            &manifest,
+        )?);
+        let partitions = index.iterate_partitions();
+        *self.partitions.write() = partitions
+            .map(|part| (part.reference.name, Arc::clone(part)))
+            .collect();
+        self.indexes.write().insert(end_segment, index);
+        Ok(self.start_steps(end_segment * self.geometry.segment_record_count, Some(root)))
     }
 
     /// Frees the indexes before `manifest`, and the partitions that only they have.

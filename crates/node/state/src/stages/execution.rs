@@ -51,6 +51,8 @@ enum BlockError {
     Execution(#[from] ExecutionError<BlockReadError>),
     #[error("cannot extend the id index: {0}")]
     IdIndex(#[from] BuildError),
+    #[error("cannot load the imported ids, so peers must supply them: {0}")]
+    IdImport(BuildError),
 }
 
 /// The blocks since the last checkpoint.
@@ -138,10 +140,22 @@ impl ExecutionStage {
         };
         match execution.execute_block(&self.context, block, actions) {
             Ok(()) => {}
-            Err(BlockError::IdIndex(BuildError::Io(error))) => return Err(error.into()),
+            Err(
+                BlockError::IdIndex(BuildError::Io(error))
+                | BlockError::IdImport(BuildError::Io(error)),
+            ) => return Err(error.into()),
             Err(error) => {
                 tracing::error!(%error, "execution stops until the state is reloaded");
-                self.discard_state(Height(0), actions);
+                // No earlier state has the files of an import.
+                let is_import = matches!(error, BlockError::IdImport(_));
+                self.discard_state(
+                    if is_import {
+                        block.block.height
+                    } else {
+                        Height(0)
+                    },
+                    actions,
+                );
             }
         }
         Ok(())
@@ -265,6 +279,11 @@ impl Execution {
         });
         if !page_jobs.is_empty() {
             actions.push(Message::Queries(block.view, page_jobs).address_to(StageId::Query));
+        }
+        if let Some(import) = output.id_import {
+            self.expired_ids
+                .import_index(context, import)
+                .map_err(BlockError::IdImport)?;
         }
         self.expired_ids
             .follow_block(context, &self.executor, block.rules, actions)?;

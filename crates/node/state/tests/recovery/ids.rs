@@ -6,10 +6,10 @@ use std::cell::Cell;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use heronfield_admin::{OfflineError, SplitState, StateInventory};
+use heronfield_admin::{ImportOptions, OfflineError, SplitState, StateInventory, StoredState};
 use heronfield_ledger::HashSeed;
 use heronfield_protocol::outcome::decode_outcomes;
-use heronfield_protocol::{Parameters, ResultCode, RulesVersion};
+use heronfield_protocol::{GovernanceAction, IdImport, Parameters, ResultCode, RulesVersion};
 use heronfield_state::{IdRequest, StateCounter};
 use heronfield_state_files::directory::Directory;
 use heronfield_state_files::ids::IdManifest;
@@ -328,26 +328,95 @@ fn index_the_records_that_expire_during_a_prefill() {
     assert_eq!(cluster.replicas[1].received_bytes, 0);
 }
 
+/// Runs `archive index-ids` on the disk of replica `index`.
+fn index_expired_ids(cluster: &Cluster, index: usize, first_segment: Option<u64>) -> IdImport {
+    let state = StoredState::open_directory(
+        &cluster.replicas[index].disk.mount_file_system(),
+        &cluster.genesis,
+        &cluster.committee,
+        Path::new(STATE_PATH),
+        &[Path::new(ARCHIVE_PATH)],
+    );
+    let options = ImportOptions {
+        first_segment,
+        accepts_gap: false,
+    };
+    let start_progress = |_, _| indicatif::ProgressBar::hidden();
+    let parameters = &cluster.genesis.parameters;
+    state
+        .unwrap()
+        .index_expired_ids(parameters, options, start_progress)
+        .unwrap()
+}
+
 #[test]
-fn index_the_records_that_are_retained_at_the_upgrade() {
-    let mut cluster = Cluster::start_replicas(4);
+fn import_the_ids_that_expired_before_the_upgrade() {
+    for has_files in [true, false] {
+        let mut cluster = Cluster::start_replicas(4);
+        cluster.chain.rules = RulesVersion::V3;
+        cluster.run_blocks(200);
+        let early_import = index_expired_ids(&cluster, 0, None);
+        cluster.run_blocks(100);
+        cluster.chain.rules = RulesVersion::V4;
+        let write_count = cluster.chain.writes.len();
+        let results = resend_writes(&mut cluster, EXPIRED_COUNT);
+        assert_eq!(results, [ResultCode::IndexBehind; EXPIRED_COUNT]);
+        cluster.wait_until_caught_up(0);
+        cluster.wait_until_caught_up(1);
+        // Replica 0 continues its earlier run.
+        let import = index_expired_ids(&cluster, 0, None);
+        assert!(early_import.end_segment < import.end_segment);
+        if has_files {
+            assert_eq!(index_expired_ids(&cluster, 1, None), import);
+        }
+        cluster.log_length = 1000;
+        cluster
+            .chain
+            .append_proposal(GovernanceAction::ImportIds(import));
+        // Replica 1 executes the import again.
+        cluster.run_blocks(1);
+        cluster.replicas[1].lose_power();
+        cluster.start_replica(1);
+        cluster.run_blocks(200);
+        cluster.wait_until_caught_up(1);
+        let fetched_count = cluster.replicas[1].get_count(StateCounter::IdPartitionFetched);
+        assert_eq!(
+            fetched_count == 0,
+            has_files,
+            "fetched_count={fetched_count}"
+        );
+        // That includes the ids that were retained at the upgrade.
+        assert_eq!(
+            resend_writes(&mut cluster, write_count),
+            vec![ResultCode::IdUsed; write_count]
+        );
+    }
+}
+
+#[test]
+fn import_the_same_index_whether_or_not_an_earlier_run_had_older_spans() {
+    let parameters = Parameters {
+        id_retention_us: 1_000_000,
+        id_span_segment_count: 16,
+        ..build_parameters()
+    };
+    let mut cluster = Cluster::start_with(4, parameters, 0);
     cluster.chain.rules = RulesVersion::V3;
     cluster.run_blocks(200);
-    let summary = *open_state(&cluster, STATE_PATH, &[]).get_summary();
-    assert!(summary.first_retained_index > 0 && summary.ids_root.is_none());
-    assert_eq!(cluster.replicas[1].list_files(STATE_PATH, "ids-"), []);
-    // Replica 1 replays blocks of both rules from its log.
-    cluster.replicas[1].lose_power();
-    cluster.log_length = 1000;
-    cluster.run_blocks(10);
-    let retained_writes = cluster.chain.writes.len() - 200..cluster.chain.writes.len();
-    cluster.chain.rules = RulesVersion::V4;
-    cluster.run_blocks(200);
-    cluster.start_replica(1);
-    cluster.wait_until_caught_up(1);
-    assert_eq!(cluster.replicas[1].received_bytes, 0);
-    cluster.chain.writes = cluster.chain.writes[retained_writes].to_vec();
-    assert_eq!(resend_writes(&mut cluster, 200), [ResultCode::IdUsed; 200]);
+    let mut early_import = index_expired_ids(&cluster, 0, Some(0));
+    for _ in 0..10 {
+        cluster.run_blocks(37);
+        cluster.has_load = false;
+        (0..4).for_each(|index| cluster.wait_until_caught_up(index));
+        cluster.has_load = true;
+        early_import = index_expired_ids(&cluster, 0, None);
+    }
+    assert!(early_import.first_segment > 0);
+    assert_eq!(index_expired_ids(&cluster, 1, None), early_import);
+    assert_eq!(
+        index_expired_ids(&cluster, 2, Some(early_import.first_segment)),
+        early_import
+    );
 }
 
 #[test]

@@ -58,7 +58,15 @@ pub fn build_opening_tables(parameters: &Parameters) -> Tables {
         balance: Amount(500),
         credit_limit: Amount(0),
     });
-    Tables::build_opening(parameters, &[], &build_banks(), accounts, HashSeed([0; 16])).unwrap()
+    let operator_keys = [build_key(3, 0).get_public_key()];
+    Tables::build_opening(
+        parameters,
+        &operator_keys,
+        &build_banks(),
+        accounts,
+        HashSeed([0; 16]),
+    )
+    .unwrap()
 }
 
 /// Writes an opening state with `history_bytes` of history to `disk`.
@@ -164,6 +172,25 @@ impl Chain {
         self.append_requests(vec![self.sign_request(&operations, timestamp)])
     }
 
+    /// Appends a block in which the only operator enacts `action`.
+    pub fn append_proposal(&mut self, action: GovernanceAction) {
+        let (timestamp, key) = (self.get_next_timestamp(), build_key(3, 0));
+        let proposal = Proposal {
+            id: OperationId(self.random.random()),
+            created_at: timestamp,
+            expires_at: timestamp,
+            action,
+        };
+        let approval = proposal.sign_approval(self.committee.get_cluster_id(), &key);
+        let write = Operation::Write(proposal.build_write(vec![approval].try_into().unwrap()));
+        self.append_requests(vec![self.sign_as_bank(
+            BankId::OPERATORS,
+            &key,
+            &[write],
+            timestamp,
+        )]);
+    }
+
     fn get_next_timestamp(&self) -> Timestamp {
         Timestamp(GENESIS_TIME.0 + (self.blocks.len() as u64 + 1) * 10_000)
     }
@@ -207,9 +234,19 @@ impl Chain {
     }
 
     fn sign_request(&self, operations: &[Operation<'_>], expires_at: Timestamp) -> Request {
+        self.sign_as_bank(BankId(1), &self.bank_key, operations, expires_at)
+    }
+
+    fn sign_as_bank(
+        &self,
+        bank_id: BankId,
+        key: &SigningKey,
+        operations: &[Operation<'_>],
+        expires_at: Timestamp,
+    ) -> Request {
         let header = RequestHeader {
-            bank_id: BankId(1),
-            public_key: self.bank_key.get_public_key(),
+            bank_id,
+            public_key: key.get_public_key(),
             session_id: SessionId(0),
             route: self.route,
             nonce: 0,
@@ -217,13 +254,7 @@ impl Chain {
             operation_count: operations.len() as u16,
         };
         let cluster_id = self.committee.get_cluster_id();
-        Request::build_signed(
-            header,
-            &encode_operations(operations),
-            cluster_id,
-            &self.bank_key,
-        )
-        .unwrap()
+        Request::build_signed(header, &encode_operations(operations), cluster_id, key).unwrap()
     }
 
     fn draw_operation(&mut self, timestamp: Timestamp) -> Operation<'static> {

@@ -69,7 +69,7 @@ impl Member {
         };
         Ok(Self {
             // The model checks the ledger's answers to exactly these operations.
-            client: Client::connect_with_limits(config, limits)?.without_id_index(),
+            client: Client::connect_with_limits(config, limits)?,
             public_key: SigningKey::read_file(&config.key_file)?.get_public_key(),
         })
     }

@@ -188,7 +188,6 @@ fn execute_no_request_for_a_payment_after_it_is_refused_as_late() {
             deadline,
             Command::Marker,
         )];
-        let client = client.without_id_index();
         let answers = pollster::block_on(client.execute_submission(&write, Some(deadline)));
         assert!(answers[0].is_err(), "answers={answers:?}");
         Ok(())
@@ -287,12 +286,7 @@ fn check_with_ledger_offset(offset_s: i32, scenario: impl FnOnce(&Client) -> Res
             ..Limits::default()
         };
         let client = Client::connect_with_limits(&config, limits)?;
-        let index_directory = tempfile::tempdir()?;
-        scenario(
-            &client
-                .with_id_index(vec![index_directory.path().into()], || false)
-                .with_index_timeout(Duration::MAX),
-        )?;
+        scenario(&client)?;
         cluster.restore_replicas()
     });
 }

@@ -92,7 +92,7 @@ impl<'a> Bank<'a> {
         Self {
             plan,
             // The load never changes the date of an id.
-            clients: clients.each_ref().map(Client::without_id_index),
+            clients: clients.clone(),
             bank_id: clients[0].get_bank_id(),
             log: RefCell::default(),
         }

@@ -1,5 +1,6 @@
 //! `archive`: copies expired history segments to a store, and back from a store or the peers.
 
+mod index_ids;
 mod peers;
 mod status;
 
@@ -19,6 +20,7 @@ use heronfield_console::progress::start_item_progress;
 use heronfield_replica::{ArchivePolicy, ReplicaConfig};
 use heronfield_state::StateConfig;
 
+use self::index_ids::{IndexIdsArguments, run_index_ids};
 use self::peers::PeerSources;
 use self::status::{StatusArguments, run_status};
 use crate::replica::locate_replica_files;
@@ -38,6 +40,9 @@ pub enum ArchiveCommand {
         heronfield archive fetch --peers --config replica.toml"
     )]
     Fetch(FetchArguments),
+    /// Index the ids that expired before release 0.4, for the proposal `import-ids`; continues an earlier run
+    #[command(after_help = "Example:\n  heronfield archive index-ids --config replica.toml")]
+    IndexIds(IndexIdsArguments),
     /// Succeed if the running replica's archive is verified and has no gap
     #[command(
         after_help = "Example:\n  heronfield archive status --config replica.toml --wait 86400"
@@ -103,6 +108,7 @@ impl ArchiveCommand {
     pub fn run_command(self, output: &Output) -> Result<()> {
         match self {
             Self::Export(arguments) => run_export(&arguments, output),
+            Self::IndexIds(arguments) => run_index_ids(&arguments, output),
             Self::Status(arguments) => run_status(&arguments, output),
             Self::Fetch(arguments) => run_fetch(&arguments, output),
         }

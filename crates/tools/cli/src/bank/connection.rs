@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use clap::Args;
-use heronfield_client::id_index::list_default_directories;
 use heronfield_client::{BankConfig, Client, ClientError, Limits};
 use heronfield_console::parsers::parse_seconds;
 use heronfield_console::progress::start_spinner;
@@ -20,9 +19,6 @@ pub struct ConnectionOptions {
     /// How long to wait for matching replies
     #[arg(long, value_name = "SECONDS", default_value = "10", value_parser = parse_seconds)]
     timeout: Duration,
-    /// The directory of the index of the bank's ids [default: id-index beside --config, or else in the user's cache]
-    #[arg(long = "id-index", value_name = "DIR")]
-    index_directory: Option<PathBuf>,
 }
 
 impl ConnectionOptions {
@@ -33,15 +29,6 @@ impl ConnectionOptions {
             ..Limits::default()
         };
         let client = Client::connect_with_limits(&BankConfig::load_file(&self.config)?, limits)?;
-        let policy_client = client.clone();
-        let is_archive_discarded = move || policy_client.is_archive_discarded();
-        let directories = match &self.index_directory {
-            Some(directory) => vec![directory.clone()],
-            None => list_default_directories(&self.config),
-        };
-        let client = client
-            .with_id_index(directories, is_archive_discarded)
-            .with_index_timeout(Duration::MAX);
         Ok(BankConnection { client })
     }
 }

@@ -10,7 +10,7 @@ use heronfield_console::UnknownOutcome;
 use heronfield_console::parsers::parse_timestamp;
 use heronfield_formats::time::format_time;
 use heronfield_protocol::{
-    Command, Detail, Operation, OperationId, Outcome, Reference, ResultCode, Timestamp,
+    Command, Detail, Operation, OperationId, Reference, ResultCode, Timestamp,
 };
 use serde::Serialize;
 
@@ -67,12 +67,7 @@ impl WriteOptions {
                 }
                 _ => error,
             })?;
-        let execute = |operation| {
-            let outcome = connection.execute_operation(operation)?;
-            pollster::block_on(connection.client.save_recent_writes());
-            Ok(outcome)
-        };
-        run_write(write_id, write, execute, output)
+        run_write(&connection, write_id, write, output)
     }
 
     /// Adds to the refusal of an input file what the ledger knows about `--id`. An earlier release may
@@ -174,35 +169,28 @@ impl WriteReport {
     }
 }
 
-/// Executes a write whose `created_at` cannot change between attempts. The ledger alone executes it at
-/// most once, so an id index that is behind does not stop it.
+/// Executes `command`, prints its result, and fails unless the result is `ok` or `offered`.
 pub fn execute_write(
     connection: &BankConnection,
     write_id: WriteId,
     command: Command<'_>,
     output: &Output,
 ) -> Result<()> {
-    let execute = |operation: Operation<'_>| match connection.execute_operation(operation.clone()) {
-        Err(error) if find_result_code(&error) == Some(ResultCode::IndexBehind) => {
-            let client = connection.client.without_id_index();
-            BankConnection { client }.execute_operation(operation)
-        }
-        answer => answer,
-    };
-    run_write(write_id, write_id.build_write(command), execute, output)
+    run_write(connection, write_id, write_id.build_write(command), output)
 }
 
-/// Passes the write to `execute`, prints its result, and fails unless the result is `ok` or `offered`.
-fn run_write<'a>(
+/// Like [`execute_write`], for a write that has more than a command.
+fn run_write(
+    connection: &BankConnection,
     write_id: WriteId,
-    write: Operation<'a>,
-    execute: impl FnOnce(Operation<'a>) -> Result<Outcome>,
+    write: Operation<'_>,
     output: &Output,
 ) -> Result<()> {
     let id = write_id.id;
     // Whoever interrupts the command still has the id with which to retry.
     eprintln!("Sending id {id}");
-    let outcome = execute(write)
+    let outcome = connection
+        .execute_operation(write)
         .map_err(|error| report_unknown(write_id, find_result_code(&error), error, output))?;
     let report = WriteReport {
         sequence: Some(outcome.sequence),

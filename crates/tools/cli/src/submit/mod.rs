@@ -97,14 +97,12 @@ pub fn run_submit(arguments: SubmitArguments, output: &Output) -> Result<()> {
         &arguments.file,
     )?;
     let summary = run_async(async {
-        let summary = match content {
+        match content {
             Content::Csv(file) => {
                 csv::submit_csv(&client, file, &arguments, result_file, output).await
             }
             Content::Iso20022(document) => submit_document(&client, &document, result_file).await,
-        };
-        client.save_recent_writes().await;
-        summary
+        }
     })?;
     output
         .print_result(&summary, &summary)

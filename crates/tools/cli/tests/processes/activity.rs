@@ -164,13 +164,19 @@ fn verify_receipt_offline_and_refuse_modified_one() {
         .expect_failure("is not at record_index 0");
 }
 
-/// The id index needs these queries, so without them the bank's new payments are `index_behind`.
+/// The first outcome of an expired id needs such a query.
 #[test]
 fn answer_queries_while_another_client_resends_at_the_read_budget() {
     let cluster = TestCluster::start_cluster(
         "--parameter recent_read_cost_us=2000 --retention 1MB --replica-setting archive=\"keep\"",
     );
-    // From now on, the ledger executes a given id only with a current index.
+    let expired_write = WriteId::generate_unique().build_write(Command::Marker);
+    let first_outcome = pollster::block_on(
+        cluster
+            .connect_bank(1)
+            .execute_operation(expired_write.clone()),
+    )
+    .unwrap();
     expire_records(&cluster);
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let config = BankConfig::load_file(cluster.directory.get_bank_config_path(1)).unwrap();
@@ -210,19 +216,8 @@ fn answer_queries_while_another_client_resends_at_the_read_budget() {
         let query = pin!(async {
             wait_until_throttled().await;
             let range = reader.find_range(None, None, None).await;
-            // A new index is verified and extended, as in a process that has just started.
-            let directory = cluster
-                .directory
-                .get_root()
-                .join(format!("index-{is_ordered}"));
-            let indexed = reader.with_id_index(vec![directory], || false);
-            let index = indexed.get_id_index().unwrap();
-            let is_index_used = index.advance_index(0, limits.timeout).await;
+            let repeat = reader.execute_operation(expired_write.clone()).await;
             let name = format!("payment-{is_ordered}");
-            let directories = vec![cluster.directory.get_root().join(&name)];
-            let payer = reader
-                .with_id_index(directories, || false)
-                .with_index_timeout(Duration::MAX);
             let transfer = Command::Transfer(Transfer {
                 debit_account: AccountId(1),
                 credit_account: AccountId(2),
@@ -232,21 +227,24 @@ fn answer_queries_while_another_client_resends_at_the_read_budget() {
             });
             let payment =
                 Operation::build_write(derive_id(&name), Timestamp::read_clock(), transfer);
-            let answer = payer.execute_operation(payment).await;
+            let answer = reader.execute_operation(payment).await;
             assert_eq!(
                 get_result_code(&answer),
                 Some(ResultCode::Ok),
                 "answer={answer:?}"
             );
             wait_until_throttled().await;
-            (range, is_index_used)
+            (range, repeat)
         });
-        let Either::Left(((range, is_index_used), _)) = runtime.block_on(select(query, resends))
-        else {
+        let Either::Left(((range, repeat), _)) = runtime.block_on(select(query, resends)) else {
             unreachable!("the resends do not end");
         };
         assert!(range.is_ok(), "is_ordered={is_ordered} range={range:?}");
-        assert!(is_index_used, "is_ordered={is_ordered}");
+        assert_eq!(
+            repeat.as_ref(),
+            Ok(&first_outcome),
+            "is_ordered={is_ordered}"
+        );
     }
 }
 

@@ -90,18 +90,12 @@ fn export_continuously_and_audit_expired_transfer() {
     let resend = cluster.run_command(EXPIRING_TRANSFER);
     let resend = resend.expect_success();
     assert_eq!(resend["sequence"], 1);
-    // Without the bank's id index, only the horizon stops the id.
     let write = Operation::build_write(
         resend["id"].as_str().unwrap().parse().unwrap(),
         parse_time(resend["created_at"].as_str().unwrap(), None).unwrap(),
         Command::Marker,
     );
-    let outcome = pollster::block_on(
-        cluster
-            .connect_bank(1)
-            .without_id_index()
-            .execute_operation(write),
-    );
+    let outcome = pollster::block_on(cluster.connect_bank(1).execute_operation(write));
     assert_eq!(outcome.unwrap().result.as_str(), "id_conflict");
 
     let exporter = BackgroundCommand::start_program(

@@ -1,8 +1,8 @@
 //! A resent transfer applies once, and every result reaches the user.
 
+mod dropped_history;
 mod expired_duplicates;
 pub mod expired_ids;
-mod index_history;
 pub mod redated_writes;
 mod reused_ids;
 

@@ -1,20 +1,15 @@
 //! Each answer of an SDK call belongs to its operation, whatever else shares its request.
 
-use std::pin::pin;
 use std::sync::mpsc;
-use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use heronfield_client::{
-    BankConfig, CallResult, Client, ClientError, Limits, NotSent, OutcomeUnknown, WriteId,
-};
+use heronfield_client::{BankConfig, CallResult, Client, ClientError, Limits, WriteId};
 use heronfield_console::system::run_async;
 use heronfield_protocol::{
     AccountId, ActivityQuery, Operation, OperationId, ResultCode, Timestamp,
 };
 use pollster::block_on;
 
-use crate::exactly_once::expired_ids::{expire_records, start_cluster};
 use crate::exactly_once::redated_writes::{build_transfer, list_results};
 use crate::support::{TIMEOUT, TestCluster, wait_until};
 
@@ -45,16 +40,6 @@ fn connect_with_limits(cluster: &TestCluster, limits: Limits) -> Client {
     Client::connect_with_limits(&config, limits).unwrap()
 }
 
-fn add_index(cluster: &TestCluster, client: Client) -> Client {
-    let directory = cluster
-        .directory
-        .get_bank_config_path(1)
-        .with_file_name("sdk-index");
-    client
-        .with_id_index(vec![directory], || false)
-        .with_index_timeout(Duration::MAX)
-}
-
 pub fn submit_operations(
     client: &Client,
     operations: &[Operation],
@@ -82,7 +67,7 @@ fn block_network_thread(client: &Client) -> mpsc::Sender<()> {
 #[test]
 fn answer_each_operation_after_a_requirement_in_order() {
     let cluster = TestCluster::start_cluster("");
-    let client = add_index(&cluster, cluster.connect_bank(1));
+    let client = cluster.connect_bank(1);
     let build_operations = |number| {
         [
             build_payment(number, 1),
@@ -97,11 +82,6 @@ fn answer_each_operation_after_a_requirement_in_order() {
     expected[3] = ResultCode::InsufficientFunds;
     run_async(async {
         let answers = client.execute_in_order(&build_operations(10), |_| {}).await;
-        assert_eq!(list_results(&answers), expected);
-        let answers = client
-            .without_id_index()
-            .execute_in_order(&build_operations(20), |_| {})
-            .await;
         assert_eq!(list_results(&answers), expected);
         let answers = [
             client.execute_operation(build_requirement(10, 3)).await,
@@ -128,10 +108,10 @@ fn answer_each_operation_after_a_requirement_in_order() {
     // A new client has seen no sequence, and repeats a write between two reads.
     let read = Operation::GetAccount(AccountId(1));
     let operations = [read.clone(), repeated_write, read];
-    let client = cluster.connect_bank(1).without_id_index();
+    let client = cluster.connect_bank(1);
     let answers = run_async(async { Ok(client.execute_in_order(&operations, |_| {}).await) });
     assert_eq!(list_results(&answers.unwrap()), [ResultCode::Ok; 3]);
-    assert_eq!(cluster.read_balance(2), "1000000008.02");
+    assert_eq!(cluster.read_balance(2), "1000000004.01");
 }
 
 #[test]
@@ -150,50 +130,6 @@ fn execute_nothing_in_order_before_the_required_write() {
     assert_eq!(list_results(&answers), [ResultCode::Ok; 2]);
     assert_eq!(required_sequence.get(), Some(&1));
     assert_eq!(answers[1].as_ref().unwrap().sequence, 2);
-}
-
-#[test]
-fn keep_the_answer_of_an_applied_write_if_a_tombstone_is_not_sent() {
-    let cluster = start_cluster("keep");
-    let limits = Limits {
-        max_queued_bytes: 1,
-        ..Limits::default()
-    };
-    let client = add_index(&cluster, connect_with_limits(&cluster, limits));
-    run_async(async {
-        client.execute_operation(build_payment(1, 1)).await.unwrap();
-        expire_records(&cluster);
-        client.execute_operation(build_payment(2, 1)).await.unwrap();
-        // The index is verified now, so the first request of the call executes.
-        let index = client.get_id_index().unwrap();
-        assert!(index.advance_index(u64::MAX, TIMEOUT).await);
-        let operations = [build_payment(1, 1), build_payment(3, 1)];
-        let mut call = pin!(client.execute_in_order(&operations, |_| {}));
-        let mut context = Context::from_waker(Waker::noop());
-        assert!(call.as_mut().poll(&mut context).is_pending());
-        wait_until("the new transfer is applied", || {
-            cluster.read_balance(2) == "1000000000.03"
-        });
-        // From here on, the call runs only while the queue is full.
-        let mut answers = Vec::new();
-        wait_until("the call ends", || {
-            let release_sender = block_network_thread(&client);
-            let queued_read = submit_operations(&client, &[READ]);
-            if let Poll::Ready(final_answers) = call.as_mut().poll(&mut context) {
-                answers = final_answers;
-            }
-            drop(release_sender);
-            queued_read.recv().unwrap();
-            !answers.is_empty()
-        });
-        let refusal = NotSent::QueueFull {
-            max_queued_bytes: 1,
-        };
-        assert_eq!(answers[0], Err(OutcomeUnknown::Interrupted(refusal).into()));
-        assert_eq!(list_results(&answers[1..]), [ResultCode::Ok]);
-        Ok(())
-    })
-    .unwrap();
 }
 
 #[test]

@@ -79,6 +79,11 @@ impl<'a> Decider<'a> {
                 BankId(account.bank_id)
             }
             GovernanceAction::SetDirectoryEntry(entry) => self.decide_directory_entry(entry)?,
+            GovernanceAction::ImportIds(import) => {
+                let is_expected = Some(import.end_segment) == self.import_end_segment
+                    && import.first_segment <= import.end_segment;
+                return require_condition(is_expected, ResultCode::WrongImport).map(Into::into);
+            }
             GovernanceAction::ChangeReplicas(ref change) => {
                 return self.decide_replica_change(change);
             }

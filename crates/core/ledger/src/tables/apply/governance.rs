@@ -60,6 +60,7 @@ impl Tables {
             GovernanceAction::Fund(funding) => self.apply_funding(funding, 1)?,
             GovernanceAction::Defund(funding) => self.apply_funding(funding, -1)?,
             GovernanceAction::SetDirectoryEntry(entry) => self.update_directory(entry)?,
+            GovernanceAction::ImportIds(_) => {}
             GovernanceAction::ChangeReplicas(change) => self.replace_operator_keys(&change)?,
         }
         Ok(())

@@ -1,4 +1,4 @@
-//! Ids that have left the ledger's state, which the bank's id index answers.
+//! Ids that have left the ledger's state, which the id index refuses and the archives answer.
 
 use std::fmt::Write;
 use std::fs;
@@ -150,11 +150,11 @@ fn pay_no_expired_id_again_without_its_diacritics() {
     expire_records(&cluster);
     submit_ids(&cluster, &["Lodz-1"], FIRST_DATE).expect_failure("1 of 1 transfers is unknown");
     submit_ids(&cluster, &["Łódź-1", "rent-1"], FIRST_DATE).expect_success();
-    // With a gap in the index, known ids get their outcomes.
+    // With a gap in the archives, only the used id stays unknown.
     delete_records(&mut cluster);
     let summary = submit_ids(&cluster, &["rent-1", "rent-2"], LATER_DATE).parse_json();
-    assert_eq!(summary["results"], json!({ "ok": 1, "index_behind": 1 }));
-    assert_eq!(cluster.read_balance(2), "1000000002.00");
+    assert_eq!(summary["results"], json!({ "ok": 1, "id_used": 1 }));
+    assert_eq!(cluster.read_balance(2), "1000000003.00");
 }
 
 #[test]
@@ -171,9 +171,9 @@ fn settle_no_expired_id_again_without_its_diacritics() {
     expire_records(&cluster);
     cluster.expect_status_report(&converted, 3, &["PDNG", "too_old"]);
     cluster.expect_status_report(&original, 0, &["ACSC"]);
-    // With a gap in the index, known ids get their outcomes.
+    // With a gap in the archives, neither has an outcome.
     delete_records(&mut cluster);
-    cluster.expect_status_report(&IsoPayment::FIRST.format_payment(), 0, &["ACSC"]);
+    cluster.expect_status_report(&IsoPayment::FIRST.format_payment(), 3, &["PDNG", "id_used"]);
     cluster.expect_status_report(&converted.replace("Lodz-1", "Lodz-2"), 3, &["PDNG", "NARR"]);
     assert_eq!(cluster.read_balance(2), "1000000017.00");
 }
@@ -204,13 +204,8 @@ fn pay_other_file_after_markers_of_an_appended_row_have_expired() {
 fn write_file_markers(cluster: &TestCluster, content: &str) {
     let mut file = TransferFile::read_file(content.as_bytes(), Default::default()).unwrap();
     let runtime = tokio::runtime::Runtime::new().unwrap();
-    let index_directory = tempfile::tempdir().unwrap();
     runtime.block_on(async {
-        let directories = vec![index_directory.path().into()];
-        let client = cluster
-            .connect_bank(1)
-            .with_id_index(directories, || false)
-            .with_index_timeout(std::time::Duration::MAX);
+        let client = cluster.connect_bank(1);
         file.prepare_rows(&client, Default::default(), Timestamp::read_clock())
             .await
             .unwrap();
@@ -333,10 +328,7 @@ fn answer_expired_ids_through_old_and_new_gateway() {
         .iter_mut()
         .for_each(|result| result["repeat_of"] = FIRST_DATE.into());
     expire_records(&cluster);
-    for gateway in [
-        old_gateway,
-        Gateway::start_gateway(&cluster, 1, "--id-index new"),
-    ] {
+    for gateway in [old_gateway, Gateway::start_gateway(&cluster, 1, "")] {
         assert_eq!(send_writes(&gateway, LATER_DATE), expected);
         assert_eq!(
             gateway.get_json(&format!("/v1/transfers/{ID}")).1["write"]["sequence"],
@@ -344,24 +336,6 @@ fn answer_expired_ids_through_old_and_new_gateway() {
         );
     }
     assert_eq!(cluster.read_balance(2), "1000000002.00");
-}
-
-#[test]
-fn update_index_in_background_while_block_time_is_ahead() {
-    const REFERENCE: &str = "background-update";
-    let cluster = TestCluster::start_cluster(
-        "--retention 50KB --replica-setting archive=\"keep\" --genesis-time 2100-01-01T00:00:00Z",
-    );
-    let _gateway = Gateway::start_gateway(&cluster, 1, "");
-    let transfer = format!("transfer --from 1 --to 2 --amount 1 --reference {REFERENCE} {CONFIG}");
-    cluster.run_command(&transfer).expect_success();
-    let index_directory = cluster.directory.get_root().join("bank-1/id-index");
-    wait_until("the index holds the transfer", || {
-        index_directory.exists()
-            && list_entries(&index_directory).iter().any(|path| {
-                String::from_utf8_lossy(&fs::read(path).unwrap_or_default()).contains(REFERENCE)
-            })
-    });
 }
 
 #[test]
@@ -409,7 +383,7 @@ fn include_archive_in_statement_without_start() {
 /// Account 1001 starts empty, so every second row needs the one before it. The file is larger than the
 /// retention, and its second revision alternates between expired and new pairs.
 #[test]
-fn keep_row_order_in_concurrent_submissions_with_damaged_index() {
+fn keep_row_order_in_concurrent_submissions() {
     const PAIR_COUNT: u64 = 2500;
     let cluster = start_cluster("keep");
     let root = cluster.directory.get_root();
@@ -442,22 +416,13 @@ fn keep_row_order_in_concurrent_submissions_with_damaged_index() {
         for command in [first, second] {
             command.wait_for_exit().expect_success();
         }
-        for path in list_entries(&root.join("bank-1/id-index")) {
-            let mut content = fs::read(&path).unwrap();
-            content
-                .iter_mut()
-                .skip(20_000)
-                .step_by(1000)
-                .for_each(|byte| *byte ^= 1);
-            fs::write(path, content).unwrap();
-        }
         fs::remove_file(root.join("chain.csv.results.csv")).unwrap();
     }
     assert_eq!(cluster.read_balance(2), "1000003750.00");
 }
 
 #[test]
-fn execute_no_given_id_while_archives_have_gap() {
+fn execute_no_used_id_while_archives_have_gap() {
     let mut cluster = start_cluster("keep");
     cluster
         .run_command(&format_transfer(ID, FIRST_DATE))
@@ -486,10 +451,7 @@ fn execute_no_given_id_while_archives_have_gap() {
     };
     rename_archives(&mut cluster, "archive", "../saved");
     let attempt = cluster.run_command(&format_transfer(ID, LATER_DATE));
-    assert_eq!(
-        attempt.expect_failure("archives lack records").exit_code,
-        Some(3)
-    );
+    assert_eq!(attempt.expect_failure("id_used").exit_code, Some(3));
     cluster
         .run_command(&format!("statement 1 {CONFIG}"))
         .expect_failure("set `from` to");
@@ -511,12 +473,12 @@ fn pay_new_file_once_on_network_without_archive() {
     let mut cluster = start_cluster("discard");
     let genesis = cluster.connect_bank(1).get_genesis().clone();
     for (offset, date) in [(1, FIRST_DATE), (2, LATER_DATE)] {
-        let unindexed_write = Operation::build_write(
+        let marker = Operation::build_write(
             WriteId::generate_unique().id,
             Timestamp(genesis.timestamp.0 + offset),
             Command::Marker,
         );
-        block_on(cluster.connect_bank(1).execute_operation(unindexed_write)).unwrap();
+        block_on(cluster.connect_bank(1).execute_operation(marker)).unwrap();
         expire_records(&cluster);
         let range = block_on(cluster.connect_bank(3).find_range(None, None, None)).unwrap();
         let name = format!(
@@ -536,14 +498,17 @@ fn pay_new_file_once_on_network_without_archive() {
         (0..7).for_each(|index| cluster.stop_replica(index));
         cluster.restart_replicas(0..7);
         let result = cluster.submit_content("rows.csv", &format!("{CSV_HEADER}a1,{date},1,2,1,\n"));
-        result.expect_success();
-        assert!(result.stderr.contains("keep no archive"), "{result:#?}");
+        let expected_results = [json!({ "ok": 1 }), json!({ "too_old": 1 })];
+        assert_eq!(
+            result.parse_json()["results"],
+            expected_results[offset as usize - 1]
+        );
     }
     assert_eq!(cluster.read_balance(2), "1000000001.00");
 }
 
 #[test]
-fn rebuild_index_of_another_history() {
+fn look_up_an_expired_id_in_another_history() {
     let mut cluster =
         TestCluster::init_cluster("--retention 50KB --replica-setting archive=\"keep\"");
     let directories =
@@ -577,7 +542,6 @@ fn rebuild_index_of_another_history() {
     }
 }
 
-/// The unused id is `index_behind` at first, so the look-ups are sent again before an older write.
 #[test]
 fn report_the_lookups_that_precede_a_repeated_payment() {
     let cluster = start_cluster("keep");

@@ -4,7 +4,6 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use heronfield_client::{CallResult, Client, OutcomeUnknown, WriteId};
-use heronfield_console::system::run_async;
 use heronfield_protocol::request::MAX_REQUEST_OPERATIONS;
 use heronfield_protocol::{
     AccountId, Amount, Command, Detail, Operation, OperationId, Reference, ResultCode, Timestamp,
@@ -15,7 +14,7 @@ use pollster::block_on;
 
 use super::expired_ids::{expire_records, start_cluster, wait_for_segment_removal};
 use crate::sdk_calls::submit_operations;
-use crate::support::{TIMEOUT, TestCluster, wait_until};
+use crate::support::{TestCluster, wait_until};
 
 pub fn build_transfer(id: OperationId, created_at: Timestamp, amount: i64) -> Operation<'static> {
     WriteId { id, created_at }.build_write(Command::Transfer(Transfer {
@@ -61,9 +60,9 @@ fn pay_no_expired_uuid_v7_under_later_date() {
     assert_eq!(cluster.read_balance(2), "1000000000.80");
 }
 
-/// The client has no index, and `execute_submission` sends exactly its operations.
+/// `execute_submission` sends exactly its operations, like any client of the protocol.
 #[test]
-fn pay_no_expired_id_of_a_client_without_an_index() {
+fn pay_no_expired_id_of_a_protocol_client_after_restarts_and_refills() {
     for (archive_policy, expected_results) in [
         (
             "keep",
@@ -72,7 +71,7 @@ fn pay_no_expired_id_of_a_client_without_an_index() {
         ("discard", [ResultCode::TooOld; 3]),
     ] {
         let mut cluster = start_cluster(archive_policy);
-        let client = cluster.connect_bank(1).without_id_index();
+        let client = cluster.connect_bank(1);
         let (id, first_created_at) = (OperationId::from_u128(7), Timestamp::read_clock());
         let first =
             block_on(client.execute_operation(build_transfer(id, first_created_at, 1))).unwrap();
@@ -103,21 +102,30 @@ fn pay_no_expired_id_of_a_client_without_an_index() {
                 .exists()
         };
         wait_for_segment_removal(&cluster, || !(0..7).any(has_segment));
-        // Replica 0 fetches the index from its peers, and the others load it from their files.
-        cluster.kill_replicas(0..7);
-        std::fs::remove_dir_all(cluster.directory.get_data_directory(0).join("state")).unwrap();
-        cluster.restart_replicas(0..7);
-
         let id_used = Err(OutcomeUnknown::IdUsed {
             record_index: stored.record_index,
         }
         .into());
-        for operation in build_operations() {
-            assert_eq!(
-                block_on(client.execute_submission(&[operation], None)),
-                std::slice::from_ref(&id_used)
-            );
+        let expect_id_used = || {
+            for operation in build_operations() {
+                let answers = block_on(client.execute_submission(&[operation], None));
+                assert_eq!(answers, std::slice::from_ref(&id_used));
+            }
+        };
+        cluster.kill_replicas(0..7);
+        cluster.restart_replicas(0..7);
+        expect_id_used();
+        // Only the index knows the id again once the record of its later date has expired.
+        expire_records(&cluster);
+        for index in 0..5 {
+            cluster.kill_replicas([index]);
+            std::fs::remove_dir_all(cluster.directory.get_data_directory(index).join("state"))
+                .unwrap();
+            cluster.restart_replicas([index]);
         }
+        // Every replica that answers now has fetched the index from its peers.
+        cluster.kill_replicas([5, 6]);
+        expect_id_used();
         let answers = block_on(client.execute_batch(&build_operations()));
         assert_eq!(list_results(&answers), expected_results);
         assert!(
@@ -131,7 +139,7 @@ fn pay_no_expired_id_of_a_client_without_an_index() {
 }
 
 #[test]
-fn pay_no_write_that_the_index_has_answered() {
+fn pay_no_write_that_the_archives_have_answered() {
     let mut cluster = start_cluster("keep");
     let client = cluster.connect_bank(1);
     let build_writes = |created_at, amounts: [i64; 2]| {
@@ -143,35 +151,27 @@ fn pay_no_write_that_the_index_has_answered() {
             )
         })
     };
-    let plain_client = client.without_id_index();
-    let send_plain =
-        |writes: &[Operation]| list_results(&block_on(plain_client.execute_batch(writes)));
-    let send_with_new_index = |writes: &[Operation]| {
-        let directory = tempfile::tempdir().unwrap();
-        let client = client
-            .with_id_index(vec![directory.path().join("index")], || false)
-            .with_index_timeout(Duration::MAX);
-        run_async(async { Ok(client.execute_in_order(writes, |_| {}).await) }).unwrap()
-    };
+    let send_batch = |writes: &[Operation]| list_results(&block_on(client.execute_batch(writes)));
+    let send_in_order = |writes: &[Operation]| block_on(client.execute_in_order(writes, |_| {}));
     let first_created_at = Timestamp::read_clock();
     assert_eq!(
-        send_plain(&build_writes(first_created_at, [1, 1])),
+        send_batch(&build_writes(first_created_at, [1, 1])),
         [ResultCode::Ok; 2]
     );
     expire_records(&cluster);
     let redated_writes = build_writes(Timestamp::read_clock(), [1, 2]);
     let expected_results = [ResultCode::Ok, ResultCode::IdConflict];
     for _ in 0..2 {
-        let answers = send_with_new_index(&redated_writes);
+        let answers = send_in_order(&redated_writes);
         assert_eq!(list_results(&answers), expected_results);
         assert_eq!(get_first_created_at(&answers[0]), Some(first_created_at));
-        assert_eq!(send_plain(&redated_writes), expected_results);
+        assert_eq!(send_batch(&redated_writes), expected_results);
     }
     expire_records(&cluster);
-    assert_eq!(send_plain(&redated_writes), expected_results);
+    assert_eq!(send_batch(&redated_writes), expected_results);
     // The ledger cannot record this date, so a final answer would not stay true.
     let future = Timestamp::read_clock().saturating_add(Duration::from_secs(3600));
-    let answers = send_with_new_index(&build_writes(future, [1, 2]));
+    let answers = send_in_order(&build_writes(future, [1, 2]));
     assert_eq!(list_results(&answers), [ResultCode::TooNew; 2]);
     assert_eq!(cluster.read_balance(2), "1000000000.02");
 
@@ -224,53 +224,37 @@ fn pay_no_expired_id_of_any_kind_under_any_date() {
             assert_first_outcome(repeat, &result);
         }
     }
-    // The second submission leaves no room in its request for a requirement.
     for (number, operation_count) in [(2, repeats.len() + 1), (3, MAX_REQUEST_OPERATIONS)] {
         let mut operations = repeats.clone();
         let new_id = OperationId::from_u128(number);
         operations.push(build_transfer(new_id, Timestamp::read_clock(), 100));
         operations.resize(operation_count, Operation::GetAccount(AccountId(1)));
         let results = submit_operations(&cluster.connect_bank(1), &operations).recv();
-        let answers = results.unwrap();
-        assert_eq!(
-            list_results(&answers),
-            vec![ResultCode::Ok; operation_count]
-        );
-        for (repeat, answer) in repeats.iter().zip(&answers) {
-            assert_first_outcome(repeat, answer);
-        }
+        let mut expected_results = vec![ResultCode::IdUsed; repeats.len()];
+        expected_results.resize(operation_count, ResultCode::Ok);
+        assert_eq!(list_results(&results.unwrap()), expected_results);
     }
     assert_eq!(cluster.read_balance(2), "1000000002.04");
 }
 
 #[test]
-fn give_every_call_the_first_outcome_of_a_uuid_v7_dated_before_its_id() {
+fn give_every_awaited_call_the_first_outcome_of_a_uuid_v7_dated_before_its_id() {
     let cluster = start_cluster("keep");
     let client = cluster.connect_bank(1);
     let created_at = Timestamp::read_clock();
     std::thread::sleep(Duration::from_secs(2));
-    let ids = [(); 4].map(|()| OperationId::from(uuid::Uuid::now_v7()));
+    let ids = [(); 3].map(|()| OperationId::from(uuid::Uuid::now_v7()));
     let payments = ids.map(|id| build_transfer(id, created_at, 10_000));
     let first_answers = block_on(client.execute_batch(&payments));
-    assert_eq!(list_results(&first_answers), [ResultCode::Ok; 4]);
+    assert_eq!(list_results(&first_answers), [ResultCode::Ok; 3]);
     expire_records(&cluster);
-    let unindexed = block_on(
-        client
-            .without_id_index()
-            .execute_submission(&payments, None),
-    );
-    assert_eq!(list_results(&unindexed), [ResultCode::IdUsed; 4]);
+    let answers = block_on(client.execute_submission(&payments, None));
+    assert_eq!(list_results(&answers), [ResultCode::IdUsed; 3]);
     // Each call has its own id, so that none is protected by the tombstone of another.
-    let calls: [&dyn Fn(Operation<'static>) -> CallResult; 4] = [
+    let calls: [&dyn Fn(Operation<'static>) -> CallResult; 3] = [
         &|write| block_on(client.execute_operation(write)),
         &|write| block_on(client.execute_batch(&[write])).remove(0),
         &|write| block_on(client.execute_in_order(&[write], |_| {})).remove(0),
-        &|write| {
-            submit_operations(&client, &[write])
-                .recv()
-                .unwrap()
-                .remove(0)
-        },
     ];
     for (index, execute_write) in calls.iter().enumerate() {
         let mut dates = [
@@ -287,55 +271,11 @@ fn give_every_call_the_first_outcome_of_a_uuid_v7_dated_before_its_id() {
             );
         }
     }
-    assert_eq!(cluster.read_balance(2), "1000000400.00");
+    assert_eq!(cluster.read_balance(2), "1000000300.00");
 }
 
 #[test]
-fn record_the_later_date_of_an_indexed_id_that_is_still_retained() {
-    let cluster = start_cluster("keep");
-    let client = cluster.connect_bank(1);
-    let execute_transfer = |client: &Client, number, created_at| {
-        let write = build_transfer(OperationId::from_u128(number), created_at, 1);
-        block_on(client.execute_operation(write))
-    };
-    expire_records(&cluster);
-    let first_created_at = Timestamp::read_clock();
-    let first = execute_transfer(&client, 1, first_created_at).unwrap();
-    let index = client.get_id_index().unwrap();
-    assert!(block_on(index.advance_index(u64::MAX, TIMEOUT)));
-    let later_created_at = Timestamp::read_clock();
-    let repeat = execute_transfer(&client, 1, later_created_at);
-    assert_eq!(get_first_created_at(&repeat), Some(first_created_at));
-    assert_eq!(repeat.unwrap().sequence, first.sequence);
-    expire_records(&cluster);
-    let unindexed = execute_transfer(&client.without_id_index(), 1, later_created_at);
-    assert_eq!(unindexed.unwrap().sequence, first.sequence);
-    assert_eq!(cluster.read_balance(2), "1000000000.01");
-}
-
-#[test]
-fn pay_new_ids_and_no_indexed_one_on_a_network_without_archive() {
-    let mut cluster = start_cluster("discard");
-    let execute_transfer = |cluster: &TestCluster, number| {
-        let write = build_transfer(OperationId::from_u128(number), Timestamp::read_clock(), 1);
-        let client = cluster.connect_bank(1);
-        let result = block_on(client.execute_operation(write));
-        block_on(client.save_recent_writes());
-        assert_eq!(get_result_code(&result), Some(ResultCode::Ok));
-        get_first_created_at(&result)
-    };
-    for (number, is_repeat) in [(1, false), (1, true), (2, false)] {
-        expire_records(&cluster);
-        // A running replica may still read a discarded segment from memory.
-        (0..7).for_each(|index| cluster.stop_replica(index));
-        cluster.restart_replicas(0..7);
-        assert_eq!(execute_transfer(&cluster, number).is_some(), is_repeat);
-    }
-    assert_eq!(cluster.read_balance(2), "1000000000.02");
-}
-
-#[test]
-fn pay_no_expired_uuid_v7_that_neither_archive_nor_index_has() {
+fn pay_no_expired_uuid_v7_that_no_archive_has() {
     let mut cluster = start_cluster("discard");
     let execute_transfer = |cluster: &TestCluster, id, created_at| {
         let write = build_transfer(id, created_at, 1);

@@ -1,6 +1,7 @@
 //! The files of format version 1 stay readable, and any other version is refused by name.
 
 mod fixture;
+mod id_import;
 mod network;
 
 use std::fs;

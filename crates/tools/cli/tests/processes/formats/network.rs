@@ -5,6 +5,7 @@ use std::fs;
 use serde_json::{Value, json};
 
 use super::fixture::{copy_path, get_fixture_path};
+use super::id_import::import_ids;
 use crate::support::{TestCluster, list_entries, wait_until};
 
 const STORED_BASE_PORT: u16 = 7400;
@@ -12,7 +13,7 @@ const STORED_BASE_PORT: u16 = 7400;
 const PORT_COUNT: u16 = 8;
 const AUDIT_OPTIONS: &str = "--genesis genesis.json --accounts-file accounts.csv";
 /// The `checkpoint_operation_count` of the genesis file.
-const CHECKPOINT_OPERATION_COUNT: usize = 400;
+pub const CHECKPOINT_OPERATION_COUNT: usize = 400;
 
 /// Copies the network to reserved ports, and returns it with the recorded answers.
 pub fn copy_network(fixture_name: &str) -> (TestCluster, Value) {
@@ -69,7 +70,7 @@ fn repeat_commands(cluster: &TestCluster, calls: &[Value]) {
 }
 
 #[track_caller]
-fn assert_balances(cluster: &TestCluster, expected: &Value) {
+pub fn assert_balances(cluster: &TestCluster, expected: &Value) {
     for (account_id, balance) in expected["balances"].as_object().unwrap() {
         let actual = cluster.read_balance(account_id.parse().unwrap());
         assert_eq!(actual, *balance, "account_id={account_id}");
@@ -127,8 +128,11 @@ fn verify_data_directories_backup_and_receipt(fixture_name: &str) {
 fn keep_answers_from_blocks_beyond_stored_checkpoint(fixture_name: &str) {
     let (mut cluster, expected) = copy_network(fixture_name);
     // The second start replays a log with blocks of both versions.
-    for _ in 0..2 {
+    for start_count in 0..2 {
         cluster.restart_replicas(0..4);
+        if start_count == 0 {
+            import_ids(&cluster, "");
+        }
         repeat_commands(&cluster, get_list(&expected, "reads"));
         assert_balances(&cluster, &expected);
         cluster.kill_replicas(0..4);
@@ -173,6 +177,7 @@ fn expire_hold_and_key_from_blocks_beyond_stored_checkpoint(fixture_name: &str) 
 fn pay_nothing_for_files_that_were_paid(fixture_name: &str) {
     let (mut cluster, expected) = copy_network(fixture_name);
     cluster.restart_replicas(0..4);
+    import_ids(&cluster, "");
     let commands = get_list(&expected, "writes").iter();
     let commands = commands.map(|write| write["command"].as_str().unwrap());
     let submit_commands = Vec::from_iter(commands.filter(|command| command.starts_with("submit")));
@@ -194,26 +199,6 @@ fn pay_nothing_for_files_that_were_paid(fixture_name: &str) {
     // More than the retention, so that every id of the files expires.
     (0..2).for_each(|_| extend_history(&cluster));
     submit_files(&[]);
-}
-
-/// Only the id index that the release wrote still knows the expired ids.
-#[test]
-fn migrate_id_index_without_archives() {
-    let (mut cluster, expected) = copy_network("format-2-network");
-    for index in 0..4 {
-        let archive = cluster.directory.get_data_directory(index).join("archive");
-        fs::remove_file(archive.join("segment-0000000000.v1")).unwrap();
-    }
-    cluster.restart_replicas(0..4);
-    repeat_commands(&cluster, get_list(&expected, "reads"));
-    // A new id executes only if the index has no gap.
-    let id = uuid::Uuid::now_v7();
-    let transfer =
-        format!("transfer --from 1 --to 2 --amount 1 --id {id} --config bank-1/bank.toml");
-    cluster.run_command(&transfer).expect_success();
-    let paths = list_entries(&cluster.directory.get_root().join("bank-1/id-index"));
-    let is_migrated = |path: &std::path::PathBuf| path.to_str().unwrap().contains(".v2.");
-    assert!(paths.iter().all(is_migrated), "paths={paths:?}");
 }
 
 /// Runs `template` for each replica, with its index in place of `INDEX`.
@@ -322,6 +307,7 @@ fn rejoin_from_backup_and_exported_archive(fixture_name: &str) {
     assert_fields(&audit.expect_success(), &expected["offline"][0]["answer"]);
 
     cluster.restart_replicas(0..4);
+    import_ids(&cluster, "");
     // The quorum now needs the restored replica.
     cluster.kill_replicas([2]);
     repeat_commands(&cluster, get_list(&expected, "reads"));
@@ -369,6 +355,7 @@ fn pay_no_converted_copy_of_a_csv_file_that_an_earlier_release_paid() {
     for version in 1..=3 {
         let (mut cluster, expected) = copy_network(&format!("format-{version}-network"));
         cluster.restart_replicas(0..4);
+        import_ids(&cluster, "");
         for name in ["logged.csv", "expired.csv"] {
             let result = cluster.submit_csv(cluster.read_file(name).replace("Nº 007", "No 7"), "");
             match result.exit_code {

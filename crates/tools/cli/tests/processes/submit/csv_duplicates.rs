@@ -89,7 +89,7 @@ fn pay_one_of_several_concurrent_copies() {
     ];
     let commands = copies.map(|(id, time)| {
         write_file(&cluster, id, &format_file(id, time, 5));
-        let arguments = format!("submit {id} --id-index {id}.index --config bank-1/bank.toml");
+        let arguments = format!("submit {id} --config bank-1/bank.toml");
         BackgroundCommand::start_program(cluster.directory.get_root(), &arguments)
     });
     let mut results = commands.map(BackgroundCommand::wait_for_exit);

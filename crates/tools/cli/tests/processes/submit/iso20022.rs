@@ -112,11 +112,7 @@ fn settle_only_between_the_requested_times() {
 #[test]
 fn reject_a_payment_whose_deadline_passes_during_an_outage() {
     let mut cluster = TestCluster::start_cluster("");
-    let index_directories = vec![cluster.directory.get_root().join("id-index")];
-    let client = cluster
-        .connect_bank(1)
-        .with_id_index(index_directories, || false)
-        .with_index_timeout(Duration::MAX);
+    let client = cluster.connect_bank(1);
     // As in a gateway, the cache lets the second document be sent without a read.
     let (cache, runtime) = (LedgerCache::default(), Runtime::new().unwrap());
     let process_text = |text: &str| {

@@ -49,7 +49,7 @@ fn settle_a_future_dated_payment_once_when_it_is_resent_as_advised() {
     assert_eq!(cluster.read_balance(2), format_balance(2 * 850));
 }
 
-/// The horizon is the only guard that outlasts every id index, so a message keeps its own date.
+/// The horizon is the only guard that outlasts the id index, so a message keeps its own date.
 #[test]
 fn settle_no_future_dated_payment_that_is_dated_behind_the_horizon() {
     let cluster = start_cluster("keep");
@@ -71,11 +71,10 @@ fn settle_no_future_dated_payment_from_before_genesis() {
 }
 
 #[test]
-fn redate_no_payment_after_the_index_has_skipped_records() {
+fn redate_no_payment_whose_record_no_archive_has() {
     let mut cluster = start_cluster("discard");
     let payment = format_payment("T-1", &format_past_time(2), &format_past_time(1));
     cluster.expect_status_report(&payment, 0, &["ACSC"]);
-    std::fs::remove_dir_all(cluster.directory.get_root().join("bank-1/id-index")).unwrap();
     delete_records(&mut cluster);
     cluster.expect_status_report(&payment, 3, &["too_old"]);
     cluster.kill_replicas(0..7);

@@ -147,11 +147,7 @@ fn withhold_a_converted_id_that_an_earlier_release_has_settled() {
 fn compare_only_with_earlier_releases_while_a_gateway_keeps_its_cache() {
     let cluster = TestCluster::start_cluster("");
     cluster.settle_as_earlier_release(&build_payment("Łódź-1").format_payment());
-    let index_directories = vec![cluster.directory.get_root().join("id-index")];
-    let client = cluster
-        .connect_bank(1)
-        .with_id_index(index_directories, || false)
-        .with_index_timeout(std::time::Duration::MAX);
+    let client = cluster.connect_bank(1);
     let (cache, runtime) = (
         LedgerCache::default(),
         tokio::runtime::Runtime::new().unwrap(),

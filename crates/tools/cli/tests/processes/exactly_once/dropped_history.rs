@@ -1,10 +1,10 @@
-//! The id index answers only for the history that it was read from, and needs no archive to prove that.
+//! Ids and feeds after the replicas have dropped a part of their history.
 
 use std::fs;
 use std::path::Path;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use heronfield_client::{Client, Feed, QueryError, WriteId};
+use heronfield_client::{Feed, QueryError, WriteId};
 use heronfield_formats::time::format_time;
 use heronfield_protocol::{Command, Operation, OperationId, ResultCode, Timestamp};
 use pollster::block_on;
@@ -33,30 +33,22 @@ fn copy_data_directories(cluster: &mut TestCluster, from: &str, to: &str) {
     cluster.restart_replicas(0..7);
 }
 
-fn open_index(cluster: &TestCluster, name: &str) -> Client {
-    let directory = cluster.directory.get_root().join(name);
-    cluster
-        .connect_bank(1)
-        .with_id_index(vec![directory], || false)
-        .with_index_timeout(Duration::MAX)
-}
-
-/// The bank's last write precedes the fork, and the second history grows beyond the end of the index.
 #[test]
-fn pay_once_with_index_from_before_dropped_history() {
+fn pay_once_after_the_id_index_has_indexed_a_dropped_history() {
     let mut cluster = start_cluster("keep");
-    let pay_id = |cluster: &TestCluster, id: &str, date: &str, index_directory: &str| {
-        let transfer = format!("{} --id-index {index_directory}", format_transfer(id, date));
-        cluster.run_command(&transfer).expect_success()
+    let pay_id = |cluster: &TestCluster, id: &str, date: &str| {
+        cluster
+            .run_command(&format_transfer(id, date))
+            .expect_success()
     };
-    pay_id(&cluster, OTHER_ID, FIRST_DATE, "old");
+    pay_id(&cluster, OTHER_ID, FIRST_DATE);
     copy_data_directories(&mut cluster, "data", "saved");
     expire_records(&cluster);
-    pay_id(&cluster, OTHER_ID, FIRST_DATE, "old");
+    pay_id(&cluster, OTHER_ID, FIRST_DATE);
     copy_data_directories(&mut cluster, "saved", "data");
-    let first = pay_id(&cluster, ID, FIRST_DATE, "new");
+    let first = pay_id(&cluster, ID, FIRST_DATE);
     (0..3).for_each(|_| expire_records(&cluster));
-    let repeat = pay_id(&cluster, ID, LATER_DATE, "old");
+    let repeat = pay_id(&cluster, ID, LATER_DATE);
     assert_eq!(repeat["sequence"], first["sequence"]);
     assert_eq!(cluster.read_balance(2), "1000000002.00");
 }
@@ -65,7 +57,7 @@ fn pay_once_with_index_from_before_dropped_history() {
 fn answer_no_dropped_write_in_running_client() {
     let mut cluster = start_cluster("keep");
     let runtime = tokio::runtime::Runtime::new().unwrap();
-    let client = open_index(&cluster, "index");
+    let client = cluster.connect_bank(1);
     copy_data_directories(&mut cluster, "data", "saved");
     expire_records(&cluster);
     let write = WriteId::from_parts(OperationId([7; 16]), Some(Timestamp::read_clock()));
@@ -85,14 +77,12 @@ fn answer_no_dropped_write_in_running_client() {
     assert_eq!(execute_write(), dropped_sequence);
     assert_ne!(dropped_sequence, 1);
     copy_data_directories(&mut cluster, "saved", "data");
-    // No reset is faster than this.
-    std::thread::sleep(Duration::from_millis(250));
     assert_eq!(execute_write(), 1);
 }
 
 /// Four operators have pruned the segment of the bank's last write, and a fifth is down.
 #[test]
-fn pay_with_complete_index_while_archive_is_unavailable() {
+fn pay_a_new_id_while_archive_is_unavailable() {
     const SEGMENT_PATH: &str = "archive/segment-0000000000.v1";
     let mut cluster = start_cluster("keep");
     let transfer = format_transfer(ID, FIRST_DATE);
@@ -121,9 +111,8 @@ fn pay_with_complete_index_while_archive_is_unavailable() {
     cluster.run_command(&transfer).expect_success();
 }
 
-/// The index has read `ID`, which a reset keeps, and `OTHER_ID`, which it drops. No archive tells which
-/// is which, so both must get `expected_result`.
-fn check_ids_after_reset(archive_policy: &str, expected_result: &str) -> TestCluster {
+/// A reset keeps `ID`, which then gets `expected_result` for lack of its record, and drops `OTHER_ID`.
+fn check_ids_after_reset(archive_policy: &str, expected_result: &str) {
     let mut cluster = start_cluster(archive_policy);
     let pay_id = |cluster: &TestCluster, id, date| cluster.run_command(&format_transfer(id, date));
     pay_id(&cluster, ID, FIRST_DATE).expect_success();
@@ -136,30 +125,21 @@ fn check_ids_after_reset(archive_policy: &str, expected_result: &str) -> TestClu
     reset_view(&mut cluster);
     delete_records(&mut cluster);
     let now = format_time(Timestamp::read_clock()).to_string();
-    for id in [OTHER_ID, ID] {
-        let result = pay_id(&cluster, id, &now);
-        assert_eq!(result.exit_code, Some(3), "{result:#?}");
-        assert!(
-            format!("{result:?}").contains(expected_result),
-            "{result:#?}"
-        );
-    }
+    let result = pay_id(&cluster, ID, &now);
+    assert_eq!(result.expect_failure(expected_result).exit_code, Some(3));
     assert_eq!(cluster.read_balance(2), "1000000001.00");
-    cluster
-}
-
-#[test]
-fn answer_no_id_from_before_a_reset_while_archives_have_gap() {
-    check_ids_after_reset("keep", "index_behind");
-}
-
-#[test]
-fn execute_only_new_ids_after_a_reset_on_network_without_archive() {
-    let cluster = check_ids_after_reset("discard", "too_old");
-    let now = format_time(Timestamp::read_clock()).to_string();
-    let transfer = format_transfer("5b0c7a52-9d3e-4f61-8a27-c4e19f6d0b83", &now);
-    cluster.run_command(&transfer).expect_success();
+    pay_id(&cluster, OTHER_ID, &now).expect_success();
     assert_eq!(cluster.read_balance(2), "1000000002.00");
+}
+
+#[test]
+fn pay_only_the_dropped_id_after_a_reset_while_archives_have_gap() {
+    check_ids_after_reset("keep", "id_used");
+}
+
+#[test]
+fn pay_only_the_dropped_id_after_a_reset_on_network_without_archive() {
+    check_ids_after_reset("discard", "too_old");
 }
 
 /// Makes `transfer_count` transfers to `credit_account`, and returns the size of the history.

@@ -1,0 +1,168 @@
+//! The ids that a release had expired are never paid again: they are refused until their import, and used after it.
+
+use std::fs;
+
+use heronfield_formats::time::format_time;
+use heronfield_protocol::{AccountId, Operation, Timestamp};
+use serde_json::Value;
+
+use super::network::{CHECKPOINT_OPERATION_COUNT, assert_balances, copy_network};
+use crate::support::{CommandResult, TestCluster, wait_until};
+
+/// Replica 3 runs no command, so it fetches the index from the others.
+const APPROVER_COUNT: usize = 3;
+
+fn index_ids(cluster: &TestCluster, index: usize, options: &str) -> CommandResult {
+    cluster.run_command(&format!(
+        "archive index-ids --config replica-{index}/replica.toml {options}"
+    ))
+}
+
+/// Writes the proposal `name`.json from the result of `archive index-ids`.
+fn propose_import(cluster: &TestCluster, name: &str, import: &Value) {
+    let propose = format!(
+        "governance propose {name}.json import-ids --first-segment {} --end-segment {} --root {}",
+        import["first_segment"],
+        import["end_segment"],
+        import["root"].as_str().unwrap()
+    );
+    cluster.run_command(&propose).expect_success();
+}
+
+fn approve_import(cluster: &TestCluster, name: &str, index: usize) -> CommandResult {
+    cluster.run_command(&format!(
+        "governance approve {name}.json --config replica-{index}/operator.toml --output {name}-{index}.json"
+    ))
+}
+
+fn submit_import(cluster: &TestCluster, name: &str) -> CommandResult {
+    for index in 0..APPROVER_COUNT {
+        approve_import(cluster, name, index).expect_success();
+    }
+    cluster.run_command(&format!(
+        "governance submit {name}.json {name}-0.json {name}-1.json {name}-2.json --config replica-0/operator.toml"
+    ))
+}
+
+/// Takes the upgrade step of the changelog on a running network, with `options` for `archive index-ids`.
+pub fn import_ids(cluster: &TestCluster, options: &str) {
+    let client = cluster.connect_bank(4);
+    let force_checkpoint = || {
+        let reads = vec![Operation::GetAccount(AccountId(4)); CHECKPOINT_OPERATION_COUNT];
+        pollster::block_on(client.execute_batch(&reads));
+    };
+    let mut attempt_count = 0;
+    // A replica's stored state may still precede the last expiry in its log.
+    wait_until("the import is enacted", || {
+        force_checkpoint();
+        attempt_count += 1;
+        let name = format!("import-{attempt_count}");
+        let imports =
+            (0..APPROVER_COUNT).map(|index| index_ids(cluster, index, options).parse_json());
+        let imports = Vec::from_iter(imports);
+        imports
+            .iter()
+            .all(|import| import["root"].is_string() && *import == imports[0])
+            && {
+                propose_import(cluster, &name, &imports[0]);
+                submit_import(cluster, &name).parse_json()["result"] == "ok"
+            }
+    });
+    for index in 0..4 {
+        wait_until("the replica has stored the import", || {
+            force_checkpoint();
+            // That number is refused before any file is written.
+            let probe = index_ids(cluster, index, "--first-segment 1000");
+            probe.stderr.contains("no import is needed")
+        });
+    }
+}
+
+/// Sends the second row of `expired.csv`, whose id is a UUIDv4, under the present date.
+fn resend_expired_row(cluster: &TestCluster) -> CommandResult {
+    let file = cluster.read_file("expired.csv");
+    let (id, _) = file.lines().nth(2).unwrap().split_once(',').unwrap();
+    let now = format_time(Timestamp::read_clock());
+    cluster.run_command(&format!(
+        "transfer --from 5 --to 6 --amount 12.25 --id {id} --created-at {now} --config bank-1/bank.toml"
+    ))
+}
+
+#[test]
+fn pay_no_redated_id_of_a_release_before_or_after_the_import() {
+    for version in 1..=3 {
+        let (mut cluster, expected) = copy_network(&format!("format-{version}-network"));
+        // The long run precedes the upgrade.
+        index_ids(&cluster, 0, "").expect_success();
+        cluster.restart_replicas(0..4);
+        let refusal = resend_expired_row(&cluster);
+        assert_eq!(refusal.expect_failure("import-ids").exit_code, Some(3));
+        for accounts in ["--from 5 --to 1", "--from 1 --to 5"] {
+            let transfer = format!("transfer {accounts} --amount 1 --config bank-1/bank.toml");
+            cluster.run_command(&transfer).expect_success();
+        }
+        import_ids(&cluster, "");
+        cluster.kill_replicas(0..4);
+        cluster.restart_replicas(1..4);
+        let results = cluster.read_file("expired.csv.results.csv");
+        let (_, sequence) = results.lines().nth(2).unwrap().rsplit_once(',').unwrap();
+        assert_eq!(
+            resend_expired_row(&cluster).expect_success()["sequence"].to_string(),
+            sequence
+        );
+        assert_balances(&cluster, &expected);
+    }
+}
+
+#[test]
+fn approve_no_import_that_the_replica_lacks_and_enact_no_outdated_one() {
+    let (mut cluster, _) = copy_network("format-3-network");
+    propose_import(
+        &cluster,
+        "early",
+        &index_ids(&cluster, 0, "").expect_success(),
+    );
+    approve_import(&cluster, "early", 1).expect_failure("lacks the index");
+    for index in 1..APPROVER_COUNT {
+        index_ids(&cluster, index, "").expect_success();
+    }
+    // The blocks in the logs expire another segment.
+    cluster.restart_replicas(0..4);
+    submit_import(&cluster, "early").expect_failure("wrong_import");
+    resend_expired_row(&cluster).expect_failure("index_behind");
+}
+
+#[test]
+fn import_no_archive_with_a_gap_unless_a_test_network_discards_it() {
+    let (mut cluster, expected) = copy_network("format-2-network");
+    for index in 0..4 {
+        let archive = cluster.directory.get_data_directory(index).join("archive");
+        fs::remove_file(archive.join("segment-0000000000.v1")).unwrap();
+    }
+    index_ids(&cluster, 0, "").expect_failure("would lack segment 0");
+    index_ids(&cluster, 0, "--first-segment 5").expect_failure("would lack segment 4");
+    index_ids(&cluster, 0, "--first-segment 0").expect_failure("lacks an intact segment 0");
+    index_ids(&cluster, 0, "--accept-gap").expect_failure("discard");
+    for index in 0..4 {
+        let path = cluster.directory.get_replica_config_path(index);
+        let config = fs::read_to_string(&path).unwrap();
+        fs::write(path, config.replace("\"keep\"", "\"discard\"")).unwrap();
+    }
+    cluster.restart_replicas(0..4);
+    resend_expired_row(&cluster).expect_failure("index_behind");
+    assert_balances(&cluster, &expected);
+    // The replicas are discarding the expired segments, so the index has none.
+    let retained =
+        pollster::block_on(cluster.connect_bank(4).find_range(None, None, None)).unwrap();
+    let first_segment = retained.start_index / 64;
+    import_ids(
+        &cluster,
+        &format!("--accept-gap --first-segment {first_segment}"),
+    );
+    let id = uuid::Uuid::new_v4();
+    let now = format_time(Timestamp::read_clock());
+    let transfer = format!(
+        "transfer --from 1 --to 2 --amount 1 --id {id} --created-at {now} --config bank-1/bank.toml"
+    );
+    cluster.run_command(&transfer).expect_success();
+}

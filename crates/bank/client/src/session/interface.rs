@@ -21,8 +21,7 @@ use crate::{CallResult, ClientError, OutcomeUnknown};
 pub struct Limits {
     /// The time from a submission until it completes with an error. `Duration::MAX` means no timeout.
     pub timeout: Duration,
-    /// Submissions are refused while this many bytes of operations wait to be sent. One that needs the id
-    /// index is also refused while the unanswered ones of that kind take this much memory.
+    /// Submissions are refused while the waiting ones take this many bytes, without what their callbacks capture.
     pub max_queued_bytes: usize,
 }
 

@@ -87,6 +87,7 @@ const MAX_PAYLOAD_BYTES: usize = MAX_REQUEST_BYTES - REQUEST_OVERHEAD_BYTES;
 pub(crate) struct BatchQueue<Token> {
     batches: VecDeque<Batch<Token>>,
     queued_bytes: usize,
+    submission_count: usize,
     max_queued_bytes: usize,
     max_open_time: Duration,
 }
@@ -96,6 +97,7 @@ impl<Token> BatchQueue<Token> {
         Self {
             batches: VecDeque::new(),
             queued_bytes: 0,
+            submission_count: 0,
             max_queued_bytes: limits.max_queued_bytes,
             max_open_time: limits.timeout / OPEN_TIME_DIVISOR,
         }
@@ -111,7 +113,8 @@ impl<Token> BatchQueue<Token> {
         token: Token,
         started_at: Duration,
     ) -> Result<bool, (Token, NotSent)> {
-        if self.queued_bytes >= self.max_queued_bytes {
+        let token_bytes = self.submission_count * size_of::<(Token, usize)>();
+        if self.queued_bytes + token_bytes >= self.max_queued_bytes {
             return Err((
                 token,
                 NotSent::QueueFull {
@@ -138,6 +141,7 @@ impl<Token> BatchQueue<Token> {
                 batch.operation_count += operation_count;
                 batch.has_ordered_reads |= has_ordered_reads;
                 batch.submissions.push((token, operation_count));
+                self.submission_count += 1;
                 return Ok(false);
             }
         }
@@ -159,6 +163,7 @@ impl<Token> BatchQueue<Token> {
             ));
         }
         self.queued_bytes += payload.as_bytes().len();
+        self.submission_count += 1;
         self.batches.insert(
             index,
             Batch {
@@ -205,6 +210,7 @@ impl<Token> BatchQueue<Token> {
             self.queued_bytes += remainder.payload.as_bytes().len();
             self.batches.insert(index, remainder);
         }
+        self.submission_count -= batch.submissions.len();
         Some(batch)
     }
 

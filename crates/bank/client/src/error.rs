@@ -150,7 +150,7 @@ fn describe_result(result: ResultCode) -> &'static str {
         ResultCode::IndexBehind => "; repeat the call once the operators have enacted `import-ids`",
         ResultCode::MissingRole => "; the signing key lacks a role or permission that this needs",
         ResultCode::LimitExceeded => {
-            "; the amount is above the signing key's limit or in another currency"
+            "; the amount is above the signing key's limit, or what is left of its daily limit, or in another currency"
         }
         _ => "",
     }

@@ -152,15 +152,18 @@ pub fn split_batches<'a, 'b>(
 }
 
 /// Returns the content of each of `records`, which are from the bank's feed or statements. Plain transfers need no query.
+/// The records of other banks, which a supervisor reads, have no content.
 ///
 /// Details that will stay unreadable are an error of their record alone. After any other error, repeat the call.
 pub async fn read_contents(
     client: &Client,
     records: &[(u64, Record<'_>)],
 ) -> Result<Vec<RecordContent>, QueryError> {
+    let is_own = |record: &Record<'_>| record.is_visible_to(client.get_bank_id());
+    let own_records = records.iter().filter(|(_, record)| is_own(record));
     let mut all_records =
-        BTreeMap::from_iter(records.iter().map(|(index, record)| (*index, record)));
-    let links = records.iter().filter_map(|(index, record)| {
+        BTreeMap::from_iter(own_records.clone().map(|(index, record)| (*index, record)));
+    let links = own_records.filter_map(|(index, record)| {
         Some(get_linked_payment(record)?.record_index).filter(|link| link < index)
     });
     let mut missing_indexes =
@@ -211,7 +214,7 @@ pub async fn read_contents(
             notice_details: notice_details.remove(index),
             ..RecordContent::default()
         };
-        let Some(link) = get_linked_payment(record) else {
+        let Some(link) = get_linked_payment(record).filter(|_| is_own(record)) else {
             return content;
         };
         let linked = payments

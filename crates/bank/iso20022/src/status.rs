@@ -179,7 +179,7 @@ fn get_reason_code(result: ResultCode) -> Option<&'static str> {
         ResultCode::BalanceOverflow | ResultCode::LimitExceeded => "AM13",
         ResultCode::AccountBlocked => "AC06",
         ResultCode::AccountClosed => "AC04",
-        ResultCode::BankSuspended => "AG10",
+        ResultCode::BankSuspended | ResultCode::BankRestricted => "AG10",
         ResultCode::IdConflict => "AM05",
         ResultCode::NotFound => "AG09",
         ResultCode::ReceiverOffline => "AB08",

@@ -138,6 +138,8 @@ pub enum Subject {
     Bank(BankId),
     /// The records that a bank sent.
     Sender(BankId),
+    /// The records that are in any feed. No index lists them.
+    AllBanks,
 }
 
 impl Subject {
@@ -150,16 +152,17 @@ impl Subject {
                 .list_parties()
                 .any(|id| id == bank_id)
                 .then_some(Amount(0)),
+            Self::AllBanks => record.list_parties().next().map(|_| Amount(0)),
             Self::Sender(bank_id) => (record.get_sender() == Some(bank_id)).then_some(Amount(0)),
         }
     }
 
-    /// Returns the bank of a subject that is not an account. An index has one entry per bank, which
+    /// Returns the bank of a subject that has one. An index has one entry per bank, which
     /// lists every record that is visible to it.
     #[inline]
     fn get_bank_id(self) -> Option<BankId> {
         match self {
-            Self::Account(_) => None,
+            Self::Account(_) | Self::AllBanks => None,
             Self::Bank(bank_id) | Self::Sender(bank_id) => Some(bank_id),
         }
     }

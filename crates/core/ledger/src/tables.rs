@@ -1,5 +1,5 @@
 //! The mutable part of the state: accounts, banks, keys, issuance accounts, holds, view resets, the
-//! confirmed time, how banks receive payments, the position of the details and a few counters.
+//! confirmed time, how banks receive payments, the position of the details, delegates, restrictions and a few counters.
 //!
 //! Invariants:
 //! - After the opening, only applying a record changes a row, so equal histories give equal
@@ -12,6 +12,7 @@ mod account_index;
 mod apply;
 mod change_log;
 mod confirmed_time;
+mod delegates;
 mod directory;
 mod holds;
 mod image;
@@ -23,6 +24,7 @@ mod opening;
 mod payments;
 mod replay;
 mod resets;
+mod restrictions;
 mod row_memory;
 pub(crate) mod rows;
 mod table;
@@ -42,14 +44,14 @@ use lookups::Lookups;
 pub use mirror::{Mirror, RowChanges};
 pub use opening::{OpeningAccount, OpeningError};
 use rows::{
-    AccountRow, BankRow, ConfirmedTimeRow, DetailsPositionRow, HoldRow, IssuanceRow, KeyRow,
-    ReceiverRow, ResetRow,
+    AccountRow, BankRow, ConfirmedTimeRow, DelegateRow, DetailsPositionRow, HoldRow, IssuanceRow,
+    KeyRow, ReceiverRow, ResetRow, RestrictionRow,
 };
 use table::{RawTable, Table};
 
 use crate::tag_table::{KeyHash, SparseTable};
 
-const TABLE_COUNT: usize = 9;
+const TABLE_COUNT: usize = 11;
 /// The tables of rules before version 4.
 const BASE_TABLE_COUNT: usize = 5;
 
@@ -87,6 +89,8 @@ pub struct Tables {
     confirmed_time: Table<ConfirmedTimeRow>,
     receivers: Table<ReceiverRow>,
     details_position: Table<DetailsPositionRow>,
+    restrictions: Table<RestrictionRow>,
+    delegates: Table<DelegateRow>,
     lookups: Lookups,
     /// Whether [`Self::replay_records`] is applying changes of balances out of order.
     is_reordering: bool,
@@ -108,6 +112,8 @@ impl Tables {
             confirmed_time,
             receivers,
             details_position,
+            restrictions,
+            delegates,
         ] = raw_tables;
         Self {
             counters,
@@ -120,6 +126,8 @@ impl Tables {
             confirmed_time: confirmed_time.into(),
             receivers: receivers.into(),
             details_position: details_position.into(),
+            restrictions: restrictions.into(),
+            delegates: delegates.into(),
             lookups,
             is_reordering: false,
         }
@@ -137,6 +145,8 @@ impl Tables {
             &mut self.confirmed_time.raw,
             &mut self.receivers.raw,
             &mut self.details_position.raw,
+            &mut self.restrictions.raw,
+            &mut self.delegates.raw,
         ]
     }
 
@@ -243,11 +253,6 @@ impl Tables {
     #[inline]
     pub(crate) fn get_bank(&self, bank_index: u32) -> &BankRow {
         self.banks.get_row(bank_index)
-    }
-
-    #[inline]
-    pub(crate) fn is_suspended(&self, bank_index: u32) -> bool {
-        self.lookups.suspended_bank_count > 0 && self.get_bank(bank_index).is_suspended != 0
     }
 
     /// Appends one entry to `hints` for each of up to [`PREFETCH_BURST_SIZE`] `items`.

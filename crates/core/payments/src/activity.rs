@@ -4,6 +4,8 @@
 //! because its reply is built later. A [`Page`] holds *every* matching record of an index range, and
 //! honest replicas send identical pages, so f+1 matching replies rule out forgery and omission.
 //!
+//! The feed of a delegate that [supervises](crate::DelegateRole::can_supervise) has the records of every feed.
+//!
 //! A statement starts with [`ActivityQuery::OpenStatement`], which fixes the index range and gives
 //! both balances and the first page. [`ActivityQuery::ReadPage`] reads the rest of that range.
 
@@ -11,7 +13,7 @@ use heronfield_primitives::compact::{
     Compact, FormatError, Output, decode_length, implement_compact_enum, implement_compact_struct,
     take_bytes,
 };
-use heronfield_primitives::{ReplicaMask, Timestamp};
+use heronfield_primitives::{BankId, ReplicaMask, Timestamp};
 
 use crate::record::MAX_RECORD_BYTES;
 use crate::{AccountId, AccountState, Amount, ListQuery, Record};
@@ -110,6 +112,13 @@ pub enum ActivityQuery {
     },
     /// Reads a [`Listing`](crate::Listing).
     List(ListQuery),
+    /// Like [`Self::List`], as a member would get it. Only a delegate that supervises may name another bank.
+    ListOfBank {
+        /// The member.
+        bank_id: BankId,
+        /// The list.
+        query: ListQuery,
+    },
 }
 
 implement_compact_enum!(<'a> ActivityQuery {
@@ -122,6 +131,7 @@ implement_compact_enum!(<'a> ActivityQuery {
     10 => ListResets,
     11 => List(query),
     40 => ReadDetails { start_index, end_index, includes_ends, repliers },
+    80 => ListOfBank { bank_id, query },
 });
 
 impl ActivityQuery {
@@ -144,6 +154,7 @@ impl ActivityQuery {
             | Self::ReadWrites { .. }
             | Self::ReadDetails { .. }
             | Self::List(_)
+            | Self::ListOfBank { .. }
             | Self::ListResets => None,
         }
     }

@@ -16,6 +16,7 @@ pub mod permissions;
 pub mod record;
 pub mod reset;
 pub mod rules;
+pub mod scheme;
 
 pub use activity::{ActivityQuery, HistoryRange, Page};
 pub use details::{Details, DetailsPage, DetailsRef, EncryptionKey};
@@ -42,3 +43,7 @@ pub use record::{
 };
 pub use reset::{CarriedRestriction, RecordedReset, ResetList, ResetPayload, Restriction};
 pub use rules::{RuleSwitches, RulesVersion, UnsupportedRules};
+pub use scheme::{
+    BankPosition, BankRestriction, BankStatus, DelegateRole, DelegateState, Delegation, Funding,
+    PositionList,
+};

@@ -1,11 +1,13 @@
-//! The lists of a bank's accounts, open holds and keys.
+//! The lists of a bank's accounts, open holds and keys, and those of the scheme.
 
 use heronfield_primitives::compact::{
     Compact, FormatError, Output, decode_length, implement_compact_enum, implement_compact_struct,
 };
 use heronfield_primitives::{PublicKey, Timestamp};
 
-use crate::{AccountState, HoldState, OperationId, Permissions};
+use crate::{
+    AccountState, Currency, DelegateState, HoldState, OperationId, Permissions, PositionList,
+};
 
 /// The number of entries in a full [`Listing`]. A shorter one is the last of its list.
 pub const MAX_LISTING_LENGTH: usize = 500;
@@ -25,12 +27,23 @@ pub enum ListQuery {
     },
     /// The bank's valid keys.
     Keys,
+    /// The positions of all members, for the operators and the delegates that supervise.
+    Positions {
+        /// Their currency.
+        currency: Currency,
+        /// The number of members to skip.
+        offset: u32,
+    },
+    /// The valid delegations, for the operators and every delegate.
+    Delegates,
 }
 
 implement_compact_enum!(<'a> ListQuery {
     0 => Accounts { offset },
     1 => Holds { after },
     2 => Keys,
+    80 => Positions { currency, offset },
+    81 => Delegates,
 });
 
 /// One page of the answer to a [`ListQuery`].
@@ -42,26 +55,32 @@ pub enum Listing {
     Holds(ListEntries<HoldState>),
     /// The answer to [`ListQuery::Keys`].
     Keys(ListEntries<KeyState>),
+    /// The answer to [`ListQuery::Positions`].
+    Positions(PositionList),
+    /// The answer to [`ListQuery::Delegates`].
+    Delegates(ListEntries<DelegateState>),
 }
 
 implement_compact_enum!(<'a> Listing {
     0 => Accounts(accounts),
     1 => Holds(holds),
     2 => Keys(keys),
+    80 => Positions(list),
+    81 => Delegates(delegates),
 });
 
-/// Up to [`MAX_LISTING_LENGTH`] entries, or none.
+/// Up to `MAX_LENGTH` entries, or none.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct ListEntries<T>(Vec<T>);
+pub struct ListEntries<T, const MAX_LENGTH: usize = MAX_LISTING_LENGTH>(Vec<T>);
 
-impl<T> ListEntries<T> {
-    /// Takes the first [`MAX_LISTING_LENGTH`] of `entries`.
+impl<T, const MAX_LENGTH: usize> ListEntries<T, MAX_LENGTH> {
+    /// Takes the first `MAX_LENGTH` of `entries`.
     pub fn collect_page(entries: impl Iterator<Item = T>) -> Self {
-        Self(entries.take(MAX_LISTING_LENGTH).collect())
+        Self(entries.take(MAX_LENGTH).collect())
     }
 }
 
-impl<T> std::ops::Deref for ListEntries<T> {
+impl<T, const MAX_LENGTH: usize> std::ops::Deref for ListEntries<T, MAX_LENGTH> {
     type Target = [T];
 
     fn deref(&self) -> &[T] {
@@ -69,14 +88,14 @@ impl<T> std::ops::Deref for ListEntries<T> {
     }
 }
 
-impl<'a, T: Compact<'a>> Compact<'a> for ListEntries<T> {
+impl<'a, T: Compact<'a>, const MAX_LENGTH: usize> Compact<'a> for ListEntries<T, MAX_LENGTH> {
     fn encode_into(&self, output: &mut impl Output) {
         (self.len() as u64).encode_into(output);
         self.iter().for_each(|entry| entry.encode_into(output));
     }
 
     fn decode_from(input: &mut &'a [u8]) -> Result<Self, FormatError> {
-        let length = decode_length(input, "listing length", MAX_LISTING_LENGTH)?;
+        let length = decode_length(input, "listing length", MAX_LENGTH)?;
         let entries = (0..length).map(|_| T::decode_from(input));
         entries.collect::<Result<_, _>>().map(Self)
     }

@@ -33,8 +33,8 @@ pub use replica_change::{
 pub use terms::{Fingerprint, MAX_FINGERPRINTS, TermsDigest};
 pub use write_kind::WriteKind;
 
-use heronfield_primitives::Timestamp;
 use heronfield_primitives::compact::{Compact, FormatError, Output, implement_compact_enum};
+use heronfield_primitives::{BankId, Timestamp};
 
 use crate::{ActivityQuery, BankName, Currency, Details, PaymentKey, RulesVersion};
 
@@ -55,7 +55,7 @@ pub enum Operation<'a> {
     /// Reads the bank's hold with this id. The result is `ok` while it is open, and then says how it
     /// ended. It is `too_old` if the end may have left the retained history.
     GetHold(OperationId),
-    /// Reads the sum of the bank's balances in one currency; for the operators, the balance of the
+    /// Reads the sum of the bank's balances in one currency; for the operators and delegates, the balance of the
     /// issuance account.
     GetPosition(Currency),
     /// Reads a statement or the feed. A request with other operations beside it is malformed.
@@ -104,6 +104,8 @@ pub enum Operation<'a> {
     /// Reads a member's [`Receiver`](crate::Receiver), or answers `unknown_bank`. The name resolves as
     /// in [`Self::FindBank`].
     GetReceiver(BankName),
+    /// Reads a member's [`BankStatus`](crate::BankStatus), or answers `unknown_bank`.
+    GetStatus(BankId),
 }
 
 implement_compact_enum!(<'a> Operation<'a> {
@@ -120,6 +122,7 @@ implement_compact_enum!(<'a> Operation<'a> {
     10 => CheckOwner { account_id, owner },
     40 => GetPayment(key),
     41 => GetReceiver(name),
+    80 => GetStatus(bank_id),
 });
 
 impl<'a> Operation<'a> {
@@ -164,12 +167,17 @@ impl<'a> Operation<'a> {
                         | Command::SendNotice(_)
                         | Command::SetEncryptionKey(_)
                         | Command::SetReceiving(_)
-                        | Command::AddKeyWithPermissions(_),
+                        | Command::AddKeyWithPermissions(_)
+                        | Command::Restrict(_)
+                        | Command::Fund(_)
+                        | Command::Defund(_),
                     ..
                 },
             )
             | Self::GetPayment(_)
             | Self::GetReceiver(_)
+            | Self::GetStatus(_)
+            | Self::Query(ActivityQuery::ListOfBank { .. })
             | Self::Query(ActivityQuery::ReadDetails { .. }) => RulesVersion::V4,
             Self::Write(write) if write.command.get_reference().is_some_and(is_long) => {
                 RulesVersion::V4
@@ -179,7 +187,11 @@ impl<'a> Operation<'a> {
                 ..
             }) if matches!(
                 governance.action,
-                GovernanceAction::ChangeReplicas(_) | GovernanceAction::ImportIds(_)
+                GovernanceAction::ChangeReplicas(_)
+                    | GovernanceAction::ImportIds(_)
+                    | GovernanceAction::Delegate(_)
+                    | GovernanceAction::SetRestriction(_)
+                    | GovernanceAction::ReleaseHolds(_)
             ) =>
             {
                 RulesVersion::V4

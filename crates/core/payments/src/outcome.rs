@@ -16,8 +16,9 @@ use heronfield_primitives::{BankId, Digest, Timestamp};
 
 use crate::activity::StatementStart;
 use crate::{
-    AccountId, Amount, Currency, DetailsPage, DirectoryEntry, HistoryRange, Listing, OperationId,
-    Page, Payment, Receiver, ReleaseReason, ResetList, TermsDigest, Transfer, WriteKind,
+    AccountId, Amount, BankStatus, Currency, DetailsPage, DirectoryEntry, HistoryRange, Listing,
+    OperationId, Page, Payment, Receiver, ReleaseReason, ResetList, TermsDigest, Transfer,
+    WriteKind,
 };
 
 /// An upper bound on the encoded size of one outcome, other than that of a query.
@@ -96,6 +97,8 @@ pub enum Detail {
     Receiver(Box<Receiver>),
     /// The answer to [`ActivityQuery::ReadDetails`](crate::ActivityQuery::ReadDetails).
     Details(Box<DetailsPage>),
+    /// The answer to [`Operation::GetStatus`](crate::Operation::GetStatus).
+    Status(Box<BankStatus>),
 }
 
 /// The tag of [`Detail::Page`].
@@ -121,6 +124,7 @@ implement_compact_enum!(<'a> Detail {
     40 => Payment(payment),
     41 => Receiver(receiver),
     42 => Details(page),
+    80 => Status(status),
 });
 
 /// Above the size of a receipt with the largest record and committee.

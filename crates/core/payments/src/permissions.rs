@@ -109,7 +109,8 @@ impl Roles {
             | Command::AddKeyWithPermissions(_)
             | Command::RetireKey { .. }
             | Command::SetEncryptionKey(_)
-            | Command::Govern(_) => Role::Administer,
+            // The ledger also checks that the sender is the operators or a delegate.
+            | Command::Govern(_) | Command::Restrict(_) | Command::Fund(_) | Command::Defund(_) => Role::Administer,
             // The SDK adds these to any writes.
             Command::Marker | Command::Tombstone => return self != Self::READ,
         })

@@ -22,7 +22,8 @@ use heronfield_primitives::{BankId, PublicKey, Timestamp};
 
 use crate::reset::ImposedRestriction;
 use crate::{
-    Command, DetailsRef, HoldState, OperationId, PaymentEndEvent, ResultCode, TermsDigest, Transfer,
+    BankRestriction, Command, DetailsRef, HoldState, OperationId, PaymentEndEvent, ResultCode,
+    TermsDigest, Transfer,
 };
 
 /// An upper bound on the size of one record, with its length prefix.
@@ -103,6 +104,8 @@ pub enum Event<'a> {
     Restricted(Box<ImposedRestriction>),
     /// An offer is no longer pending.
     PaymentEnded(Box<PaymentEndEvent>),
+    /// A controller's restriction of these directions has lapsed.
+    RestrictionLapsed(BankRestriction),
 }
 
 implement_compact_enum!(<'a> Event<'a> {
@@ -122,6 +125,7 @@ implement_compact_enum!(<'a> Event<'a> {
     20 => ViewReset(reset_number),
     21 => Restricted(restriction),
     40 => PaymentEnded(ended),
+    80 => RestrictionLapsed(restriction),
 });
 
 /// The calendar times on which banks rely, because `CheckTime` has answered `ok`.
@@ -191,7 +195,7 @@ pub struct WriteEvent<'a> {
     /// The result. The command took effect only if it is [`ResultCode::Ok`].
     pub result: ResultCode,
     /// If the command took effect: the credited bank of a transfer or a new hold, or the bank that
-    /// governance acted on.
+    /// governance or a delegate acted on.
     pub counterparty_id: Option<BankId>,
     /// The digest of the terms that `command` does not carry.
     pub terms_digest: Option<TermsDigest>,

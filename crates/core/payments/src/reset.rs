@@ -6,7 +6,7 @@ use heronfield_primitives::compact::{
 };
 use heronfield_primitives::{BankId, PublicKey, Timestamp};
 
-use crate::{AccountId, Command, Currency, GovernanceAction, OperationId};
+use crate::{AccountId, BankRestriction, Command, Currency, GovernanceAction, OperationId};
 
 /// The most restrictions of one reset. They fit in one request.
 pub const MAX_RESTRICTION_COUNT: usize = 8000;
@@ -94,6 +94,12 @@ pub enum Restriction {
         is_debit_blocked: bool,
         is_credit_blocked: bool,
     },
+    /// Adds restrictions to a bank. Unless they are confirmed, they lapse 24 hours after the reset.
+    RestrictBank {
+        #[serde(flatten)]
+        directions: BankRestriction,
+        is_confirmed: bool,
+    },
 }
 
 implement_compact_enum!(<'a> Restriction {
@@ -104,6 +110,7 @@ implement_compact_enum!(<'a> Restriction {
     4 => LimitCredit { account_id, minor_units },
     5 => RetireKey { bank_id, public_key, expires_at },
     6 => BlockAccount { bank_id, account_id, is_debit_blocked, is_credit_blocked },
+    80 => RestrictBank { directions, is_confirmed },
 });
 
 impl Restriction {
@@ -139,8 +146,16 @@ impl Restriction {
             } => block_account(account_id, is_debit_blocked, is_credit_blocked),
             // Without the dropped transfers the account may have a balance.
             Command::CloseAccount(account_id) => block_account(account_id, true, true),
+            Command::Restrict(directions) => Self::restrict_bank(directions, false),
             _ => None,
         }
+    }
+
+    fn restrict_bank(directions: BankRestriction, is_confirmed: bool) -> Option<Self> {
+        (directions.has_debits || directions.has_credits).then_some(Self::RestrictBank {
+            directions,
+            is_confirmed,
+        })
     }
 
     /// Returns what `action` may withdraw.
@@ -165,7 +180,13 @@ impl Restriction {
                 account_id: limit.account_id,
                 minor_units: limit.amount.0.try_into().ok()?,
             }),
+            GovernanceAction::SetRestriction(directions) => Self::restrict_bank(directions, true),
+            // It may have replaced the delegate's key, or lowered its limit.
+            GovernanceAction::Delegate(delegation) => Some(Self::RevokeAllKeys {
+                bank_id: delegation.delegate_id,
+            }),
             GovernanceAction::AdmitBank { .. }
+            | GovernanceAction::ReleaseHolds(_)
             | GovernanceAction::AddCurrency(_)
             | GovernanceAction::Fund(_)
             | GovernanceAction::Defund(_)

@@ -1,9 +1,9 @@
 //! Accounts, and the rules of every movement between two of them.
 
 use heronfield_protocol::ResultCode::{
-    self, AccountBlocked, AccountClosed, AccountExists, BalanceOverflow, BankSuspended,
-    CurrencyMismatch, InsufficientFunds, InvalidAmount, QuotaExceeded, SameAccount, Unauthorized,
-    UnknownCurrency,
+    self, AccountBlocked, AccountClosed, AccountExists, BalanceOverflow, BankRestricted,
+    BankSuspended, CurrencyMismatch, InsufficientFunds, InvalidAmount, QuotaExceeded, SameAccount,
+    Unauthorized, UnknownCurrency,
 };
 use heronfield_protocol::{AccountId, AccountState, Amount, BankId, Currency, Transfer};
 
@@ -65,7 +65,7 @@ impl LedgerState {
         Ok(())
     }
 
-    /// The operators' position is the issuance account, which makes each currency sum to zero.
+    /// The position of the operators and of a delegate is the issuance account, which makes each currency sum to zero.
     pub fn sum_position(&self, bank_id: BankId, currency: Currency) -> Verdict<i128> {
         require_condition(self.currencies.contains(&currency), UnknownCurrency)?;
         let accounts = self
@@ -73,7 +73,7 @@ impl LedgerState {
             .values()
             .filter(|entry| entry.1.currency == currency);
         let get_share = |&(owner_id, account): &(BankId, AccountState)| match bank_id {
-            BankId::OPERATORS => -i128::from(account.balance.0),
+            _ if !self.is_member(bank_id) => -i128::from(account.balance.0),
             _ if bank_id == owner_id => account.balance.0.into(),
             _ => 0,
         };
@@ -110,6 +110,13 @@ impl LedgerState {
         require_condition(
             [debit_bank_id, credit_bank_id].iter().all(is_active),
             BankSuspended,
+        )?;
+        require_condition(
+            self.banks[&debit_bank_id].debits_restricted_until.is_none()
+                && self.banks[&credit_bank_id]
+                    .credits_restricted_until
+                    .is_none(),
+            BankRestricted,
         )?;
         let [balance, held, limit, amount] = [
             debit.balance,

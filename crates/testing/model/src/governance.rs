@@ -59,7 +59,7 @@ impl LedgerState {
         )
     }
 
-    fn execute_action(&mut self, action: GovernanceAction) -> Verdict {
+    pub fn execute_action(&mut self, action: GovernanceAction) -> Verdict {
         match action {
             GovernanceAction::AdmitBank {
                 bank_id,
@@ -117,16 +117,17 @@ impl LedgerState {
                 require_condition(is_expected, heronfield_protocol::ResultCode::WrongImport)?;
                 self.imported_segment = Some(import.first_segment);
             }
+            GovernanceAction::Delegate(delegation) => self.delegate_role(delegation)?,
+            GovernanceAction::SetRestriction(restriction) => self.set_restriction(restriction)?,
+            GovernanceAction::ReleaseHolds(bank_id) => self.release_holds(bank_id)?,
             GovernanceAction::ChangeReplicas(change) => self.change_replicas(&change)?,
         }
         Ok(())
     }
 
     pub fn get_member_mut(&mut self, bank_id: BankId) -> Verdict<&mut Bank> {
-        self.banks
-            .get_mut(&bank_id)
-            .filter(|_| bank_id != BankId::OPERATORS)
-            .ok_or(UnknownBank)
+        require_condition(self.is_member(bank_id), UnknownBank)?;
+        Ok(self.get_bank_mut(bank_id))
     }
 
     fn get_governed_account(
@@ -178,7 +179,7 @@ impl LedgerState {
     pub fn find_bank(&self, name: BankName, currency: Currency) -> Verdict<DirectoryEntry> {
         let find_by_bic = |bic: Bic| self.banks.iter().find(|entry| entry.1.bic == Some(bic));
         let entry = match name {
-            BankName::Id(BankId::OPERATORS) => None,
+            BankName::Id(bank_id) if !self.is_member(bank_id) => None,
             BankName::Id(bank_id) => self.banks.get_key_value(&bank_id),
             BankName::Account(account_id) => {
                 let &(owner_id, _) = self.accounts.get(&account_id).ok_or(UnknownBank)?;

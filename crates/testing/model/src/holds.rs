@@ -25,7 +25,8 @@ impl LedgerState {
             Some(Expired) => HoldExpired,
             None => UnknownHold,
         };
-        self.holds.get(&key).copied().ok_or(rejection)
+        let hold = self.holds.get(&key).copied().ok_or(rejection)?;
+        require_condition(self.now < hold.expires_at, HoldExpired).map(|()| hold)
     }
 
     pub fn create_hold(
@@ -92,7 +93,10 @@ impl LedgerState {
         hold_id: OperationId,
         reason: ReleaseReason,
     ) -> Verdict<HoldState> {
-        let hold = self.get_hold(bank_id, hold_id)?;
+        let hold = match reason {
+            Expired => self.holds[&(bank_id, hold_id)],
+            _ => self.get_hold(bank_id, hold_id)?,
+        };
         let end = EndedHold {
             hold,
             reason,

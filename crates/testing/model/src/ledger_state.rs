@@ -11,6 +11,7 @@ use heronfield_protocol::{
 use crate::keys::Key;
 use crate::payments::OfferState;
 use crate::replicas::Replicas;
+use crate::scheme::Delegate;
 
 pub type Verdict<T = ()> = Result<T, ResultCode>;
 
@@ -18,12 +19,14 @@ pub fn require_condition(condition: bool, rejection: ResultCode) -> Verdict {
     condition.then_some(()).ok_or(rejection)
 }
 
-/// A member, or the operators.
+/// A member, a delegate or the operators.
 #[derive(Clone, Default)]
 pub struct Bank {
     pub keys: Vec<Key>,
     pub has_revoked_key: bool,
     pub is_suspended: bool,
+    pub debits_restricted_until: Option<Timestamp>,
+    pub credits_restricted_until: Option<Timestamp>,
     pub account_quota: usize,
     pub hold_quota: usize,
     pub receiving_mode: ReceivingMode,
@@ -40,6 +43,7 @@ pub struct LedgerState {
     pub calendar_time: Timestamp,
     pub accounts: BTreeMap<AccountId, (BankId, AccountState)>,
     pub banks: BTreeMap<BankId, Bank>,
+    pub delegates: BTreeMap<BankId, Delegate>,
     pub holds: BTreeMap<(BankId, OperationId), HoldState>,
     /// The holds whose release is in the retained history. Record indexes are not modelled.
     pub ended_holds: BTreeMap<(BankId, OperationId), EndedHold>,
@@ -193,6 +197,9 @@ impl LedgerState {
                 public_key,
                 overlap_us,
             } => self.retire_key(bank_id, public_key, overlap_us),
+            Command::Restrict(restriction) => self.restrict_bank(bank_id, restriction),
+            Command::Fund(ref funding) => self.execute_funding(bank_id, funding.terms, true),
+            Command::Defund(ref funding) => self.execute_funding(bank_id, funding.terms, false),
             Command::Govern(ref governance) => self.enact_proposal(cluster_id, write, governance),
         }
     }

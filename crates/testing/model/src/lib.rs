@@ -17,6 +17,7 @@ mod permissions;
 mod reads;
 mod replicas;
 mod resets;
+mod scheme;
 mod terms;
 mod writes;
 
@@ -133,6 +134,7 @@ impl Model {
         self.state.expire_holds();
         self.state.expire_offers();
         self.state.expire_keys();
+        self.state.expire_restrictions();
         self.block_keys = self.state.list_usable_keys().collect();
     }
 
@@ -225,7 +227,7 @@ impl Model {
             return require_equal(actual, &Outcome::new(self.skipped_result, self.sequence));
         }
         self.skipped_result = ResultCode::Throttled;
-        if !self.state.has_role_for(operation) {
+        if !self.state.has_role_for(bank_id, operation) {
             self.skipped_count = operation.get_dependent_count() as u32;
             self.skipped_result = ResultCode::MissingRole;
             return require_equal(
@@ -279,9 +281,15 @@ impl Model {
                 }
             }
             Operation::Query(query) => return self.check_query(bank_id, query, actual),
-            Operation::GetAccount(id) => {
-                self.state.get_own_account(bank_id, id).map(Detail::Account)
-            }
+            Operation::GetAccount(id) => self
+                .state
+                .get_readable_account(bank_id, id)
+                .map(Detail::Account),
+            Operation::GetStatus(bank_id) => self
+                .state
+                .get_status(bank_id)
+                .map(Box::new)
+                .map(Detail::Status),
             Operation::GetHold(id) => return self.check_hold_lookup(bank_id, id, actual),
             Operation::CheckOwner { account_id, owner } => self
                 .state

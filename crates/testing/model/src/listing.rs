@@ -3,20 +3,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use heronfield_protocol::listing::MAX_LISTING_LENGTH;
-use heronfield_protocol::{BankId, Detail, ListQuery, Listing};
+use heronfield_protocol::{BankId, Detail, ListQuery, Listing, Outcome};
 
 use crate::ledger_state::LedgerState;
 use crate::require_equal;
 
 impl LedgerState {
-    /// The order of accounts and of keys is not modelled.
+    /// The order of accounts, keys, members and delegates is not modelled.
     pub fn check_listing(
         &self,
         bank_id: BankId,
         query: ListQuery,
-        actual: &Detail,
+        actual: &Outcome,
     ) -> Result<(), String> {
-        let Detail::Listing(listing) = actual else {
+        let Detail::Listing(listing) = &actual.detail else {
             return Err("a listing".into());
         };
         match (query, &**listing) {
@@ -60,6 +60,37 @@ impl LedgerState {
                         .map(|key| (key.public_key, (key.expires_at, key.permissions)))
                         .collect(),
                 )
+            }
+            (ListQuery::Positions { currency, offset }, Listing::Positions(list)) => {
+                let expected = self.list_positions(currency);
+                let issuance_balance = -expected
+                    .iter()
+                    .map(|position| position.balance)
+                    .sum::<i128>();
+                let count = expected.len().saturating_sub(offset as usize);
+                let bank_ids =
+                    BTreeSet::from_iter(list.positions.iter().map(|position| position.bank_id));
+                require_equal(
+                    &(
+                        list.sequence,
+                        list.issuance_balance,
+                        list.positions.len(),
+                        bank_ids.len(),
+                    ),
+                    &(actual.sequence, issuance_balance, count, count),
+                )?;
+                let is_equal = list
+                    .positions
+                    .iter()
+                    .all(|position| expected.contains(position));
+                is_equal
+                    .then_some(())
+                    .ok_or_else(|| format!("{expected:?}"))
+            }
+            (ListQuery::Delegates, Listing::Delegates(delegates)) => {
+                let mut delegates = delegates.to_vec();
+                delegates.sort_by_key(|state| state.delegation.delegate_id);
+                require_equal(&delegates, &self.list_delegates())
             }
             _ => Err(format!("the listing of {query:?}")),
         }

@@ -2,7 +2,8 @@
 
 use heronfield_protocol::ResultCode::{LimitExceeded, MissingRole};
 use heronfield_protocol::{
-    BankId, Command, Currency, NoticeKind, Operation, Permissions, Role, Transfer, WriteKind,
+    BankId, Command, Currency, DelegateRole, NoticeKind, Operation, Permissions, Role, Transfer,
+    WriteKind,
 };
 
 use crate::ledger_state::{LedgerState, Verdict, require_condition};
@@ -25,7 +26,7 @@ fn list_sufficient_roles(operation: &Operation<'_>) -> &'static [Role] {
         Transfer | TransferGroup | CreateHold | PostHold | VoidHold | OfferPayment
         | ReturnPayment | CancelId => &[Role::Pay],
         OpenAccount | SetAccountBlocks | CloseAccount | AddKey | RetireKey | SetEncryptionKey
-        | Govern => &[Role::Administer],
+        | Govern | Restrict | Fund | Defund => &[Role::Administer],
     }
 }
 
@@ -34,7 +35,19 @@ impl LedgerState {
         self.signer.expect("a request is being executed")
     }
 
-    pub fn has_role_for(&self, operation: &Operation<'_>) -> bool {
+    pub fn has_role_for(&self, bank_id: BankId, operation: &Operation<'_>) -> bool {
+        if let Some(role) = self.get_delegate_role(bank_id) {
+            let kinds: &[_] = match role {
+                DelegateRole::Supervisor => &[],
+                DelegateRole::Controller => &[WriteKind::Marker, WriteKind::Restrict],
+                DelegateRole::Funder(_) => &[WriteKind::Marker, WriteKind::Fund, WriteKind::Defund],
+            };
+            return match operation {
+                Operation::Write(write) => kinds.contains(&write.command.get_kind()),
+                Operation::RequireWrite { .. } => !kinds.is_empty(),
+                _ => true,
+            };
+        }
         let roles = Vec::from(self.get_signer().roles);
         let mut sufficient_roles = list_sufficient_roles(operation).iter();
         sufficient_roles.any(|role| roles.contains(role))

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use heronfield_protocol::activity::StatementStart;
 use heronfield_protocol::{
-    AccountId, AccountState, ActivityQuery, BankId, Detail, OperationId, Outcome, ResultCode,
-    RulesVersion, StoredWrite, Timestamp,
+    AccountId, AccountState, ActivityQuery, BankId, Detail, EndedHold, OperationId, Outcome,
+    ReleaseReason, ResultCode, RulesVersion, StoredWrite, Timestamp,
 };
 
 use crate::{Model, require_equal};
@@ -120,7 +120,16 @@ impl Model {
                 false => (ResultCode::UnknownHold, Detail::None),
             },
             Err(result) => {
-                let mut end = self.state.ended_holds[&(bank_id, hold_id)];
+                let mut end = match self.state.holds.get(&(bank_id, hold_id)) {
+                    // The operators have released it in this block.
+                    Some(&hold) => EndedHold {
+                        hold,
+                        reason: ReleaseReason::Expired,
+                        ended_at: hold.expires_at,
+                        record_index: None,
+                    },
+                    None => self.state.ended_holds[&(bank_id, hold_id)],
+                };
                 if let Detail::EndedHold(actual_end) = &actual.detail {
                     end.record_index = actual_end.record_index;
                 }
@@ -144,12 +153,16 @@ impl Model {
     ) -> Result<(), String> {
         let account = query
             .get_account_id()
-            .map(|id| self.state.get_own_account(bank_id, id));
-        let account = match account.transpose() {
-            Ok(account) => account,
+            .map(|id| self.state.get_readable_account(bank_id, id));
+        let list = self.state.resolve_list(bank_id, query);
+        let (list, account) = match list.and_then(|list| Ok((list, account.transpose()?))) {
+            Ok(subject) => subject,
             Err(result) => return require_equal(actual, &Outcome::new(result, self.sequence)),
         };
         require_equal(&actual.sequence, &self.sequence)?;
+        if let Some((owner_id, list)) = list {
+            return self.state.check_listing(owner_id, list, actual);
+        }
         match (query, account, &actual.detail) {
             (
                 ActivityQuery::OpenStatement { from, to, .. },
@@ -162,9 +175,6 @@ impl Model {
                 require_equal(&reset_numbers.collect(), &self.reset_numbers)
             }
             (ActivityQuery::ListResets, ..) => Err("a list of resets".into()),
-            (ActivityQuery::List(query), _, detail) => {
-                self.state.check_listing(bank_id, query, detail)
-            }
             (ActivityQuery::FindRange { .. }, _, Detail::Range(range)) => {
                 require_equal(&range.account, &account)
             }
@@ -173,10 +183,9 @@ impl Model {
                 .iterate_records()
                 .try_for_each(|(_, record)| require_equal(&record.get_sender(), &Some(bank_id))),
             (_, None, Detail::Page(page)) => {
-                let is_visible = page
-                    .entries
-                    .iterate_records()
-                    .all(|entry| entry.1.is_visible_to(bank_id));
+                let is_visible = page.entries.iterate_records().all(|entry| {
+                    entry.1.is_visible_to(bank_id) || self.state.can_supervise(bank_id)
+                });
                 is_visible
                     .then_some(())
                     .ok_or_else(|| "only the bank's own records".into())

@@ -15,6 +15,7 @@ impl Model {
     ) {
         if self.reset_numbers.last() < Some(&reset_number) {
             self.reset_numbers.push(reset_number);
+            self.state.now = timestamp;
             for carried in restrictions {
                 let has_outcome = |id| self.writes.contains_key(&(BankId::OPERATORS, id));
                 if !carried.proposal_id.is_some_and(has_outcome) {
@@ -32,7 +33,11 @@ impl LedgerState {
         match restriction {
             Restriction::RevokeKey { public_key } => self.revoke_key(public_key).ok()?,
             Restriction::RevokeAllKeys { bank_id } => {
-                for key in self.get_member_mut(bank_id).ok()?.keys.clone() {
+                let bank = self
+                    .banks
+                    .get(&bank_id)
+                    .filter(|_| bank_id != BankId::OPERATORS)?;
+                for key in bank.keys.clone() {
                     _ = self.revoke_key(key.public_key);
                 }
                 self.revoke_first_ended_keys(bank_id);
@@ -40,6 +45,10 @@ impl LedgerState {
             Restriction::SuspendBank { bank_id } => {
                 self.get_member_mut(bank_id).ok()?.is_suspended = true
             }
+            Restriction::RestrictBank {
+                directions,
+                is_confirmed,
+            } => self.add_restriction(directions, is_confirmed).ok()?,
             Restriction::LimitQuotas {
                 bank_id,
                 account_quota,

@@ -6,6 +6,7 @@ use heronfield_client::session::{Action, Input, can_queue_request};
 use heronfield_protocol::authenticator::{SessionCredential, SessionKey};
 use heronfield_protocol::{BankId, BankMessage, ReplicaIndex, Request, SessionId};
 
+use heronfield_workload::controls::DELEGATE_IDS;
 use heronfield_workload::redating::Attempt;
 
 use super::bank::{SESSION_ID, get_bank_id, read_bank_clocks};
@@ -18,7 +19,12 @@ const MAX_PENDING_SUBMISSION_COUNT: u64 = 8;
 const BURST_INTERVAL: Duration = Duration::from_secs(3);
 /// The nodes after those of the honest banks: the Byzantine bank, the settlement bank, the session in which
 /// the Byzantine bank is its partner, and the operators.
-pub const EXTRA_BANK_NODE_COUNT: usize = 4;
+const EXTRA_BANK_NODE_COUNT: usize = 4;
+
+/// Returns the number of nodes after those of the honest banks. The delegates come last.
+pub fn count_extra_bank_nodes(settings: &super::Settings) -> usize {
+    EXTRA_BANK_NODE_COUNT + usize::from(settings.has_controls) * DELEGATE_IDS.len()
+}
 
 impl Simulation {
     /// Lets the banks submit new calls, or stops them.
@@ -56,7 +62,8 @@ impl Simulation {
         match index.checked_sub(honest_count) {
             None | Some(0 | 1) => get_bank_id(index),
             Some(2) => get_bank_id(honest_count),
-            Some(_) => BankId::OPERATORS,
+            Some(3) => BankId::OPERATORS,
+            Some(offset) => DELEGATE_IDS[offset - EXTRA_BANK_NODE_COUNT],
         }
     }
 
@@ -71,7 +78,12 @@ impl Simulation {
                 &self.keys.bank_keys[honest_count],
                 SessionId(SESSION_ID.0 + 1),
             ),
-            Some(_) => (&self.keys.operator_keys[0], SESSION_ID),
+            Some(3) => (&self.keys.operator_keys[0], SESSION_ID),
+            Some(offset) => (
+                self.settlement_bank
+                    .get_delegate_key(offset - EXTRA_BANK_NODE_COUNT),
+                SESSION_ID,
+            ),
         };
         SessionCredential {
             bank_id: self.identify_bank(node),

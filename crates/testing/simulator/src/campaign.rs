@@ -34,6 +34,7 @@ pub fn run_faults_of_seed(profile: Profile, seed: u64) -> Simulation {
     let mut random = Random::new(seed);
     let mut settings = Settings::draw_settings(profile, &mut random);
     settings.has_details = seed % 5 < 2;
+    settings.has_controls = settings.has_settlement_bank && seed % 7 >= 5;
     let byzantine_replicas = draw_byzantine_replicas(&mut settings, &mut random);
     tracing::info!(?settings, ?byzantine_replicas);
     let mut simulation = Simulation::start_cluster(settings, random.draw_seed());

@@ -64,7 +64,7 @@ pub use heronfield_simulated_disk::Damage;
 use heronfield_workload::Random;
 
 use self::bank::Bank;
-use self::bank_traffic::EXTRA_BANK_NODE_COUNT;
+use self::bank_traffic::count_extra_bank_nodes;
 use self::byzantine_bank::ByzantineBank;
 pub use self::campaign::{SeedReport, run_faults_of_seed, run_final_checks, run_seed};
 use self::cluster_keys::ClusterKeys;
@@ -160,7 +160,7 @@ impl Simulation {
             .map(|index| Machine::new(index, &opening_disk, &settings, &keys, &mut random))
             .collect();
         let banks = (0..settings.bank_count).map(|index| Bank::new(index, &settings, &keys));
-        let node_count = machines.len() + settings.bank_count + EXTRA_BANK_NODE_COUNT;
+        let node_count = machines.len() + settings.bank_count + count_extra_bank_nodes(&settings);
         let mut simulation = Self {
             now: Duration::ZERO,
             events: EventQueue::default(),
@@ -350,6 +350,6 @@ impl Simulation {
 
     /// Returns the last node. Those of the Byzantine bank, the settlement bank and the operators come last.
     fn get_last_node(&self) -> NodeId {
-        self.get_bank_node(self.banks.len() + EXTRA_BANK_NODE_COUNT - 1)
+        self.get_bank_node(self.banks.len() + count_extra_bank_nodes(&self.settings) - 1)
     }
 }

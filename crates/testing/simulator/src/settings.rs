@@ -51,6 +51,8 @@ pub struct Settings {
     /// Whether the honest banks' transfers have 200 to 484 bytes of details: 342 on average, as in
     /// `bench --profile payments`. The settlement bank then also offers, answers and returns payments.
     pub has_details: bool,
+    /// Whether the settlement bank has keys with roles, and the scheme's delegates act on it.
+    pub has_controls: bool,
     /// The number of accounts of each bank.
     pub accounts_per_bank: u64,
     /// The mean time between two submissions of one bank.
@@ -112,6 +114,7 @@ impl Settings {
             has_settlement_bank: true,
             has_redated_resends: false,
             has_details: false,
+            has_controls: false,
             accounts_per_bank: 4,
             call_interval: Duration::from_millis(60),
             max_calls_per_submission: 12,

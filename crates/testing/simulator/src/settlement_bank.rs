@@ -9,9 +9,10 @@ use std::time::Duration;
 use heronfield_checker::{Call, CallOperation};
 use heronfield_protocol::operation::encode_operations;
 use heronfield_protocol::{
-    AccountId, BankId, Operation, OperationId, Request, RequestHeader, Route,
+    AccountId, BankId, Operation, OperationId, Request, RequestHeader, Route, SigningKey,
 };
 use heronfield_workload::Random;
+use heronfield_workload::controls::ControlTraffic;
 use heronfield_workload::payments::{PaymentParty, PaymentTraffic};
 use heronfield_workload::settlement::{OperatorKeys, Sender, SettlementTraffic};
 
@@ -20,6 +21,7 @@ use super::cluster_keys::{ClusterKeys, GENESIS_TIME};
 use super::settings::Settings;
 
 const REQUEST_LIFETIME: Duration = Duration::from_secs(30);
+const MAX_DELEGATION_US: u64 = 20_000_000;
 
 pub struct SettlementBank {
     bank_index: usize,
@@ -28,6 +30,7 @@ pub struct SettlementBank {
     traffic: SettlementTraffic,
     /// Between this bank and its partner.
     payments: Option<PaymentTraffic>,
+    controls: Option<ControlTraffic>,
     write_ids: BTreeSet<(BankId, OperationId)>,
     /// One unanswered call for each write, which explains its position in the total order.
     pub calls: Vec<Call>,
@@ -45,7 +48,16 @@ impl SettlementBank {
             bank_id: get_bank_id(index),
             account_ids: [0, 1].map(|number| AccountId(settings.get_account_id(index, number))),
         });
+        let build_controls = || {
+            ControlTraffic::new(
+                get_bank_id(bank_index),
+                first_account_id,
+                MAX_DELEGATION_US,
+                operator_keys.clone(),
+            )
+        };
         Self {
+            controls: settings.has_controls.then(build_controls),
             payments: settings
                 .has_details
                 .then(|| PaymentTraffic::new(parties, 10 * settings.call_interval)),
@@ -64,6 +76,14 @@ impl SettlementBank {
         }
     }
 
+    /// Returns the key with which the delegate at `index` connects.
+    pub fn get_delegate_key(&self, index: usize) -> &SigningKey {
+        let controls = self.controls.as_ref();
+        controls
+            .expect("only has_controls adds delegates")
+            .get_delegate_key(index)
+    }
+
     /// Draws the next request and signs it with the key of its sender.
     pub fn draw_request(
         &mut self,
@@ -72,9 +92,12 @@ impl SettlementBank {
         random: &mut Random,
     ) -> Request {
         let wall_time = read_bank_clocks(now).wall;
-        let (sender, operations) = match &mut self.payments {
+        let (sender, operations) = match (&mut self.controls, &mut self.payments) {
+            (Some(controls), _) if random.draw_bool(0.5) => {
+                controls.draw_request(wall_time, random)
+            }
             // No history is as long as that, so these returns are within the id window.
-            Some(payments) if random.draw_bool(0.6) => {
+            (_, Some(payments)) if random.draw_bool(0.6) => {
                 match payments.draw_request(wall_time, 1 << 40, random) {
                     (0, operations) => (Sender::Bank, operations),
                     (_, operations) => (Sender::Partner, operations),
@@ -82,7 +105,10 @@ impl SettlementBank {
             }
             _ => self.traffic.draw_request(wall_time, random),
         };
-
+        let sender = match (&self.controls, sender) {
+            (Some(controls), Sender::Bank) => controls.draw_bank_sender(random),
+            (_, sender) => sender,
+        };
         self.sign_request(keys, sender, &operations, now, random)
     }
 

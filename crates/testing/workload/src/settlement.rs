@@ -60,7 +60,7 @@ pub enum Sender {
     Partner,
     /// The operator with this index.
     Operator(usize),
-    /// Another key than the first of this bank.
+    /// A delegate, or another key than the first of a bank.
     Key(BankId, Box<SigningKey>),
 }
 
@@ -425,6 +425,7 @@ pub fn classify_event(event: &Event<'_>) -> Option<&'static str> {
             PaymentEnd::Rejected(_) => "offer_rejected",
             PaymentEnd::Expired => "offer_expired",
         }),
+        Event::RestrictionLapsed(_) => Some("restriction_lapsed"),
         Event::Repeat(_) => Some("repeat_recorded"),
         Event::Write(write) if write.result == ResultCode::Ok => match &write.command {
             Command::TransferGroup(group) if group.legs.iter().any(|leg| leg.hold_id.is_some()) => {
@@ -435,6 +436,8 @@ pub fn classify_event(event: &Event<'_>) -> Option<&'static str> {
             Command::CloseAccount(_) => Some("account_closure"),
             Command::ReturnPayment(_) => Some("payment_returned"),
             Command::Govern(_) => Some("proposal_enacted"),
+            Command::Restrict(_) => Some("delegated_restriction"),
+            Command::Fund(_) | Command::Defund(_) => Some("delegated_funding"),
             _ => None,
         },
         _ => None,

@@ -146,6 +146,12 @@ pub enum Command {
         after_help = "Example:\n  heronfield governance propose fund.json fund --account 1 --amount 5000 --currency EUR"
     )]
     Governance(governance::GovernanceCommand),
+    /// Supervise, restrict and fund the members, as a delegate of the operators
+    #[command(
+        subcommand,
+        after_help = "Example:\n  heronfield scheme positions EUR --config supervisor/bank.toml"
+    )]
+    Scheme(bank::SchemeCommand),
     /// Back up and restore a replica's state
     #[command(
         subcommand,
@@ -203,6 +209,7 @@ impl Command {
             Self::Genesis(command) => command.run_command(output),
             Self::Replica(command) => command.run_command(output),
             Self::Governance(command) => command.run_command(output),
+            Self::Scheme(command) => command.run_command(output),
             Self::Backup(command) => command.run_command(output),
             Self::ViewReset(command) => command.run_command(output),
             Self::Archive(command) => command.run_command(output),

@@ -1,12 +1,13 @@
-//! The lists of the bank's accounts, open holds and keys. Each page is read at its own position in the ledger's order.
+//! The lists of the bank's accounts, open holds and keys, and those of the scheme. Each page is read at its own position in the ledger's order.
 
 use heronfield_protocol::listing::MAX_LISTING_LENGTH;
 use heronfield_protocol::{
-    AccountState, ActivityQuery, Detail, HoldState, KeyState, ListQuery, Listing, OperationId,
+    AccountState, ActivityQuery, BankId, BankStatus, Currency, DelegateState, Detail, HoldState,
+    KeyState, ListQuery, Listing, Operation, OperationId, PositionList,
 };
 
 use super::QueryError;
-use crate::Client;
+use crate::{Client, ClientError};
 
 /// One page of a list.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -32,7 +33,19 @@ impl Client {
         &self,
         offset: u32,
     ) -> Result<ListPage<AccountState, u32>, QueryError> {
-        match self.read_listing(ListQuery::Accounts { offset }).await? {
+        self.list_bank_accounts(self.get_bank_id(), offset).await
+    }
+
+    /// Like [`Self::list_accounts`], for any member if this client supervises.
+    pub async fn list_bank_accounts(
+        &self,
+        bank_id: BankId,
+        offset: u32,
+    ) -> Result<ListPage<AccountState, u32>, QueryError> {
+        match self
+            .read_bank_listing(bank_id, ListQuery::Accounts { offset })
+            .await?
+        {
             Listing::Accounts(accounts) => Ok(ListPage::new(&accounts, |_| {
                 offset.saturating_add(MAX_LISTING_LENGTH as u32)
             })),
@@ -45,7 +58,19 @@ impl Client {
         &self,
         after: Option<OperationId>,
     ) -> Result<ListPage<HoldState, OperationId>, QueryError> {
-        match self.read_listing(ListQuery::Holds { after }).await? {
+        self.list_bank_holds(self.get_bank_id(), after).await
+    }
+
+    /// Like [`Self::list_holds`], for any member if this client supervises.
+    pub async fn list_bank_holds(
+        &self,
+        bank_id: BankId,
+        after: Option<OperationId>,
+    ) -> Result<ListPage<HoldState, OperationId>, QueryError> {
+        match self
+            .read_bank_listing(bank_id, ListQuery::Holds { after })
+            .await?
+        {
             Listing::Holds(holds) => Ok(ListPage::new(&holds, |hold| hold.hold_id)),
             _ => Err(QueryError::MalformedReply),
         }
@@ -59,8 +84,61 @@ impl Client {
         }
     }
 
+    /// Reads the positions of the members from `offset` at one sequence, for the operators and the delegates
+    /// that supervise. A page has up to [`MAX_POSITION_COUNT`](heronfield_protocol::scheme::MAX_POSITION_COUNT).
+    pub async fn list_positions(
+        &self,
+        currency: Currency,
+        offset: u32,
+    ) -> Result<PositionList, QueryError> {
+        match self
+            .read_listing(ListQuery::Positions { currency, offset })
+            .await?
+        {
+            Listing::Positions(list) => Ok(list),
+            _ => Err(QueryError::MalformedReply),
+        }
+    }
+
+    /// Reads the valid delegations, for the operators and every delegate.
+    pub async fn list_delegates(&self) -> Result<Vec<DelegateState>, QueryError> {
+        match self.read_listing(ListQuery::Delegates).await? {
+            Listing::Delegates(delegates) => Ok(delegates.to_vec()),
+            _ => Err(QueryError::MalformedReply),
+        }
+    }
+
+    /// Reads whether a member is suspended or restricted. Returns `None` if no member has `bank_id`.
+    pub async fn get_bank_status(
+        &self,
+        bank_id: BankId,
+    ) -> Result<Option<BankStatus>, ClientError> {
+        Ok(
+            match self
+                .execute_operation(Operation::GetStatus(bank_id))
+                .await?
+                .detail
+            {
+                Detail::Status(status) => Some(*status),
+                _ => None,
+            },
+        )
+    }
+
     async fn read_listing(&self, query: ListQuery) -> Result<Listing, QueryError> {
-        match self.run_query(ActivityQuery::List(query), |_| None).await? {
+        self.read_bank_listing(self.get_bank_id(), query).await
+    }
+
+    async fn read_bank_listing(
+        &self,
+        bank_id: BankId,
+        query: ListQuery,
+    ) -> Result<Listing, QueryError> {
+        let query = match bank_id == self.get_bank_id() {
+            true => ActivityQuery::List(query),
+            false => ActivityQuery::ListOfBank { bank_id, query },
+        };
+        match self.run_query(query, |_| None).await? {
             Detail::Listing(listing) => Ok(*listing),
             _ => Err(QueryError::MalformedReply),
         }

@@ -3,14 +3,15 @@
 use clap::{ArgAction, Args, Subcommand};
 use heronfield_protocol::money::MoneyError;
 use heronfield_protocol::{
-    AccountAmount, AccountId, Amount, BankId, Bic, Currency, Digest, DirectoryEntry,
-    GovernanceAction, IdImport, PublicKey, ReplicaChange, RulesVersion,
+    AccountAmount, AccountId, Amount, BankId, BankRestriction, Bic, Currency, Digest,
+    DirectoryEntry, GovernanceAction, IdImport, PublicKey, ReplicaChange, RulesVersion,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::openapi::{ObjectBuilder, OneOfBuilder, Type};
 use utoipa::{PartialSchema, ToSchema};
 
 use super::ProposalError;
+use super::delegation::DelegationTerms;
 use super::replicas::{ObserverAdmission, ObserverRemoval, Replacement, Resizing};
 use crate::identity::{parse_bank_id, parse_public_key};
 
@@ -52,7 +53,7 @@ pub enum Action {
         #[arg(long, value_name = "COUNT")]
         hold_quota: u32,
     },
-    /// End one key of a bank at once
+    /// End one key of a bank or a delegate at once
     #[command(
         after_help = "Example:\n  heronfield governance propose p.json revoke-key --public-key 3d4f..."
     )]
@@ -92,6 +93,38 @@ pub enum Action {
         after_help = "Example:\n  heronfield governance propose p.json defund --account 1 --amount 5000 --currency EUR"
     )]
     Defund(#[schema(inline)] DecimalAmount),
+    /// Let one key supervise, restrict or fund the banks, or replace such a delegation
+    #[command(
+        after_help = "Example:\n  heronfield governance propose p.json delegate --delegate-id 9001 --public-key 3d4f... \\\n    \
+        --role funder --daily-limit 5000000 --currency EUR --expires-at 2028-01-01T00:00:00Z"
+    )]
+    Delegate(#[schema(inline)] DelegationTerms),
+    /// Confirm, impose or lift the restriction of a bank. It then has no end
+    #[command(
+        after_help = "Example:\n  heronfield governance propose p.json set-restriction --bank-id 17 --debits true --credits false"
+    )]
+    SetRestriction {
+        /// The bank
+        #[arg(long, value_name = "ID", value_parser = parse_bank_id)]
+        #[schema(value_type = u32)]
+        bank_id: BankId,
+        /// Whether no money may leave its accounts
+        #[arg(long = "debits", value_name = "BOOL", action = ArgAction::Set, required = true)]
+        is_debit_restricted: bool,
+        /// Whether no money may reach them
+        #[arg(long = "credits", value_name = "BOOL", action = ArgAction::Set, required = true)]
+        is_credit_restricted: bool,
+    },
+    /// Make all open holds of a bank expire
+    #[command(
+        after_help = "Example:\n  heronfield governance propose p.json release-holds --bank-id 17"
+    )]
+    ReleaseHolds {
+        /// The bank
+        #[arg(long, value_name = "ID", value_parser = parse_bank_id)]
+        #[schema(value_type = u32)]
+        bank_id: BankId,
+    },
     /// Set the BIC and the settlement account by which ISO 20022 payments reach a bank
     #[command(
         after_help = "Example:\n  heronfield governance propose p.json set-directory-entry --bank-id 17 --bic DEUTDEFF --settlement-account 1700"
@@ -262,6 +295,17 @@ impl Action {
                 GovernanceAction::ChangeReplicas(admission.to_change()?)
             }
             Self::RemoveObserver(removal) => GovernanceAction::ChangeReplicas(removal.to_change()?),
+            Self::Delegate(ref terms) => GovernanceAction::Delegate(terms.parse_delegation()?),
+            Self::SetRestriction {
+                bank_id,
+                is_debit_restricted,
+                is_credit_restricted,
+            } => GovernanceAction::SetRestriction(BankRestriction {
+                bank_id,
+                has_debits: is_debit_restricted,
+                has_credits: is_credit_restricted,
+            }),
+            Self::ReleaseHolds { bank_id } => GovernanceAction::ReleaseHolds(bank_id),
             Self::AddCurrency { currency } => GovernanceAction::AddCurrency(currency),
             Self::SetCreditLimit(ref limit) => {
                 GovernanceAction::SetCreditLimit(limit.parse_amount()?)
@@ -282,7 +326,8 @@ impl Action {
 }
 
 impl DecimalAmount {
-    fn parse_amount(&self) -> Result<AccountAmount, MoneyError> {
+    /// Converts to minor units.
+    pub fn parse_amount(&self) -> Result<AccountAmount, MoneyError> {
         let amount = Amount::parse_decimal(&self.amount, self.currency)?;
         Ok(AccountAmount {
             account_id: self.account_id,

@@ -4,6 +4,7 @@
 //! takes effect.
 
 mod action;
+mod delegation;
 mod replicas;
 
 use heronfield_protocol::money::MoneyError;
@@ -12,7 +13,7 @@ use heronfield_protocol::{Approval, Committee, OperationId, Proposal, PublicKey,
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-pub use self::action::Action;
+pub use self::action::{Action, DecimalAmount};
 use crate::time::{TimeError, parse_time};
 
 /// The content of the file that `heronfield governance propose` writes.
@@ -41,6 +42,9 @@ pub enum ProposalError {
     /// The amount of the action does not fit its currency.
     #[error(transparent)]
     Amount(#[from] MoneyError),
+    /// A funder lacks its limit, or another delegate has one.
+    #[error("a funder needs a positive daily_limit and its currency, and no other role has them")]
+    DailyLimit,
     /// A resizing lists other than zero or three added replicas.
     #[error(
         "a resizing has {key_count} descriptors and {address_count} addresses, expected three of each or none"

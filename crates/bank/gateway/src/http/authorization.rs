@@ -19,10 +19,11 @@ fn get_required_roles(path: &str) -> Roles {
         | (Some("receiving"), None) => Role::Answer.into(),
         (Some("payments"), None | Some("return" | "recall"))
         | (Some("transfers" | "transfer-batches" | "groups"), None)
+        | (Some("scheme"), Some("fundings"))
         | (Some("holds"), None | Some("post" | "void")) => Role::Pay.into(),
-        (Some("accounts"), None | Some("blocks" | "close")) | (Some("governance"), None) => {
-            Role::Administer.into()
-        }
+        (Some("accounts"), None | Some("blocks" | "close"))
+        | (Some("scheme"), Some("restrictions"))
+        | (Some("governance"), None) => Role::Administer.into(),
         // The handler checks the messages of the document.
         (Some("iso20022"), None) => Roles::READ,
         // This includes the keys: whoever adds one can give it any role.

@@ -50,6 +50,8 @@ pub(super) async fn refresh_known_cursor(client: Client) {
 
 /// Follow everything that touches the bank's accounts, in ledger order.
 ///
+/// On the gateway of a supervisor or a controller it has the events of all banks, without payment details.
+///
 /// The data of a `message` event is a `FeedEvent`. A `heartbeat` event only advances the cursor.
 /// An `error` event holds a `Problem` and ends the stream.
 #[utoipa::path(get, path = "/v1/feed", tag = "feed", params(FeedQuery),

@@ -13,7 +13,7 @@ use super::feed_payment::{OriginalPayment, describe_original, describe_payment};
 use super::feed_subject::FeedSubject;
 use super::holds::Hold;
 use super::payment_view::PaymentView;
-use super::values::{AccountNumber, CurrencyCode, Decimal, Id, Time};
+use super::values::{AccountNumber, CurrencyCode, Decimal, Id, KeyText, Time};
 
 /// Something that touched the bank or one of its accounts.
 #[derive(Serialize, ToSchema)]
@@ -61,7 +61,8 @@ pub struct FeedEvent {
     /// `set_account_blocks`, `close_account`, `add_key`, `retire_key`, `cancel_id`, `marker`, `tombstone`,
     /// `offer_payment`, `answer_payment`, `return_payment`, `send_notice`, `set_encryption_key` and `set_receiving`.
     /// The operators' are `admit_bank`, `suspend_bank`, `reinstate_bank`, `set_quotas`, `revoke_key`, `replace_keys`,
-    /// `add_currency`, `set_credit_limit`, `fund`, `defund` and `set_directory_entry`. A view reset that imposes a
+    /// `add_currency`, `set_credit_limit`, `fund`, `defund`, `set_directory_entry`, `delegate`, `set_restriction` and
+    /// `release_holds`. A delegate's are `restrict`, `fund` and `defund`, and `restriction_lapsed` has the nil UUID. A view reset that imposes a
     /// dropped restriction again uses these and `revoke_all_keys`. Later versions may add more.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
@@ -70,10 +71,14 @@ pub struct FeedEvent {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     subject: Option<FeedSubject>,
+    /// For an action of the operators: the keys that have approved it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    approvers: Option<Vec<KeyText>>,
 }
 
 /// Money moves only in `transfer` events, one of which follows each `hold_posted`.
-/// `account_changed` covers blocks and credit limits; `bank_changed` admission, keys, quotas, suspension, the
+/// `account_changed` covers blocks and credit limits; `bank_changed` admission, keys, quotas, suspension, restrictions, the
 /// directory and currencies. `action` and `subject` say which.
 /// `write_applied` precedes the effects of the bank's own group, or posting or voiding of a hold.
 /// `payment_offered` is followed by one of `transfer`, `payment_refused` and `payment_expired`.
@@ -145,6 +150,9 @@ impl FeedEvent {
                 ..
             }) => None,
             Event::Write(write) => Some(FeedSubject::describe_write(write, record.timestamp)),
+            Event::RestrictionLapsed(restriction) => {
+                Some(FeedSubject::describe_lapse(*restriction))
+            }
             Event::Restricted(imposed) => Some(FeedSubject::describe_restriction(imposed)),
             _ => None,
         }
@@ -171,6 +179,20 @@ impl FeedEvent {
             account_id: None,
             action,
             subject,
+            approvers: match &record.event {
+                Event::Write(WriteEvent {
+                    command: Command::Govern(governance),
+                    ..
+                }) => {
+                    let approvals = governance.approvals.iter();
+                    Some(
+                        approvals
+                            .map(|approval| KeyText(approval.public_key))
+                            .collect(),
+                    )
+                }
+                _ => None,
+            },
         };
         match content {
             Content::Transfer(transfer) => {
@@ -217,6 +239,11 @@ fn describe_record(record: &Record) -> Option<(FeedEventType, OperationId, Conte
             };
             Some((event_type, ended.offer.hold_id, Content::None))
         }
+        Event::RestrictionLapsed(_) => Some((
+            FeedEventType::BankChanged,
+            OperationId::default(),
+            Content::None,
+        )),
         Event::Restricted(imposed) => {
             let id = imposed.proposal_id.unwrap_or_default();
             Some(match imposed.restriction {
@@ -261,6 +288,7 @@ fn describe_write(write: &WriteEvent, timestamp: Timestamp) -> Option<(FeedEvent
         },
         Command::AddKey(_)
         | Command::AddKeyWithPermissions(_)
+        | Command::Restrict(_)
         | Command::RetireKey { .. }
         | Command::SetEncryptionKey(_)
         | Command::SetReceiving(_) => (FeedEventType::BankChanged, Content::None),
@@ -275,6 +303,8 @@ fn describe_write(write: &WriteEvent, timestamp: Timestamp) -> Option<(FeedEvent
         | Command::PostHoldInCurrency(_)
         | Command::AnswerPayment { .. }
         | Command::ReturnPayment(_)
+        | Command::Fund(_)
+        | Command::Defund(_)
         | Command::Marker
         | Command::CancelId
         | Command::Tombstone

@@ -2,7 +2,8 @@
 
 use heronfield_protocol::reset::ImposedRestriction;
 use heronfield_protocol::{
-    AccountAmount, Amount, Command, GovernanceAction, Restriction, Timestamp, WriteEvent,
+    AccountAmount, Amount, BankRestriction, Command, GovernanceAction, Restriction, Timestamp,
+    WriteEvent,
 };
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -24,7 +25,7 @@ macro_rules! define_subject {
 }
 
 define_subject! {
-    /// The bank that the operators acted on, or that sent any other write.
+    /// The bank or delegate that the operators or a delegate acted on, or that sent any other write.
     bank_id: u32,
     /// For `set_directory_entry`, the settlement account.
     account_id: AccountNumber,
@@ -35,7 +36,7 @@ define_subject! {
     roles: Vec<RoleName>,
     /// The limit of an added key.
     max_amount: Limit,
-    /// The latest time at which a retired key ends.
+    /// The latest time at which a retired key or a delegation ends.
     valid_until: Time,
     /// The credit limit, or the money that `fund` or `defund` moves.
     amount: Decimal,
@@ -47,6 +48,13 @@ define_subject! {
     hold_quota: u32,
     is_debit_blocked: bool,
     is_credit_blocked: bool,
+    /// Whether the action restricts debits or, for `restriction_lapsed`, ends that.
+    is_debit_restricted: bool,
+    is_credit_restricted: bool,
+    /// For `delegate`: `supervisor`, `controller` or `funder`. `amount` is then a funder's daily limit.
+    delegate_role: String,
+    /// The controller or funder that has sent the write.
+    delegate_id: u32,
 }
 
 impl FeedSubject {
@@ -67,6 +75,15 @@ impl FeedSubject {
             Command::Govern(ref governance) => {
                 subject.bank_id = write.counterparty_id.map(|bank_id| bank_id.0);
                 action = subject.describe_governance(governance.action);
+            }
+            Command::Restrict(restriction) => {
+                subject.delegate_id = Some(write.bank_id.0);
+                subject.describe_directions(action, restriction);
+            }
+            Command::Fund(ref funding) | Command::Defund(ref funding) => {
+                subject.delegate_id = Some(write.bank_id.0);
+                subject.bank_id = write.counterparty_id.map(|bank_id| bank_id.0);
+                subject.describe_amount(action, funding.terms);
             }
             Command::OpenAccount {
                 account_id,
@@ -125,6 +142,17 @@ impl FeedSubject {
             Restriction::RevokeKey { public_key } => {
                 subject.describe_governance(GovernanceAction::RevokeKey(public_key))
             }
+            Restriction::RestrictBank {
+                directions,
+                is_confirmed,
+            } => {
+                let name = if is_confirmed {
+                    "set_restriction"
+                } else {
+                    "restrict"
+                };
+                subject.describe_directions(name, directions)
+            }
             Restriction::RevokeAllKeys { .. } => "revoke_all_keys",
             Restriction::SuspendBank { .. } => "suspend_bank",
             Restriction::LimitQuotas {
@@ -172,6 +200,27 @@ impl FeedSubject {
         (action, subject)
     }
 
+    /// Returns the name of the action of a lapse, and its subject.
+    pub(super) fn describe_lapse(restriction: BankRestriction) -> (&'static str, Self) {
+        let mut subject = Self::default();
+        (
+            subject.describe_directions("restriction_lapsed", restriction),
+            subject,
+        )
+    }
+
+    /// Sets the fields of `restriction` and returns `name`.
+    fn describe_directions(
+        &mut self,
+        name: &'static str,
+        restriction: BankRestriction,
+    ) -> &'static str {
+        self.bank_id = Some(restriction.bank_id.0);
+        self.is_debit_restricted = Some(restriction.has_debits);
+        self.is_credit_restricted = Some(restriction.has_credits);
+        name
+    }
+
     /// Sets the fields of `action` and returns its name.
     fn describe_governance(&mut self, action: GovernanceAction) -> &'static str {
         let (name, bank_id) = match action {
@@ -209,6 +258,19 @@ impl FeedSubject {
                 self.account_id = entry.settlement_account.map(AccountNumber);
                 ("set_directory_entry", entry.bank_id)
             }
+            GovernanceAction::Delegate(delegation) => {
+                let limit = delegation.role.get_daily_limit();
+                self.public_key = Some(delegation.public_key.to_string());
+                self.delegate_role = Some(delegation.role.as_str().into());
+                self.valid_until = Some(Time(delegation.expires_at));
+                self.amount = limit.map(|limit| Decimal::from_amount(limit.amount, limit.currency));
+                self.currency = limit.map(|limit| CurrencyCode(limit.currency));
+                ("delegate", delegation.delegate_id)
+            }
+            GovernanceAction::SetRestriction(restriction) => {
+                return self.describe_directions("set_restriction", restriction);
+            }
+            GovernanceAction::ReleaseHolds(bank_id) => ("release_holds", bank_id),
             GovernanceAction::RevokeKey(public_key) => {
                 self.public_key = Some(public_key.to_string());
                 return "revoke_key";

@@ -2,6 +2,7 @@
 
 use axum::Json;
 use axum::extract::{Query, State};
+use heronfield_protocol::BankId;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -18,6 +19,9 @@ pub(super) struct AccountListQuery {
     /// The number of accounts to skip: the `next_offset` of the previous page.
     #[param(nullable = false, maximum = 4_294_967_295_u32)]
     offset: Option<u32>,
+    /// The member whose list it is. Only a supervisor or a controller may name another than its own.
+    #[param(nullable = false, maximum = 4_294_967_295_u32)]
+    bank_id: Option<u32>,
 }
 
 /// Up to 500 accounts.
@@ -39,9 +43,10 @@ pub(super) async fn list_accounts(
     State(gateway): SharedGateway,
     Query(query): Query<AccountListQuery>,
 ) -> Result<Json<AccountList>, Problem> {
+    let bank_id = query.bank_id.map_or(gateway.client.get_bank_id(), BankId);
     let page = gateway
         .client
-        .list_accounts(query.offset.unwrap_or(0))
+        .list_bank_accounts(bank_id, query.offset.unwrap_or(0))
         .await?;
     Ok(Json(AccountList {
         accounts: page
@@ -59,6 +64,9 @@ pub(super) struct HoldListQuery {
     /// The `next_after` of the previous page.
     #[param(nullable = false)]
     after: Option<Id>,
+    /// The member whose list it is. Only a supervisor or a controller may name another than its own.
+    #[param(nullable = false, maximum = 4_294_967_295_u32)]
+    bank_id: Option<u32>,
 }
 
 /// Up to 500 holds.
@@ -78,9 +86,10 @@ pub(super) async fn list_holds(
     State(gateway): SharedGateway,
     Query(query): Query<HoldListQuery>,
 ) -> Result<Json<HoldList>, Problem> {
+    let bank_id = query.bank_id.map_or(gateway.client.get_bank_id(), BankId);
     let page = gateway
         .client
-        .list_holds(query.after.map(|id| id.0))
+        .list_bank_holds(bank_id, query.after.map(|id| id.0))
         .await?;
     Ok(Json(HoldList {
         holds: page.entries.iter().map(Hold::from).collect(),

@@ -13,6 +13,7 @@ use utoipa::ToSchema;
 
 use super::permissions::{Limit, RoleName, parse_permissions};
 use super::problem::Problem;
+use super::scheme::MemberStatus;
 use super::values::{AccountNumber, CurrencyCode, Id, KeyText, MemberName, SignatureText, Time};
 use super::writes::{WriteResponse, WriteResult, execute_write, parse_write_id};
 use super::{Gateway, SharedGateway};
@@ -28,9 +29,10 @@ pub(super) struct Member {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     settlement_account: Option<AccountNumber>,
+    status: MemberStatus,
 }
 
-/// Find a member and its settlement account.
+/// Find a member, its settlement account and its status.
 #[utoipa::path(get, path = "/v1/banks/{name}/{currency}", tag = "membership",
     params(("name" = MemberName, Path), ("currency" = CurrencyCode, Path)),
     responses((status = OK, description = "The member.", body = Member)))]
@@ -48,6 +50,12 @@ pub(super) async fn find_bank(
             bank_id: entry.bank_id.0,
             bic: entry.bic.map(String::from),
             settlement_account: entry.settlement_account.map(AccountNumber),
+            status: gateway
+                .client
+                .get_bank_status(entry.bank_id)
+                .await?
+                .unwrap_or_default()
+                .into(),
         })),
         _ => Err(Problem::from_failed_read(
             outcome.result,

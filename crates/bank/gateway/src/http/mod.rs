@@ -31,6 +31,7 @@ mod payments;
 mod permissions;
 mod problem;
 mod readiness;
+mod scheme;
 mod server;
 mod statements;
 mod tokens;
@@ -55,6 +56,7 @@ pub use event_reader::{EventBatch, EventReader, describe_records};
 pub use feed_event::FeedEvent;
 pub use inbox::InboxMessage;
 pub use payment_view::{PaymentStatus, PaymentView};
+pub use scheme::{Delegate, MemberStatus, SchemePositions};
 pub use server::{Server, ServerError, TlsFiles};
 pub use statements::StatementEntry;
 pub use tokens::{NamedToken, NamedTokens, TokenError, TokenFile, Tokens};
@@ -145,6 +147,10 @@ fn list_routes() -> OpenApiRouter<Arc<Gateway>> {
         .routes(routes!(membership::add_key))
         .routes(routes!(membership::retire_key))
         .routes(routes!(governance::submit_proposal))
+        .routes(routes!(scheme::list_positions))
+        .routes(routes!(scheme::list_delegates))
+        .routes(routes!(scheme::restrict_bank))
+        .routes(routes!(scheme::create_funding))
         .routes(routes!(feed::follow_feed))
         .routes(routes!(feed_pages::read_feed_page))
         .routes(routes!(iso20022::submit_iso20022))

@@ -37,9 +37,10 @@ fn get_key(Path((debit_bank_id, Id(id))): KeyPath) -> PaymentKey {
 
 /// Publishes the bank's first encryption key, unless the ledger lists one.
 pub(super) async fn set_up_encryption(client: Client) {
-    while client.get_bank_id() != BankId::OPERATORS {
+    loop {
         match client.set_up_encryption().await {
-            Ok(_) => return,
+            // The operators and the delegates are no members, and receive no payments.
+            Ok(_) | Err(PaymentError::UnknownBank(_)) => return,
             Err(PaymentError::Call(error))
                 if error.get_result_code() != Some(ResultCode::MissingRole) =>
             {

@@ -129,6 +129,8 @@ impl From<Subject> for Key {
         let (is_bank, id) = match subject {
             Subject::Account(AccountId(id)) => (false, id),
             Subject::Bank(BankId(id)) | Subject::Sender(BankId(id)) => (true, id.into()),
+            // No bank has this id.
+            Subject::AllBanks => (true, u64::MAX),
         };
         Self { is_bank, id }
     }

@@ -47,6 +47,7 @@ enum Task {
     OpenStatement(Box<StatementTask>),
     GetReceipt {
         record_index: u64,
+        can_supervise: bool,
     },
 }
 
@@ -163,18 +164,22 @@ impl PageJob {
         address: ReplyAddress,
         position: ReadPosition,
         record_index: u64,
+        can_supervise: bool,
     ) -> Self {
         Self {
             address,
             position,
-            task: Task::GetReceipt { record_index },
+            task: Task::GetReceipt {
+                record_index,
+                can_supervise,
+            },
         }
     }
 
     /// Returns how many records a stable certificate must cover before the job starts.
     pub fn get_required_certified_count(&self) -> u64 {
         match self.task {
-            Task::GetReceipt { record_index } if record_index < self.position.record_count => {
+            Task::GetReceipt { record_index, .. } if record_index < self.position.record_count => {
                 record_index + 1
             }
             _ => 0,
@@ -235,6 +240,7 @@ impl PageJob {
         &self,
         source: &S,
         record_index: u64,
+        can_supervise: bool,
     ) -> Result<Detail, PageError<S::Error>> {
         if record_index >= self.position.record_count {
             return Ok(Detail::None);
@@ -243,7 +249,9 @@ impl PageJob {
             .build_receipt(record_index)
             .map_err(PageError::Read)?;
         let receipt = receipt.ok_or(PageError::Missing(record_index))?;
-        if !Record::decode_exact(&receipt.record)?.is_visible_to(self.address.bank_id) {
+        if !can_supervise
+            && !Record::decode_exact(&receipt.record)?.is_visible_to(self.address.bank_id)
+        {
             return Ok(Detail::None);
         }
         Ok(Detail::Receipt(receipt.into()))
@@ -274,7 +282,12 @@ impl PageJob {
                 Ok(None)
             }
             Task::OpenStatement(ref mut task) => task.run_step(source),
-            Task::GetReceipt { record_index } => self.build_receipt(source, record_index).map(Some),
+            Task::GetReceipt {
+                record_index,
+                can_supervise,
+            } => self
+                .build_receipt(source, record_index, can_supervise)
+                .map(Some),
             Task::ReadDetails {
                 ref mut pager,
                 includes_ends,

@@ -44,10 +44,15 @@ impl Pager {
     /// With a `max_entry_count` of 0, the page is only the sum of all of `record_indexes`.
     pub fn new(
         subject: Subject,
-        record_indexes: Range<u64>,
+        mut record_indexes: Range<u64>,
         max_entry_count: u32,
         segment_record_count: u64,
     ) -> Self {
+        if matches!(subject, Subject::AllBanks) {
+            // Every record must be read, and nearly every one is an entry.
+            let max_length = u64::from(max_entry_count.min(MAX_PAGE_ENTRIES)).max(RUN_RECORD_COUNT);
+            record_indexes.end = record_indexes.end.min(record_indexes.start + max_length);
+        }
         let page = Page {
             end_index: record_indexes.end.max(record_indexes.start),
             ..Page::build_empty(record_indexes.start)
@@ -72,7 +77,8 @@ impl Pager {
     /// Returns whether the index above the segment of `record_index` can be used for this page.
     pub fn has_span_index(&self, source: &impl PageSource, record_index: u64) -> bool {
         let span = Span::from_segment(1, record_index / self.search.segment_record_count);
-        self.search.find_stored_activity(source, span).is_some()
+        matches!(self.search.subject, Subject::AllBanks)
+            || self.search.find_stored_activity(source, span).is_some()
     }
 
     pub fn is_complete(&self) -> bool {

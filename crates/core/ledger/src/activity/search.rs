@@ -66,6 +66,12 @@ impl Search {
         {
             span = child;
         }
+        if matches!(self.subject, Subject::AllBanks) {
+            return Some(match span.level {
+                0 => self.expand_without_index(span),
+                _ => self.expand_children(span, None),
+            });
+        }
         let find_activity = || self.find_stored_activity(source, span);
         if span.level > 0 {
             return Some(self.expand_children(span, find_activity()));

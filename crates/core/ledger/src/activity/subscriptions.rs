@@ -51,6 +51,8 @@ struct Batch {
 pub(crate) struct Subscription {
     address: ReplyAddress,
     public_key: PublicKey,
+    /// Whether it has the records of every bank's feed.
+    is_supervising: bool,
     standby_replicas: ReplicaMask,
     interval_us: u64,
     pub(super) ends_at: Timestamp,
@@ -69,12 +71,14 @@ impl Subscription {
     pub fn new(
         request: &RequestContent<'_>,
         (interval_us, duration_us, standby_replicas): (u64, u64, ReplicaMask),
+        is_supervising: bool,
         record_count: u64,
         now: Timestamp,
     ) -> Self {
         Self {
             address: ReplyAddress::new(request),
             public_key: request.header.public_key,
+            is_supervising,
             standby_replicas,
             interval_us,
             ends_at: Timestamp(now.0.saturating_add(duration_us.min(MAX_SUBSCRIPTION_US))),
@@ -168,6 +172,8 @@ impl Subscription {
 pub struct Subscriptions {
     /// Oldest first.
     banks: SeededMap<BankId, Vec<Subscription>>,
+    /// The delegates among `banks` whose subscriptions have every record. Each has one key, so all or none do.
+    supervisor_ids: Vec<BankId>,
     /// The requests of replaced subscriptions, newest first. A faulty replica may order copies of
     /// them, which must not replace their successors.
     replaced_digests: SeededMap<BankId, VecDeque<Digest>>,
@@ -183,6 +189,7 @@ impl Subscriptions {
     pub fn new(seed: HashSeed) -> Self {
         Self {
             banks: seed.build_map(),
+            supervisor_ids: Vec::new(),
             replaced_digests: seed.build_map(),
             heartbeat_timers: BinaryHeap::new(),
             page_timers: BinaryHeap::new(),
@@ -206,6 +213,9 @@ impl Subscriptions {
                 subscriptions.retain(|subscription| keys.contains(&subscription.public_key));
             }
         }
+        let has_subscriptions =
+            |id: &BankId| self.banks.get(id).is_some_and(|list| !list.is_empty());
+        self.supervisor_ids.retain(has_subscriptions);
         let mut position = FeedPosition {
             replier,
             ..block.start
@@ -224,7 +234,19 @@ impl Subscriptions {
             (position.record_count, position.sequence) =
                 (position.record_count + 1, record.sequence);
             for bank_id in record.list_parties() {
-                self.add_entry(bank_id, encoded, block.start.record_count, position);
+                if !self.supervisor_ids.contains(&bank_id) {
+                    self.add_entry(bank_id, encoded, block.start.record_count, position);
+                }
+            }
+            if !self.supervisor_ids.is_empty() && record.list_parties().next().is_some() {
+                for index in 0..self.supervisor_ids.len() {
+                    self.add_entry(
+                        self.supervisor_ids[index],
+                        encoded,
+                        block.start.record_count,
+                        position,
+                    );
+                }
             }
         }
         self.finish_due_pages(position);
@@ -237,6 +259,9 @@ impl Subscriptions {
         let replaced_digests = self.replaced_digests.entry(address.bank_id).or_default();
         if replaced_digests.contains(&address.request_digest) {
             return;
+        }
+        if subscription.is_supervising && !self.supervisor_ids.contains(&address.bank_id) {
+            self.supervisor_ids.push(address.bank_id);
         }
         let subscriptions = self.banks.entry(address.bank_id).or_default();
         let replaced_index = subscriptions

@@ -10,6 +10,7 @@ mod holds;
 mod keys;
 mod limits;
 mod payments;
+mod scheme;
 mod transfers;
 
 use heronfield_protocol::{
@@ -179,6 +180,9 @@ impl<'a> Decider<'a> {
                 self.decide_new_key(&grant.new_key, grant.permissions)?
             }
             Command::RetireKey { public_key, .. } => self.decide_retirement(*public_key)?.into(),
+            Command::Restrict(restriction) => self.decide_restriction(*restriction)?.into(),
+            Command::Fund(funding) => self.decide_delegated_funding(funding.terms, true)?.into(),
+            Command::Defund(funding) => self.decide_delegated_funding(funding.terms, false)?.into(),
             Command::Govern(governance) => {
                 self.decide_proposal(&self.check_approvals(id, created_at, governance)?)?
             }
@@ -191,14 +195,21 @@ impl<'a> Decider<'a> {
         let bank_id = self.sender.header.bank_id;
         Ok(match *operation {
             Operation::GetAccount(account_id) => {
-                Detail::Account(self.find_own_account(account_id)?.build_state())
+                Detail::Account(self.find_readable_account(account_id)?.build_state())
             }
             Operation::GetPosition(currency) => {
                 self.tables
                     .find_issuance(currency)
                     .ok_or(ResultCode::UnknownCurrency)?;
-                Detail::Position(self.tables.get_position(bank_id, currency))
+                let owner_id = match self.tables.is_member(self.sender.bank_index) {
+                    true => bank_id,
+                    false => BankId::OPERATORS,
+                };
+                Detail::Position(self.tables.get_position(owner_id, currency))
             }
+            Operation::GetStatus(bank_id) => Detail::Status(Box::new(
+                self.tables.get_status(self.check_member(bank_id)?),
+            )),
             Operation::CheckOwner { account_id, owner } => {
                 self.tables.check_stated_owner(account_id, owner)?;
                 Detail::None

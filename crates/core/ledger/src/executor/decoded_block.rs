@@ -150,8 +150,13 @@ impl<'a> DecodedBlock<'a> {
                     Step::Absent(index.hash_id(bank_id, id), ProbeEnd::default())
                 })
             }));
-        if permissions.roles != Roles::ALL {
-            self.mark_forbidden_operations(permissions.roles, start);
+        if let Some(delegate) = key.and_then(|key| tables.find_delegate(key.bank_index)) {
+            let role = delegate.get_role();
+            self.mark_forbidden_operations(start, |command| role.permits_command(command));
+        } else if permissions.roles != Roles::ALL {
+            self.mark_forbidden_operations(start, |command| {
+                permissions.roles.permits_command(command)
+            });
         }
         if has_end_key && context.rules.get_switches().reports_hold_ends {
             self.probe_ends(tables, index, header.bank_id, start);
@@ -165,16 +170,20 @@ impl<'a> DecodedBlock<'a> {
         });
     }
 
-    /// Marks the operations from `start` that need more than `roles`.
-    fn mark_forbidden_operations(&mut self, roles: Roles, start: usize) {
+    /// Marks the operations from `start` that the key may not send.
+    fn mark_forbidden_operations(
+        &mut self,
+        start: usize,
+        permits_command: impl Fn(&Command<'_>) -> bool,
+    ) {
         for (operation, step) in self.operations[start..]
             .iter()
             .zip(&mut self.steps[start..])
         {
             let is_permitted = match operation {
-                Operation::Write(write) => roles.permits_command(&write.command),
+                Operation::Write(write) => permits_command(&write.command),
                 // It is charged like a write, so a key that only reads could throttle the bank's payments.
-                Operation::RequireWrite { .. } => roles != Roles::READ,
+                Operation::RequireWrite { .. } => permits_command(&Command::Marker),
                 _ => true,
             };
             if !is_permitted {

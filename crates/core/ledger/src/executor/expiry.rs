@@ -34,10 +34,16 @@ impl ExpiryClock {
     }
 }
 
-/// Records the end of the holds, offers and retired keys whose time has passed.
+/// Records the end of the holds, offers, keys and restrictions whose time has passed.
 pub(super) fn expire_holds_and_keys(recorder: &mut Recorder<'_>) -> Result<(), ApplyError> {
     while let Some(public_key) = recorder.get_tables().find_expired_key(recorder.timestamp) {
         recorder.record_event(Event::KeyExpired(public_key))?;
+    }
+    while let Some(restriction) = recorder
+        .get_tables()
+        .find_lapsed_restriction(recorder.timestamp)
+    {
+        recorder.record_event(Event::RestrictionLapsed(restriction))?;
     }
     for _ in 0..MAX_HOLD_EXPIRIES {
         let Some(event) = recorder.get_tables().find_due_expiry(recorder.timestamp) else {

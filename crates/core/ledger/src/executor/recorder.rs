@@ -5,8 +5,9 @@ use std::mem::ManuallyDrop;
 
 use heronfield_protocol::record::MAX_RECORD_BYTES;
 use heronfield_protocol::{
-    AccountState, ActivityQuery, ApprovedProposal, Command, Committee, Compact, Detail, Details,
-    DetailsRef, Event, IdImport, Outcome, Record, ResultCode, Timestamp, WriteEvent,
+    AccountState, ActivityQuery, ApprovedProposal, BankId, Command, Committee, Compact, Detail,
+    Details, DetailsRef, Event, IdImport, ListQuery, Outcome, Record, ResultCode, Timestamp,
+    WriteEvent,
 };
 
 use super::epochs::to_replica_change;
@@ -200,12 +201,26 @@ impl<'a> Recorder<'a> {
         }
     }
 
+    fn reply_with_listing(
+        &mut self,
+        request: &RequestContent<'_>,
+        bank_id: BankId,
+        query: ListQuery,
+    ) {
+        if request.should_reply {
+            let listing = self.tables.list_entries(bank_id, query, self.timestamp);
+            self.reply_to_query(request, Detail::Listing(Box::new(listing)));
+        }
+    }
+
     /// Starts an authorized `query` at the current position. `account` is the one that it names.
+    /// With `can_supervise`, the sender sees the records of all banks.
     pub fn start_query(
         &mut self,
         request: &RequestContent<'_>,
         query: ActivityQuery,
         account: Option<AccountState>,
+        can_supervise: bool,
     ) {
         let (address, bank_id) = (ReplyAddress::new(request), request.header.bank_id);
         let position = ReadPosition {
@@ -214,6 +229,10 @@ impl<'a> Recorder<'a> {
             first_retained_index: self.tables.get_first_retained_index(),
             record_count: self.tables.get_record_count(),
             segment_record_count: self.index.get_summaries().get_segment_record_count(),
+        };
+        let feed = match can_supervise {
+            true => Subject::AllBanks,
+            false => Subject::Bank(bank_id),
         };
         let job = match query {
             ActivityQuery::FindRange { from, to, .. } => {
@@ -239,7 +258,7 @@ impl<'a> Recorder<'a> {
             } => PageJob::build_page_job(
                 address,
                 position,
-                account_id.map_or(Subject::Bank(bank_id), Subject::Account),
+                account_id.map_or(feed, Subject::Account),
                 start_index..end_index,
                 max_entry_count,
             ),
@@ -267,15 +286,15 @@ impl<'a> Recorder<'a> {
                 repliers,
             ),
             ActivityQuery::GetReceipt { record_index } => {
-                PageJob::build_receipt_job(address, position, record_index)
+                PageJob::build_receipt_job(address, position, record_index, can_supervise)
             }
             ActivityQuery::ListResets => {
                 let list = self.tables.list_resets();
                 return self.reply_to_query(request, Detail::Resets(Box::new(list)));
             }
-            ActivityQuery::List(query) => {
-                let listing = self.tables.list_entries(bank_id, query, self.timestamp);
-                return self.reply_to_query(request, Detail::Listing(Box::new(listing)));
+            ActivityQuery::List(query) => return self.reply_with_listing(request, bank_id, query),
+            ActivityQuery::ListOfBank { bank_id, query } => {
+                return self.reply_with_listing(request, bank_id, query);
             }
             ActivityQuery::Subscribe {
                 interval_us,
@@ -283,8 +302,13 @@ impl<'a> Recorder<'a> {
                 standby_replicas,
             } => {
                 let options = (interval_us, duration_us, standby_replicas);
-                let subscription =
-                    Subscription::new(request, options, position.record_count, self.timestamp);
+                let subscription = Subscription::new(
+                    request,
+                    options,
+                    can_supervise,
+                    position.record_count,
+                    self.timestamp,
+                );
                 return self.feed_builder.add_subscription(subscription);
             }
         };

@@ -266,14 +266,17 @@ impl Runner<'_, '_> {
             return Err(ResultCode::Throttled);
         }
         let decider = self.build_decider(sender);
+        decider.check_list_query(query)?;
+        let can_supervise = decider.tables.can_supervise(sender.bank_index);
         let account = query
             .get_account_id()
-            .map(|id| decider.find_own_account(id))
+            .map(|id| decider.find_readable_account(id))
             .transpose()?;
         self.recorder.start_query(
             &request.content,
             query,
             account.map(|row| row.build_state()),
+            can_supervise,
         );
         Ok(())
     }

@@ -5,6 +5,7 @@ use std::ops::Range;
 use heronfield_protocol::Currency;
 
 use super::account_index::AccountIndex;
+use super::lookups::Exposure;
 use super::{ImageError, Tables};
 use crate::HashSeed;
 use crate::parallel::map_items;
@@ -18,8 +19,8 @@ struct RangeSummary {
     /// By the index of the bank's row.
     bank_account_indexes: Vec<Vec<u32>>,
     settlement_indexes: Vec<u32>,
-    /// The first row and the sum of each position, in the order of those rows.
-    positions: Vec<(u32, i128)>,
+    /// The first row and the sums of each position, in the order of those rows.
+    positions: Vec<(u32, i128, Exposure)>,
 }
 
 impl Tables {
@@ -84,10 +85,11 @@ impl Tables {
             // A row with a wrong `position_index` gets an entry of its own, which fails in `add_summary`.
             let key = (row.bank_index, currency, row.position_index);
             let entry_index = *entry_indexes.entry(key).or_insert_with(|| {
-                summary.positions.push((row_index, 0));
+                summary.positions.push((row_index, 0, Exposure::default()));
                 summary.positions.len() - 1
             });
             summary.positions[entry_index].1 += i128::from(row.balance);
+            summary.positions[entry_index].2 += row.into();
         }
         Ok(summary)
     }
@@ -97,11 +99,11 @@ impl Tables {
             self.lookups
                 .add_settlement_account(self.accounts.get_row(row_index));
         }
-        for &(row_index, sum) in &summary.positions {
+        for &(row_index, sum, exposure) in &summary.positions {
             let row = self.accounts.get_row(row_index);
             if self
                 .lookups
-                .add_to_position((row.bank_index, row.get_currency()), sum)
+                .add_to_position((row.bank_index, row.get_currency()), sum, exposure)
                 != row.position_index
             {
                 return Err(ImageError::Row("account", row_index));

@@ -166,6 +166,7 @@ impl Tables {
             }
             Event::KeyExpired(public_key) => self.limit_key(public_key, KeyRow::ENDED),
             Event::KeyRevoked(public_key) => self.mark_key_revoked(public_key),
+            Event::RestrictionLapsed(restriction) => self.remove_restriction(restriction),
             Event::ViewReset(reset_number) => {
                 self.insert_reset(reset_number);
                 Ok(())
@@ -279,6 +280,12 @@ impl Tables {
                 let expires_at = self.counters.timestamp.0.saturating_add(overlap_us);
                 self.limit_key(public_key, Timestamp(expires_at))
             }
+            Command::Restrict(restriction) => self.add_restriction(restriction, false),
+            Command::Fund(ref funding) | Command::Defund(ref funding) => {
+                let is_credit = matches!(write.command, Command::Fund(_));
+                self.apply_funding(funding.terms, if is_credit { 1 } else { -1 })?;
+                self.add_to_daily_total(write.bank_id, funding.terms.amount)
+            }
             Command::Govern(ref governance) => self.apply_governance(governance.action),
         }
     }
@@ -349,7 +356,7 @@ impl Tables {
         Ok(row_index)
     }
 
-    fn locate_bank(&self, bank_id: BankId) -> Result<u32, ApplyError> {
+    pub(super) fn locate_bank(&self, bank_id: BankId) -> Result<u32, ApplyError> {
         let (row_index, _) = self
             .find_bank(bank_id)
             .ok_or(ApplyError::UnknownBank(bank_id))?;
@@ -362,6 +369,18 @@ impl Tables {
         account_id: AccountId,
     ) -> Result<&mut AccountRow, ApplyError> {
         Ok(self.accounts.get_row_mut(self.locate_account(account_id)?))
+    }
+
+    pub(super) fn set_credit_limit(
+        &mut self,
+        account_id: AccountId,
+        credit_limit: i64,
+    ) -> Result<(), ApplyError> {
+        let account = self.accounts.get_row_mut(self.locate_account(account_id)?);
+        let previous = std::mem::replace(&mut account.credit_limit, credit_limit);
+        self.lookups.exposures[account.position_index as usize].credit_limit +=
+            i128::from(credit_limit) - i128::from(previous);
+        Ok(())
     }
 
     pub(super) fn get_bank_mut(&mut self, bank_id: BankId) -> Result<&mut BankRow, ApplyError> {

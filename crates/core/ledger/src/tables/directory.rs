@@ -14,7 +14,7 @@ impl Tables {
             BankName::Bic(bic) => self.resolve_bic(bic)?,
         };
         self.find_bank(bank_id)
-            .filter(|_| bank_id != BankId::OPERATORS)
+            .filter(|&(bank_index, _)| self.is_member(bank_index))
     }
 
     /// Returns the entry of the member that has `name`.

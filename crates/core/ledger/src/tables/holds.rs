@@ -105,6 +105,7 @@ impl Tables {
             .checked_add(amount)
             .filter(|_| amount > 0)
             .ok_or(ApplyError::Amount(account_id, amount))?;
+        self.lookups.exposures[debit.position_index as usize].held += i128::from(amount);
         if !is_offer {
             self.banks.get_row_mut(debit.bank_index).hold_count += 1;
         }
@@ -116,6 +117,20 @@ impl Tables {
         *self.holds.get_row_mut(row_index) = row;
         self.lookups.add_hold(row_index, &row);
         Ok(())
+    }
+
+    /// Makes every open hold of `bank_id` expire now. Later blocks record the releases at their usual pace.
+    pub(super) fn expire_bank_holds(&mut self, bank_id: BankId) {
+        let keys = (bank_id, OperationId([0; 16]))..=(bank_id, OperationId([u8::MAX; 16]));
+        for (_, &row_index) in self.lookups.hold_indexes.range(keys) {
+            let (row, expiries) = (
+                self.holds.get_row_mut(row_index),
+                &mut self.lookups.hold_expiries,
+            );
+            expiries.remove(&(Timestamp(row.expires_at), row_index));
+            row.expires_at = row.expires_at.min(self.counters.timestamp.0);
+            expiries.insert((Timestamp(row.expires_at), row_index));
+        }
     }
 
     pub(super) fn remove_hold(
@@ -139,6 +154,7 @@ impl Tables {
         self.lookups.free_hold_indexes.insert(row_index);
         let debit = self.accounts.get_row_mut(row.account_indexes[0]);
         debit.held -= row.amount;
+        self.lookups.exposures[debit.position_index as usize].held -= i128::from(row.amount);
         match is_offer {
             true => *self.lookups.offer_counts.entry(bank_id).or_default() -= 1,
             false => self.banks.get_row_mut(debit.bank_index).hold_count -= 1,

@@ -264,6 +264,8 @@ impl Tables {
             }
             self.lookups.add_key(row_index, row);
         }
+        self.index_restrictions()?;
+        self.index_delegates()?;
         let account_count = self.accounts.get_row_count();
         self.index_accounts(seed)?;
         for (row_index, row) in self.holds.iterate_rows() {

@@ -53,6 +53,11 @@ impl Tables {
             .filter(|key| key.is_valid())
     }
 
+    pub(crate) fn has_valid_key(&self, bank_index: u32, public_key: PublicKey) -> bool {
+        self.iterate_valid_keys(bank_index)
+            .any(|key| key.public_key == public_key.0)
+    }
+
     /// Returns the bank's ended keys, unless one of its rows is marked as revoked. Before the first
     /// mark, those include any that were revoked under rules without marks.
     pub(crate) fn list_unmarked_keys(&self, bank_index: u32) -> Vec<PublicKey> {
@@ -115,6 +120,21 @@ impl Tables {
         Ok(())
     }
 
+    /// Ends the bank's valid keys, and adds an unrestricted one.
+    pub(super) fn replace_keys(
+        &mut self,
+        bank_index: u32,
+        public_key: PublicKey,
+    ) -> Result<(), ApplyError> {
+        let old_keys = self
+            .iterate_valid_keys(bank_index)
+            .map(|key| PublicKey(key.public_key));
+        for old_key in Vec::from_iter(old_keys) {
+            self.limit_key(old_key, KeyRow::ENDED)?;
+        }
+        self.insert_key(bank_index, public_key)
+    }
+
     pub(super) fn mark_key_revoked(&mut self, public_key: PublicKey) -> Result<(), ApplyError> {
         let (row_index, _) = self
             .find_key(public_key)
@@ -129,6 +149,14 @@ impl Tables {
         public_key: PublicKey,
         expires_at: Timestamp,
     ) -> Result<(), ApplyError> {
+        self.update_key_expiry(public_key, |previous| previous.min(expires_at))
+    }
+
+    pub(super) fn update_key_expiry(
+        &mut self,
+        public_key: PublicKey,
+        compute_expiry: impl FnOnce(Timestamp) -> Timestamp,
+    ) -> Result<(), ApplyError> {
         let (row_index, _) = self
             .find_key(public_key)
             .ok_or(ApplyError::UnknownKey(public_key))?;
@@ -136,7 +164,7 @@ impl Tables {
         self.lookups
             .key_expiries
             .remove(&(Timestamp(row.expires_at), public_key));
-        row.expires_at = row.expires_at.min(expires_at.0);
+        row.expires_at = compute_expiry(Timestamp(row.expires_at)).0;
         self.lookups.schedule_key_expiry(row);
         self.counters.key_version += 1;
         Ok(())

@@ -1,10 +1,11 @@
-//! Pages of a bank's accounts, open holds and keys. Each takes time in proportion to its entries.
+//! Pages of a bank's accounts, open holds and keys, and of the scheme's lists. Each takes time in proportion to its entries.
 
 use std::ops::Bound;
 
 use heronfield_protocol::listing::ListEntries;
 use heronfield_protocol::{
-    BankId, KeyState, ListQuery, Listing, OperationId, PublicKey, Timestamp,
+    BankId, BankPosition, KeyState, ListQuery, Listing, OperationId, PositionList, PublicKey,
+    Timestamp,
 };
 
 use super::Tables;
@@ -37,6 +38,30 @@ impl Tables {
                         .map(|(_, &row_index)| self.describe_hold(row_index)),
                 ))
             }
+            ListQuery::Positions { currency, offset } => {
+                let members = self
+                    .banks
+                    .iterate_rows()
+                    .filter(|&(index, _)| self.is_member(index));
+                let positions = members.skip(offset as usize).map(|(bank_index, bank)| {
+                    let exposure = self.lookups.get_exposure(bank_index, currency);
+                    BankPosition {
+                        bank_id: BankId(bank.bank_id),
+                        balance: self.lookups.get_position(bank_index, currency),
+                        held: exposure.held,
+                        credit_limit: exposure.credit_limit,
+                        status: self.get_status(bank_index),
+                    }
+                });
+                Listing::Positions(PositionList {
+                    sequence: self.get_sequence(),
+                    issuance_balance: self.get_position(BankId::OPERATORS, currency),
+                    positions: ListEntries::collect_page(positions),
+                })
+            }
+            ListQuery::Delegates => Listing::Delegates(ListEntries::collect_page(
+                self.iterate_delegations(timestamp),
+            )),
             ListQuery::Keys => Listing::Keys(ListEntries::collect_page(
                 self.iterate_valid_keys(bank_index)
                     .filter(|key| timestamp.0 < key.expires_at)

@@ -37,6 +37,35 @@ pub(crate) struct Lookups {
     position_indexes: SeededMap<(u32, Currency), u32>,
     /// The sums of the balances, in the order of each one's first account.
     pub positions: Vec<i128>,
+    /// One per entry of `positions`, apart from them because a transfer changes none.
+    pub exposures: Vec<Exposure>,
+    /// The end, the index of the bank's row and the index in the row's `ends` of every restriction.
+    pub restriction_ends: BTreeSet<(Timestamp, u32, usize)>,
+    /// By the index of a delegate's row in the banks table: that of its row in the delegates table.
+    pub delegate_indexes: BTreeMap<u32, u32>,
+}
+
+/// The sums of the held amounts and of the credit limits of some accounts.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Exposure {
+    pub held: i128,
+    pub credit_limit: i128,
+}
+
+impl From<&AccountRow> for Exposure {
+    fn from(row: &AccountRow) -> Self {
+        Self {
+            held: row.held.into(),
+            credit_limit: row.credit_limit.into(),
+        }
+    }
+}
+
+impl std::ops::AddAssign for Exposure {
+    fn add_assign(&mut self, other: Self) {
+        self.held += other.held;
+        self.credit_limit += other.credit_limit;
+    }
 }
 
 impl Lookups {
@@ -60,6 +89,9 @@ impl Lookups {
             suspended_bank_count: 0,
             position_indexes: seed.build_map(),
             positions: Vec::new(),
+            exposures: Vec::new(),
+            restriction_ends: BTreeSet::new(),
+            delegate_indexes: BTreeMap::new(),
         }
     }
 
@@ -74,13 +106,22 @@ impl Lookups {
         position_index.map_or(0, |&index| self.positions[index as usize])
     }
 
+    pub fn get_exposure(&self, bank_index: u32, currency: Currency) -> Exposure {
+        let position_index = self.position_indexes.get(&(bank_index, currency));
+        position_index.map_or_else(Exposure::default, |&index| self.exposures[index as usize])
+    }
+
     /// Adds the next account and returns its `position_index`.
     pub fn add_account(&mut self, row_index: u32, row: &AccountRow) -> u32 {
         self.accounts
             .insert_account(AccountId(row.account_id), row_index);
         self.bank_account_indexes[row.bank_index as usize].push(row_index);
         self.add_settlement_account(row);
-        self.add_to_position((row.bank_index, row.get_currency()), row.balance.into())
+        self.add_to_position(
+            (row.bank_index, row.get_currency()),
+            row.balance.into(),
+            row.into(),
+        )
     }
 
     pub fn add_settlement_account(&mut self, row: &AccountRow) {
@@ -91,13 +132,20 @@ impl Lookups {
         }
     }
 
-    /// Adds `amount` to the position of a bank's row index and a currency, and returns its index.
-    pub fn add_to_position(&mut self, key: (u32, Currency), amount: i128) -> u32 {
+    /// Adds `amount` and `exposure` to the position of a bank's row index and a currency, and returns its index.
+    pub fn add_to_position(
+        &mut self,
+        key: (u32, Currency),
+        amount: i128,
+        exposure: Exposure,
+    ) -> u32 {
         let position_index = *self.position_indexes.entry(key).or_insert_with(|| {
             self.positions.push(0);
+            self.exposures.push(Exposure::default());
             self.positions.len() as u32 - 1
         });
         self.positions[position_index as usize] += amount;
+        self.exposures[position_index as usize] += exposure;
         position_index
     }
 

@@ -63,6 +63,8 @@ impl Tables {
             &self.confirmed_time.raw,
             &self.receivers.raw,
             &self.details_position.raw,
+            &self.restrictions.raw,
+            &self.delegates.raw,
         ];
         fold_samples(tables, sample_number)
     }

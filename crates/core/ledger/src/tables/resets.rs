@@ -2,7 +2,8 @@
 
 use heronfield_protocol::reset::{ImposedRestriction, KeyPrefix};
 use heronfield_protocol::{
-    BankId, CarriedRestriction, PublicKey, RecordedReset, ResetList, Restriction, Role,
+    BankId, BankName, CarriedRestriction, DelegateRole, PublicKey, RecordedReset, ResetList,
+    Restriction, Role,
 };
 
 use super::rows::{KeyRow, ResetRow};
@@ -73,6 +74,7 @@ impl Tables {
             Restriction::RevokeKey { .. }
             | Restriction::RevokeAllKeys { .. }
             | Restriction::SuspendBank { .. }
+            | Restriction::RestrictBank { .. }
             | Restriction::RetireKey { .. } => {}
         }
         Some(ImposedRestriction {
@@ -93,6 +95,14 @@ impl Tables {
                 ..
             } => (bank_id, self.find_key(public_key)),
             Restriction::BlockAccount { bank_id, .. } => (bank_id, None),
+            Restriction::RestrictBank { .. } => {
+                return self
+                    .iterate_delegations(self.counters.timestamp)
+                    .any(|state| {
+                        state.delegation.role == DelegateRole::Controller
+                            && state.delegation.public_key.0.starts_with(&signer)
+                    });
+            }
             _ => return false,
         };
         let is_permitted = |key: &KeyRow| {
@@ -142,9 +152,12 @@ impl Tables {
                 account_id,
                 minor_units,
             } => {
-                let account = self.get_account_mut(account_id)?;
-                account.credit_limit = i64::try_from(minor_units).unwrap_or(i64::MAX);
+                self.set_credit_limit(account_id, i64::try_from(minor_units).unwrap_or(i64::MAX))?
             }
+            Restriction::RestrictBank {
+                directions,
+                is_confirmed,
+            } => self.add_restriction(directions, is_confirmed)?,
             Restriction::RetireKey {
                 public_key,
                 expires_at,
@@ -178,6 +191,9 @@ impl Tables {
             Restriction::RevokeAllKeys { bank_id }
             | Restriction::SuspendBank { bank_id }
             | Restriction::LimitQuotas { bank_id, .. } => Some(bank_id),
+            Restriction::RestrictBank { directions, .. } => self
+                .find_member(BankName::Id(directions.bank_id))
+                .map(|_| directions.bank_id),
             Restriction::LimitCredit { account_id, .. } => find_account_owner(account_id),
             Restriction::RetireKey {
                 bank_id,

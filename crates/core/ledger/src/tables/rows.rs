@@ -216,3 +216,26 @@ pub(crate) struct DetailsPositionRow {
     pub end_offset: u64,
     pub reserved: u64,
 }
+
+/// When the restrictions of a bank end, or 0 where it has none. The row has the index of the bank's row.
+#[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+pub(crate) struct RestrictionRow {
+    /// For debits and for credits.
+    pub ends: [u64; 2],
+    pub reserved: [u64; 2],
+}
+
+/// The role of a row of the banks table that is no member. Its key has the expiry.
+#[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+pub(crate) struct DelegateRow {
+    pub bank_index: u32,
+    pub is_controller: u8,
+    /// Zeros unless it is a funder.
+    pub currency: [u8; 3],
+    pub daily_limit: i64,
+    /// The day of `daily_total`, from 1970.
+    pub day_number: u64,
+    pub daily_total: i64,
+}

@@ -1,15 +1,16 @@
-//! Random traffic under keys with roles and limits, against the model.
+//! Random traffic under keys with roles and limits and with the scheme's delegates, against the model.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use heronfield_ledger::OpeningAccount;
 use heronfield_model::Model;
+use heronfield_protocol::scheme::DAY_US;
 use heronfield_protocol::*;
 use heronfield_workload::Random;
 use heronfield_workload::controls::ControlTraffic;
 use heronfield_workload::payments::{PaymentParty, PaymentTraffic};
-use heronfield_workload::settlement::{OperatorKeys, Sender, SettlementTraffic};
+use heronfield_workload::settlement::{OperatorKeys, Sender, SettlementTraffic, classify_event};
 
 use crate::harness::*;
 
@@ -39,15 +40,15 @@ impl Traffic {
             account_ids: account_ids.map(AccountId),
         });
         Self {
-            controls: ControlTraffic::new(BankId(1), operator_keys.clone()),
+            controls: ControlTraffic::new(BankId(1), 1, 4 * DAY_US, operator_keys.clone()),
             settlement: SettlementTraffic::new(BankId(1), 1, 4, START_TIME, operator_keys),
             payments: PaymentTraffic::new(parties, Duration::from_millis(100)),
         }
     }
 
     fn draw_request(&mut self, ledger: &TestLedger, random: &mut Random) -> TestRequest {
-        let (sender, operations) = match random.draw_index(4) {
-            0 => self.controls.draw_request(ledger.now, random),
+        let (sender, operations) = match random.draw_index(5) {
+            0 | 2 => self.controls.draw_request(ledger.now, random),
             1 => match self.payments.draw_request(ledger.now, 1 << 40, random) {
                 (0, operations) => (Sender::Bank, operations),
                 (_, operations) => (Sender::Partner, operations),
@@ -73,7 +74,7 @@ impl Traffic {
 #[test]
 fn agree_with_the_model_on_controls_through_expiry_and_restarts() {
     let ((operator_keys, banks), mut results) = (list_genesis_members(), BTreeSet::new());
-    for seed in 0..20 {
+    for seed in 0..40 {
         let parameters = Parameters {
             retention_bytes: 4000 << (seed % 6),
             min_retention_us: 0,
@@ -90,17 +91,30 @@ fn agree_with_the_model_on_controls_through_expiry_and_restarts() {
             for (request, outcomes) in requests.iter().zip(ledger.execute_with_queries(&requests)) {
                 let verdict = model.check_request(&request.header, &request.payload, &outcomes);
                 verdict.unwrap_or_else(|mismatch| panic!("seed={seed}: {mismatch}"));
-                results.extend(list_results(&outcomes));
+                results.extend(outcomes.iter().map(|outcome| outcome.result.as_str()));
             }
             let expired_count = ledger.follower.get_first_retained_index() as usize;
             model.expire_records(&ledger.history.records[..expired_count]);
             ledger.now.0 += random.draw_number(0..50_000);
+            if random.draw_bool(0.04) {
+                ledger.now.0 += random.draw_number(0..DAY_US);
+            }
             if random.draw_bool(0.05) {
                 ledger.restart_executor(random.draw_seed() as u8);
             }
         }
+        let records = ledger.history.records.iter();
+        results.extend(
+            records.filter_map(|bytes| classify_event(&Record::decode_exact(bytes).unwrap().event)),
+        );
     }
-    for expected in [ResultCode::MissingRole, ResultCode::LimitExceeded] {
-        assert!(results.contains(&expected), "results={results:?}");
+    for expected in [
+        "missing_role",
+        "limit_exceeded",
+        "bank_restricted",
+        "delegated_funding",
+        "restriction_lapsed",
+    ] {
+        assert!(results.contains(expected), "results={results:?}");
     }
 }

@@ -5,6 +5,7 @@ use heronfield_protocol::*;
 
 use crate::harness::*;
 use crate::resets::execute_reset;
+use crate::scheme::{DEBITS, build_funding};
 
 /// The number of the key under test. Bank 1 has it, beside its unrestricted key 1.
 const KEY: u32 = 50;
@@ -56,7 +57,7 @@ fn submit_command(ledger: &mut TestLedger, command: Command<'static>) -> ResultC
     submit_with_key(ledger, &[Operation::Write(write)])[0]
 }
 
-fn build_hold(transfer: Transfer<'static>) -> Command<'static> {
+pub fn build_hold(transfer: Transfer<'static>) -> Command<'static> {
     Command::CreateHold(Box::new(Hold {
         transfer,
         timeout_us: 1_000_000,
@@ -120,7 +121,7 @@ fn build_postings(hold_id: OperationId, amount: Option<i64>) -> [Command<'static
 }
 
 /// Returns one command of each variant, with the roles of which it needs one.
-fn list_commands(ledger: &mut TestLedger) -> Vec<(Command<'static>, &'static str)> {
+pub fn list_commands(ledger: &mut TestLedger) -> Vec<(Command<'static>, &'static str)> {
     let (transfer, account_id, id) = (build_transfer(1, 2, 5), AccountId(4), ORIGINAL.key.id);
     let build_notice = |kind| {
         Command::SendNotice(Box::new(Notice {
@@ -170,8 +171,11 @@ fn list_commands(ledger: &mut TestLedger) -> Vec<(Command<'static>, &'static str
             "administer",
         ),
         (build_retirement(51), "administer"),
-        (Command::Marker, "answer pay administer"),
+        (Command::Marker, "answer pay administer controller funder"),
         (Command::Tombstone, "answer pay administer"),
+        (Command::Restrict(DEBITS), "controller"),
+        (build_funding(Command::Fund, 5), "funder"),
+        (build_funding(Command::Defund, 5), "funder"),
         // The first needs every role, and the second is the operators'.
         (build_addition(52, Permissions::UNRESTRICTED), ""),
         (approve_proposal(&proposal).command, ""),

@@ -23,6 +23,7 @@ mod repeats;
 mod replays;
 mod replica_changes;
 mod resets;
+mod scheme;
 mod transfers;
 mod version_1;
 mod workload;

@@ -27,7 +27,15 @@ fn generate_restriction(workload: &mut Workload, now: Timestamp) -> CarriedRestr
     let bank_id = BankId(random.random_range(0..=BANK_COUNT + 1));
     let public_key = get_bank_key(random.random_range(0..=BANK_COUNT + 1));
     let account_id = AccountId(random.random_range(0..=ACCOUNT_COUNT));
-    let restriction = match random.random_range(0..12) {
+    let restriction = match random.random_range(0..14) {
+        12.. => Restriction::RestrictBank {
+            directions: BankRestriction {
+                bank_id,
+                has_debits: random.random(),
+                has_credits: random.random(),
+            },
+            is_confirmed: random.random(),
+        },
         0 => Restriction::RevokeKey { public_key },
         1 => Restriction::RevokeAllKeys { bank_id },
         2 => Restriction::SuspendBank { bank_id },

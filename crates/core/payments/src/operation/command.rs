@@ -7,8 +7,8 @@ use heronfield_primitives::{Digest, PublicKey};
 
 use super::{AccountId, Governance, KeyGrant, NewKey, OperationId, Reference};
 use crate::{
-    Amount, Currency, EncryptionKey, Notice, Offer, PaymentKey, PaymentReturn, Permissions,
-    ReasonCode, ReceivingMode,
+    Amount, BankRestriction, Currency, EncryptionKey, Funding, Notice, Offer, PaymentKey,
+    PaymentReturn, Permissions, ReasonCode, ReceivingMode,
 };
 
 /// The largest number of legs in a [`Group`].
@@ -102,6 +102,13 @@ pub enum Command<'a> {
     SetReceiving(ReceivingMode),
     /// Like [`Self::AddKey`], for a key with fewer roles or a limit.
     AddKeyWithPermissions(Box<KeyGrant>),
+    /// A controller stops these directions for 24 hours, unless the operators confirm or lift that.
+    /// A direction that is already restricted keeps its end.
+    Restrict(BankRestriction),
+    /// A funder moves money from the issuance account to an account.
+    Fund(Box<Funding<'a>>),
+    /// A funder moves money from an account to the issuance account, without using credit.
+    Defund(Box<Funding<'a>>),
 }
 
 implement_compact_enum!(<'a> Command<'a> {
@@ -127,6 +134,9 @@ implement_compact_enum!(<'a> Command<'a> {
     44 => SetEncryptionKey(key),
     45 => SetReceiving(mode),
     80 => AddKeyWithPermissions(grant),
+    81 => Restrict(restriction),
+    82 => Fund(funding),
+    83 => Defund(funding),
 });
 
 impl<'a> Command<'a> {

@@ -12,7 +12,7 @@ use heronfield_primitives::{
 };
 
 use super::{AccountId, Command, OperationId, ReplicaChange, Write};
-use crate::{Amount, Currency, DirectoryEntry};
+use crate::{Amount, BankRestriction, Currency, Delegation, DirectoryEntry};
 
 /// The largest number of approvals in one write, which is the quorum of the largest cluster.
 pub const MAX_APPROVALS: usize = compute_approval_quorum(MAX_REPLICA_COUNT);
@@ -52,7 +52,7 @@ pub enum GovernanceAction {
         /// The largest number of its open holds.
         hold_quota: u32,
     },
-    /// Ends a bank's key at once.
+    /// Ends the key of a bank or a delegate at once.
     RevokeKey(PublicKey),
     /// Ends all keys of a bank at once, those that an attacker added included, and gives it a new one.
     ReplaceKeys {
@@ -75,6 +75,12 @@ pub enum GovernanceAction {
     ImportIds(IdImport),
     /// Ends the epoch. The block that accepts it is the last that the present replicas execute.
     ChangeReplicas(ReplicaChange),
+    /// Gives one key a role of the scheme.
+    Delegate(Delegation),
+    /// Restricts these directions until the operators lift that, and lifts the others.
+    SetRestriction(BankRestriction),
+    /// Makes all open holds of a bank expire now. Its offers end within their own timeout.
+    ReleaseHolds(BankId),
 }
 
 implement_compact_enum!(<'a> GovernanceAction {
@@ -90,6 +96,9 @@ implement_compact_enum!(<'a> GovernanceAction {
     9 => SetDirectoryEntry(entry),
     30 => ImportIds(import),
     60 => ChangeReplicas(change),
+    80 => Delegate(delegation),
+    81 => SetRestriction(restriction),
+    82 => ReleaseHolds(bank_id),
 });
 
 /// An id index that the operators have built from their archives.

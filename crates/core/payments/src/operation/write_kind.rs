@@ -57,4 +57,7 @@ define_write_kinds! {
     SendNotice = 43 "send_notice",
     SetEncryptionKey = 44 "set_encryption_key",
     SetReceiving = 45 "set_receiving",
+    Restrict = 81 "restrict",
+    Fund = 82 "fund",
+    Defund = 83 "defund",
 }

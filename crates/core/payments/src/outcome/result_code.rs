@@ -57,13 +57,13 @@ define_result_codes! {
     AccountNotEmpty = 11 "account_not_empty",
     /// The currency has no issuance account.
     UnknownCurrency = 12 "unknown_currency",
-    /// The bank has as many accounts, open holds or keys as it may.
+    /// The bank has as many accounts, open holds or keys as it may, or there are 64 delegates.
     QuotaExceeded = 13 "quota_exceeded",
     /// The bank has no open hold with this id, and none ended within the retained history.
     UnknownHold = 14 "unknown_hold",
     /// A hold with this id is still open, although its record has left the state.
     HoldExists = 15 "hold_exists",
-    /// The timeout of a hold is zero or too long.
+    /// The timeout of a hold is zero or too long, or a delegation has already expired.
     InvalidTimeout = 16 "invalid_timeout",
     /// A leg of a group lacks an open hold for exactly this group.
     ConsentMissing = 17 "consent_missing",
@@ -152,6 +152,8 @@ define_result_codes! {
     MissingRole = 110 "missing_role",
     /// The amount is above the sender's limit, or in another currency. Another key can still send this id.
     LimitExceeded = 111 "limit_exceeded",
+    /// The scheme has restricted the debits of the paying bank, or the credits of the receiving one.
+    BankRestricted = 112 "bank_restricted",
     /// The rules version to activate is not the one after the active one.
     WrongRulesVersion = 109 "wrong_rules_version",
 }

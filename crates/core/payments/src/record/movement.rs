@@ -84,7 +84,7 @@ impl Record<'_> {
             _ => return None,
         };
         let (sender_id, counterparty_id) = (write.bank_id, write.counterparty_id?);
-        let (funding, is_credit) = match &write.command {
+        let (funding, is_credit, reference) = match &write.command {
             Command::Transfer(transfer) => {
                 return Movement::from_transfer(write.id, [sender_id, counterparty_id], transfer);
             }
@@ -92,9 +92,11 @@ impl Record<'_> {
                 let bank_ids = [sender_id, counterparty_id];
                 return Movement::from_transfer(write.id, bank_ids, &payment_return.transfer);
             }
+            Command::Fund(funding) => (funding.terms, true, funding.reference.as_str()),
+            Command::Defund(funding) => (funding.terms, false, funding.reference.as_str()),
             Command::Govern(governance) => match governance.action {
-                GovernanceAction::Fund(funding) => (funding, true),
-                GovernanceAction::Defund(funding) => (funding, false),
+                GovernanceAction::Fund(funding) => (funding, true, ""),
+                GovernanceAction::Defund(funding) => (funding, false, ""),
                 _ => return None,
             },
             _ => return None,
@@ -103,7 +105,7 @@ impl Record<'_> {
             id: write.id,
             debit_account: (!is_credit).then_some(funding.account_id),
             debit_bank_id: if is_credit {
-                sender_id
+                BankId::OPERATORS
             } else {
                 counterparty_id
             },
@@ -111,11 +113,11 @@ impl Record<'_> {
             credit_bank_id: if is_credit {
                 counterparty_id
             } else {
-                sender_id
+                BankId::OPERATORS
             },
             amount: funding.amount,
             currency: funding.currency,
-            reference: "",
+            reference,
         })
     }
 
@@ -139,6 +141,7 @@ impl Record<'_> {
                 (Some(ended.offer.bank_id), Some(ended.offer.credit_bank_id))
             }
             Event::Restricted(imposed) => (Some(imposed.bank_id), None),
+            Event::RestrictionLapsed(restriction) => (Some(restriction.bank_id), None),
             _ => (None, None),
         };
         first.into_iter().chain(second.filter(|_| second != first))

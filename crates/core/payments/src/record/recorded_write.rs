@@ -120,6 +120,8 @@ impl RecordedWrite<'_> {
             Command::Transfer(_)
             | Command::ReturnPayment(_)
             | Command::PostHold { .. }
+            | Command::Fund(_)
+            | Command::Defund(_)
             | Command::TransferGroup(_) => true,
             Command::Govern(governance) => matches!(
                 governance.action,

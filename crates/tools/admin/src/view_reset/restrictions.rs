@@ -80,6 +80,10 @@ impl RestrictingWrite {
                 is_debit_blocked,
                 is_credit_blocked,
             },
+            Restriction::RestrictBank {
+                directions,
+                is_confirmed: false,
+            } => Command::Restrict(directions),
             // A proposal needs its approvals, which the operators have saved.
             _ => return None,
         };

@@ -27,7 +27,7 @@ pub enum AccountCommand {
     },
     /// List the bank's accounts in the order of opening, closed ones included
     #[command(after_help = "Example:\n  heronfield account list --config bank.toml")]
-    List(ConnectionOptions),
+    List(super::lists::ListOptions),
     /// Show the sum of the bank's balances in a currency
     #[command(after_help = "Example:\n  heronfield account position EUR --config bank.toml")]
     Position {
@@ -90,7 +90,7 @@ impl AccountCommand {
                 let account = connection.open_connection()?.require_account(account_id)?;
                 output.print_fields(&describe_account(&account))
             }
-            Self::List(connection) => super::lists::print_accounts(&connection, output),
+            Self::List(options) => super::lists::print_accounts(&options, output),
             Self::Position {
                 currency,
                 connection,

@@ -53,7 +53,7 @@ pub enum HoldCommand {
     },
     /// List the open holds that the bank has created
     #[command(after_help = "Example:\n  heronfield hold list --config bank.toml")]
-    List(ConnectionOptions),
+    List(super::lists::ListOptions),
     /// Transfer all or part of a hold, and release the rest
     #[command(
         after_help = "Example:\n  heronfield hold post 01a2b3c4-d5e6-7f80-9a1b-2c3d4e5f6071 --amount 80 --config bank.toml"
@@ -141,7 +141,7 @@ impl HoldCommand {
                 };
                 options.execute_after_reads(build_command, output)
             }
-            Self::List(connection) => super::lists::print_holds(&connection, output),
+            Self::List(options) => super::lists::print_holds(&options, output),
             Self::Void { hold_id, options } => {
                 options.execute_command(Command::VoidHold(hold_id), output)
             }

@@ -1,19 +1,33 @@
 //! `account list`, `hold list` and `bank list-keys`.
 
 use anyhow::{Context, Result};
+use clap::Args;
 use heronfield_client::{ListPage, QueryError};
+use heronfield_console::parsers::parse_bank_id;
 use heronfield_console::progress::start_spinner;
 use heronfield_console::{Output, format_table};
 use heronfield_formats::time::format_time;
+use heronfield_protocol::BankId;
 use serde_json::{Value, json};
 
 use super::ConnectionOptions;
 use super::account::describe_account;
 use super::hold::describe_hold;
 
-pub(super) fn print_accounts(connection: &ConnectionOptions, output: &Output) -> Result<()> {
-    let client = connection.open_connection()?.client;
-    let accounts = read_pages(|offset| client.list_accounts(offset.unwrap_or(0)))?;
+/// Whose list to read.
+#[derive(Debug, Args)]
+pub struct ListOptions {
+    /// Another member, for a supervisor or a controller [default: the bank of --config]
+    #[arg(long, value_name = "ID", value_parser = parse_bank_id)]
+    bank_id: Option<BankId>,
+    #[command(flatten)]
+    connection: ConnectionOptions,
+}
+
+pub(super) fn print_accounts(options: &ListOptions, output: &Output) -> Result<()> {
+    let client = options.connection.open_connection()?.client;
+    let bank_id = options.bank_id.unwrap_or(client.get_bank_id());
+    let accounts = read_pages(|offset| client.list_bank_accounts(bank_id, offset.unwrap_or(0)))?;
     let columns = [
         "account_id",
         "currency",
@@ -27,9 +41,10 @@ pub(super) fn print_accounts(connection: &ConnectionOptions, output: &Output) ->
     print_list("accounts", &accounts, describe_account, columns, output)
 }
 
-pub(super) fn print_holds(connection: &ConnectionOptions, output: &Output) -> Result<()> {
-    let client = connection.open_connection()?.client;
-    let holds = read_pages(|after| client.list_holds(after))?;
+pub(super) fn print_holds(options: &ListOptions, output: &Output) -> Result<()> {
+    let client = options.connection.open_connection()?.client;
+    let bank_id = options.bank_id.unwrap_or(client.get_bank_id());
+    let holds = read_pages(|after| client.list_bank_holds(bank_id, after))?;
     let columns = [
         "hold_id",
         "debit_account",

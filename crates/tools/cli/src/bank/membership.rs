@@ -8,6 +8,7 @@ use clap::{Args, Subcommand};
 use heronfield_client::BankConfig;
 use heronfield_console::Output;
 use heronfield_console::parsers::{parse_public_key, parse_seconds};
+use heronfield_gateway::http::MemberStatus;
 use heronfield_protocol::time::convert_to_microseconds;
 use heronfield_protocol::{
     Amount, AmountLimit, BankName, Command, Currency, Detail, Genesis, KeyGrant, NewKey, Operation,
@@ -28,7 +29,7 @@ pub enum BankCommand {
         --addresses a.example:7400,b.example:7400,c.example:7400,d.example:7400"
     )]
     Init(heronfield_setup::BankInitArguments),
-    /// Find a member and its settlement account, as an ISO 20022 payment does
+    /// Find a member, its status and its settlement account, as an ISO 20022 payment does
     #[command(
         after_help = "Example:\n  heronfield bank find DEUTDEFF --currency EUR --config bank.toml"
     )]
@@ -129,14 +130,21 @@ impl BankCommand {
                 connection,
             } => {
                 let read = Operation::FindBank { name, currency };
-                let outcome = connection.open_connection()?.execute_read(read)?;
+                let connection = connection.open_connection()?;
+                let outcome = connection.execute_read(read)?;
                 let Detail::Bank(entry) = outcome.detail else {
                     bail!("bank {name}: {}", outcome.result)
                 };
+                let status = pollster::block_on(connection.client.get_bank_status(entry.bank_id))?
+                    .unwrap_or_default();
                 output.print_fields(&json!({
                     "bank_id": entry.bank_id,
                     "bic": entry.bic,
                     "settlement_account": entry.settlement_account,
+                    "status": match output.is_json() {
+                        true => json!(MemberStatus::from(status)),
+                        false => json!(super::scheme::format_status(status)),
+                    },
                 }))
             }
             Self::ListKeys(connection) => super::lists::print_keys(&connection, output),

@@ -10,6 +10,7 @@ mod postings;
 mod proposals;
 mod receipts;
 mod roles;
+mod scheme;
 mod statements;
 
 use std::fs;

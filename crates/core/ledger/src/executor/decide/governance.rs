@@ -1,8 +1,8 @@
 //! Actions approved by a quorum of operators.
 
 use heronfield_protocol::{
-    AccountAmount, BankId, DirectoryEntry, Governance, GovernanceAction, Member, NewMember,
-    OperationId, Proposal, PublicKey, ReplicaChange, ResultCode, Timestamp,
+    AccountAmount, BankId, BankName, BankRestriction, DirectoryEntry, Governance, GovernanceAction,
+    Member, NewMember, OperationId, Proposal, PublicKey, ReplicaChange, ResultCode, Timestamp,
 };
 
 use super::{Acceptance, Decider, Verdict, require_condition};
@@ -41,6 +41,8 @@ impl<'a> Decider<'a> {
                 bank_id
             }
             GovernanceAction::SetSuspended { bank_id, .. }
+            | GovernanceAction::SetRestriction(BankRestriction { bank_id, .. })
+            | GovernanceAction::ReleaseHolds(bank_id)
             | GovernanceAction::SetQuotas { bank_id, .. } => {
                 self.check_member(bank_id)?;
                 bank_id
@@ -64,20 +66,11 @@ impl<'a> Decider<'a> {
             GovernanceAction::SetCreditLimit(limit) => {
                 BankId(self.find_governed_account(limit, 0)?.bank_id)
             }
-            GovernanceAction::Fund(funding) => {
-                let account = self.find_governed_account(funding, 1)?;
-                require_condition(
-                    account.balance.checked_add(funding.amount.0).is_some(),
-                    ResultCode::BalanceOverflow,
-                )?;
-                BankId(account.bank_id)
-            }
+            GovernanceAction::Fund(funding) => BankId(self.decide_funding(funding, true)?.bank_id),
             GovernanceAction::Defund(funding) => {
-                let account = self.find_governed_account(funding, 1)?;
-                let own_funds = account.balance.saturating_sub(account.held);
-                require_condition(own_funds >= funding.amount.0, ResultCode::InsufficientFunds)?;
-                BankId(account.bank_id)
+                BankId(self.decide_funding(funding, false)?.bank_id)
             }
+            GovernanceAction::Delegate(delegation) => return self.decide_delegation(delegation),
             GovernanceAction::SetDirectoryEntry(entry) => self.decide_directory_entry(entry)?,
             GovernanceAction::ImportIds(import) => {
                 let is_expected = Some(import.end_segment) == self.import_end_segment
@@ -146,9 +139,30 @@ impl<'a> Decider<'a> {
         })
     }
 
-    fn check_member(&self, bank_id: BankId) -> Verdict<()> {
-        let is_member = bank_id != BankId::OPERATORS && self.tables.find_bank(bank_id).is_some();
-        require_condition(is_member, ResultCode::UnknownBank)
+    /// Returns the index of the member's row.
+    pub(super) fn check_member(&self, bank_id: BankId) -> Verdict<u32> {
+        let member = self.tables.find_member(BankName::Id(bank_id));
+        Ok(member.ok_or(ResultCode::UnknownBank)?.0)
+    }
+
+    /// Checks a movement from the issuance account if `is_credit`, and otherwise to it.
+    pub(super) fn decide_funding(
+        &self,
+        terms: AccountAmount,
+        is_credit: bool,
+    ) -> Verdict<&'a AccountRow> {
+        let (account, amount) = (self.find_governed_account(terms, 1)?, terms.amount.0);
+        match is_credit {
+            true => require_condition(
+                account.balance.checked_add(amount).is_some(),
+                ResultCode::BalanceOverflow,
+            ),
+            false => require_condition(
+                account.balance.saturating_sub(account.held) >= amount,
+                ResultCode::InsufficientFunds,
+            ),
+        }?;
+        Ok(account)
     }
 
     /// Blocks and suspensions do not bind the operators.

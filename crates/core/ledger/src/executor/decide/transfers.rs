@@ -3,6 +3,7 @@
 use heronfield_protocol::{BankId, ResultCode, Transfer};
 
 use super::{Decider, Verdict, require_condition};
+use crate::Tables;
 use crate::tables::rows::AccountRow;
 
 /// The results of looking up the debit and the credit account.
@@ -67,13 +68,25 @@ impl<'a> Decider<'a> {
             debit.is_debit_blocked | credit.is_credit_blocked == 0,
             ResultCode::AccountBlocked,
         )?;
-        let is_active = |account: &AccountRow| !self.tables.is_suspended(account.bank_index);
-        require_condition(
-            is_active(debit) && is_active(credit),
-            ResultCode::BankSuspended,
-        )?;
+        if self.tables.has_stopped_banks() {
+            check_statuses(self.tables, [debit.bank_index, credit.bank_index])?;
+        }
         Ok((debit, credit))
     }
+}
+
+/// Checks the paying and the receiving bank, given the indexes of their rows.
+#[inline(never)]
+fn check_statuses(tables: &Tables, bank_indexes: [u32; 2]) -> Verdict<()> {
+    let [payer, payee] = bank_indexes.map(|index| tables.get_status(index));
+    require_condition(
+        !payer.is_suspended && !payee.is_suspended,
+        ResultCode::BankSuspended,
+    )?;
+    require_condition(
+        payer.debits_restricted_until.is_none() && payee.credits_restricted_until.is_none(),
+        ResultCode::BankRestricted,
+    )
 }
 
 #[inline]

@@ -42,25 +42,20 @@ impl Tables {
             GovernanceAction::ReplaceKeys {
                 bank_id,
                 public_key,
-            } => {
-                let bank_index = self.locate_bank(bank_id)?;
-                let old_keys: Vec<_> = self
-                    .iterate_valid_keys(bank_index)
-                    .map(|key| PublicKey(key.public_key))
-                    .collect();
-                for old_key in old_keys {
-                    self.limit_key(old_key, KeyRow::ENDED)?;
-                }
-                self.insert_key(bank_index, public_key)?;
-            }
+            } => self.replace_keys(self.locate_bank(bank_id)?, public_key)?,
             GovernanceAction::AddCurrency(currency) => self.debit_issuance(currency, 0),
             GovernanceAction::SetCreditLimit(limit) => {
-                self.get_account_mut(limit.account_id)?.credit_limit = limit.amount.0;
+                self.set_credit_limit(limit.account_id, limit.amount.0)?
             }
             GovernanceAction::Fund(funding) => self.apply_funding(funding, 1)?,
             GovernanceAction::Defund(funding) => self.apply_funding(funding, -1)?,
             GovernanceAction::SetDirectoryEntry(entry) => self.update_directory(entry)?,
             GovernanceAction::ImportIds(_) => {}
+            GovernanceAction::Delegate(delegation) => self.apply_delegation(delegation)?,
+            GovernanceAction::SetRestriction(restriction) => {
+                self.replace_restriction(restriction)?
+            }
+            GovernanceAction::ReleaseHolds(bank_id) => self.expire_bank_holds(bank_id),
             GovernanceAction::ChangeReplicas(change) => self.replace_operator_keys(&change)?,
         }
         Ok(())
@@ -83,7 +78,11 @@ impl Tables {
         Ok(())
     }
 
-    fn apply_funding(&mut self, funding: AccountAmount, sign: i64) -> Result<(), ApplyError> {
+    pub(super) fn apply_funding(
+        &mut self,
+        funding: AccountAmount,
+        sign: i64,
+    ) -> Result<(), ApplyError> {
         let AccountAmount {
             account_id,
             amount,

@@ -160,6 +160,7 @@ fn enforce_log_and_reload_named_tokens() {
         &[],
         &["accept", "receiving", "refuse-recall", "reject"],
         &[
+            "fundings",
             "groups",
             "holds",
             "payments",
@@ -170,7 +171,7 @@ fn enforce_log_and_reload_named_tokens() {
             "transfers",
             "void",
         ],
-        &["accounts", "blocks", "close", "governance"],
+        &["accounts", "blocks", "close", "governance", "restrictions"],
     ];
     for (token, expected) in tokens.iter().zip(expected_endings) {
         gateway.token.clone_from(token);

@@ -88,7 +88,7 @@ fn list_each_account_and_hold_once_across_pages() {
                     listed_accounts.extend(accounts.iter().map(|account| account.account_id))
                 }
                 Listing::Holds(holds) => hold_ids.extend(holds.iter().map(|hold| hold.hold_id)),
-                Listing::Keys(_) => panic!("keys for {query:?}"),
+                listing => panic!("{listing:?} for {query:?}"),
             }
         }
     }

@@ -236,7 +236,7 @@ fn resolve_a_failing_bank_through_gateways() {
         assert_eq!(gateway.post_write(path, body), expected, "path={path}");
     }
     assert_eq!(get_last_event(&bank)["subject"]["delegate_id"], 9002);
-    let entries = &supervisor.get_json("/v1/accounts/1/statement").1["entries"];
+    let entries = &supervisor.get_json("/v1/accounts/1/statement").1["first_page"]["entries"];
     assert_eq!(entries[1]["reference"], "T2-4711", "{entries}");
     assert_eq!(
         supervisor.get_json("/v1/holds?bank_id=1").1["holds"][0]["amount"],

@@ -125,7 +125,7 @@ fn supervise_and_restrict_under_load_through_restarts() {
         Load::start_load(&cluster),
     );
     let funding = "scheme fund --account 3 --amount 400 --currency EUR --config funder/bank.toml";
-    let leader_index = usize::from(cluster.wait_for_leader().index);
+    let leader_index = cluster.wait_for_leader().index;
     let mut lists = Vec::new();
     for step in 0..60 {
         match step {

@@ -73,3 +73,8 @@ Retained records and the id index need their memory on top.
 
 `benchmarks/national faults`, `restart` and the modes for separate machines have run only at small sizes and rates. The largest was the refill of one of four replicas with 25 million accounts under 10,000 transfers/s, which took 5.1 s.
 No network of 100 million accounts has committed a transfer yet. The open question for separate machines is the p99 at 200,000/s while every replica writes an image to the disk of its WAL.
+
+## The question for separate machines
+
+Do 100 million accounts carry `national` at 200,000/s through restarts with a p99 of 100 ms, while every replica writes a 6.4 GB image to the disk of its WAL, and does a restarted replica catch up over 1 Gbit/s?
+Seven replicas need 125 GB of memory and 150 GB of disk, so one machine cannot answer it. The smallest network that can has eight 8-core machines: one per replica, and one for the load, which takes 4.3 cores.

@@ -15,12 +15,18 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use heronfield_protocol::merkle::{FAN_OUT, MerklePath, compute_height};
 use heronfield_protocol::{Digest, Epoch, Height, ImageRef};
+use heronfield_state_files::history::Geometry;
 use heronfield_state_files::ids::{PAGE_BYTES, PartitionName};
 
 /// The largest encoding of a [`TransferMessage`].
 pub const MAX_TRANSFER_MESSAGE_BYTES: usize = heronfield_state_files::image::MAX_MANIFEST_BYTES;
-/// The most requests that a replica has outstanding at one peer.
+/// The most requests of the full size that a replica has outstanding at one peer.
 pub const MAX_REQUESTS_IN_FLIGHT: usize = 24;
+/// With this many small requests in place of each, a link of 380 ms carries 1,000 segments a second.
+/// A replica syncs each segment that it seals, so it makes no more.
+const MAX_REQUEST_FACTOR: u64 = 16;
+/// The size of a segment whose halves are requests of the full size.
+const FULL_REQUEST_SEGMENT_SIZE: u64 = 1 << 14;
 /// The most pages in one [`TransferRequest::Records`].
 pub const MAX_REQUEST_PAGES: usize = 128;
 /// An answer with records may end at the first page boundary past this size.
@@ -29,6 +35,12 @@ pub const FULL_ANSWER_BYTES: usize = 1 << 20;
 pub const ID_CHUNK_PAGE_COUNT: usize = FULL_ANSWER_BYTES / PAGE_BYTES;
 /// 1,024 segment roots per answer.
 const MAX_ROOT_GROUP_HEIGHT: usize = 5;
+
+/// Returns how many requests count as one of the full size, because segments, image chunks and partitions are small.
+pub fn get_request_factor(geometry: Geometry) -> usize {
+    let factor = FULL_REQUEST_SEGMENT_SIZE / geometry.get_segment_size();
+    factor.clamp(1, MAX_REQUEST_FACTOR) as usize
+}
 
 /// A message on the transfer connection between two replicas.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

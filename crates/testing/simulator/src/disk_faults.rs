@@ -54,10 +54,19 @@ impl Simulation {
 
     /// Returns the total size of the files on `machine`, apart from the id index, which grows with every record.
     pub fn get_used_space(&self, machine: NodeId) -> u64 {
-        let disk = &self.machines[machine].disk;
-        let mut id_files = disk.list_files(Path::new(STATE_PATH));
-        id_files.retain(|(path, _)| path.to_string_lossy().contains("/ids-"));
-        disk.get_used_space() - id_files.iter().map(|(_, length)| length).sum::<u64>()
+        let id_files = self.list_id_files(machine).into_iter();
+        self.machines[machine].disk.get_used_space() - id_files.map(|file| file.1).sum::<u64>()
+    }
+
+    /// Returns the name and the size of each file of the id index on `machine`.
+    pub fn list_id_files(&self, machine: NodeId) -> Vec<(String, u64)> {
+        let files = self.machines[machine]
+            .disk
+            .list_files(Path::new(STATE_PATH));
+        let names = files
+            .into_iter()
+            .filter_map(|(path, length)| Some((path.file_name()?.to_str()?.to_owned(), length)));
+        names.filter(|file| file.0.starts_with("ids-")).collect()
     }
 
     /// Stops the replica on `machine` and empties its disk.

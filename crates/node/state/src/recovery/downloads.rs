@@ -18,10 +18,11 @@ use super::image_download::ImageDownload;
 use super::roots_download::RootsDownload;
 use super::segment_download::SegmentDownload;
 use crate::context::RecoveryContext;
+use crate::message::get_request_factor;
 use crate::{IdRequest, StateAction, StateCounter, TransferRequest};
 
-/// Enough to fill the windows of six peers while as many answers await verification.
-const MAX_OUTSTANDING_REQUESTS: usize = 192;
+/// This many requests may lack an answer beyond the peers' windows, queued or awaiting verification.
+const SPARE_REQUEST_COUNT: usize = 96;
 /// Beyond this many bytes of pages in memory, only the oldest segment gets new requests.
 const MAX_BUFFERED_BYTES: usize = 192 << 20;
 
@@ -83,6 +84,7 @@ impl Downloads {
             fetcher: Fetcher::new(
                 &context.list_peers(),
                 context.get_committee().get_fault_limit(),
+                get_request_factor(context.geometry),
                 timeout,
                 first_request_id,
             ),
@@ -249,16 +251,16 @@ impl Downloads {
         self.fetcher.take_unavailable_request()
     }
 
-    /// See [`Fetcher::get_round_trip`].
-    pub(super) fn get_round_trip(&self) -> Duration {
-        self.fetcher.get_round_trip()
+    /// See [`Fetcher::get_capacity`].
+    pub(super) fn get_capacity(&self) -> usize {
+        self.fetcher.get_capacity()
     }
 
     /// Returns the time in which a download makes progress if any peer can supply it.
     pub(super) fn get_stall_timeout(&self) -> Duration {
         let peer_count = self.context.list_peers().len() as u32;
         self.context.config.request_timeout * STALL_TIMEOUT_FACTOR
-            + self.get_round_trip() * peer_count * STALL_ROUND_TRIP_COUNT
+            + self.fetcher.get_round_trip() * peer_count * STALL_ROUND_TRIP_COUNT
     }
 
     /// Queues a peer's response for [`Self::verify_answers`].
@@ -379,7 +381,7 @@ impl Downloads {
         if self.get_deadline().is_none_or(|deadline| now < deadline) {
             return false;
         }
-        while self.fetcher.get_request_count() < MAX_OUTSTANDING_REQUESTS
+        while self.fetcher.get_request_count() < self.get_capacity() + SPARE_REQUEST_COUNT
             && self.pacer.is_due(now + PACING_LEAD)
             && let Some(request) = self.take_request()
         {

@@ -83,6 +83,7 @@ pub struct Fetcher {
     timeout: Duration,
     peers: BTreeMap<ReplicaIndex, Peer>,
     fault_limit: usize,
+    min_window: usize,
     needed: BTreeMap<TransferRequest, Need>,
     /// The needed requests that wait for a peer. The lowest goes first.
     queued: BTreeSet<TransferRequest>,
@@ -96,15 +97,17 @@ pub struct Fetcher {
 }
 
 impl Fetcher {
-    /// Creates a fetcher whose request ids start at `first_request_id`.
+    /// Creates a fetcher whose request ids start at `first_request_id`. No peer's window shrinks
+    /// below `min_window`, the number of requests that count as one of the full size.
     pub fn new(
         peers: &[ReplicaIndex],
         fault_limit: usize,
+        min_window: usize,
         timeout: Duration,
         first_request_id: u64,
     ) -> Self {
         let create_peer = || Peer {
-            window: 2,
+            window: 2 * min_window,
             in_flight_count: 0,
             overdue_count: 0,
             response_time: Duration::from_millis(1),
@@ -118,6 +121,7 @@ impl Fetcher {
             timeout,
             peers: peers.iter().map(|&index| (index, create_peer())).collect(),
             fault_limit,
+            min_window,
             needed: BTreeMap::new(),
             queued: BTreeSet::new(),
             in_flight: BTreeMap::new(),
@@ -131,7 +135,13 @@ impl Fetcher {
 
     /// Forgets all about the present peers, and asks `peers` for every needed piece.
     pub fn replace_peers(&mut self, peers: &[ReplicaIndex], fault_limit: usize) {
-        let fetcher = Self::new(peers, fault_limit, self.timeout, self.next_request_id);
+        let fetcher = Self::new(
+            peers,
+            fault_limit,
+            self.min_window,
+            self.timeout,
+            self.next_request_id,
+        );
         for request in std::mem::replace(self, fetcher).needed.into_keys() {
             self.add_request(request);
         }
@@ -164,6 +174,11 @@ impl Fetcher {
     /// Returns the number of requests without a valid answer.
     pub fn get_request_count(&self) -> usize {
         self.needed.len()
+    }
+
+    /// Returns how many requests the peers' windows hold together.
+    pub fn get_capacity(&self) -> usize {
+        self.peers.values().map(|peer| peer.window).sum()
     }
 
     /// Returns the longest round trip that f peers cannot have inflated.
@@ -257,7 +272,8 @@ impl Fetcher {
         if is_valid {
             self.needed.remove(&request);
             self.queued.remove(&request);
-            let max_queueing_time = self.timeout / QUEUEING_DIVISOR;
+            let (min_window, max_queueing_time) =
+                (self.min_window, self.timeout / QUEUEING_DIVISOR);
             let peer = self.get_peer(peer);
             let max_response_time = peer.round_trip.unwrap_or_default() + max_queueing_time;
             // A prompt answer with hashes does not show that the link can carry more data.
@@ -275,7 +291,7 @@ impl Fetcher {
             peer.window = peer
                 .window
                 .saturating_add_signed(step)
-                .clamp(1, MAX_REQUESTS_IN_FLIGHT);
+                .clamp(min_window, min_window * MAX_REQUESTS_IN_FLIGHT);
             return;
         }
         tracing::warn!(%peer, ?request, "peer sent state that does not match the certificate");
@@ -284,9 +300,9 @@ impl Fetcher {
             need.lacking_peers.insert(peer);
             self.queued.insert(request);
         }
-        let excluded_until = now + self.timeout * EXCLUSION_FACTOR;
+        let (window, excluded_until) = (self.min_window, now + self.timeout * EXCLUSION_FACTOR);
         let peer = self.get_peer(peer);
-        (peer.window, peer.excluded_until, peer.has_lied) = (1, excluded_until, true);
+        (peer.window, peer.excluded_until, peer.has_lied) = (window, excluded_until, true);
     }
 
     /// Handles timeouts and sends as many queued requests as the windows allow.
@@ -349,7 +365,7 @@ impl Fetcher {
                 entry.is_overdue = true;
                 let peer = self.peers.get_mut(&entry.peer).expect("a known peer");
                 peer.overdue_count += 1;
-                peer.window = peer.window.div_ceil(2);
+                peer.window = peer.window.div_ceil(2).max(self.min_window);
                 peer.response_time = peer.response_time.max(age);
                 if self.needed.contains_key(&entry.request) {
                     self.queued.insert(entry.request);
@@ -451,7 +467,7 @@ mod tests {
             number,
             record_count: 1,
         });
-        let mut fetcher = Fetcher::new(&peers, 0, timeout, 1);
+        let mut fetcher = Fetcher::new(&peers, 0, 1, timeout, 1);
         fetcher.add_request(request);
         fetcher.report_verdict(
             Answer {

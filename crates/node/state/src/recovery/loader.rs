@@ -9,7 +9,7 @@
 //! further transfer lasts u times as long as the one before, plus a fixed time c of a few round trips
 //! and syncs. So they converge if u < 1 and the blocks of c / (1 - u) fit in `catch_up_bytes`. Peers
 //! that discard their archive need u < 1 for the first transfer too, or they delete its segments faster
-//! than it fetches them. Segments so small that several are sealed per round trip need a faster link.
+//! than it fetches them.
 
 use std::sync::Arc;
 use std::time::Duration;

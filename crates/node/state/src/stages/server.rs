@@ -22,7 +22,7 @@ use crate::context::ServerContext;
 use crate::internal::Message;
 use crate::message::{
     FULL_ANSWER_BYTES, ID_CHUNK_PAGE_COUNT, IdRequest, MAX_REQUEST_PAGES, MAX_REQUESTS_IN_FLIGHT,
-    RootGroup,
+    RootGroup, get_request_factor,
 };
 use crate::{
     StageId, StateAction, StateError, StateInput, StateStage, TransferMessage, TransferRequest,
@@ -336,7 +336,8 @@ impl StateStage for ServerStage {
                     false => &mut self.voters,
                 };
                 let queue = class.queues.entry(sender).or_default();
-                if queue.len() < 2 * MAX_REQUESTS_IN_FLIGHT {
+                let request_factor = get_request_factor(self.context.store.geometry);
+                if queue.len() < 2 * MAX_REQUESTS_IN_FLIGHT * request_factor {
                     queue.push_back((request_id, request));
                 }
             }

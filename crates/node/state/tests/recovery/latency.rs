@@ -73,6 +73,28 @@ fn outrun_the_load_with_small_segments_and_long_round_trips() {
 }
 
 #[test]
+fn outrun_hundreds_of_segments_a_second_without_archives() {
+    for round_trip_ms in [70, 380] {
+        let parameters = Parameters {
+            retention_bytes: 150_000,
+            segment_record_count: 4,
+            ..build_parameters()
+        };
+        let mut cluster = Cluster::start_with(4, parameters, 150_000);
+        // About 250 segments a second. The retention holds 3 s of them, and ordering 4 s of blocks.
+        (cluster.chain.operations_per_block, cluster.log_length) = (10, 400);
+        set_round_trips(&mut cluster, [round_trip_ms; 6]);
+        cluster.replicas[3].replace_disk();
+        for index in 0..4 {
+            cluster.replicas[index].config.archive_directory = None;
+            cluster.replicas[index].config.removal_delay = Duration::from_secs(2);
+            cluster.start_replica(index);
+        }
+        cluster.wait_until_caught_up(3);
+    }
+}
+
+#[test]
 fn keep_several_requests_in_flight_to_a_distant_peer() {
     let mut cluster = start_retaining_cluster(16_384, 40_000_000);
     cluster.has_load = false;

@@ -168,16 +168,16 @@ fn refill_from_slow_peers_while_their_retention_moves() {
     }
 }
 
-/// Returns whether an emptied replica loads a state within 10 s from peers without an archive. Its link
-/// has twice the rate of the banks' requests, which it receives too if `has_broadcasts`.
-fn is_refilled_over_loaded_link(has_broadcasts: bool) -> bool {
+/// Returns whether an emptied replica loads `state_bytes` at 40 kB/s or more from peers without an archive.
+/// Its link has twice the rate of the banks' requests, which it receives too if `has_broadcasts`.
+fn is_refilled_over_loaded_link(state_bytes: u64, has_broadcasts: bool) -> bool {
     let parameters = Parameters {
         checkpoint_operation_count: 400,
-        retention_bytes: 400_000,
+        retention_bytes: state_bytes,
         segment_record_count: 256,
         ..build_parameters()
     };
-    let mut cluster = Cluster::start_with(4, parameters, 400_000);
+    let mut cluster = Cluster::start_with(4, parameters, state_bytes);
     cluster.chain.operations_per_block = 20;
     for index in [0, 2, 3] {
         cluster.replicas[index].config.archive_directory = None;
@@ -197,22 +197,32 @@ fn is_refilled_over_loaded_link(has_broadcasts: bool) -> bool {
     let broadcast_rate = if has_broadcasts { load_rate } else { 0 };
     cluster.replicas[1].downlink_bytes_per_second = Some(2 * load_rate - broadcast_rate);
     restart_with_empty_disk(&mut cluster, 1);
-    let deadline = cluster.now.monotonic + Duration::from_secs(10);
+    let timeout = Duration::from_secs(state_bytes / 40_000);
+    let deadline = cluster.now.monotonic + timeout;
     let is_loaded = |cluster: &Cluster| cluster.replicas[1].durable_number.is_some();
-    cluster.run_until(|cluster| is_loaded(cluster) || cluster.now.monotonic >= deadline);
+    cluster.run_with_timeout(timeout, |cluster| {
+        is_loaded(cluster) || cluster.now.monotonic >= deadline
+    });
     is_loaded(&cluster)
 }
 
 #[test]
 fn refill_without_archives_over_a_link_without_broadcasts() {
-    assert!(is_refilled_over_loaded_link(false));
+    assert!(is_refilled_over_loaded_link(400_000, false));
+    assert!(is_refilled_over_loaded_link(2_000_000, false));
+}
+
+/// The peers answer all requests before they discard a segment, and the answers queue on the link.
+#[test]
+fn refill_a_small_state_while_broadcasts_take_half_of_the_link() {
+    assert!(is_refilled_over_loaded_link(400_000, true));
 }
 
 #[test]
 #[should_panic(expected = "the transfer has not finished")]
 fn refill_without_archives_while_broadcasts_take_half_of_the_link() {
     assert!(
-        is_refilled_over_loaded_link(true),
+        is_refilled_over_loaded_link(2_000_000, true),
         "the transfer has not finished"
     );
 }

@@ -49,6 +49,27 @@ fn finish_a_transfer_despite_two_byzantine_peers_and_repeated_kills() {
     cluster.verify_promises();
 }
 
+/// Asserts that the id index has one copy of each id, apart from the files of its last steps.
+fn assert_bounded_id_files(files: &[(String, u64)]) {
+    /// Dropped files stay for 64 steps, and then for the removal delay.
+    const RECENT_STEP_COUNT: u64 = 72;
+    /// A segment has 64 records, and an id takes up to 19 bytes.
+    const SEGMENT_BYTES: u64 = 64 * 19;
+    let get_step = |name: &str| name[4..14].parse::<u64>().unwrap();
+    let step_count = files.iter().map(|file| get_step(&file.0)).max().unwrap();
+    assert!(step_count > RECENT_STEP_COUNT + 16, "{step_count}");
+    let old_step_count = step_count - RECENT_STEP_COUNT;
+    let count_bytes = |steps: std::ops::Range<u64>| {
+        let files = files
+            .iter()
+            .filter(|file| steps.contains(&get_step(&file.0)));
+        files.map(|file| file.1).sum::<u64>()
+    };
+    assert!(count_bytes(0..old_step_count) <= old_step_count * SEGMENT_BYTES);
+    // A step writes each id once for each of four levels on average, and a manifest.
+    assert!(count_bytes(old_step_count..u64::MAX) <= RECENT_STEP_COUNT * 6 * SEGMENT_BYTES);
+}
+
 #[test]
 fn bound_peers_disks_while_a_receiver_stalls_beyond_the_retention() {
     let mut cluster = start_cluster_with(Settings::new(4), 1);
@@ -60,9 +81,29 @@ fn bound_peers_disks_while_a_receiver_stalls_beyond_the_retention() {
     cluster.pause_replica(0, 20 * SECOND);
     cluster.run_for(20 * SECOND);
     assert!(cluster.get_used_space(2) < used_space * 3 / 2);
+    assert_bounded_id_files(&cluster.list_id_files(2));
     cluster.resume_replica(0);
     cluster.verify_promises();
     assert!(count_state_path(&cluster, StateCounter::Retargeted) > 0);
+}
+
+#[test]
+fn catch_up_while_hundreds_of_segments_are_sealed_per_second() {
+    let mut settings = Settings::new(4);
+    (settings.call_interval, settings.max_calls_per_submission) = (SECOND / 20, 40);
+    settings.parameters.segment_record_count = 4;
+    settings.parameters.min_retention_us = 2_000_000;
+    settings.consensus.tail_bytes = 128 << 10;
+    (settings.max_link_delay, settings.has_archive) = (Duration::from_millis(35), true);
+    settings.has_exhaustive_checks = false;
+    let mut cluster = start_cluster_with(settings, 1);
+    let machine = cluster.get_follower(2);
+    cluster.crash_replica(machine, Crash::Kill);
+    cluster.run_for(3 * SECOND);
+    cluster.start_replica(machine);
+    cluster.wait_until(|cluster| cluster.is_ready(machine));
+    assert!(count_state_path(&cluster, StateCounter::SegmentFetched) > 400);
+    cluster.assert_no_violations();
 }
 
 #[test]

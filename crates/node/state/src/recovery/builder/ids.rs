@@ -15,6 +15,7 @@ use heronfield_state_files::bulk_io::IoSize;
 use heronfield_state_files::ids::{BuildError, IdManifest, Partition, PartitionRef};
 use heronfield_storage::IoError;
 
+use crate::message::get_request_factor;
 use crate::recovery::Resources;
 use crate::{StateAction, StateCounter};
 
@@ -22,7 +23,7 @@ use crate::{StateAction, StateCounter};
 const STEP_RECORD_COUNT: u64 = 4096;
 /// The files that one call opens, about 30 MB of filters.
 const OPENED_PARTITION_COUNT: usize = 16;
-/// No further download starts beyond this many partitions, or this many bytes of them.
+/// No further download starts beyond this many partitions, or more if they are small, or this many bytes of them.
 const MAX_DOWNLOAD_COUNT: usize = 64;
 const MAX_DOWNLOAD_BYTES: usize = 128 << 20;
 
@@ -171,7 +172,7 @@ impl IdLoad {
             }
         }
         while let (count, byte_count) = downloads.ids.measure_partitions()
-            && count < MAX_DOWNLOAD_COUNT
+            && count < MAX_DOWNLOAD_COUNT * get_request_factor(context.geometry)
             && byte_count < MAX_DOWNLOAD_BYTES
             && let Some(reference) = self.missing.pop_front()
         {

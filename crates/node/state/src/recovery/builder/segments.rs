@@ -3,7 +3,6 @@
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use heronfield_protocol::Parameters;
 use heronfield_state_files::bulk_io::IoSize;
@@ -20,11 +19,8 @@ use crate::{StateAction, StateCounter, StateError};
 /// The most segments that one step reads, that it verifies, and that it replays. A disk reads this
 /// many in about the time that one core verifies one.
 const BATCH_SEGMENT_COUNT: usize = 6;
-/// The segments after the replayed ones that may be in memory, per [`WINDOW_ROUND_TRIP`].
+/// The segments of the default size after the replayed ones that may be in memory.
 const WINDOW_SEGMENT_COUNT: usize = 2 * BATCH_SEGMENT_COUNT;
-const WINDOW_ROUND_TRIP: Duration = Duration::from_millis(20);
-/// More segments would have more requests than the peers accept at once.
-const MAX_WINDOW_SEGMENT_COUNT: usize = 16 * WINDOW_SEGMENT_COUNT;
 /// The part of the window for segments after the base image, while earlier ones remain.
 const INTERLEAVED_WINDOW_SEGMENT_COUNT: u64 = 2;
 /// Small reads lengthen the load of this much history by about two seconds.
@@ -198,13 +194,12 @@ impl StateBuilder {
     }
 }
 
-/// Returns the number of segments in the window. A segment takes two round trips whatever its size,
-/// so the window grows with the round trip, up to the memory that it has with the default size.
+/// Returns the number of segments in the window. A small segment has up to two requests in flight, and takes two
+/// round trips. So the window follows the peers' windows, up to the memory that it has with the default size.
 pub(super) fn get_window_size(resources: &Resources) -> usize {
-    let round_trip = resources.downloads.get_round_trip();
-    let time_factor = round_trip.div_duration_f64(WINDOW_ROUND_TRIP) as usize;
     let size_factor =
         Parameters::default().segment_record_count / resources.context.geometry.get_segment_size();
-    (WINDOW_SEGMENT_COUNT * time_factor.min(size_factor as usize))
-        .clamp(WINDOW_SEGMENT_COUNT, MAX_WINDOW_SEGMENT_COUNT)
+    (resources.downloads.get_capacity() / 2)
+        .min(WINDOW_SEGMENT_COUNT * size_factor as usize)
+        .max(WINDOW_SEGMENT_COUNT)
 }

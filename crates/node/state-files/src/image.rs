@@ -140,14 +140,19 @@ pub fn open_image(
 /// Returns `None` if one is damaged.
 ///
 /// With `is_parallel`, the rayon pool reads a batch of chunks while it verifies the previous one.
+/// With `needs_mirror`, the tables also get the memory for their mirror.
 pub fn import_tables(
     layout: &ImageLayout,
     read_range: impl Fn(Range<usize>) -> Result<Bytes, IoError> + Sync,
     seed: HashSeed,
     is_parallel: bool,
+    needs_mirror: bool,
 ) -> Option<Tables> {
     let mut importer =
         ImageImporter::new(layout.manifest.clone(), layout.image.tables_root).ok()?;
+    if needs_mirror {
+        importer.reserve_mirror();
+    }
     let mut unread_slots = importer.iterate_slots();
     let mut batch: Vec<(ChunkSlot<'_>, Bytes)> = Vec::new();
     loop {

@@ -287,6 +287,8 @@ pub struct ImageImporter {
     manifest: ImageManifest,
     tables: [RawTable; TABLE_COUNT],
     is_chunk_present: Vec<bool>,
+    /// Empty unless the tables will have a mirror.
+    spare_tables: Vec<RawTable>,
 }
 
 /// The memory for one chunk of an [`ImageImporter`].
@@ -295,6 +297,7 @@ pub struct ChunkSlot<'a> {
     pub chunk_index: usize,
     manifest: &'a ImageManifest,
     memory: MemoryPart<'a>,
+    spare_memory: Option<MemoryPart<'a>>,
     is_present: &'a mut bool,
 }
 
@@ -302,9 +305,11 @@ impl ChunkSlot<'_> {
     /// Verifies the chunk and copies it in. An invalid chunk changes nothing.
     pub fn add_chunk(&mut self, bytes: &[u8]) -> Result<(), ImageError> {
         self.manifest.verify_chunk(self.chunk_index, bytes)?;
-        self.memory
-            .get_bytes_mut(self.memory.get_range())
-            .copy_from_slice(bytes);
+        for memory in [&mut self.memory].into_iter().chain(&mut self.spare_memory) {
+            memory
+                .get_bytes_mut(memory.get_range())
+                .copy_from_slice(bytes);
+        }
         *self.is_present = true;
         Ok(())
     }
@@ -319,36 +324,51 @@ impl ImageImporter {
                 .table_byte_counts
                 .map(|size| RawTable::with_size(size as usize)),
             is_chunk_present: vec![false; manifest.chunk_digests.len()],
+            spare_tables: Vec::new(),
             manifest,
         })
+    }
+
+    /// Also fills the memory for [`Tables::split_mirror`]. Its page faults, 2.5 s for 100 million accounts,
+    /// then overlap the reads of the image.
+    pub fn reserve_mirror(&mut self) {
+        let tables = self.tables.iter();
+        self.spare_tables =
+            Vec::from_iter(tables.map(|table| RawTable::with_size(table.byte_count)));
     }
 
     /// Returns the slot of each chunk, in order.
     pub fn iterate_slots(&mut self) -> impl Iterator<Item = ChunkSlot<'_>> {
         let manifest = &self.manifest;
         let chunk_bytes = manifest.get_chunk_leaf_count() * LEAF_BYTES;
-        let parts = self
-            .tables
-            .iter_mut()
-            .flat_map(move |table| table.split_parts(chunk_bytes));
+        let [parts, mut spare_parts] =
+            [&mut self.tables[..], &mut self.spare_tables].map(|tables| {
+                tables
+                    .iter_mut()
+                    .flat_map(move |table| table.split_parts(chunk_bytes))
+            });
         parts.zip(&mut self.is_chunk_present).enumerate().map(
             move |(chunk_index, (memory, is_present))| ChunkSlot {
                 chunk_index,
                 manifest,
                 memory,
+                spare_memory: spare_parts.next(),
                 is_present,
             },
         )
     }
 
     /// Builds the look-ups and returns the tables.
-    pub fn finish_import(self, seed: HashSeed) -> Result<Tables, ImageError> {
+    pub fn finish_import(mut self, seed: HashSeed) -> Result<Tables, ImageError> {
         if let Some(chunk_index) = self
             .is_chunk_present
             .iter()
             .position(|is_present| !is_present)
         {
             return Err(ImageError::MissingChunk(chunk_index));
+        }
+        for (table, spare_table) in self.tables.iter_mut().zip(self.spare_tables) {
+            table.spare_memory = spare_table.memory;
         }
         let lookups = Lookups::new(seed, 0, 0);
         let mut tables = Tables::assemble_tables(self.manifest.counters, self.tables, lookups);

@@ -32,14 +32,24 @@ impl Tables {
         }
     }
 
-    /// Replaces the rows by those of `mirror`, with their trees.
+    /// Replaces the rows by those of `mirror`, with their trees. Their memory is kept for the next mirror.
     ///
     /// # Panics
     ///
     /// If `mirror` has not applied every change.
-    pub fn join_mirror(self, mirror: Mirror) -> Self {
+    pub fn join_mirror(mut self, mut mirror: Mirror) -> Self {
         assert_eq!(mirror.counters, self.counters, "the mirror is behind");
+        for (table, own_table) in mirror.tables.iter_mut().zip(self.get_raw_tables()) {
+            table.spare_memory = std::mem::take(&mut own_table.memory);
+        }
         Self::assemble_tables(self.counters, mirror.tables, self.lookups)
+    }
+
+    /// Frees the memory that is kept for the next mirror.
+    pub fn release_mirror_memory(&mut self) {
+        for table in self.get_raw_tables() {
+            table.spare_memory = Default::default();
+        }
     }
 
     pub(crate) fn take_changes(&mut self) -> RowChanges {

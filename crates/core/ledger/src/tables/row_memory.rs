@@ -26,7 +26,8 @@ const SMALL_CAPACITY: usize = 1 << 20;
 /// That of any other: 500 million accounts. A table that outgrows its mapping is copied.
 const LARGE_CAPACITY: usize = 32 << 30;
 const HEADROOM_FACTOR: usize = 8;
-const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// Four huge pages.
+const COPY_PART_BYTES: usize = 8 << 20;
 
 pub(crate) type Leaf = [u8; LEAF_BYTES];
 pub(crate) type Line = [u8; LINE_BYTES];
@@ -68,6 +69,27 @@ impl RowMemory {
         self.copy_memory_into(self.length)
     }
 
+    /// Like [`Self::copy_memory`], but into the pages of `spare` unless that is longer or has a snapshot.
+    /// Page faults are most of the cost of a copy.
+    pub fn copy_memory_over(&self, mut spare: Self) -> Self {
+        if spare.length > self.length || !spare.undo_logs.is_empty() {
+            return self.copy_memory();
+        }
+        spare.reserve_leaves(self.length / LEAF_BYTES);
+        spare.overwrite_prefix(self);
+        spare
+    }
+
+    fn overwrite_prefix(&mut self, source: &Self) {
+        let destination = self.get_bytes_mut(0..source.length);
+        let parts = destination
+            .chunks_mut(COPY_PART_BYTES)
+            .zip(source.get_bytes(0..source.length).chunks(COPY_PART_BYTES));
+        map_items(source.is_large(), parts, |(destination, source)| {
+            destination.copy_from_slice(source)
+        });
+    }
+
     #[cold]
     fn copy_memory_into(&self, length: usize) -> Self {
         let mapping = match length {
@@ -86,12 +108,7 @@ impl RowMemory {
             length,
             undo_logs: Vec::new(),
         };
-        let part_bytes = 4 * HUGE_PAGE_BYTES;
-        let destination = copy.get_bytes_mut(0..self.length).chunks_mut(part_bytes);
-        let parts = destination.zip(self.get_bytes(0..self.length).chunks(part_bytes));
-        map_items(self.is_large(), parts, |(destination, source)| {
-            destination.copy_from_slice(source)
-        });
+        copy.overwrite_prefix(self);
         copy
     }
 

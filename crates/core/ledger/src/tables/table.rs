@@ -25,6 +25,8 @@ pub(crate) struct RawTable {
     tree: Option<TableTree>,
     /// Present while the table has a mirror.
     log: Option<ChangeLog>,
+    /// Memory of any content, which [`Self::split_mirror`] uses for its copy.
+    pub spare_memory: RowMemory,
 }
 
 impl RawTable {
@@ -59,7 +61,11 @@ impl RawTable {
     pub fn split_mirror(&mut self) -> Self {
         let table = Self {
             log: Some(ChangeLog::default()),
-            ..self.fork_table()
+            memory: self
+                .memory
+                .copy_memory_over(std::mem::take(&mut self.spare_memory)),
+            byte_count: self.byte_count,
+            ..Self::default()
         };
         Self {
             log: None,
@@ -229,6 +235,31 @@ impl<R: Row> Table<R> {
 mod tests {
     use super::*;
     use crate::tables::rows::AccountRow;
+
+    #[test]
+    fn copy_into_spare_memory_of_any_length() {
+        for spare_leaf_count in [0, 2, 3, 5] {
+            let mut table = RawTable::with_size(3 * LEAF_BYTES);
+            table.memory.get_bytes_mut(0..3 * LEAF_BYTES).fill(7);
+            table.spare_memory = RowMemory::with_leaves(spare_leaf_count);
+            let spare = table
+                .spare_memory
+                .get_bytes_mut(0..spare_leaf_count * LEAF_BYTES);
+            spare.fill(9);
+            let spare_address = spare.as_ptr();
+            table.split_mirror();
+            table.grow_table(5 * LEAF_BYTES);
+            let bytes = table.memory.get_bytes(0..5 * LEAF_BYTES);
+            assert_eq!(
+                bytes,
+                [vec![7; 3 * LEAF_BYTES], vec![0; 2 * LEAF_BYTES]].concat()
+            );
+            assert_eq!(
+                bytes.as_ptr() == spare_address,
+                (2..=3).contains(&spare_leaf_count)
+            );
+        }
+    }
 
     #[test]
     fn detect_a_flipped_bit_in_the_sample_or_in_the_root_after_a_write() {

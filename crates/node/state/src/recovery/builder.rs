@@ -285,6 +285,9 @@ impl StateBuilder {
         if downloads.get_image().is_some() {
             return Ok(Step::Blocked);
         }
+        if let Some(replay) = &mut self.replay {
+            replay.tables.release_mirror_memory();
+        }
         let summary = &self.target.summary;
         for &image in images {
             if let Some((layout, file)) =
@@ -336,6 +339,8 @@ impl StateBuilder {
             read_range,
             context.get_hash_seed(),
             context.config.is_parallel,
+            // Beside the tables in memory, a third copy might not fit.
+            self.replay.is_none(),
         )
     }
 

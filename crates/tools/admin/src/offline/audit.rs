@@ -144,7 +144,7 @@ impl StoredState {
             if let Some((layout, file)) = open_image(&self.directory, self.geometry, image)? {
                 let name = StateFile::Image(image.record_count);
                 let read_range = |range| self.directory.read_open_range(&*file, range);
-                return import_tables(&layout, read_range, seed, true)
+                return import_tables(&layout, read_range, seed, true, false)
                     .ok_or_else(|| self.report_bad_file(name));
             }
         }

@@ -78,3 +78,5 @@ No network of 100 million accounts has committed a transfer yet. The open questi
 
 Do 100 million accounts carry `national` at 200,000/s through restarts with a p99 of 100 ms, while every replica writes a 6.4 GB image to the disk of its WAL, and does a restarted replica catch up over 1 Gbit/s?
 Seven replicas need 125 GB of memory and 150 GB of disk, so one machine cannot answer it. The smallest network that can has eight 8-core machines: one per replica, and one for the load, which takes 4.3 cores.
+
+The first run did not answer it: one machine's virtual network carried only half of the load's packets. By its counters, 1,800 banks need nine machines for the load, so the second run has 16.

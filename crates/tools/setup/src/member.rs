@@ -10,7 +10,7 @@ use heronfield_client::{BankConfig, ReplicaEndpoint};
 use heronfield_console::Output;
 use heronfield_console::TextFormat;
 use heronfield_console::parsers::parse_bank_id;
-use heronfield_protocol::{BankId, Genesis, ReplicaIndex};
+use heronfield_protocol::{BankId, Digest, Genesis, ReplicaIndex};
 use heronfield_replica::{
     ReplicaAddress, ReplicaConfig, initialize_data_directory, verify_unused_directory,
 };
@@ -23,8 +23,8 @@ use super::genesis_entry::{
     read_bank_descriptor, verify_bank_entry, verify_replica_entry, verify_settlement_accounts,
 };
 use super::keys::{BANK_KEY_NAME, OPERATOR_KEY_NAME};
-use super::opening_state::{OpeningState, Prefill, write_opening_state};
-use crate::accounts_file::{OpeningAccount, read_accounts};
+use super::opening_state::{Prefill, compute_opening_root, write_opening_state};
+use crate::accounts_file::read_accounts;
 
 const GENESIS_NAME: &str = "genesis.json";
 const ACCOUNTS_NAME: &str = "accounts.csv";
@@ -150,7 +150,9 @@ pub fn run_replica_init(arguments: &ReplicaInitArguments, output: &Output) -> Re
     let accounts_path = &arguments.accounts_file;
     let accounts = read_accounts(accounts_path, arguments.accounts_format.to_table_options())?;
     verify_settlement_accounts(&genesis, &accounts, None)?;
-    let opening_state = build_verified_state(directory, &genesis, accounts, accounts_path)?;
+    // The state is built apart, so that a wrong accounts file leaves nothing to clean up.
+    let opening_state = write_opening_state(directory, &genesis, accounts, Prefill::default())?;
+    verify_opening_root(opening_state.root, &genesis, accounts_path)?;
     genesis.write_file(&directory.join(GENESIS_NAME))?;
     let data_config = ReplicaConfig {
         data_directory: data_path,
@@ -171,23 +173,15 @@ pub fn run_replica_init(arguments: &ReplicaInitArguments, output: &Output) -> Re
     )
 }
 
-/// Returns the opening state of `genesis`, if `accounts` give its state root. The state is
-/// built apart, so that a wrong accounts file leaves nothing to clean up.
-fn build_verified_state(
-    directory: &Path,
-    genesis: &Genesis,
-    accounts: Vec<OpeningAccount>,
-    accounts_path: &Path,
-) -> Result<OpeningState> {
-    let opening_state = write_opening_state(directory, genesis, accounts, Prefill::default())?;
+/// Checks that the `root` which `accounts_path` gives is that of `genesis`.
+fn verify_opening_root(root: Digest, genesis: &Genesis, accounts_path: &Path) -> Result<()> {
     ensure!(
-        opening_state.root == genesis.state_root,
-        "{} gives state root {}, but the genesis file has {}: it was assembled from other accounts",
+        root == genesis.state_root,
+        "{} gives state root {root}, but the genesis file has {}: it was assembled from other accounts",
         accounts_path.display(),
-        opening_state.root,
         genesis.state_root
     );
-    Ok(opening_state)
+    Ok(())
 }
 
 /// Checks the settlement accounts that a founding bank has not declared. Only the bank knows which
@@ -210,8 +204,11 @@ fn verify_default_accounts(
     };
     let default_path = arguments.join.genesis.with_file_name(ACCOUNTS_NAME);
     let path = arguments.accounts_file.as_ref().unwrap_or(&default_path);
-    let result = read_accounts(path, arguments.accounts_format.to_table_options())
-        .and_then(|accounts| build_verified_state(directory, genesis, accounts, path));
+    let result =
+        read_accounts(path, arguments.accounts_format.to_table_options()).and_then(|accounts| {
+            verify_opening_root(compute_opening_root(genesis, &accounts)?, genesis, path)?;
+            Ok(accounts)
+        });
     match result {
         Err(error) if arguments.accounts_file.is_none() => {
             output.print_message(format!(
@@ -221,7 +218,7 @@ fn verify_default_accounts(
             ));
             Ok(())
         }
-        result => verify_settlement_accounts(genesis, &result?.accounts, Some(&descriptor)),
+        result => verify_settlement_accounts(genesis, &result?, Some(&descriptor)),
     }
 }
 

@@ -37,8 +37,15 @@ install_debian_package() {
     DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends "$2" >/dev/null
 }
 
+# Installs the committed product from a git URL into the directory $1.
+install_from_git() {
+    # With a shared target directory, Cargo would reuse the crates of an earlier commit.
+    env -u CARGO_TARGET_DIR cargo install --quiet --locked --git "file://$repository" --root "$1" heronfield
+}
+
+# `cargo build` would select other features than the tests do, and so compile most crates again.
 build_program() {
-    cargo build --quiet --locked --workspace --bin heronfield
+    cargo test --quiet --locked --workspace --test processes --no-run
     PATH=$(realpath "${CARGO_TARGET_DIR:-target}")/debug:$PATH
 }
 

@@ -59,8 +59,8 @@ pub use governance::ProposalRefusal;
 pub use heronfield_signer::{Pkcs11Settings, Signer, SigningDevice};
 pub use pool::ClientPool;
 pub use query::{
-    Feed, Lineage, ListPage, PageReader, PolledPage, QueryError, Statement, StatementEntry,
-    get_record_index,
+    Balances, Feed, Lineage, ListPage, PageReader, PolledPage, QueryError, Statement,
+    StatementEntry, get_record_index,
 };
 pub use session::{Limits, Session};
 pub use write_id::{MissingCreatedAt, WriteId, generate_undated_id};

@@ -1,5 +1,6 @@
 //! Parses and formats text, times, ids, tables and proposal files. Nothing here calls the ledger.
 
+pub mod business_day;
 pub mod governance;
 pub mod identity;
 pub mod table;

@@ -127,6 +127,11 @@ impl BusinessTimeZone {
         self.resolve_latest(first).max(self.resolve_latest(second))
     }
 
+    /// Returns the date of the business day that contains `instant`.
+    pub fn get_business_date(&self, instant: Timestamp) -> Date {
+        self.get_date(instant, None)
+    }
+
     /// Returns the date of `instant` at `offset`, or else in this time zone.
     fn get_date(&self, instant: Timestamp, offset: Option<Offset>) -> Date {
         self.apply_offset(offset)

@@ -8,6 +8,7 @@
 mod actions;
 mod block;
 mod conditions;
+mod day_statement;
 mod decision;
 mod details;
 mod directory;
@@ -44,6 +45,7 @@ mod xml_reader;
 mod xml_writer;
 
 pub use actions::{Action, ActionKind};
+pub use day_statement::{DayStatementWriter, EntryTotal, Turnover};
 pub use details::{DetailsError, DetailsSummary, EncodedDetails, PartySummary, PaymentDetails};
 pub use document::{Document, Instruction, Transaction, read_document};
 use heronfield_client::Client;

@@ -2,7 +2,8 @@
 
 use std::io;
 
-use heronfield_client::{Statement, StatementEntry};
+use heronfield_client::{Balances, Statement, StatementEntry};
+use heronfield_formats::business_day::Date;
 use heronfield_formats::table::remove_trailing_zeros;
 use heronfield_formats::time::format_time;
 use heronfield_protocol::money::format_minor_units;
@@ -22,8 +23,13 @@ const MAX_AMOUNT_DIGIT_COUNT: usize = 18;
 
 /// Writes one statement into a buffer that the caller drains.
 pub struct StatementWriter {
-    writer: XmlWriter<Vec<u8>>,
+    writer: AccountWriter,
     currency: Currency,
+}
+
+/// Writes the parts that all statements and notifications share.
+pub(super) struct AccountWriter {
+    pub writer: XmlWriter<Vec<u8>>,
 }
 
 impl StatementWriter {
@@ -33,40 +39,29 @@ impl StatementWriter {
         [from, to]: [Option<Timestamp>; 2],
         first_entry: Option<&StatementEntry>,
     ) -> io::Result<Self> {
-        let writer = XmlWriter::start_document(Vec::new(), "camt.053.001.08")?;
-        let mut this = Self {
-            writer,
-            currency: statement.currency,
-        };
         let range = statement.range;
         let to = to.map_or(range.timestamp, |to| to.min(range.timestamp));
         let from = from
             .or(first_entry.map(|entry| entry.timestamp))
             .map_or(to, |from| from.min(to));
-        // Two statements of the same period have the same id, unless a view reset has replaced its records.
-        let digest = Digest::compute_encoded(
-            "heronfield/statement-id",
-            &(
-                statement.account_id,
-                [from.0, to.0],
-                [range.start_index, range.end_index],
-                [statement.opening_balance.0, statement.closing_balance.0],
-            ),
-        );
-        let id = Uuid::from_bytes(*digest.0.first_chunk().expect("a digest has 32 bytes"));
-
-        this.writer.open_path("BkToCstmrStmt")?;
-        this.writer.write_group_header()?;
-        this.writer.open_path("Stmt")?;
-        this.writer.write_value("Id", id.simple())?;
-        this.writer.open_path("FrToDt")?;
-        this.writer.write_value("FrDtTm", format_time(from))?;
-        this.writer.write_value("ToDtTm", format_time(to))?;
-        this.writer.close_path("FrToDt")?;
-        this.write_account("Acct", statement.account_id)?;
-        this.write_balance("OPBD", statement.opening_balance, from)?;
-        this.write_balance("CLBD", statement.closing_balance, to)?;
-        Ok(this)
+        let balances = Balances {
+            currency: statement.currency,
+            opening: statement.opening_balance,
+            closing: statement.closing_balance,
+            range,
+        };
+        let mut writer = XmlWriter::start_document(Vec::new(), "camt.053.001.08")?;
+        writer.open_path("BkToCstmrStmt")?;
+        writer.write_group_header()?;
+        writer.open_path("Stmt")?;
+        let id = compute_statement_id(statement.account_id, [from, to], &balances);
+        writer.write_value("Id", id.simple())?;
+        let mut writer = AccountWriter { writer };
+        writer.write_period(statement.account_id, [from, to], &balances, "CLBD")?;
+        Ok(Self {
+            writer,
+            currency: statement.currency,
+        })
     }
 
     /// Appends `entry`, whose record has `content`, to the output.
@@ -75,13 +70,98 @@ impl StatementWriter {
         entry: &StatementEntry,
         content: &RecordContent,
     ) -> io::Result<()> {
+        self.writer.write_entry(entry, content, self.currency, None)
+    }
+
+    /// Returns what was written since the last call.
+    pub fn take_output(&mut self) -> Vec<u8> {
+        self.writer.take_output()
+    }
+
+    /// Closes the document and returns the remaining output.
+    pub fn finish_statement(mut self) -> io::Result<Vec<u8>> {
+        self.writer.writer.close_path("BkToCstmrStmt/Stmt")?;
+        self.writer.writer.finish_document()?;
+        Ok(self.take_output())
+    }
+}
+
+/// Two statements of the same period have the same id, unless a view reset has replaced its records.
+pub(super) fn compute_statement_id(
+    account_id: AccountId,
+    period: [Timestamp; 2],
+    balances: &Balances,
+) -> Uuid {
+    let digest = Digest::compute_encoded(
+        "heronfield/statement-id",
+        &(
+            account_id,
+            period.map(|time| time.0),
+            [balances.range.start_index, balances.range.end_index],
+            [balances.opening.0, balances.closing.0],
+        ),
+    );
+    Uuid::from_bytes(*digest.0.first_chunk().expect("a digest has 32 bytes"))
+}
+
+/// Formats `minor_units` without a sign, unless the schemas do not allow that many digits.
+pub(super) fn format_magnitude(minor_units: i128, currency: Currency) -> io::Result<String> {
+    let magnitude = format_minor_units(minor_units.abs(), currency);
+    let digits = remove_trailing_zeros(&magnitude)
+        .bytes()
+        .filter(u8::is_ascii_digit);
+    if digits.count() > MAX_AMOUNT_DIGIT_COUNT {
+        return Err(io::Error::other(format!(
+            "the amount {magnitude} {currency} has more than the {MAX_AMOUNT_DIGIT_COUNT} digits that camt.053 allows"
+        )));
+    }
+    Ok(magnitude)
+}
+
+impl AccountWriter {
+    /// Writes the period, the account and its balances.
+    pub fn write_period(
+        &mut self,
+        account_id: AccountId,
+        [from, to]: [Timestamp; 2],
+        balances: &Balances,
+        closing_code: &str,
+    ) -> io::Result<()> {
+        self.writer.open_path("FrToDt")?;
+        self.writer.write_value("FrDtTm", format_time(from))?;
+        self.writer.write_value("ToDtTm", format_time(to))?;
+        self.writer.close_path("FrToDt")?;
+        self.write_account("Acct", account_id, balances.currency)?;
+        for (type_code, balance, time) in [
+            ("OPBD", balances.opening, from),
+            (closing_code, balances.closing, to),
+        ] {
+            self.writer.open_path("Bal")?;
+            self.writer.write_value("Tp/CdOrPrtry/Cd", type_code)?;
+            self.write_signed_amount(balance, balances.currency)?;
+            self.writer.write_value("Dt/DtTm", format_time(time))?;
+            self.writer.close_path("Bal")?;
+        }
+        Ok(())
+    }
+
+    pub fn write_entry(
+        &mut self,
+        entry: &StatementEntry,
+        content: &RecordContent,
+        currency: Currency,
+        value_date: Option<Date>,
+    ) -> io::Result<()> {
         let is_debit = entry.amount.0 < 0;
         self.writer.open_path("Ntry")?;
         self.writer.write_value("NtryRef", entry.record_index)?;
-        self.write_signed_amount(entry.amount)?;
+        self.write_signed_amount(entry.amount, currency)?;
         self.writer.write_value("Sts/Cd", "BOOK")?;
         self.writer
             .write_value("BookgDt/DtTm", format_time(entry.timestamp))?;
+        if let Some(date) = value_date {
+            self.writer.write_value("ValDt/Dt", date)?;
+        }
         let [domain, family, subfamily] = get_transaction_code(entry, content);
         self.writer.open_path("BkTxCd/Domn")?;
         self.writer.write_value("Cd", domain)?;
@@ -89,7 +169,7 @@ impl StatementWriter {
         self.writer.write_value("Cd", family)?;
         self.writer.write_value("SubFmlyCd", subfamily)?;
         self.writer.close_path("BkTxCd/Domn/Fmly")?;
-        if let Some(details) = build_entry_details(entry, self.currency, content) {
+        if let Some(details) = build_entry_details(entry, currency, content) {
             self.writer.open_path("NtryDtls")?;
             self.writer.write_element(&details)?;
             self.writer.close_path("NtryDtls")?;
@@ -97,6 +177,7 @@ impl StatementWriter {
             let reference = content.join_reference();
             self.write_plain_details(
                 entry,
+                currency,
                 reference.as_ref().unwrap_or(&entry.reference),
                 if is_debit { "Cdtr" } else { "Dbtr" },
             )?;
@@ -107,6 +188,7 @@ impl StatementWriter {
     fn write_plain_details(
         &mut self,
         entry: &StatementEntry,
+        currency: Currency,
         reference: &str,
         counterparty_role: &str,
     ) -> io::Result<()> {
@@ -118,7 +200,11 @@ impl StatementWriter {
         self.writer.write_value("ClrSysRef", entry.sequence)?;
         self.writer.close_path("Refs")?;
         if let Some(account_id) = entry.counterparty_account {
-            self.write_account(&format!("RltdPties/{counterparty_role}Acct"), account_id)?;
+            self.write_account(
+                &format!("RltdPties/{counterparty_role}Acct"),
+                account_id,
+                currency,
+            )?;
         }
         let agent_path = format!("RltdAgts/{counterparty_role}Agt/FinInstnId/ClrSysMmbId/MmbId");
         self.writer
@@ -134,55 +220,29 @@ impl StatementWriter {
         self.writer.close_path("NtryDtls/TxDtls")
     }
 
-    fn write_account(&mut self, path: &str, account_id: AccountId) -> io::Result<()> {
+    fn write_account(
+        &mut self,
+        path: &str,
+        account_id: AccountId,
+        currency: Currency,
+    ) -> io::Result<()> {
         self.writer.open_path(path)?;
         self.writer.open_path("Id/Othr")?;
         self.writer.write_value("Id", account_id)?;
         self.writer.write_value("SchmeNm/Prtry", SCHEME_NAME)?;
         self.writer.close_path("Id/Othr")?;
-        self.writer.write_value("Ccy", self.currency)?;
+        self.writer.write_value("Ccy", currency)?;
         self.writer.close_path(path)
     }
 
-    fn write_balance(
-        &mut self,
-        type_code: &str,
-        balance: Amount,
-        timestamp: Timestamp,
-    ) -> io::Result<()> {
-        self.writer.open_path("Bal")?;
-        self.writer.write_value("Tp/CdOrPrtry/Cd", type_code)?;
-        self.write_signed_amount(balance)?;
-        self.writer.write_value("Dt/DtTm", format_time(timestamp))?;
-        self.writer.close_path("Bal")
+    fn write_signed_amount(&mut self, amount: Amount, currency: Currency) -> io::Result<()> {
+        let magnitude = format_magnitude(amount.0.into(), currency)?;
+        self.writer.write_amount("Amt", currency, &magnitude)?;
+        self.writer.write_direction(amount.0 < 0)
     }
 
-    fn write_signed_amount(&mut self, amount: Amount) -> io::Result<()> {
-        let magnitude = format_minor_units(amount.0.unsigned_abs().into(), self.currency);
-        let digits = remove_trailing_zeros(&magnitude)
-            .bytes()
-            .filter(u8::is_ascii_digit);
-        if digits.count() > MAX_AMOUNT_DIGIT_COUNT {
-            return Err(io::Error::other(format!(
-                "the amount {magnitude} {} has more than the {MAX_AMOUNT_DIGIT_COUNT} digits that camt.053 allows",
-                self.currency
-            )));
-        }
-        self.writer.write_amount("Amt", self.currency, &magnitude)?;
-        self.writer
-            .write_value("CdtDbtInd", if amount.0 < 0 { "DBIT" } else { "CRDT" })
-    }
-
-    /// Returns what was written since the last call.
     pub fn take_output(&mut self) -> Vec<u8> {
         std::mem::take(self.writer.get_output())
-    }
-
-    /// Closes the document and returns the remaining output.
-    pub fn finish_statement(mut self) -> io::Result<Vec<u8>> {
-        self.writer.close_path("BkToCstmrStmt/Stmt")?;
-        self.writer.finish_document()?;
-        Ok(self.take_output())
     }
 }
 
@@ -194,7 +254,7 @@ pub(super) fn write_notification(
 ) -> io::Result<Vec<u8>> {
     let writer =
         XmlWriter::start_document(Vec::new(), MessageType::Notification.get_message_name())?;
-    let mut this = StatementWriter { writer, currency };
+    let mut this = AccountWriter { writer };
     this.writer.open_path("BkToCstmrDbtCdtNtfctn")?;
     for (number, (account_id, entry)) in (1..).zip(entries) {
         let message_id = format_message_id(entry.record_index, MessageType::Notification);
@@ -208,8 +268,8 @@ pub(super) fn write_notification(
         this.writer.open_path("Ntfctn")?;
         this.writer
             .write_value("Id", format_args!("{message_id}-{number}"))?;
-        this.write_account("Acct", *account_id)?;
-        this.write_entry(entry, content)?;
+        this.write_account("Acct", *account_id, currency)?;
+        this.write_entry(entry, content, currency, None)?;
         this.writer.close_path("Ntfctn")?;
     }
     this.writer.close_path("BkToCstmrDbtCdtNtfctn")?;

@@ -120,6 +120,10 @@ impl<W: Write> XmlWriter<W> {
             .map(drop)
     }
 
+    pub(super) fn write_direction(&mut self, is_debit: bool) -> io::Result<()> {
+        self.write_value("CdtDbtInd", if is_debit { "DBIT" } else { "CRDT" })
+    }
+
     /// Writes a `GrpHdr` with a new message id and the current time.
     pub(super) fn write_group_header(&mut self) -> io::Result<()> {
         self.open_path("GrpHdr")?;

@@ -1,16 +1,20 @@
-//! Streams a statement as CSV or camt.053, one page of entries at a time.
+//! Streams a statement as CSV or camt.053, one page of entries at a time: a period of one account, or a
+//! [business day](DayExport) of all.
 
+mod day;
 mod detailed_page;
 
 use std::io;
 
 use futures_util::future::join_all;
 use heronfield_client::{Client, QueryError, Statement};
+use heronfield_formats::business_day::{BusinessDay, DayError};
 use heronfield_formats::text::escape_formula;
 use heronfield_formats::time::format_time;
-use heronfield_iso20022::StatementWriter;
+use heronfield_iso20022::{StatementWriter, TimeZoneError};
 use heronfield_protocol::{AccountId, ResultCode, Timestamp};
 
+pub use self::day::{AccountSummary, DayExport, DayFormat, DaySelection, DaySummary, Figures};
 pub use self::detailed_page::{DetailedEntry, DetailedPage};
 
 const CSV_HEADER: &str = "executed_at,record_index,sequence,id,counterparty_account,\
@@ -50,6 +54,26 @@ pub enum StatementError {
     /// An amount does not fit the schema of camt.053.
     #[error("{0}; export the statement as CSV")]
     AmountTooLarge(io::Error),
+    /// The date names no business day.
+    #[error(transparent)]
+    Day(#[from] DayError),
+    /// The ledger's time does not reach the end of the day within the timeout.
+    #[error("the business day {} ends only at {}; until then there is its intraday report", .0.date, format_time(.0.end))]
+    OpenDay(BusinessDay),
+    /// The bank's time zone cannot be used.
+    #[error(transparent)]
+    TimeZone(#[from] TimeZoneError),
+    /// A day's statement needs an account.
+    #[error("the bank has no account")]
+    NoAccount,
+    /// The parts of a day's statement are not from one history.
+    #[error(
+        "the entries do not match the balances, or a view reset has interrupted the export; repeat it"
+    )]
+    Inconsistent,
+    /// The entries of a large day's statement cannot be stored until their account is written.
+    #[error("cannot use a temporary file in TMPDIR: {0}")]
+    TemporaryFile(io::Error),
     /// The query failed for another reason.
     #[error(transparent)]
     Query(#[from] QueryError),
@@ -222,10 +246,7 @@ impl StatementExport {
     fn format_csv(&self, entries: &[DetailedEntry]) -> io::Result<Vec<u8>> {
         let currency = self.statement.currency;
         let output = Vec::from(if self.is_started { "" } else { CSV_HEADER });
-        // Text is quoted, or a spreadsheet that splits at `;` would start a cell inside a reference.
-        let mut writer = csv::WriterBuilder::new()
-            .quote_style(csv::QuoteStyle::NonNumeric)
-            .from_writer(output);
+        let mut writer = build_csv_writer(output);
         for (entry, _) in entries {
             writer.serialize((
                 format_time(entry.timestamp).to_string(),
@@ -242,6 +263,14 @@ impl StatementExport {
         }
         writer.into_inner().map_err(|error| error.into_error())
     }
+}
+
+/// Text is quoted, or a spreadsheet that splits at `;` would start a cell inside a reference.
+fn build_csv_writer<W: io::Write>(output: W) -> csv::Writer<W> {
+    csv::WriterBuilder::new()
+        .quote_style(csv::QuoteStyle::NonNumeric)
+        .buffer_capacity(512)
+        .from_writer(output)
 }
 
 #[cfg(test)]

@@ -91,6 +91,11 @@ pub enum Command {
         after_help = "Example:\n  heronfield statement 1 --from 2027-01-31T00:00:00Z --output january.csv --config bank.toml"
     )]
     Statement(bank::StatementArguments),
+    /// Export a business day of all of a bank's accounts, with balances and totals
+    #[command(
+        after_help = "Example:\n  heronfield day-statement --date 2027-01-31 --output 2027-01-31.xml --config bank.toml"
+    )]
+    DayStatement(bank::DayStatementArguments),
     /// Print everything that touches a bank, as one JSON object per line
     #[command(after_help = "Example:\n  heronfield feed --cursor 0 --follow --config bank.toml")]
     Feed(bank::FeedArguments),
@@ -199,6 +204,7 @@ impl Command {
             Self::Payment(command) => command.run_command(output),
             Self::Hold(command) => command.run_command(output),
             Self::Statement(arguments) => run_async(bank::run_statement(&arguments, output)),
+            Self::DayStatement(arguments) => run_async(bank::run_day_statement(&arguments, output)),
             Self::Feed(arguments) => run_async(bank::run_feed(&arguments, output)),
             Self::Inbox(arguments) => run_async(bank::run_inbox(&arguments, output)),
             Self::Receipt(command) => command.run_command(output),

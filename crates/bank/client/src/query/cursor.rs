@@ -34,6 +34,11 @@ pub struct Lineage {
 }
 
 impl Lineage {
+    /// Returns the number of the last reset, or 0.
+    pub fn get_reset_number(&self) -> u64 {
+        self.reset_number
+    }
+
     /// Returns the cursor that precedes the record at `record_index`.
     pub fn build_cursor(&self, record_index: u64) -> u64 {
         let mut resets = self.list.resets.iter();

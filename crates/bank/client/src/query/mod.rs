@@ -33,7 +33,7 @@ pub(crate) use self::limiter::QueryLimiter;
 pub use self::listing::ListPage;
 pub use self::page_reader::PageReader;
 pub(crate) use self::renewal::RenewalTimer;
-pub use self::statement::{Statement, StatementEntry};
+pub use self::statement::{Balances, Statement, StatementEntry};
 pub(crate) use self::table::{QueryCommand, QueryTable};
 use crate::Client;
 use crate::batch::THROTTLE_DELAY;

@@ -96,7 +96,43 @@ pub struct Statement {
     running_balance: Amount,
 }
 
+/// The balances of an account at both ends of a period.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Balances {
+    /// The account's currency.
+    pub currency: Currency,
+    /// The balance before the period.
+    pub opening: Amount,
+    /// The balance after it.
+    pub closing: Amount,
+    /// The records of the period.
+    pub range: HistoryRange,
+}
+
 impl Client {
+    /// Like [`Self::open_statement`], without the entries.
+    pub async fn read_balances(
+        &self,
+        account_id: AccountId,
+        from: Timestamp,
+        to: Timestamp,
+    ) -> Result<Balances, QueryError> {
+        let client = self.with_shared_timeout();
+        let start = client
+            .read_statement_start(account_id, [Some(from), Some(to)], 1)
+            .await?;
+        Ok(Balances {
+            currency: start
+                .range
+                .account
+                .ok_or(QueryError::MalformedReply)?
+                .currency,
+            opening: start.opening_balance,
+            closing: start.closing_balance,
+            range: start.range,
+        })
+    }
+
     /// Opens the statement of one of the bank's accounts for the block times `from..to`. `None`
     /// stands for the oldest retained record and for now.
     ///
@@ -109,12 +145,14 @@ impl Client {
         to: Option<Timestamp>,
     ) -> Result<Statement, QueryError> {
         let client = self.with_shared_timeout();
-        let mut start = client.read_statement_start(account_id, from, to).await?;
+        let mut start = client
+            .read_statement_start(account_id, [from, to], Statement::FIRST_PAGE_ENTRIES)
+            .await?;
         if to.is_none() && !ends_before_read(&start) {
             // The range may end among the records of one block time, where no later period can start.
             let end = Timestamp(start.range.timestamp.0.saturating_add(1));
             start = match client
-                .read_statement_start(account_id, from, Some(end))
+                .read_statement_start(account_id, [from, Some(end)], Statement::FIRST_PAGE_ENTRIES)
                 .await
             {
                 Err(QueryError::OpenPeriod { .. }) => {
@@ -147,14 +185,14 @@ impl Client {
     async fn read_statement_start(
         &self,
         account_id: AccountId,
-        from: Option<Timestamp>,
-        to: Option<Timestamp>,
+        [from, to]: [Option<Timestamp>; 2],
+        max_entry_count: u32,
     ) -> Result<Box<StatementStart>, QueryError> {
         let query = ActivityQuery::OpenStatement {
             account_id,
             from,
             to,
-            max_entry_count: Statement::FIRST_PAGE_ENTRIES,
+            max_entry_count,
         };
         loop {
             let Detail::Statement(start) = self.run_query(query, |_| None).await? else {

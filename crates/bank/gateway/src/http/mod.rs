@@ -10,6 +10,7 @@ mod authorization;
 mod body;
 mod connection;
 mod connection_limit;
+mod days;
 mod event_reader;
 mod feed;
 mod feed_event;
@@ -141,6 +142,9 @@ fn list_routes() -> OpenApiRouter<Arc<Gateway>> {
         .routes(routes!(statements::get_statement_page))
         .routes(routes!(statements::export_csv_statement))
         .routes(routes!(statements::export_camt053_statement))
+        .routes(routes!(days::export_xml_day))
+        .routes(routes!(days::export_csv_day))
+        .routes(routes!(days::get_day_balances))
         .routes(routes!(statements::get_receipt))
         .routes(routes!(membership::find_bank))
         .routes(routes!(lists::list_keys))

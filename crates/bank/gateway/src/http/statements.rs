@@ -14,6 +14,7 @@ use heronfield_statement_export::{
     DetailedEntry, DetailedPage, StatementError, StatementExport, StatementFormat, open_statement,
 };
 use serde::{Deserialize, Serialize};
+use tokio::sync::OwnedSemaphorePermit;
 use utoipa::{IntoParams, ToSchema};
 
 use super::problem::Problem;
@@ -25,7 +26,13 @@ impl From<StatementError> for Problem {
         match error {
             StatementError::StartUnavailable { result, .. }
             | StatementError::StartUnknown { result, .. } => Self::from_result(result, error),
-            StatementError::AmountTooLarge(_) => {
+            StatementError::Day(_) | StatementError::OpenDay(_) => Self::from_field("day", error),
+            StatementError::Inconsistent
+            | StatementError::TemporaryFile(_)
+            | StatementError::TimeZone(_) => {
+                Self::new(StatusCode::SERVICE_UNAVAILABLE, "no_reply", error)
+            }
+            StatementError::AmountTooLarge(_) | StatementError::NoAccount => {
                 Self::new(StatusCode::UNPROCESSABLE_ENTITY, "invalid_request", error)
             }
             StatementError::Query(error) => error.into(),
@@ -327,6 +334,20 @@ pub(super) async fn export_camt053_statement(
     Ok(([(header::CONTENT_TYPE, "application/xml")], body).into_response())
 }
 
+pub(super) fn acquire_export_permit(
+    gateway: &Gateway,
+    version: Version,
+) -> Result<OwnedSemaphorePermit, Problem> {
+    if version < Version::HTTP_11 {
+        return Err(Problem::new(
+            StatusCode::HTTP_VERSION_NOT_SUPPORTED,
+            "invalid_request",
+            "HTTP/1.0 cannot show that an export is incomplete; use HTTP/1.1, in nginx with `proxy_http_version 1.1`",
+        ));
+    }
+    gateway.acquire_stream_permit()
+}
+
 /// An error after the start aborts the response, so that a partial file never looks complete.
 async fn stream_statement(
     gateway: &Gateway,
@@ -335,14 +356,7 @@ async fn stream_statement(
     period: PeriodQuery,
     format: StatementFormat,
 ) -> Result<Body, Problem> {
-    if version < Version::HTTP_11 {
-        return Err(Problem::new(
-            StatusCode::HTTP_VERSION_NOT_SUPPORTED,
-            "invalid_request",
-            "HTTP/1.0 cannot show that an export is incomplete; use HTTP/1.1, in nginx with `proxy_http_version 1.1`",
-        ));
-    }
-    let permit = gateway.acquire_stream_permit()?;
+    let permit = acquire_export_permit(gateway, version)?;
     let [from, to] = period.to_timestamps()?;
     let export = StatementExport::new(
         &gateway.client,

@@ -2,6 +2,7 @@
 
 mod account;
 mod connection;
+mod day_statement;
 mod details;
 mod feed;
 mod group;
@@ -20,6 +21,7 @@ mod write;
 
 pub use account::AccountCommand;
 pub use connection::{BankConnection, ConnectionOptions};
+pub use day_statement::{DayStatementArguments, run_day_statement};
 pub use feed::{FeedArguments, run_feed};
 pub use group::{GroupArguments, run_transfer_group};
 pub use hold::HoldCommand;

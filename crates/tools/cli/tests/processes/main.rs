@@ -8,6 +8,7 @@ mod bank_guide;
 mod bench;
 mod command_line;
 mod crashes;
+mod day_statement;
 mod demo;
 mod epochs;
 mod exactly_once;

@@ -30,6 +30,7 @@ fn reconcile_consecutive_days_of_all_banks_through_a_restart() {
     for is_restarted in [false, true] {
         if is_restarted {
             let leader = cluster.wait_for_leader().index;
+            cluster.kill_replicas([usize::from(leader)]);
             cluster.restart_replicas([usize::from(leader)]);
         }
         load.wait_for_transfers(2000);
@@ -127,7 +128,7 @@ fn export_the_previous_and_the_current_day_by_command() {
         (&json!("13.50"), &json!("1.00"))
     );
     let position = run_command("account position EUR").expect_success();
-    assert_eq!(total["closing_balance"], position["balance"]);
+    assert_eq!(total["closing_balance"], position["position"]);
     let report = cluster.read_file("day.xml");
     for expected in ["camt.052.001.08", "<Cd>ITBD</Cd>", "<Nm>A&amp;B</Nm>"] {
         assert!(report.contains(expected), "expected={expected}");

@@ -82,11 +82,11 @@ mod tests {
 
     #[test]
     fn cover_each_instant_once_across_changes_of_offset() {
-        let genesis_time = parse_time("2027-01-01T12:00:00Z", None).unwrap();
+        let genesis_time = parse_time("2023-01-01T12:00:00Z", None).unwrap();
         // Havana skips and repeats midnight itself.
         for name in ["Europe/Berlin", "America/Havana", "America/Santiago"] {
             let zone = BusinessTimeZone::select_zone(Some(name), None).unwrap();
-            let dates = parse_date("2027-01-01")
+            let dates = parse_date("2023-01-01")
                 .unwrap()
                 .series(jiff::Span::new().days(1));
             let build_day = |date| zone.build_business_day(date, genesis_time).unwrap();

@@ -30,8 +30,8 @@ fn reconcile_consecutive_days_of_all_banks_through_a_restart() {
     for is_restarted in [false, true] {
         if is_restarted {
             let leader = cluster.wait_for_leader().index;
-            cluster.kill_replicas([usize::from(leader)]);
-            cluster.restart_replicas([usize::from(leader)]);
+            cluster.kill_replicas([leader]);
+            cluster.restart_replicas([leader]);
         }
         load.wait_for_transfers(2000);
         boundaries.push(Timestamp::read_clock());

@@ -11,10 +11,11 @@ use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
-use tokio::sync::{OwnedSemaphorePermit, watch};
+use tokio::sync::watch;
 
 use super::admission::{Admission, ConnectionService, MAX_HEADER_BYTES, MAX_HEADER_COUNT};
 use super::anonymous::PacedStream;
+use super::connection_limit::ConnectionPermit;
 use super::idle::{ConnectionActivity, IdleStream, MAX_UNSENT_BYTES};
 
 /// Lets one HTTP/2 connection carry 20,000 requests per second at a latency of 200 ms.
@@ -34,7 +35,7 @@ impl ConnectionContext {
     pub async fn serve_socket(
         mut self,
         socket: TcpStream,
-        permit: OwnedSemaphorePermit,
+        permit: ConnectionPermit,
     ) -> Result<(), BoxError> {
         let activity = Arc::new(ConnectionActivity::default());
         let stream = IdleStream::new(socket, permit, activity.clone(), self.idle_timeout.clone())?;

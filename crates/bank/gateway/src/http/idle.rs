@@ -19,6 +19,7 @@ use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval};
 
 use super::anonymous::Authentication;
+use super::connection_limit::ConnectionPermit;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The timeout of a connection that has shown no token, while the limit on connections is reached.
@@ -111,14 +112,13 @@ pub(super) struct IdleStream {
     timeout: watch::Receiver<Duration>,
     checks: Interval,
     progressed_at: Instant,
-    /// The connection's share of the limit on connections.
-    permit: OwnedSemaphorePermit,
+    permit: ConnectionPermit,
 }
 
 impl IdleStream {
     pub fn new(
         stream: TcpStream,
-        permit: OwnedSemaphorePermit,
+        permit: ConnectionPermit,
         activity: Arc<ConnectionActivity>,
         timeout: watch::Receiver<Duration>,
     ) -> io::Result<Self> {
@@ -138,7 +138,7 @@ impl IdleStream {
 
     fn is_evictable(&self) -> bool {
         !self.activity.authentication.has_shown_token()
-            && self.permit.semaphore().available_permits() == 0
+            && self.permit.was_limit_reached(EVICTION_TIMEOUT)
     }
 
     fn check_progress(&mut self, context: &mut Context<'_>) -> io::Result<()> {

@@ -71,7 +71,19 @@ impl Simulation {
     pub(super) fn get_credential(&self, node: NodeId, replica: ReplicaIndex) -> SessionCredential {
         let (index, honest_count) = (node - self.machines.len(), self.banks.len());
         let (key, session_id) = match index.checked_sub(honest_count) {
-            None => return self.banks[index].session.get_credential(replica),
+            // The session may not know yet that `replica` has been added.
+            None => {
+                let (key, cluster_id) = (
+                    &self.keys.bank_keys[index],
+                    self.keys.committee.get_cluster_id(),
+                );
+                return SessionCredential {
+                    session_key: SessionKey::derive_from_bank_key(
+                        key, cluster_id, SESSION_ID, replica,
+                    ),
+                    ..self.banks[index].session.get_credential(ReplicaIndex(0))
+                };
+            }
             Some(0) => return self.byzantine_bank.get_credential(replica),
             Some(1) => (&self.keys.bank_keys[index], SESSION_ID),
             Some(2) => (
@@ -120,6 +132,15 @@ impl Simulation {
         let replica = self.machines[machine].index;
         let input = match packet {
             _ if bank_index >= self.banks.len() => return,
+            Packet::Closed
+                if self.banks[bank_index]
+                    .session
+                    .get_committee()
+                    .get_member(replica)
+                    .is_none() =>
+            {
+                return;
+            }
             Packet::Closed => Input::Disconnected(replica),
             _ if !self.follow_epoch(bank_index, machine) => return,
             Packet::Opened => Input::Connected(replica),
@@ -206,7 +227,7 @@ impl Simulation {
                 false => vec![self.byzantine_bank.draw_request(self.now, &mut self.random)],
             };
         let probability = self.random.draw_item(&[0.2, 0.5, 0.8, 1.0]);
-        for replica in self.keys.committee.list_replicas() {
+        for replica in self.get_newest_committee().list_replicas() {
             if self.random.draw_bool(probability) {
                 for request in &requests {
                     self.send_request(self.get_bank_node(self.banks.len()), replica, request);
@@ -231,7 +252,7 @@ impl Simulation {
         let mut nodes = self.get_bank_node(self.banks.len() + 1)..=self.get_last_node();
         let node = nodes.find(|&node| self.identify_bank(node) == request.get_header().bank_id);
         let node = node.expect("every sender has a node");
-        for replica in self.keys.committee.list_replicas() {
+        for replica in self.get_newest_committee().list_replicas() {
             self.send_request(node, replica, request);
         }
     }

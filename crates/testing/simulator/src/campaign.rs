@@ -42,9 +42,10 @@ pub fn run_faults_of_seed(profile: Profile, seed: u64) -> Simulation {
         simulation.set_behavior(replica.into(), Some(behavior));
     }
     let duration = Duration::from_secs(random.draw_item(&[2, 5, 10]));
-    if profile == Profile::Epochs {
-        simulation
-            .schedule_epoch_changes(1 + random.draw_index(4), Random::new(random.draw_seed()));
+    if matches!(profile, Profile::Epochs | Profile::Membership) {
+        let min_count = if profile == Profile::Epochs { 1 } else { 3 };
+        let change_count = min_count + random.draw_index(4);
+        simulation.schedule_epoch_changes(change_count, Random::new(random.draw_seed()));
     }
     FaultSchedule::new(random.draw_seed(), &simulation).run_faults(&mut simulation, duration);
     simulation.finish_epoch_changes();
@@ -102,8 +103,8 @@ fn draw_byzantine_replicas(
     let mut byzantine_replicas = Vec::new();
     for replica in replicas {
         match random.draw_index(8) {
-            0 => settings.twins.push(replica),
-            1 => byzantine_replicas.push((replica, ByzantineBehavior::Equivocate)),
+            0 if settings.spare_count == 0 => settings.twins.push(replica),
+            0 | 1 => byzantine_replicas.push((replica, ByzantineBehavior::Equivocate)),
             2 => byzantine_replicas.push((replica, ByzantineBehavior::BadState)),
             3 => byzantine_replicas.push((
                 replica,

@@ -76,12 +76,11 @@ impl Simulation {
         wiped.disk.wipe_contents();
         // The proofs beside the key may be on the same disk. It then starts in the first epoch of that key.
         if wiped.process_number.is_multiple_of(2) {
-            let own_key = Some(wiped.consensus_key.get_public_key());
             let committees = wiped.committee.list_committees();
             let first = committees
-                .filter(|committee| committee.get_key(wiped.index) == own_key)
+                .filter(|committee| wiped.find_index(committee).is_some())
                 .last();
-            wiped.committee = first.expect("the key has been a member's").clone();
+            wiped.set_committee(first.expect("the key has been a member's").clone());
         }
         wiped.has_lost_files = true;
         self.invariants.record_erasure(machine);
@@ -99,7 +98,7 @@ impl Simulation {
             self.crash_replica(machine, Crash::Kill);
             self.machines[machine].disk.restore_snapshot(&snapshot);
             self.machines[machine].has_lost_files = true;
-            self.machines[machine].committee = committee;
+            self.machines[machine].set_committee(committee);
             self.invariants.record_erasure(machine);
         }
     }

@@ -1,6 +1,6 @@
 //! Changes of the replicas: the operators' steps, and what the runtime and the SDK's driver do at a new epoch.
 //!
-//! The number of replicas stays. A successor runs on the machine of its predecessor, with an empty disk or the same one.
+//! A successor runs on the machine of its predecessor, with an empty disk or the same one.
 
 use std::time::Duration;
 
@@ -8,12 +8,14 @@ use heronfield_checker::ViolationKind;
 use heronfield_client::session::Input;
 use heronfield_consensus_stage::OrderingInput;
 use heronfield_protocol::{
-    Committee, Epoch, GovernanceAction, NewMember, OperationId, ReplicaChange, SigningKey,
+    Committee, Epoch, GovernanceAction, NewMember, OperationId, ReplicaChange, ReplicaIndex,
+    SigningKey,
 };
 use heronfield_workload::Random;
 use heronfield_workload::settlement::{OperatorKeys, Sender};
 
 use super::bank::{draw_id, read_bank_clocks};
+use super::network::Channel;
 use super::verification::RECOVERY_TIMEOUT;
 use super::{Crash, NodeId, Simulation};
 
@@ -35,14 +37,15 @@ impl Simulation {
 
     /// Returns whether `machine` has stored a committee without its key.
     pub(super) fn is_retired(&self, machine: NodeId) -> bool {
-        !is_member(&self.machines[machine].committee, self, machine)
+        let machine = &self.machines[machine];
+        machine.find_index(&machine.committee).is_none()
     }
 
     /// Proposes the next epoch, in which the replica on `machine` has `consensus_key`.
     pub fn propose_replacement(&mut self, machine: NodeId, consensus_key: &SigningKey) {
         let (epoch, index) = (
             self.get_newest_committee().get_epoch(),
-            self.machines[machine].index,
+            self.get_voter_index(machine),
         );
         let member = self
             .get_newest_committee()
@@ -66,13 +69,14 @@ impl Simulation {
     }
 
     /// Each submission is a new proposal, so that it outlasts any step of the clocks.
-    fn submit_change(&mut self, epoch: Epoch, change: ReplicaChange) {
+    pub(super) fn submit_change(&mut self, epoch: Epoch, change: ReplicaChange) {
         if self.get_newest_committee().get_epoch() > epoch {
             return;
         }
         let operators = OperatorKeys {
             cluster_id: self.keys.committee.get_cluster_id(),
-            keys: self.keys.operator_keys.clone(),
+            keys: self.keys.operator_keys[..self.get_newest_committee().get_replica_count()]
+                .to_vec(),
         };
         let id = (
             OperationId::from_u128(draw_id(self.now, &mut self.random)),
@@ -105,9 +109,10 @@ impl Simulation {
         self.repair_disk(machine_id);
         let committee = self.get_newest_committee().clone();
         let machine = &mut self.machines[machine_id];
-        (machine.consensus_key, machine.committee, machine.saved_disk) =
-            (consensus_key, committee, None);
+        (machine.consensus_key, machine.saved_disk) = (consensus_key, None);
+        machine.set_committee(committee);
         if !keeps_disk {
+            machine.directory_index = machine.index;
             machine.disk.wipe_contents();
             machine.has_lost_files = true;
             machine.create_data_directory(&self.settings, &self.keys);
@@ -116,8 +121,9 @@ impl Simulation {
                 machine.behavior,
                 machine.byzantine_replica,
             ) = (false, None, None);
-            // It counts as faulty until it has fetched a state.
-            machine.state_damage_process_number = Some(machine.process_number);
+            // A voter counts as faulty until it has fetched a state.
+            machine.state_damage_process_number =
+                Some(machine.process_number).filter(|_| !machine.index.is_observer());
             self.invariants.record_new_operator(machine_id);
         }
         self.coverage.count_path(if keeps_disk {
@@ -132,26 +138,57 @@ impl Simulation {
     pub(super) fn store_committee(&mut self, machine_id: NodeId, committee: Committee) {
         self.coverage.count_path("epoch_entered");
         self.invariants.check_epoch_entry(machine_id, &committee);
-        let previous =
-            std::mem::replace(&mut self.machines[machine_id].committee, committee.clone());
+        let old_index = self.machines[machine_id].index;
+        let previous = self.machines[machine_id].set_committee(committee.clone());
         self.restart_behavior(machine_id);
-        let is_retired = self.is_retired(machine_id);
+        let is_promoted = self.machines[machine_id].index != old_index;
+        let keeps_index = !is_promoted && !self.is_retired(machine_id);
         for other in (0..self.machines.len()).filter(|&other| other != machine_id) {
-            let index = self.machines[other].index;
-            if !committee.shares_replica(&previous, index) || is_retired {
+            let index = self.machines[other]
+                .find_index(&previous)
+                .unwrap_or(self.machines[other].index);
+            if !committee.shares_replica(&previous, index) || !keeps_index {
                 if let Some(process) = &mut self.machines[machine_id].process {
-                    process.connections.retain(|&(_, peer), _| peer != index);
+                    process.connections.retain(|_, &mut node| node != other);
                 }
                 self.network.reset_connections(machine_id, other);
             }
         }
+        if is_promoted {
+            self.coverage.count_path("observer_promoted");
+            for node in self.get_bank_node(0)..=self.get_last_node() {
+                self.network.reset_connections(machine_id, node);
+            }
+        }
+    }
+
+    /// Returns the index under which `machine` knows `peer`. They differ while only one has seen a promotion.
+    pub(super) fn identify_peer(&self, machine: NodeId, peer: NodeId) -> ReplicaIndex {
+        let peer = &self.machines[peer];
+        // Only a spare machine changes its index, and the search is slow.
+        let is_spare = peer.directory_index.is_observer();
+        let index = is_spare.then(|| peer.find_index(&self.machines[machine].committee));
+        index.flatten().unwrap_or(peer.index)
     }
 
     /// Returns whether `machine` accepts a new connection of `peer`. If not, the one in the earlier epoch will fetch proofs.
-    pub(super) fn authenticate_peer(&mut self, machine: NodeId, peer: NodeId) -> bool {
+    pub(super) fn authenticate_peer(
+        &mut self,
+        machine: NodeId,
+        peer: NodeId,
+        channel: Channel,
+    ) -> bool {
         let is_accepted = [(machine, peer), (peer, machine)]
             .into_iter()
-            .all(|(first, second)| is_member(&self.machines[first].committee, self, second));
+            .all(|(first, second)| {
+                let (first, second) = (&self.machines[first], &self.machines[second]);
+                second
+                    .find_index(&first.committee)
+                    .is_some_and(|index| match channel {
+                        Channel::Transfer => !(index.is_observer() && first.index.is_observer()),
+                        _ => !index.is_observer() && !first.index.is_observer(),
+                    })
+            });
         if !is_accepted && self.get_epoch(peer) > self.get_epoch(machine) {
             self.schedule_proof_poll(machine, peer);
         }
@@ -175,7 +212,9 @@ impl Simulation {
         for other in 0..self.machines.len() {
             let index = self.machines[other].index;
             if committee.get_member(index) != previous.get_member(index) {
-                self.run_session(bank_index, Input::Disconnected(index));
+                if previous.get_member(index).is_some() {
+                    self.run_session(bank_index, Input::Disconnected(index));
+                }
                 self.network
                     .reset_connections(self.get_bank_node(bank_index), other);
             }
@@ -200,7 +239,13 @@ impl Simulation {
         }
         let max_delay = Duration::from_millis(random.draw_item(&[10, 500, 3_000]));
         self.schedule_action(random.draw_duration(max_delay), move |simulation| {
-            let machine = random.draw_index(simulation.settings.replica_count);
+            if simulation.settings.spare_count > 0 {
+                simulation.schedule_power_losses(&mut random);
+                if random.draw_bool(0.8) {
+                    return simulation.change_spares(random);
+                }
+            }
+            let machine = random.draw_index(simulation.get_newest_committee().get_replica_count());
             let has_twin = simulation
                 .settings
                 .twins
@@ -212,27 +257,31 @@ impl Simulation {
             };
             let epoch = simulation.get_newest_committee().get_epoch().get_next();
             simulation.propose_replacement(machine, &key);
-            simulation.complete_change(epoch, machine, key, random);
+            simulation.complete_change(epoch, random, move |simulation, random| {
+                if key.get_public_key()
+                    != simulation.machines[machine].consensus_key.get_public_key()
+                {
+                    let keeps_disk =
+                        !simulation.can_become_faulty(machine) || random.draw_bool(0.3);
+                    simulation.start_successor(machine, key, keeps_disk);
+                }
+            });
         });
     }
 
-    /// Starts the successor on `machine` some time after `epoch` has begun.
-    fn complete_change(
+    /// Calls `finish_change` some time after `epoch` has begun, and schedules the next change.
+    pub(super) fn complete_change(
         &mut self,
         epoch: Epoch,
-        machine: NodeId,
-        key: SigningKey,
         mut random: Random,
+        finish_change: impl FnOnce(&mut Self, &mut Random) + 'static,
     ) {
         let max_delay = Duration::from_millis(random.draw_item(&[20, 1_000]));
         self.schedule_action(random.draw_duration(max_delay), move |simulation| {
             if simulation.get_newest_committee().get_epoch() < epoch {
-                return simulation.complete_change(epoch, machine, key, random);
+                return simulation.complete_change(epoch, random, finish_change);
             }
-            if key.get_public_key() != simulation.machines[machine].consensus_key.get_public_key() {
-                let keeps_disk = !simulation.can_become_faulty(machine) || random.draw_bool(0.3);
-                simulation.start_successor(machine, key, keeps_disk);
-            }
+            finish_change(simulation, &mut random);
             simulation.schedule_epoch_changes(simulation.pending_change_count - 1, random);
         });
     }
@@ -240,7 +289,7 @@ impl Simulation {
     /// Runs until the scheduled changes have ended.
     pub(super) fn finish_epoch_changes(&mut self) {
         let has_finished = self.run_until(RECOVERY_TIMEOUT, |cluster| {
-            cluster.pending_change_count == 0
+            cluster.pending_change_count == 0 && cluster.pending_power_loss_count == 0
         });
         self.require_progress(
             has_finished,
@@ -250,7 +299,7 @@ impl Simulation {
     }
 }
 
-/// Returns whether `committee` has the present key of `machine`.
+/// Returns whether a voter of `committee` has the present key and index of `machine`.
 fn is_member(committee: &Committee, simulation: &Simulation, machine: NodeId) -> bool {
     let machine = &simulation.machines[machine];
     committee.get_key(machine.index) == Some(machine.consensus_key.get_public_key())

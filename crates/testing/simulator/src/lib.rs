@@ -38,6 +38,7 @@ mod hardware;
 mod invariants;
 mod load_report;
 mod machine;
+mod membership;
 mod network;
 mod open_load;
 mod parallel;
@@ -145,6 +146,8 @@ pub struct Simulation {
     slow_leader_views: BTreeSet<View>,
     /// The scheduled changes of the replicas that have not ended.
     pending_change_count: usize,
+    /// The machines that are yet to restart after a power loss during such a change.
+    pending_power_loss_count: usize,
     invariants: Invariants,
     coverage: Coverage,
     trace: DefaultHasher,
@@ -155,7 +158,10 @@ impl Simulation {
     pub fn start_cluster(settings: Settings, seed: u64) -> Self {
         let mut random = Random::new(seed);
         let (keys, opening_disk) = ClusterKeys::create_cluster(&settings, &mut random);
-        let indexes = keys.committee.list_replicas().chain(settings.twins.clone());
+        let indexes = (0..)
+            .map(ReplicaIndex)
+            .take(settings.replica_count + settings.spare_count);
+        let indexes = indexes.chain(settings.twins.clone());
         let machines: Vec<_> = indexes
             .map(|index| Machine::new(index, &opening_disk, &settings, &keys, &mut random))
             .collect();
@@ -185,6 +191,7 @@ impl Simulation {
             requested_view_ends: BTreeSet::new(),
             slow_leader_views: BTreeSet::new(),
             pending_change_count: 0,
+            pending_power_loss_count: 0,
             invariants: Invariants::new(&keys, &settings, &machines),
             coverage: Coverage::default(),
             trace: DefaultHasher::new(),
@@ -281,12 +288,12 @@ impl Simulation {
     /// Returns the machine that leads the highest view in which an honest replica has signed.
     pub fn get_leader(&self) -> NodeId {
         let view = self.invariants.get_highest_view();
-        self.keys.committee.get_leader(view).into()
+        self.get_newest_committee().get_leader(view).into()
     }
 
     /// Returns the machine that leads `distance` views after [`Self::get_leader`].
     pub fn get_follower(&self, distance: usize) -> NodeId {
-        (self.get_leader() + distance) % self.settings.replica_count
+        (self.get_leader() + distance) % self.get_newest_committee().get_replica_count()
     }
 
     fn run_network_event(&mut self) {
@@ -339,7 +346,8 @@ impl Simulation {
     fn list_machines_of(&self, replica: ReplicaIndex) -> impl Iterator<Item = NodeId> + use<> {
         let twin_index = self.settings.twins.iter().position(|&twin| twin == replica);
         let twin = twin_index.map(|index| self.settings.replica_count + index);
-        let original = Some(usize::from(replica)).filter(|&id| id < self.settings.replica_count);
+        let original = Some(usize::from(replica))
+            .filter(|&id| id < self.settings.replica_count + self.settings.spare_count);
         original.into_iter().chain(twin)
     }
 

@@ -22,7 +22,10 @@ pub const WAL_PATH: &str = "/data/wal";
 pub const STATE_PATH: &str = "/data/state";
 
 pub struct Machine {
+    /// Its index in `committee`, if that lists its key.
     pub index: ReplicaIndex,
+    /// The index in the identity of its data directory.
+    pub directory_index: ReplicaIndex,
     pub consensus_key: SigningKey,
     /// The committee that it has stored last.
     pub committee: Committee,
@@ -74,7 +77,13 @@ impl Machine {
         disk.restore_snapshot(opening_disk);
         let machine = Self {
             index,
-            consensus_key: keys.consensus_keys[usize::from(index)].clone(),
+            directory_index: index,
+            // No committee lists the first key of a spare machine.
+            consensus_key: keys
+                .consensus_keys
+                .get(usize::from(index))
+                .cloned()
+                .unwrap_or(SigningKey::from_seed([0xFF; 32])),
             committee: keys.committee.clone(),
             behavior: None,
             disk,
@@ -103,12 +112,29 @@ impl Machine {
         machine
     }
 
+    /// Returns the index of the voter or observer of `committee` that has the key of this machine.
+    pub fn find_index(&self, committee: &Committee) -> Option<ReplicaIndex> {
+        let key = self.consensus_key.get_public_key();
+        let mut participants = committee.list_participants();
+        Some(
+            participants
+                .find(|(_, member)| member.consensus_key == key)?
+                .0,
+        )
+    }
+
+    /// Replaces the stored committee, and returns the previous one.
+    pub fn set_committee(&mut self, committee: Committee) -> Committee {
+        self.index = self.find_index(&committee).unwrap_or(self.index);
+        std::mem::replace(&mut self.committee, committee)
+    }
+
     /// Writes the identity and an unused voting record.
     pub fn create_data_directory(&self, settings: &Settings, keys: &ClusterKeys) {
         DataDirectory::create_for_replica(
             &*self.disk.mount_file_system(),
             Path::new(DATA_PATH),
-            keys.get_identity(self.index),
+            keys.get_identity(self.directory_index),
             &encode_unused_record(&self.committee),
         )
         .expect("the disk has no faults yet");

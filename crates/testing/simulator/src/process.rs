@@ -136,7 +136,7 @@ impl Process {
         coverage: &mut Coverage,
     ) -> Result<(Self, VotingRecord)> {
         let (index, file_system) = (machine.index, machine.disk.mount_file_system());
-        let identity = keys.get_identity(index);
+        let identity = keys.get_identity(machine.directory_index);
         let directory =
             DataDirectory::open_for_replica(&*file_system, Path::new(DATA_PATH), identity)?;
         let committee = &machine.committee;
@@ -344,6 +344,7 @@ fn build_state_config(
         history_cache_bytes: settings.history_cache_bytes,
         scrub_bytes_per_second: settings.scrub_bytes_per_second,
         removal_delay: settings.removal_delay,
+        recent_block_bytes: settings.consensus.tail_bytes * 8,
         ..StateConfig::new(
             index,
             directory.get_state_path(),

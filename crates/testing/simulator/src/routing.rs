@@ -65,6 +65,9 @@ impl Simulation {
     }
 
     fn deliver_from_bank(&mut self, machine: NodeId, node: NodeId, packet: Packet) {
+        if self.machines[machine].index.is_observer() {
+            return;
+        }
         let bank_id = self.identify_bank(node);
         let byzantine_replica = self.machines[machine].byzantine_replica.as_ref();
         let input = match packet {
@@ -261,14 +264,14 @@ impl Simulation {
             self.last_signer = machine;
             let release = self.invariants.check_release(machine, statement, self.now);
             self.coverage
-                .count_release(release, message, &self.keys.committee);
+                .count_release(release, message, &self.machines[machine].committee);
             self.broadcast_message(machine, message);
         }
         self.queue_ordering_input(machine, OrderingInput::Persisted(persisted));
     }
 
     fn broadcast_message(&mut self, machine: NodeId, message: &PeerMessage) {
-        for peer in self.keys.committee.list_replicas() {
+        for peer in (0..).map(ReplicaIndex).take(self.list_spares().end) {
             self.send_to_peer(machine, peer, message.clone());
         }
     }
@@ -404,14 +407,23 @@ impl Simulation {
 
     /// Delivers a packet from another machine. A peer's new connection replaces its old one.
     fn deliver_from_peer(&mut self, route: Route, packet: Packet) {
-        let (machine, peer) = (route.receiver, self.machines[route.sender].index);
-        if matches!(packet, Packet::Opened) && !self.authenticate_peer(machine, route.sender) {
+        let (machine, peer) = (
+            route.receiver,
+            self.identify_peer(route.receiver, route.sender),
+        );
+        if matches!(packet, Packet::Opened)
+            && !self.authenticate_peer(machine, route.sender, route.channel)
+        {
             return;
         }
         let Some(process) = &mut self.machines[machine].process else {
             return;
         };
-        if let Some(delay) = self.network.take_queueing_delay(route) {
+        if let Some(delay) = self
+            .network
+            .take_queueing_delay(route)
+            .filter(|_| !peer.is_observer())
+        {
             let mut scheduler = process.credit_scheduler.lock();
             let now = self.network.get_instant();
             scheduler.record_peer_delay(peer, delay, now);
@@ -451,7 +463,7 @@ impl Simulation {
     }
 
     fn read_transfer_frames(&mut self, machine: NodeId, node: NodeId) {
-        let sender = self.machines[node].index;
+        let sender = self.identify_peer(machine, node);
         while let Some(process) = &mut self.machines[machine].process {
             let connections = &mut self.network.get_connections(machine, Channel::Transfer);
             let Some(Frame::Transfer(frame)) = connections.read_frame(node) else {

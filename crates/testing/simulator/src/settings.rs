@@ -29,6 +29,8 @@ pub enum Profile {
     ViewReset,
     /// Like small-limits, with up to four changes of the replicas during the faults.
     Epochs,
+    /// Like epochs, with up to six changes that also resize the cluster and admit, promote and remove observers.
+    Membership,
 }
 
 /// Everything about a simulated cluster that is fixed at its start.
@@ -38,6 +40,8 @@ pub struct Settings {
     pub replica_count: usize,
     /// The replicas that also run on a second machine with the same keys.
     pub twins: Vec<ReplicaIndex>,
+    /// The number of machines after those of the replicas, for observers and added voters. It excludes `twins`.
+    pub spare_count: usize,
     /// The number of honest banks.
     pub bank_count: usize,
     /// Whether one more bank sends invalid, partial and replayed requests.
@@ -108,6 +112,7 @@ impl Settings {
         Self {
             replica_count,
             twins: Vec::new(),
+            spare_count: 0,
             bank_count: 3,
             has_byzantine_bank: false,
             has_full_blocks: false,
@@ -215,7 +220,7 @@ impl Settings {
         let mut settings = Self::new(random.draw_item(&[4, 4, 7]));
         settings.draw_workload(random);
         match profile {
-            Profile::SmallLimits | Profile::ViewReset | Profile::Epochs => {
+            Profile::SmallLimits | Profile::ViewReset | Profile::Epochs | Profile::Membership => {
                 settings.draw_latencies(random);
                 settings.draw_limits(random);
                 settings.draw_transfer_limits(random);
@@ -224,6 +229,9 @@ impl Settings {
                 settings.draw_sites(random);
                 settings.draw_default_limits(random);
             }
+        }
+        if profile == Profile::Membership {
+            settings.spare_count = 3;
         }
         if profile == Profile::ViewReset {
             settings.parameters.segment_record_count = random.draw_item(&SEGMENT_RECORD_COUNTS);

@@ -22,7 +22,7 @@ impl Simulation {
     /// leader, at most 2f times. Calls get no more time for that.
     pub fn check_leader_keeps_view(&mut self) {
         self.end_suspected_view();
-        let mut remaining_change_count = 2 * self.settings.get_fault_limit();
+        let mut remaining_change_count = 2 * self.get_newest_committee().get_fault_limit();
         let period = STEADY_PERIOD + CALL_SITE_DELAY_COUNT * self.settings.compute_site_delay();
         let answer_deadline = self.now + period;
         let has_late_call =
@@ -79,10 +79,11 @@ impl Simulation {
     /// Returns whether the round trip to `leader` exceeds the (f+1)-th shortest one for 2f followers, and
     /// by a quarter and 10 ms once the measurement error is added. Byzantine replicas count as against the leader.
     fn has_slow_links(&self, leader: NodeId) -> bool {
-        let fault_limit = self.settings.get_fault_limit();
+        let committee = self.get_newest_committee();
+        let fault_limit = committee.get_fault_limit();
         let max_error = self.settings.jitter + 2 * self.settings.max_stage_latency;
         let list_peers =
-            |machine| (0..self.settings.replica_count).filter(move |&peer| peer != machine);
+            |machine| (0..committee.get_replica_count()).filter(move |&peer| peer != machine);
         let can_complain = |&follower: &NodeId| {
             let get_round_trip = |peer: NodeId| match self.machines[peer].is_byzantine {
                 true => Duration::ZERO,

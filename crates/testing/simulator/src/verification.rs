@@ -101,7 +101,7 @@ impl Simulation {
 
     /// Checks that every honest running replica becomes ready, executes a block above the height that
     /// is committed now, and signs a new commit vote. The vote is not required under a Byzantine
-    /// leader, which can make a quorum without the replica.
+    /// leader, which can make a quorum without the replica, nor of an observer.
     pub fn check_replicas_recover(&mut self) {
         let committed_height = self.invariants.get_committed_height();
         let start_time = self.now;
@@ -112,7 +112,12 @@ impl Simulation {
             });
             honest_machines.clone().all(|machine| {
                 let has_voted = cluster.invariants.get_last_commit_time(machine) > start_time;
-                cluster.is_ready(machine) && (has_voted || is_leader_byzantine)
+                match cluster.machines[machine].index.is_observer() {
+                    true => cluster
+                        .get_status(machine)
+                        .is_some_and(|status| status.is_ready),
+                    false => cluster.is_ready(machine) && (has_voted || is_leader_byzantine),
+                }
             }) && honest_machines.all(|machine| {
                 let status = cluster.get_status(machine);
                 status.is_some_and(|status| status.executed_height > committed_height)

@@ -43,7 +43,7 @@ impl Simulation {
     pub(super) fn open_wal(&self, machine: NodeId) -> (WalStage, RecoveredLog) {
         let (machine, keys) = (&self.machines[machine], &self.keys);
         let file_system = machine.disk.mount_file_system();
-        let identity = keys.get_identity(machine.index);
+        let identity = keys.get_identity(machine.directory_index);
         let directory =
             DataDirectory::open_for_replica(&*file_system, DATA_PATH.as_ref(), identity);
         let wal_path = directory.expect("the replica is stopped").get_wal_path();

@@ -115,29 +115,30 @@ struct RequestFacts {
     expected_payloads: Vec<Bytes>,
 }
 
-/// The voters for each block or checkpoint.
-struct VoteCounts {
-    quorum_size: usize,
-    voters: BTreeMap<Digest, BTreeSet<ReplicaIndex>>,
-}
+/// The voters for each block or checkpoint, and how many it needs in its epoch.
+#[derive(Default)]
+struct VoteCounts(BTreeMap<Digest, (BTreeSet<ReplicaIndex>, usize)>);
 
 impl VoteCounts {
-    fn new(quorum_size: usize) -> Self {
-        Self {
-            quorum_size,
-            voters: BTreeMap::new(),
-        }
-    }
-
-    /// Adds `voters` and returns whether `digest` has a quorum.
-    fn add_votes(&mut self, digest: Digest, voters: impl Iterator<Item = ReplicaIndex>) -> bool {
-        self.voters.entry(digest).or_default().extend(voters);
+    /// Adds `voters` and returns whether `digest` has `quorum_size` of them.
+    fn add_votes(
+        &mut self,
+        digest: Digest,
+        voters: impl Iterator<Item = ReplicaIndex>,
+        quorum_size: usize,
+    ) -> bool {
+        let (known_voters, _) = self
+            .0
+            .entry(digest)
+            .or_insert((BTreeSet::new(), quorum_size));
+        known_voters.extend(voters);
         self.has_quorum(digest)
     }
 
     fn has_quorum(&self, digest: Digest) -> bool {
-        let voters = self.voters.get(&digest);
-        voters.is_some_and(|voters| voters.len() >= self.quorum_size)
+        self.0
+            .get(&digest)
+            .is_some_and(|(voters, quorum_size)| voters.len() >= *quorum_size)
     }
 }
 
@@ -198,10 +199,10 @@ impl Invariants {
             genesis_block: committee.get_start_block(),
             newest_committee: committee.clone(),
             proposed_blocks: BTreeMap::new(),
-            prepare_votes: VoteCounts::new(committee.get_quorum_size()),
-            commit_votes: VoteCounts::new(committee.get_quorum_size()),
-            checkpoint_votes: VoteCounts::new(committee.get_quorum_size()),
-            fast_votes: VoteCounts::new(committee.get_replica_count() - 1),
+            prepare_votes: VoteCounts::default(),
+            commit_votes: VoteCounts::default(),
+            checkpoint_votes: VoteCounts::default(),
+            fast_votes: VoteCounts::default(),
             certified_blocks: BTreeMap::new(),
             committed_blocks: BTreeMap::new(),
             executed_blocks: BTreeMap::new(),
@@ -314,30 +315,52 @@ impl Invariants {
         let block_voters = byzantine_replicas
             .map(|facts| facts.index)
             .chain(signer.clone());
+        let count_replicas = |block: BlockRef| {
+            let committee = self
+                .newest_committee
+                .find_committee(block.height.get_epoch());
+            committee
+                .unwrap_or(&self.newest_committee)
+                .get_replica_count()
+        };
+        let get_quorum_size = |block| count_replicas(block) / 3 * 2 + 1;
         match statement {
             SignedStatement::Prepare(vote) => {
                 let block = vote.statement.0;
-                if self.prepare_votes.add_votes(block.digest, block_voters) {
+                if self
+                    .prepare_votes
+                    .add_votes(block.digest, block_voters, get_quorum_size(block))
+                {
                     raise_highest_block(&mut self.certified_blocks, block);
                 }
             }
             SignedStatement::Commit(vote) => {
                 let block = vote.statement.0;
-                if self.commit_votes.add_votes(block.digest, block_voters) {
+                if self
+                    .commit_votes
+                    .add_votes(block.digest, block_voters, get_quorum_size(block))
+                {
                     raise_highest_block(&mut self.committed_blocks, block);
                 }
             }
             SignedStatement::Checkpoint(vote) => {
                 let checkpoint = vote.statement;
                 let digest = Digest::compute_encoded(Checkpoint::DOMAIN, &checkpoint);
-                if self.checkpoint_votes.add_votes(digest, signer) {
+                if self.checkpoint_votes.add_votes(
+                    digest,
+                    signer,
+                    get_quorum_size(checkpoint.block),
+                ) {
                     self.stable_checkpoints
                         .insert(checkpoint.number, checkpoint);
                 }
             }
             SignedStatement::FastVote(vote) => {
                 let block = vote.statement.0;
-                if self.fast_votes.add_votes(block.digest, block_voters) {
+                if self
+                    .fast_votes
+                    .add_votes(block.digest, block_voters, count_replicas(block) - 1)
+                {
                     raise_highest_block(&mut self.committed_blocks, block);
                 }
             }

@@ -160,7 +160,7 @@ impl FaultSchedule {
     fn drop_messages(&mut self, simulation: &mut Simulation) {
         let receivers = self.draw_machines(simulation, &[0.4, 0.7, 1.0]);
         let kind = self.random.draw_index(11);
-        let replica_count = simulation.get_settings().replica_count;
+        let replica_count = simulation.get_newest_committee().get_replica_count();
         let mut random = Random::new(self.random.draw_seed());
         simulation.set_message_filter(Some(Box::new(move |_, receiver, message| {
             let is_dropped = match (kind, message) {

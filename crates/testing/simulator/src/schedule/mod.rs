@@ -229,13 +229,15 @@ impl FaultSchedule {
 }
 
 impl Simulation {
-    /// Returns whether at most f replicas are faulty if the one on `machine` is.
+    /// Returns whether at most f replicas are faulty if the one on `machine` is. That is the f of the genesis file, and
+    /// observers count too, so that it holds whenever the cluster shrinks or promotes them.
     pub(crate) fn can_become_faulty(&self, machine: NodeId) -> bool {
-        let index = self.machines[machine].index;
-        let other_faulty_count = (0..self.settings.replica_count)
+        let index = self.get_voter_index(machine);
+        let other_faulty_count = (0..self.list_spares().end)
             .filter(|&other| other != usize::from(index) && self.is_faulty(other))
             .count();
-        other_faulty_count < self.settings.get_fault_limit()
+        let is_idle = self.list_spares().contains(&machine) && self.is_retired(machine);
+        other_faulty_count < self.settings.get_fault_limit() && !is_idle
     }
 
     fn is_faulty(&self, machine_id: NodeId) -> bool {

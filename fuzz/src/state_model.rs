@@ -57,8 +57,10 @@ impl StateModel {
                 }
             }
             StateCommand::Stable(certificate) => self.unmatched = Some(certificate),
-            StateCommand::Reset(_) | StateCommand::EnterEpoch(_) | StateCommand::FetchBlocks(_) => {
-            }
+            StateCommand::Reset(_)
+            | StateCommand::EnterEpoch(_)
+            | StateCommand::FetchBlocks(_)
+            | StateCommand::Refetch { .. } => {}
             StateCommand::Synchronize { .. } => self.is_synchronizing = true,
         }
         let is_reachable = |certificate: &mut StableCertificate| {

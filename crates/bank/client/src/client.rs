@@ -295,6 +295,12 @@ impl Client {
         self.get_current_committee()
     }
 
+    /// Returns the evidence, if a replica has shown a valid proof that contradicts this client's. Either may be forged, so
+    /// the client keeps its own.
+    pub fn get_epoch_conflict(&self) -> Option<heronfield_protocol::EpochConflict> {
+        self.state.pool.get_follower().conflict.get().copied()
+    }
+
     /// Returns the committee of the genesis file, which verifies receipts of any epoch.
     pub fn get_committee(&self) -> &Committee {
         self.state.pool.get_committee()

@@ -265,7 +265,7 @@ impl NetworkThread {
         let (client_index, replica) = split_tag(id);
         if let Some(client) = self.clients.get(&client_index) {
             client.shared.connection_errors.lock()[usize::from(replica)] =
-                reason.map(ToString::to_string);
+                reason.map(|reason| self.describe_closure(reason));
         }
     }
 
@@ -350,6 +350,9 @@ impl Handler for NetworkThread {
     }
 
     fn handle_connected(&mut self, connections: &mut Connections, id: ConnectionId, _: &Peer) {
+        if !self.check_trust(id) {
+            return connections.close_connection(id);
+        }
         let (client_index, replica) = split_tag(id);
         self.set_connection_error(id, None);
         self.apply_input(connections, client_index, Input::Connected(replica));

@@ -46,7 +46,10 @@ impl ClientPool {
     pub fn start_threads(genesis: Genesis, thread_count: usize) -> Result<Self, ConfigError> {
         let origin = Instant::now();
         let cluster = ClusterParameters::from(&genesis);
-        let follower = Arc::new(EpochFollower::new(cluster.committee.clone()));
+        let follower = Arc::new(EpochFollower::new(
+            cluster.committee.clone(),
+            genesis.timestamp,
+        ));
         let dialer = Dialer::start_threads(thread_count)?;
         let start_thread = |index| {
             let event_loop = EventLoop::new(&dialer)?;
@@ -92,7 +95,9 @@ impl ClientPool {
         let limits = limits.clamp_timeout();
         let session_id = SessionId(rand::random());
         let targets = ReplicaTargets::new(config, &self.0.genesis, key.clone(), session_id)?;
-        self.0.follower.add_key_file(&config.key_file);
+        self.0
+            .follower
+            .add_key_file(&config.key_file, &config.genesis_file);
         let committee = self.get_current_committee();
         let keyring = Keyring::new(&config.key_file, config.bank_id, key.get_local_key());
         let session = Box::new(

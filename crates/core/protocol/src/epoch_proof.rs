@@ -6,11 +6,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ApprovedProposal, BlockRef, CertificateError, Compact, Digest, Epoch, ResultCode,
-    StableCertificate, StateSummary, Timestamp, View,
+    ApprovedProposal, BlockContext, BlockHeader, BlockRef, CertificateError, Compact, Digest,
+    Epoch, ResultCode, StableCertificate, StateSummary, Timestamp, View,
 };
 
-/// Marks the state after the block that has accepted a change of replicas. Later blocks of its epoch are not executed.
+/// Marks the state after the block that has accepted a change of replicas. Later blocks of its epoch are not executed,
+/// except that of a view reset.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
@@ -24,6 +25,19 @@ pub struct Seal {
     pub calendar_time: Timestamp,
     /// The [digest](crate::Proposal::compute_digest) of the accepted proposal.
     pub proposal_digest: Digest,
+}
+
+impl Seal {
+    /// Returns the context in which the later `block` of the sealed epoch is executed, if it is. Only the block of a view
+    /// reset is, so that its restrictions precede the next epoch. It keeps the time from which that epoch starts.
+    pub fn find_execution_context(&self, block: &BlockHeader) -> Option<BlockContext> {
+        let context = block.get_context();
+        context.reset_number.map(|_| BlockContext {
+            timestamp: self.timestamp,
+            calendar_time: self.calendar_time,
+            ..context
+        })
+    }
 }
 
 /// Shows that one committee has ended its epoch, and which committee follows.
@@ -65,6 +79,22 @@ pub enum EpochProofError {
     /// The ledger would have rejected the change.
     #[error("the proof's change of replicas is {0}")]
     Change(ResultCode),
+}
+
+/// Two valid proofs that give one epoch different fingerprints.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "two valid proofs give epoch {epoch} the fingerprints {own_fingerprint} (trusted here) and {other_fingerprint}: \
+     2f+1 operators' keys of the epoch before have leaked, or a view reset has replaced the first proof; compare both with \
+     the fingerprint that the operators publish"
+)]
+pub struct EpochConflict {
+    /// The first epoch in which the two chains differ.
+    pub epoch: Epoch,
+    /// Its fingerprint in the verifier's chain.
+    pub own_fingerprint: Digest,
+    /// Its fingerprint in the other.
+    pub other_fingerprint: Digest,
 }
 
 impl From<EpochProofError> for io::Error {

@@ -34,7 +34,7 @@ pub use certificate::{Certificate, CertificateError, StableCertificate};
 pub use committee::{Committee, Member};
 pub use delivery_window::DeliveryWindow;
 pub use epoch::EpochConfig;
-pub use epoch_proof::{EpochProof, EpochProofError, Seal};
+pub use epoch_proof::{EpochConflict, EpochProof, EpochProofError, Seal};
 pub use format_version::SupportedVersion;
 pub use genesis::{Genesis, GenesisBank, GenesisReplica};
 pub use heronfield_payments::*;

@@ -404,3 +404,36 @@ fn admit_promote_and_remove_observers_without_counting_them() {
         Err(KeyInUse)
     );
 }
+
+#[test]
+fn find_a_conflict_only_in_a_valid_proof_of_another_epoch_start() {
+    let (first, numbers, reset_view) = (build_committee(4), [0, 1, 2], View::for_reset(1).0 + 1);
+    let [own_change, other_change] =
+        [100, 101].map(|number| build_change(0, 4, &[build_member(3, number)]));
+    let enter_epoch = |view| {
+        first
+            .verify_successor(build_proof(&first, &numbers, own_change, view))
+            .unwrap()
+    };
+    for (own_view, proof, is_conflict) in [
+        (9, build_proof(&first, &numbers, own_change, 12), false),
+        (9, build_proof(&first, &numbers, other_change, 9), true),
+        (9, build_proof(&first, &[0, 1, 50], other_change, 9), false),
+        (
+            9,
+            build_proof(&first, &numbers, own_change, reset_view),
+            true,
+        ),
+        (
+            reset_view,
+            build_proof(&first, &numbers, other_change, 9),
+            false,
+        ),
+    ] {
+        assert_eq!(
+            enter_epoch(own_view).find_conflict(&proof).is_some(),
+            is_conflict,
+            "{proof:?}"
+        );
+    }
+}

@@ -225,6 +225,7 @@ impl ObserverStage {
             FetchFailure::Forked => {
                 self.alarms
                     .insert("fork", crate::execution_feed::report_fork(height));
+                self.commands.push(StateCommand::Refetch { generation });
                 self.close_feed(Phase::NotExecuting);
             }
         }

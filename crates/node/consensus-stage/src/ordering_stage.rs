@@ -347,6 +347,8 @@ impl OrderingStage {
             fed_height = feed.get_executed_height();
             if feed.is_forked() {
                 self.alarms.insert("fork", report_fork(fed_height));
+                let generation = feed.get_generation();
+                actions.push(OrderingAction::State(StateCommand::Refetch { generation }));
                 self.close_feed(now);
                 self.state_progress.phase = Phase::NotExecuting;
             } else if feed.get_next_height() < self.consensus.get_tail_start_height() {

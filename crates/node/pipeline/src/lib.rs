@@ -41,6 +41,12 @@ pub enum StateCommand {
     /// Ordering has stored the proofs of this committee, and orders its epoch from now on. The state reports
     /// [`StateEvent::Loaded`] once it is at the start block or beyond, after a state transfer if it lacks the seal.
     EnterEpoch(Committee),
+    /// The state is not on the committed chain, and gets no more blocks. If all of it came from peers, it is replaced
+    /// by state transfer. Any other stays, because it may be the only record of what a view reset has dropped.
+    Refetch {
+        /// The generation of the last [`StateEvent::Loaded`].
+        generation: u64,
+    },
     /// An observer needs the blocks after this checkpoint. It gets one [`StateEvent::Fetched`], unless a later command
     /// replaces this one.
     FetchBlocks(Checkpoint),

@@ -43,7 +43,7 @@ pub enum Message {
     Suspend(Suspension),
     /// History ─► execution: the checkpoint with `number` is synced.
     Synced { generation: u64, number: u64 },
-    /// History ─► execution: the state is wrong, and is to be rebuilt at `height` or later.
+    /// History or recovery ─► execution: the state is wrong, and is to be rebuilt at `height` or later.
     Diverged { generation: u64, height: Height },
     /// History ─► recovery: a base image to write.
     WriteImage(NewImage),

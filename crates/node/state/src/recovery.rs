@@ -10,6 +10,7 @@ mod checkpoint_poll;
 mod disk_monitor;
 mod downloads;
 mod expiry;
+mod fetched_marker;
 mod fetcher;
 mod id_download;
 mod id_maintenance;
@@ -29,7 +30,7 @@ use std::sync::Arc;
 
 pub use checkpoint_poll::POLL_REQUEST_ID;
 pub use downloads::Downloads;
-use heronfield_protocol::{Digest, StateSummary};
+use heronfield_protocol::{BlockRef, Digest, StateSummary};
 use heronfield_state_files::certified::{
     CertifiedState, CheckpointWriter, get_expired_checkpoint_path,
 };
@@ -38,6 +39,7 @@ use heronfield_storage::IoError;
 pub use loader::Loader;
 pub use maintenance::Maintenance;
 
+use self::fetched_marker::FetchedMarker;
 use crate::context::RecoveryContext;
 
 /// What the loader and the maintenance pass back and forth.
@@ -48,6 +50,9 @@ pub struct Resources {
     pub archive_downloads: Downloads,
     /// The files that awaited repair when a load began. It may not read them.
     pub damaged_files: Vec<StateFile>,
+    pub fetched_marker: FetchedMarker,
+    /// The blocks of the fetched states that have turned out to be dropped.
+    dropped_blocks: Vec<BlockRef>,
     checkpoint_writer: CheckpointWriter,
     /// The state that the checkpoint file names.
     stored_summary: Option<StateSummary>,
@@ -63,6 +68,8 @@ impl Resources {
             downloads: Downloads::new(Arc::clone(&context), 0),
             archive_downloads: Downloads::new(Arc::clone(&context), 1 << 63),
             damaged_files: Vec::new(),
+            fetched_marker: FetchedMarker::default(),
+            dropped_blocks: Vec::new(),
             checkpoint_writer: CheckpointWriter::default(),
             stored_summary: None,
             written_ids_root: None,
@@ -100,6 +107,24 @@ impl Resources {
         Ok(())
     }
 
+    /// Continues as after a start without a stored state. The next load keeps the files that its target shares.
+    pub fn discard_fetched_state(&mut self) -> Result<(), IoError> {
+        tracing::warn!("a view reset has dropped the fetched state; fetching another");
+        let certified = self.context.store.get_certified();
+        self.dropped_blocks
+            .extend(certified.map(|state| state.checkpoint.block));
+        self.downloads.cancel_all();
+        self.context.restore_certified(None);
+        self.context.store.details.forget_coverage();
+        self.damaged_files.clear();
+        (
+            self.checkpoint_writer,
+            self.written_ids_root,
+            self.synced_segment_count,
+        ) = Default::default();
+        self.rename_checkpoint_file()
+    }
+
     /// Returns whether the state that the checkpoint file names needs `file`.
     fn is_stored_file(&self, file: StateFile) -> bool {
         self.stored_summary
@@ -110,6 +135,10 @@ impl Resources {
     /// start would otherwise fetch them again.
     fn invalidate_stored_state(&mut self) -> Result<(), IoError> {
         tracing::warn!("free space is short; the stored state is removed during the transfer");
+        self.rename_checkpoint_file()
+    }
+
+    fn rename_checkpoint_file(&mut self) -> Result<(), IoError> {
         self.stored_summary = None;
         let directory = &self.context.store.directory;
         directory

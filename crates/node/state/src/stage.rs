@@ -158,6 +158,7 @@ pub fn route_command(command: StateCommand) -> (StageId, StateInput) {
         | StateCommand::EnterEpoch(_) => StageId::Execution,
         StateCommand::Stable(_) => StageId::History,
         StateCommand::FetchBlocks(_) => StageId::Follower,
+        StateCommand::Refetch { .. } => StageId::Recovery,
         StateCommand::Reset(_) => StageId::Recovery,
     };
     (stage_id, StateInput::Command(command))

@@ -3,6 +3,8 @@
 //! Epoch proofs verify themselves, so they may come from any listener. Each party saves those that it has verified
 //! beside its key, and so never again trusts the keys that they retire.
 
+mod trust;
+
 use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -18,6 +20,8 @@ use heronfield_signer::TlsKey;
 use heronfield_transport::{
     ANY_REMOTE_KEY, ConnectionKind, ConnectionLimits, DialOptions, Hello, RawPublicKey, query_each,
 };
+
+pub use self::trust::{Confirmation, confirm_committee, search_conflict};
 
 const SAVED_FILE_NAME: &str = "epochs.json";
 /// On a status connection, this byte and an epoch ask for the proofs from that epoch on.
@@ -116,7 +120,8 @@ pub fn fetch_committee(
 ) -> Committee {
     let mut newest = committee.clone();
     loop {
-        let answers = ask_for_proofs(&newest, configured, key).unwrap_or_default();
+        let answers =
+            ask_for_proofs(&newest, newest.get_epoch(), configured, key).unwrap_or_default();
         let follow_answer = |answer: &Vec<u8>| {
             newest
                 .follow_proofs(&decode_value::<Vec<EpochProof>>(answer).ok()?)
@@ -184,12 +189,13 @@ fn ask_members(
         .into_iter()
         .zip(committee.get_members());
     let targets = replicas.map(|(location, member)| (location.address, member.tls_key.0));
-    send_question(committee, targets, key, tag)
+    send_question(committee, targets, key, (tag, committee.get_epoch()))
         .unwrap_or_else(|| vec![None; committee.get_replica_count()])
 }
 
 fn ask_for_proofs(
     committee: &Committee,
+    first_epoch: Epoch,
     configured: &[Location],
     key: &impl TlsKey,
 ) -> Option<Vec<Vec<u8>>> {
@@ -204,7 +210,7 @@ fn ask_for_proofs(
         .into_iter()
         .map(|address| (address, ANY_REMOTE_KEY));
     Some(
-        send_question(committee, targets, key, PROOFS_TAG)?
+        send_question(committee, targets, key, (PROOFS_TAG, first_epoch))?
             .into_iter()
             .flatten()
             .collect(),
@@ -215,7 +221,7 @@ fn send_question(
     committee: &Committee,
     targets: impl Iterator<Item = (String, RawPublicKey)>,
     key: &impl TlsKey,
-    tag: u8,
+    question: (u8, Epoch),
 ) -> Option<Vec<Option<Vec<u8>>>> {
     let identity = key.build_identity().ok()?;
     let targets = targets.map(|(address, remote_key)| DialOptions {
@@ -228,12 +234,7 @@ fn send_question(
         rank: 0,
         gate: None,
     });
-    let answers = query_each(
-        targets.collect(),
-        &encode_value(&(tag, committee.get_epoch())),
-        FETCH_TIMEOUT,
-    )
-    .ok()?;
+    let answers = query_each(targets.collect(), &encode_value(&question), FETCH_TIMEOUT).ok()?;
     Some(answers.into_iter().map(Result::ok).collect())
 }
 

@@ -446,7 +446,7 @@ impl MockCluster {
             operator_key: SigningKey::generate_random().get_public_key(),
         };
         let genesis = Genesis::new(
-            Timestamp(0),
+            Timestamp::read_clock(),
             Parameters {
                 segment_record_count: 4,
                 ..Parameters::default()

@@ -35,6 +35,16 @@ impl Simulation {
         self.machines[machine].committee.get_epoch()
     }
 
+    /// Returns the present consensus key of `machine`.
+    pub fn get_consensus_key(&self, machine: NodeId) -> SigningKey {
+        self.machines[machine].consensus_key.clone()
+    }
+
+    /// Returns whether any replica has executed a block that ends an epoch.
+    pub fn has_sealed_block(&self) -> bool {
+        self.invariants.has_sealed_block()
+    }
+
     /// Returns whether `machine` has stored a committee without its key.
     pub(super) fn is_retired(&self, machine: NodeId) -> bool {
         let machine = &self.machines[machine];

@@ -155,6 +155,7 @@ impl Simulation {
                     }
                     StateCommand::Stable(_)
                     | StateCommand::Reset(_)
+                    | StateCommand::Refetch { .. }
                     | StateCommand::FetchBlocks(_)
                     | StateCommand::EnterEpoch(_) => {}
                 }

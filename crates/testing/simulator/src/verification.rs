@@ -149,8 +149,14 @@ impl Simulation {
                 .iter()
                 .filter(|machine| !machine.is_byzantine && machine.process.is_some());
             machines.all(|machine| {
-                let has_damaged_records = cluster
-                    .get_status(machine.index.into())
+                let has_damaged_records = machine
+                    .process
+                    .as_ref()
+                    .map(|process| {
+                        process
+                            .ordering
+                            .get_status(machine.read_clocks(cluster.now))
+                    })
                     .is_some_and(|status| status.alarms.contains_key("state_damaged"));
                 machine.details_status.as_ref().is_some_and(|status| {
                     status.is_complete()

@@ -1,7 +1,7 @@
 //! The operators' steps of a view reset, on the disks of stopped replicas.
 
-use heronfield_admin::StoredState;
 use heronfield_admin::view_reset::{Report, StoppedReplica};
+use heronfield_admin::{StateInventory, StoredState};
 use heronfield_consensus::LogEntry;
 use heronfield_consensus_stage::{RecoveredLog, WalStage};
 use heronfield_protocol::peer_message::LatestCertificates;
@@ -11,11 +11,11 @@ use heronfield_storage::{
     DataDirectory, IoError, create_directory_durably, read_file, replace_file,
 };
 
-use super::machine::{DATA_PATH, STATE_PATH};
+use super::machine::{DATA_PATH, Machine, STATE_PATH};
 use super::{NodeId, Simulation};
 
 impl Simulation {
-    /// Returns the replica set.
+    /// Returns the committee of the genesis file.
     pub fn get_committee(&self) -> &Committee {
         &self.keys.committee
     }
@@ -47,8 +47,16 @@ impl Simulation {
         let directory =
             DataDirectory::open_for_replica(&*file_system, DATA_PATH.as_ref(), identity);
         let wal_path = directory.expect("the replica is stopped").get_wal_path();
-        WalStage::open_log(file_system, &wal_path, self.settings.wal, &keys.committee)
-            .expect("the disk has no faults")
+        let (wal, mut log) = WalStage::open_log(
+            file_system,
+            &wal_path,
+            self.settings.wal,
+            &machine.committee,
+        )
+        .expect("the disk has no faults");
+        log.enter_epoch(&machine.committee)
+            .expect("the machine has entered that epoch");
+        (wal, log)
     }
 
     /// Replaces the certificates in the WAL of the stopped replica on `machine`.
@@ -65,15 +73,24 @@ impl Simulation {
 
     /// Opens the WAL and the key of the stopped replica on `machine`.
     pub fn open_stopped_replica(&self, machine: NodeId) -> StoppedReplica {
-        let (index, keys) = (self.machines[machine].index, &self.keys);
-        let key = keys.consensus_keys[usize::from(index)].clone();
-        StoppedReplica::new(keys.committee.clone(), index, key, self.open_wal(machine))
+        let Machine {
+            index,
+            committee,
+            consensus_key,
+            ..
+        } = &self.machines[machine];
+        StoppedReplica::new(
+            committee.clone(),
+            *index,
+            consensus_key.clone(),
+            self.open_wal(machine),
+        )
     }
 
     /// Returns the report of the stopped replica on `machine`, after a round trip through its file format.
     pub fn create_reset_report(&mut self, machine: NodeId) -> Report {
         let (genesis, nonce) = (&self.keys.genesis, self.random.draw_seed());
-        let committee = &self.keys.committee;
+        let committee = &self.machines[machine].committee;
         let file_system = self.machines[machine].disk.mount_file_system();
         let state =
             StoredState::open_directory(&file_system, genesis, committee, STATE_PATH.as_ref(), &[]);
@@ -81,11 +98,20 @@ impl Simulation {
             .ok()
             .and_then(|state| state.get_certificate().cloned());
         let replica = self.open_stopped_replica(machine);
-        let report = replica.create_report(certificate, nonce);
+        let mut report = replica
+            .create_report(certificate, nonce)
+            .expect("the disk has no faults");
+        if self.invariants.has_sealed_block() {
+            report.inventory = StateInventory::read_directory(
+                &file_system,
+                genesis,
+                committee,
+                STATE_PATH.as_ref(),
+            )
+            .expect("the disk has no faults");
+        }
         let key = &self.keys.tls_keys[usize::from(self.machines[machine].index)];
-        let contents = report
-            .expect("the disk has no faults")
-            .sign_report(committee, key);
+        let contents = report.sign_report(committee, key);
         Report::verify_report(&contents, committee).expect("the report has just been signed")
     }
 

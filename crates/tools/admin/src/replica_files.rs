@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use heronfield_protocol::{Committee, Digest, Genesis};
+use heronfield_state_files::epochs::read_committee;
 use heronfield_storage::{
     DataDirectory, FileSystem, OsFileSystem, TimeoutFileSystem, VolumeMarker,
 };
@@ -42,6 +43,15 @@ impl ReplicaFiles {
     /// Returns the state directory.
     pub fn get_state_path(&self) -> PathBuf {
         self.directory.join("state")
+    }
+
+    /// Returns the newest committee that the state directory alone proves.
+    pub fn read_stored_committee(&self) -> Result<Committee> {
+        Ok(read_committee(
+            &OsFileSystem,
+            &self.get_state_path(),
+            &self.genesis.build_committee(),
+        )?)
     }
 
     /// Returns the directory of the archive.

@@ -24,6 +24,7 @@ pub use heronfield_safety::ResetApproval;
 use heronfield_safety::{ResetRefusal, ResetSigner, Verified};
 use heronfield_storage::WalError;
 
+use self::pending_epoch::excludes_next_quorum;
 pub use self::plan::{Plan, PlanError};
 pub use self::report::{Report, ReportError};
 pub use self::restrictions::{ReportedRestrictions, RestrictingWrite};
@@ -53,6 +54,11 @@ pub enum ResetError {
         confirmation_count: usize,
         required_count: usize,
     },
+    #[error(
+        "the reset may drop transfers of the next epoch: the approvals of a lossless plan must include f+1 of its \
+         voters with an intact voting record; add such approvals, or pass --accept-loss"
+    )]
+    PossibleLossInNextEpoch,
     #[error("the approvals are invalid: {0}")]
     InvalidApproval(#[from] CertificateError),
     #[error(transparent)]
@@ -153,6 +159,13 @@ impl StoppedReplica {
             .collect();
         let (block, approvals) = select_quorum(approvals, self.committee.get_quorum_size())?;
         let required_count = self.committee.get_weak_quorum_size();
+        let replicas = Vec::from_iter(confirmers.iter().copied());
+        if !accepts_loss
+            && confirmers.len() >= required_count
+            && !excludes_next_quorum(&self.committee, &self.entry.blocks, &replicas)
+        {
+            return Err(ResetError::PossibleLossInNextEpoch);
+        }
         if !accepts_loss && confirmers.len() < required_count {
             return Err(ResetError::PossibleLoss {
                 confirmation_count: confirmers.len(),

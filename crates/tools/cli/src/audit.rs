@@ -16,7 +16,9 @@ use heronfield_formats::time::format_time;
 use heronfield_ledger::{HashSeed, Tables};
 use heronfield_protocol::money::format_minor_units;
 use heronfield_protocol::record::decode_records;
-use heronfield_protocol::{Command, Currency, Digest, Event, Genesis, OperationId};
+use heronfield_protocol::{
+    Command, Committee, Currency, Digest, Epoch, Event, Genesis, OperationId,
+};
 use heronfield_setup::accounts_file::read_accounts;
 use heronfield_setup::build_opening_tables;
 use serde::Serialize;
@@ -25,6 +27,7 @@ use serde_json::Value;
 use crate::backup::restrict_backup;
 use crate::record_fields::describe_record;
 use crate::replica::locate_replica_files;
+use crate::trust::TrustOptions;
 
 /// The arguments of `audit`.
 #[derive(Debug, Args)]
@@ -36,7 +39,7 @@ pub struct AuditArguments {
         required_unless_present = "config"
     )]
     directory: Option<PathBuf>,
-    /// The genesis file, which is all that the audit trusts
+    /// The genesis file
     #[arg(long, value_name = "FILE", requires = "directory")]
     genesis: Option<PathBuf>,
     /// A replica.toml, in place of DIR and --genesis
@@ -53,6 +56,8 @@ pub struct AuditArguments {
     /// List every bank's write with this id, in the archive too
     #[arg(long, value_name = "ID", value_parser = parse_id)]
     find: Option<OperationId>,
+    #[command(flatten)]
+    trust: TrustOptions,
 }
 
 #[derive(Serialize)]
@@ -113,13 +118,27 @@ pub fn run_audit(arguments: &AuditArguments, output: &Output) -> Result<()> {
             "--accounts-file does not give the state_root of the genesis file (a network with --history-size has no such file)"
         );
     }
+    let mut certificate = None;
     let findings = files.read_state(&arguments.archives, |state| {
+        certificate = state.get_certificate().cloned();
         audit_state(
             &state,
             opening_tables.as_mut().map(Tables::fork_tables),
             arguments.find,
         )
     })?;
+    let newest = std::cmp::max_by_key(
+        files.read_stored_committee()?,
+        files.committee.clone(),
+        Committee::get_epoch,
+    );
+    let (first, proofs) = (
+        files.genesis.build_committee(),
+        newest.list_proofs_since(Epoch(0)),
+    );
+    arguments
+        .trust
+        .check_certificate(&first, &proofs, certificate.as_ref())?;
     output.print_result(&findings, &findings)?;
     for report in &findings.currencies {
         ensure!(

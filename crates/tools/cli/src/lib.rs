@@ -18,6 +18,7 @@ mod replica;
 pub mod status;
 mod submit;
 mod token;
+mod trust;
 mod view_reset;
 
 pub use command::{Command, CommandLine};

@@ -21,7 +21,7 @@ use heronfield_console::json_file::{create_json_file, read_json_file};
 use heronfield_console::progress::start_spinner;
 use heronfield_files::{Access, create_file};
 use heronfield_formats::time::format_time;
-use heronfield_protocol::{Checkpoint, Genesis, ReplicaIndex, SigningKey, Timestamp};
+use heronfield_protocol::{Checkpoint, Committee, Genesis, ReplicaIndex, SigningKey, Timestamp};
 use heronfield_replica::{ReplicaConfig, open_data_directory};
 use heronfield_storage::{DataDirectory, FileSystem, OsFileSystem};
 use serde::{Deserialize, Serialize};
@@ -176,6 +176,22 @@ impl LockedReplica {
             config.wal.build_config(),
             &committee,
         )?;
+        // The next append ends the use of the logged blocks, which may be the only way to the sealed state.
+        let stored_epoch = locate_replica_files(config_path)?
+            .read_stored_committee()?
+            .get_epoch();
+        let seal = committee
+            .find_committee(stored_epoch.get_next())
+            .and_then(Committee::get_opening_seal);
+        ensure!(
+            wal.1
+                .entry
+                .blocks
+                .iter()
+                .all(|full| Some(full.block.get_ref()) != seal.map(|seal| seal.block)),
+            "this replica has yet to store the state that ends epoch {stored_epoch}; run it until `status` shows the next \
+             epoch on it, and report again"
+        );
         wal.1.enter_epoch(&committee)?;
         Ok(Self {
             index: keys.index,
@@ -250,8 +266,11 @@ fn read_inventory(files: &ReplicaFiles) -> Result<(StateInventory, Option<Checkp
             )
         });
     // The reset starts from a state of the present epoch.
-    let is_present = |checkpoint: &Checkpoint| checkpoint.get_epoch() == committee.get_epoch();
-    Ok((inventory, loadable.ok().flatten().filter(is_present)))
+    let checkpoint = loadable.ok().flatten();
+    Ok((
+        inventory,
+        checkpoint.and_then(|checkpoint| committee.to_own_checkpoint(checkpoint)),
+    ))
 }
 
 impl PlanArguments {
@@ -379,10 +398,12 @@ fn apply_approvals(paths: &[PathBuf], accepts_loss: bool, config_path: &Path) ->
 fn describe_plan(plan: &Plan, reports: &[Report]) -> Value {
     let is_holder = |report: &&Report| match &plan.split_state {
         Some(state) => state.has_part_in(&report.inventory),
-        None => report
-            .stored
-            .as_ref()
-            .is_some_and(|stored| stored.statement == plan.checkpoint),
+        None => report.stored.as_ref().is_some_and(|stored| {
+            // The start of an epoch has the root of the sealed state.
+            let is_sealed = stored.statement.get_epoch() < plan.checkpoint.get_epoch();
+            stored.statement == plan.checkpoint
+                || is_sealed && stored.statement.state_root == plan.checkpoint.state_root
+        }),
     };
     let holders = BTreeSet::from_iter(reports.iter().filter(is_holder).map(|report| report.index));
     json!({

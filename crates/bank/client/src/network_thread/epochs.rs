@@ -22,6 +22,25 @@ impl NetworkThread {
         self.follow_committee(connections, client_index);
     }
 
+    /// Returns whether the new connection `id` may be used, and starts to renew the committee's confirmation if that is due.
+    pub(super) fn check_trust(&self, id: ConnectionId) -> bool {
+        if let Some(client) = self.clients.get(&split_tag(id).0)
+            && self.follower.needs_confirmation()
+        {
+            self.follower.start_fetch(&client.shared.targets);
+        }
+        self.follower.is_trusted()
+    }
+
+    pub(super) fn describe_closure(&self, reason: &CloseReason) -> String {
+        match reason {
+            CloseReason::ClosedLocally if !self.follower.is_trusted() => {
+                "reachable, but not used until 2f+1 replicas have confirmed that their epoch is the present one".to_owned()
+            }
+            _ => reason.to_string(),
+        }
+    }
+
     /// Fetches proofs if the failed dial `id` suggests that the replicas have changed: the listener has another key,
     /// or none is left at the addresses that governance has set.
     pub(super) fn look_for_epochs(&self, id: ConnectionId, reason: &CloseReason) {

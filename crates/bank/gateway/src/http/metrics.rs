@@ -77,6 +77,11 @@ pub(super) async fn get_metrics(State(gateway): SharedGateway) -> impl IntoRespo
             "Replicas with an open connection",
             client.get_connected_count(),
         ),
+        (
+            "epoch_conflict",
+            "1 once a replica has shown a valid epoch proof that contradicts the saved ones",
+            client.get_epoch_conflict().is_some().into(),
+        ),
     ] {
         registry.register(name, help, ConstGauge::new(value as f64));
     }

@@ -6,8 +6,9 @@ use std::sync::Arc;
 
 use super::{Committee, Member};
 use crate::{
-    ApprovedProposal, BlockRef, Checkpoint, Compact, Digest, Epoch, EpochProof, EpochProofError,
-    GovernanceAction, MAX_REPLICA_COUNT, PublicKey, ReplicaChange, ReplicaIndex, ResultCode, Seal,
+    ApprovedProposal, BlockRef, Checkpoint, Compact, Digest, Epoch, EpochConflict, EpochProof,
+    EpochProofError, GovernanceAction, MAX_REPLICA_COUNT, PublicKey, ReplicaChange, ReplicaIndex,
+    ResultCode, Seal,
 };
 
 /// Where a committee after the first comes from.
@@ -177,6 +178,30 @@ impl Committee {
         })
     }
 
+    /// Returns the conflict if `proof` is valid, and starts an epoch of this chain differently. A proof that a view reset
+    /// of this chain has replaced is none. Only a proof that differs costs a verification.
+    pub fn find_conflict(&self, proof: &EpochProof) -> Option<EpochConflict> {
+        let previous = self.find_committee(proof.get_epoch())?;
+        let (own, seal) = (
+            self.find_committee(previous.epoch.get_next())?,
+            proof.summary.seal?,
+        );
+        let (own_view, view) = (own.start_block.view, proof.compute_first_view(&seal));
+        if (own.get_opening_seal(), own_view) == (Some(seal), view)
+            || view.precedes_reset_of(own_view)
+        {
+            return None;
+        }
+        Some(EpochConflict {
+            epoch: own.epoch,
+            own_fingerprint: own.get_fingerprint(),
+            other_fingerprint: previous
+                .verify_successor(proof.clone())
+                .ok()?
+                .get_fingerprint(),
+        })
+    }
+
     /// Returns the digest that identifies the epoch and all before it. That of epoch 0 is the genesis file's.
     pub fn get_fingerprint(&self) -> Digest {
         self.start_block.digest
@@ -223,6 +248,16 @@ impl Committee {
             || next.and_then(Self::get_opening_proof).is_some_and(|proof| {
                 proof.certificate.statement.state_root == checkpoint.state_root
             })
+    }
+
+    /// Returns the checkpoint of this epoch that a state at `checkpoint` is at: itself, or the start checkpoint.
+    pub fn to_own_checkpoint(&self, checkpoint: Checkpoint) -> Option<Checkpoint> {
+        match checkpoint.get_epoch() == self.epoch {
+            true => Some(checkpoint),
+            false => self
+                .build_start_checkpoint()
+                .filter(|start| start.state_root == checkpoint.state_root),
+        }
     }
 
     /// Returns the checkpoint at the start block, which stands for the sealed state; `None` in epoch 0. Nobody signs it.

@@ -13,7 +13,7 @@ use heronfield_protocol::authenticator::SessionCredential;
 use heronfield_protocol::request::MAX_BANK_SESSION_COUNT;
 use heronfield_protocol::status::Phase;
 use heronfield_protocol::{
-    BankId, BankMessage, Committee, Epoch, EpochProof, Now, PeerMessage, ReplicaIndex,
+    BankId, BankMessage, Committee, Digest, Epoch, EpochProof, Now, PeerMessage, ReplicaIndex,
     ReplicaStatus, VerifiedRequest,
 };
 use heronfield_safety::EpochRefusal;
@@ -55,7 +55,8 @@ pub struct EpochStage {
     /// The newest verified committee. The epoch has ended if that is not the one in `setup`.
     newest: Committee,
     step: Step,
-    is_seal_stored: bool,
+    /// The root of the last sealed state that is stored. A view reset after the seal gives another.
+    stored_seal_root: Option<Digest>,
     /// The WAL commands and verification jobs of `stage` whose results have not arrived.
     pending_count: usize,
     peers: PeerEpochs,
@@ -89,7 +90,7 @@ impl EpochStage {
             newest: setup.epoch.committee.clone(),
             setup,
             step: Step::Ordering,
-            is_seal_stored: false,
+            stored_seal_root: None,
             pending_count: 0,
             peers: PeerEpochs::default(),
             credentials: BTreeMap::new(),
@@ -183,7 +184,7 @@ impl EpochStage {
             OrderingInput::Verified(_) => self.pending_count -= 1,
             OrderingInput::Committee(ref committee) => self.adopt_committee(committee.clone(), now),
             OrderingInput::State(StateEvent::Sealed(ref proof)) if proof.get_epoch() == epoch => {
-                self.is_seal_stored = true;
+                self.stored_seal_root = Some(proof.certificate.statement.state_root);
                 if !self.add_proof((**proof).clone(), now) {
                     tracing::error!(%epoch, "the proof of the sealed state is invalid");
                 }
@@ -355,7 +356,7 @@ impl EpochStage {
         let has_blocks = signed.is_some_and(|signed| signed.number >= certified.number)
             || stage.consensus.get_status(now).height >= certified.block.height;
         let has_state = stage.feed.is_some() || stage.state_progress.phase == Phase::Verifying;
-        self.is_seal_stored || !(has_blocks && has_state)
+        self.stored_seal_root == Some(certified.state_root) || !(has_blocks && has_state)
     }
 
     fn enter_epoch(&mut self, now: Now, actions: &mut Vec<OrderingAction>) {
@@ -402,7 +403,7 @@ impl EpochStage {
             &mut self.stage,
             OrderingStage::new(self.setup.clone(), log, nonce, now),
         );
-        (self.step, self.is_seal_stored) = (Step::Ordering, false);
+        (self.step, self.stored_seal_root) = (Step::Ordering, None);
         self.peers
             .retain_peers(|peer| committee.shares_replica(&previous, peer));
         self.restore_connections(old_stage, now);

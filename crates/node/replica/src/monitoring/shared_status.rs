@@ -1,11 +1,11 @@
 //! The newest status, which the ordering loop publishes and other threads read.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use heronfield_protocol::status::DetailsStatus;
 use heronfield_protocol::status::{ArchiveStatus, Phase};
-use heronfield_protocol::{ReplicaIndex, ReplicaStatus, RulesVersion};
+use heronfield_protocol::{EpochConflict, ReplicaIndex, ReplicaStatus, RulesVersion};
 use parking_lot::Mutex;
 
 use super::duplicate_peers::DuplicatePeers;
@@ -20,6 +20,7 @@ pub(crate) struct SharedStatus {
     archive: Mutex<Option<ArchiveStatus>>,
     details: Mutex<Option<DetailsStatus>>,
     pub duplicate_peers: Mutex<DuplicatePeers>,
+    pub epoch_conflict: OnceLock<EpochConflict>,
     pub is_archive_discarded: bool,
 }
 
@@ -38,6 +39,7 @@ impl SharedStatus {
             archive: Mutex::default(),
             details: Mutex::default(),
             duplicate_peers: Mutex::default(),
+            epoch_conflict: OnceLock::new(),
             is_archive_discarded: false,
         }
     }
@@ -61,6 +63,11 @@ impl SharedStatus {
             .describe_duplicates(Instant::now())
         {
             status.alarms.insert("duplicate_peer".into(), text);
+        }
+        if let Some(conflict) = self.epoch_conflict.get() {
+            status
+                .alarms
+                .insert("epoch_conflict".into(), conflict.to_string());
         }
         status.is_ready &= status.progress.phase == Phase::Ready;
         status.version = VERSION.into();

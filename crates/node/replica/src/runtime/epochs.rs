@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use heronfield_membership::{fetch_committee, save_committee, update_committee};
+use heronfield_membership::{fetch_committee, save_committee, search_conflict, update_committee};
 use heronfield_protocol::status::Phase;
 use heronfield_protocol::{Committee, Epoch, Genesis, SigningKey};
 use heronfield_state_files::epochs::{read_committee, store_committee};
@@ -15,6 +15,8 @@ use super::router::Router;
 use crate::{ConfigError, ReplicaConfig, ReplicaError, ReplicaKeys};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// The peers' proofs are compared with this replica's at the first poll, and then at one in this many.
+const POLLS_PER_SEARCH: u64 = 300;
 
 /// Returns the keys and the newest known committee. Keys that none lists may belong to a later one, which is fetched.
 pub(super) fn load_identity(
@@ -76,12 +78,13 @@ impl EpochFiles {
 }
 
 /// Asks for later proofs while too few peers are in this replica's epoch. They may all have keys that it does not know.
+/// It also raises the alarm `epoch_conflict`.
 /// The thread ends after the replica, and is not awaited because a fetch blocks.
 pub(super) fn start_proof_polling(
     router: Weak<Router>,
     tls_key: SigningKey,
 ) -> Result<(), ReplicaError> {
-    let poll_once = move || {
+    let poll_once = move |poll_number: u64| {
         std::thread::sleep(POLL_INTERVAL);
         let (status, peers) = router
             .upgrade()
@@ -100,11 +103,22 @@ pub(super) fn start_proof_polling(
                 .ordering_loop
                 .send_command(OrderingCommand::Committee(newest));
         }
+        let locations = peers.configured_locations.read().clone();
+        if poll_number.is_multiple_of(POLLS_PER_SEARCH)
+            && let Some(conflict) = search_conflict(&committee, &locations, &tls_key)
+        {
+            tracing::error!("{conflict}");
+            router
+                .upgrade()?
+                .status
+                .epoch_conflict
+                .get_or_init(|| conflict);
+        }
         Some(())
     };
     let thread = std::thread::Builder::new().name("epochs".into());
     thread
-        .spawn(move || while poll_once().is_some() {})
+        .spawn(move || (0..).try_for_each(poll_once))
         .map(drop)
         .map_err(ReplicaError::System)
 }

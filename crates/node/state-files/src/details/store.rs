@@ -66,6 +66,11 @@ impl DetailsStore {
         list_segments(checked_end_index.max(details_indexes.start))
     }
 
+    /// Makes the next generation verify all details, because its history may differ.
+    pub fn forget_coverage(&self) {
+        self.coverage.lock().checked_end_index = 0;
+    }
+
     /// Notes that the first `record_count` records, whose details are synced, have matched a certificate.
     pub fn record_match(&self, record_count: u64) {
         self.coverage.lock().checked_end_index = record_count;

@@ -24,6 +24,7 @@ use heronfield_state_files::image::{NewImage, PartialImage};
 use super::Resources;
 use super::builder::{StateBuilder, Step};
 use super::checkpoint_poll::CheckpointPoll;
+use super::fetched_marker::FetchedMarker;
 use super::progress::ProgressMeter;
 use super::replay::Replay;
 use super::stall_alarm::StallAlarm;
@@ -67,12 +68,14 @@ impl Loader {
         let context = &resources.context;
         context.store.directory.prepare_directory()?;
         context.archive.prepare_directory()?;
-        let Some(stored) = read_certified_state(
+        let stored = read_certified_state(
             &context.store.directory,
             &context.get_committee(),
             &context.opening,
-        )?
-        else {
+        )?;
+        resources.fetched_marker =
+            FetchedMarker::open_marker(&context.store.directory, stored.is_some())?;
+        let Some(stored) = stored else {
             tracing::warn!("the state has no intact checkpoint file; asking peers");
             return Ok(Self::default());
         };
@@ -107,7 +110,7 @@ impl Loader {
     /// Considers a peer's answer to a checkpoint poll.
     pub fn handle_checkpoint(
         &mut self,
-        context: &RecoveryContext,
+        resources: &Resources,
         sender: ReplicaIndex,
         payload: Option<&[u8]>,
         reset_anchor: Option<BlockRef>,
@@ -121,11 +124,12 @@ impl Loader {
             .map(|state| state.checkpoint.get_position());
         let is_candidate = |checkpoint: &Checkpoint| {
             Some(checkpoint.get_position()) > position
+                && !resources.dropped_blocks.contains(&checkpoint.block)
                 && reset_anchor.is_none_or(|anchor| !anchor.proves_dropped(&checkpoint.block))
         };
-        if let Some(state) = self
-            .poll
-            .verify_answer(context, sender, payload, is_candidate)
+        if let Some(state) =
+            self.poll
+                .verify_answer(&resources.context, sender, payload, is_candidate)
         {
             self.candidate = Some(Arc::new(state));
             self.is_blocked = false;
@@ -223,7 +227,11 @@ impl Loader {
             None => Step::Blocked,
         };
         self.is_blocked = matches!(step, Step::Blocked) && self.needs_peers;
-        if matches!(step, Step::Forked) {
+        if matches!(step, Step::Forked) && resources.fetched_marker.is_present() {
+            self.stall_alarm.clear_alarm(actions);
+            resources.discard_fetched_state()?;
+            *self = Self::default();
+        } else if matches!(step, Step::Forked) {
             self.report_fork(actions);
         }
         let Step::Finished(writer) = step else {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use heronfield_ledger::{ExecutionError, Executor};
 use heronfield_pipeline::{CommittedBlock, StateCommand, StateEvent};
-use heronfield_protocol::{Height, Now, Seal, StateSummary, Timestamp};
+use heronfield_protocol::{Digest, Height, Now, Seal, StateSummary, Timestamp};
 use heronfield_state_files::ids::BuildError;
 
 use crate::block_reader::{BatchMap, BlockReadError, BlockReader};
@@ -41,7 +41,8 @@ struct Execution {
     interval: CheckpointInterval,
     /// Present from the block that ends an epoch until the next epoch begins.
     seal: Option<Seal>,
-    is_seal_stored: bool,
+    /// The root of the last stored state with that seal. A view reset after the seal gives another.
+    stored_seal_root: Option<Digest>,
 }
 
 /// Why execution cannot continue from its state.
@@ -107,7 +108,7 @@ impl ExecutionStage {
             reported_key_version: None,
             synced_number: checkpoint.number,
             seal: state.certified.summary.seal,
-            is_seal_stored: false,
+            stored_seal_root: None,
             interval: CheckpointInterval::new(checkpoint.number + 1, checkpoint.timestamp),
         });
         execution.report_bank_keys(actions);
@@ -230,25 +231,30 @@ impl Execution {
     ) -> Result<(), BlockError> {
         let block = &committed.block;
         assert_eq!(block.height, self.height.get_next(), "heights have a gap");
-        if self.seal.is_some() {
+        let block_context = match self.seal {
+            Some(seal) => seal.find_execution_context(block),
+            None => Some(block.get_context()),
+        };
+        let Some(block_context) = block_context else {
             // The block only yields checkpoints, of which any can prove the seal.
             self.height = block.height;
             self.advance_interval(context, committed, actions);
             self.report_height(actions);
             return Ok(());
-        }
+        };
         let requests = list_request_contents(committed);
         let reader = BlockReader::new(context, &self.recent_batches, &self.expired_ids.index);
         let output = self
             .executor
-            .execute_requests(block.get_context(), &requests, &reader)?;
+            .execute_requests(block_context, &requests, &reader)?;
         self.height = block.height;
-        self.seal = output.replica_change.as_ref().map(|change| Seal {
+        let new_seal = output.replica_change.as_ref().map(|change| Seal {
             block: block.get_ref(),
             timestamp: block.timestamp,
             calendar_time: block.calendar_time,
             proposal_digest: change.proposal.compute_digest(),
         });
+        self.seal = self.seal.or(new_seal);
         // A bank that has seen the reply to a key change may connect with the new key at once.
         self.report_bank_keys(actions);
         if !output.replies.is_empty() {

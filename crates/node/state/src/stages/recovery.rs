@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use heronfield_pipeline::StateCommand;
-use heronfield_protocol::{BlockRef, Now, ReplicaIndex};
+use heronfield_pipeline::{StateCommand, StateEvent};
+use heronfield_protocol::{BlockRef, Height, Now, ReplicaIndex};
 
 use crate::context::RecoveryContext;
 use crate::internal::Message;
@@ -20,6 +20,8 @@ pub struct RecoveryStage {
     next_generation: u64,
     /// The block of the last [`StateCommand::Reset`].
     reset_anchor: Option<BlockRef>,
+    /// Whether the next suspension is that of a fetched state which a view reset has dropped.
+    is_refetch_due: bool,
 }
 
 enum Mode {
@@ -37,6 +39,7 @@ impl RecoveryStage {
             mode: Mode::Starting,
             next_generation: 1,
             reset_anchor: None,
+            is_refetch_due: false,
         }
     }
 
@@ -68,21 +71,44 @@ impl RecoveryStage {
         Ok(())
     }
 
-    fn handle_message(&mut self, message: Message, actions: &mut Vec<StateAction>) {
+    /// Makes execution give up the loaded state, if that has come wholly from peers.
+    fn refetch_state(&mut self, actions: &mut Vec<StateAction>) {
+        if matches!(self.mode, Mode::Maintaining(_)) && self.resources.fetched_marker.is_present() {
+            self.is_refetch_due = true;
+            let (generation, height) = (self.next_generation - 1, Height(0));
+            actions.push(Message::Diverged { generation, height }.address_to(StageId::Execution));
+            actions.push(StateAction::Event(StateEvent::Alarm {
+                kind: "fork",
+                text: None,
+            }));
+        }
+    }
+
+    fn handle_message(
+        &mut self,
+        message: Message,
+        actions: &mut Vec<StateAction>,
+    ) -> Result<(), StateError> {
         if let Message::EpochEntered = message {
             if let Mode::Maintaining(maintenance) = &mut self.mode {
                 maintenance.update_peers();
             }
             self.resources.downloads.update_peers();
-            return self.resources.archive_downloads.update_peers();
+            self.resources.archive_downloads.update_peers();
+            return Ok(());
         }
         // Otherwise only a report of damage can arrive during a load. The next read repeats it if it still holds.
         let Mode::Maintaining(maintenance) = &mut self.mode else {
-            return;
+            return Ok(());
         };
         match message {
             Message::WriteImage(image) => maintenance.add_image(image),
-            Message::Matched(state) => maintenance.set_matched(state),
+            Message::Matched(_) if self.is_refetch_due => {}
+            Message::Matched(state) => {
+                let directory = &self.resources.context.store.directory;
+                self.resources.fetched_marker.remove_marker(directory)?;
+                maintenance.set_matched(state);
+            }
             Message::Damaged(file) => maintenance.add_damaged_file(file, actions),
             Message::SegmentRewritten(number) => maintenance.finish_rewrite(number, actions),
             Message::Suspend(suspension) => {
@@ -92,12 +118,20 @@ impl RecoveryStage {
                 self.resources.downloads.cancel_all();
                 self.resources.archive_downloads.cancel_all();
                 let new_image = maintenance.take_unwritten_image();
-                let loader =
-                    Loader::from_suspension(&self.resources.context, suspension, new_image);
+                let loader = match std::mem::take(&mut self.is_refetch_due) {
+                    true => self
+                        .resources
+                        .discard_fetched_state()
+                        .map(|()| Loader::default())?,
+                    false => {
+                        Loader::from_suspension(&self.resources.context, suspension, new_image)
+                    }
+                };
                 self.mode = Mode::Loading(Box::new(loader));
             }
             _ => unreachable!("the message is not for the recovery stage"),
         }
+        Ok(())
     }
 
     fn handle_response(
@@ -111,7 +145,7 @@ impl RecoveryStage {
             loader.unblock_downloads();
             if request_id == POLL_REQUEST_ID {
                 loader.handle_checkpoint(
-                    &self.resources.context,
+                    &self.resources,
                     sender,
                     payload.as_deref(),
                     self.reset_anchor,
@@ -143,8 +177,17 @@ impl StateStage for RecoveryStage {
                 if let Mode::Loading(loader) = &mut self.mode {
                     loader.discard_dropped_states(&mut self.resources, anchor);
                 }
+                let certified = self.resources.context.store.get_certified();
+                if certified.is_some_and(|state| anchor.proves_dropped(&state.checkpoint.block)) {
+                    self.refetch_state(actions);
+                }
             }
-            StateInput::Internal(message) => self.handle_message(*message.0, actions),
+            StateInput::Command(StateCommand::Refetch { generation })
+                if generation == self.next_generation - 1 =>
+            {
+                self.refetch_state(actions)
+            }
+            StateInput::Internal(message) => self.handle_message(*message.0, actions)?,
             StateInput::Peer {
                 sender,
                 message:

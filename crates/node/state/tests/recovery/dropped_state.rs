@@ -169,7 +169,6 @@ fn abandon_an_unfinished_target_that_a_reset_proves_dropped() {
 }
 
 #[test]
-#[should_panic(expected = "the emptied replica has raised `fork`")]
 fn replace_a_dropped_state_whose_transfer_ended_before_the_reset_was_known() {
     let mut cluster = start_dropped_transfer(4);
     cluster.run_blocks(500);
@@ -182,4 +181,35 @@ fn replace_a_dropped_state_whose_transfer_ended_before_the_reset_was_known() {
         "the emptied replica has raised `fork`"
     );
     assert_emptied_replica_rejoins(&mut cluster);
+}
+
+/// Neither the transfer nor a restart lets the replica take the state for its own.
+#[test]
+fn replace_a_fetched_dropped_state_that_ordering_or_the_next_transfer_reveals() {
+    for (should_restart, is_revealed_by_ordering) in [(false, true), (true, true), (true, false)] {
+        let mut cluster = start_dropped_transfer(4);
+        cluster.run_until(|cluster| cluster.replicas[2].feed.is_some());
+        if should_restart {
+            cluster.replicas[2].kill_process();
+            cluster.start_replica(2);
+            cluster.run_until(|cluster| cluster.replicas[2].feed.is_some());
+        }
+        let (generation, _) = cluster.replicas[2].feed.take().unwrap();
+        cluster.replicas[2].queue_input(route_command(match is_revealed_by_ordering {
+            true => StateCommand::Refetch { generation },
+            false => StateCommand::Synchronize { generation },
+        }));
+        assert_emptied_replica_rejoins(&mut cluster);
+    }
+}
+
+#[test]
+fn keep_a_dropped_state_that_the_replica_has_executed() {
+    let mut cluster = start_dropped_transfer(4);
+    set_approver_behavior(&mut cluster, Behavior::Honest);
+    let feed = cluster.replicas[1].feed;
+    let (generation, _) = feed.unwrap();
+    cluster.replicas[1].queue_input(route_command(StateCommand::Refetch { generation }));
+    cluster.run_blocks(500);
+    assert_eq!(cluster.replicas[1].feed, feed);
 }

@@ -89,7 +89,10 @@ impl Invariants {
     ) {
         let block = committed.block.get_ref();
         if !self.executed_blocks.contains_key(&block.height)
-            && !self.outcome_checker.follows_seal(block)
+            && self
+                .outcome_checker
+                .find_context(&committed.block)
+                .is_some()
         {
             self.check_outcomes(machine, committed, coverage);
             if let Err(message) = self.expiry_checker.check_block(committed) {

@@ -62,6 +62,18 @@ impl Invariants {
         process.has_been_ready_in_epoch = false;
     }
 
+    pub fn has_sealed_block(&self) -> bool {
+        self.outcome_checker.get_sealed_block().is_some()
+    }
+
+    /// Notes a lossless view reset among `committee`. A later epoch that only lost disks had entered begins again, with
+    /// another fingerprint.
+    pub fn abandon_later_epochs(&mut self, committee: Committee) {
+        self.stable_checkpoints
+            .split_off(&committee.get_epoch().get_next().get_start_height().0);
+        self.newest_committee = committee;
+    }
+
     /// Forgets the signatures and faults of the previous operator of `machine`.
     pub fn record_new_operator(&mut self, machine: NodeId) {
         let index = self.machines[machine].index;

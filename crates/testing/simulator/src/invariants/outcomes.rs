@@ -16,7 +16,9 @@ use heronfield_model::{IdWindow, Mismatch, Model};
 use heronfield_pipeline::CommittedBlock;
 use heronfield_protocol::outcome::decode_outcomes;
 use heronfield_protocol::record::split_records;
-use heronfield_protocol::{BankId, BlockRef, Committee, Compact, Genesis, OperationId, Record};
+use heronfield_protocol::{
+    BankId, Block, BlockContext, BlockRef, Committee, Compact, Genesis, OperationId, Record, Seal,
+};
 use heronfield_workload::settlement::classify_event;
 
 use crate::coverage::Coverage;
@@ -66,8 +68,8 @@ pub struct OutcomeChecker {
     executor: Executor,
     history: History,
     model: Option<Model>,
-    /// The last block that has ended an epoch.
-    sealed_block: Option<BlockRef>,
+    /// That of the last block that has ended an epoch.
+    seal: Option<Seal>,
 }
 
 impl OutcomeChecker {
@@ -94,18 +96,32 @@ impl OutcomeChecker {
                 id_window: IdWindow::new(parameters),
             },
             model: has_model.then_some(model),
-            sealed_block: None,
+            seal: None,
         }
     }
 
     pub fn get_sealed_block(&self) -> Option<BlockRef> {
-        self.sealed_block
+        self.seal.map(|seal| seal.block)
     }
 
-    /// Returns whether `block` is of an epoch that has ended, so that its requests must not be executed.
-    pub fn follows_seal(&self, block: BlockRef) -> bool {
-        self.sealed_block
-            .is_some_and(|sealed| block.height.get_epoch() <= sealed.height.get_epoch())
+    /// Returns the context in which `block` is executed. Of an epoch that has ended, only that of a view reset is.
+    pub fn find_context(&self, block: &Block) -> Option<BlockContext> {
+        let context = block.get_context();
+        match self
+            .seal
+            .filter(|seal| block.epoch <= seal.block.height.get_epoch())
+        {
+            Some(Seal {
+                timestamp,
+                calendar_time,
+                ..
+            }) => context.reset_number.and(Some(BlockContext {
+                timestamp,
+                calendar_time,
+                ..context
+            })),
+            None => Some(context),
+        }
     }
 
     /// Checks the next block, and returns the payload of the reply to each of its requests.
@@ -119,11 +135,14 @@ impl OutcomeChecker {
             .find_committee(committed.block.epoch)
             .unwrap_or(newest);
         self.executor.set_committee(committee.clone());
-        let payloads = self.execute_block(committed, coverage);
+        let context = self
+            .find_context(&committed.block)
+            .expect("the block is executed");
+        let payloads = self.execute_block(committed, context, coverage);
         let Some(model) = &mut self.model else {
             return Ok(payloads);
         };
-        model.start_block(committed.block.get_context());
+        model.start_block(context);
         for (request, payload) in committed.requests.iter().zip(&payloads) {
             let outcomes =
                 decode_outcomes(payload, request.get_operation_count()).unwrap_or_default();
@@ -137,7 +156,12 @@ impl OutcomeChecker {
         Ok(payloads)
     }
 
-    fn execute_block(&mut self, committed: &CommittedBlock, coverage: &mut Coverage) -> Vec<Bytes> {
+    fn execute_block(
+        &mut self,
+        committed: &CommittedBlock,
+        context: BlockContext,
+        coverage: &mut Coverage,
+    ) -> Vec<Bytes> {
         // The end of a digest only addresses the reply, so it can name the position in the block.
         let contents =
             Vec::from_iter((0_u64..).zip(&committed.requests).map(|(index, request)| {
@@ -150,9 +174,9 @@ impl OutcomeChecker {
                     should_reply: true,
                 }
             }));
-        let output =
-            self.executor
-                .execute_requests(committed.block.get_context(), &contents, &self.history);
+        let output = self
+            .executor
+            .execute_requests(context, &contents, &self.history);
         let BlockOutput {
             records,
             mut replies,
@@ -160,9 +184,13 @@ impl OutcomeChecker {
             replica_change,
             ..
         } = output.expect("the history is intact");
-        self.sealed_block = replica_change
-            .map(|_| committed.block.get_ref())
-            .or(self.sealed_block);
+        let seal = replica_change.map(|change| Seal {
+            block: committed.block.get_ref(),
+            timestamp: context.timestamp,
+            calendar_time: context.calendar_time,
+            proposal_digest: change.proposal.compute_digest(),
+        });
+        self.seal = seal.or(self.seal);
         for encoded in split_records(&records).flatten() {
             if let Some(kind) = classify_event(&decode_record(encoded).event) {
                 coverage.count_path(kind);

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use heronfield_admin::view_reset::Plan;
+use heronfield_admin::view_reset::{Plan, PlanError};
 use heronfield_checker::ViolationKind;
+use heronfield_protocol::Epoch;
 use heronfield_protocol::status::Phase;
 use heronfield_workload::Random;
 use rand::seq::SliceRandom;
@@ -28,35 +29,87 @@ impl Simulation {
         for machine in 0..self.machines.len() {
             self.crash_replica(machine, random.draw_item(&[Crash::Kill, Crash::PowerLoss]));
         }
-        let snapshots = Vec::from_iter(lost.iter().map(|&machine| {
-            let disk = &self.machines[machine].disk;
-            let snapshot = disk.take_snapshot();
-            disk.wipe_contents();
-            (machine, snapshot)
-        }));
         // An absent replica stays faulty, and the faulty ones are last.
         let participants = &replicas[..replicas.len() - random.draw_index(fault_limit + 1)];
+        self.reset_view(lost, participants);
+    }
+
+    /// Erases the disks of the stopped machines `lost`, and lets the stopped `participants` run a view reset in the newest
+    /// epoch that they can reach. Returns that epoch, or `None` if the plan was not lossless and the disks have returned.
+    pub fn reset_view(&mut self, lost: &[NodeId], participants: &[NodeId]) -> Option<Epoch> {
+        let snapshots = Vec::from_iter(lost.iter().map(|&machine| {
+            let (snapshot, committee) = (
+                self.machines[machine].disk.take_snapshot(),
+                self.machines[machine].committee.clone(),
+            );
+            self.erase_machine(machine);
+            (machine, snapshot, committee)
+        }));
+        let mut plan = self.derive_plan(participants);
+        if matches!(plan, None | Some(Err(PlanError::PendingEpoch(_)))) {
+            self.coverage.count_path("epoch_entered_before_reset");
+            lost.iter()
+                .for_each(|&machine| self.invariants.record_erasure(machine));
+            participants
+                .iter()
+                .for_each(|&machine| self.start_replica(machine));
+            let has_entered = self.run_until(RECOVERY_TIMEOUT, |cluster| {
+                let epoch = cluster.get_newest_committee().get_epoch();
+                epoch > Epoch(0)
+                    && participants
+                        .iter()
+                        .all(|&machine| cluster.get_epoch(machine) == epoch)
+            });
+            self.require_progress(
+                has_entered,
+                ViolationKind::NotRecovered,
+                "a replica stays in an epoch that has ended",
+            );
+            participants
+                .iter()
+                .for_each(|&machine| self.crash_replica(machine, Crash::Kill));
+            plan = self.derive_plan(participants);
+        }
+        let error = plan.as_ref().and_then(|plan| plan.as_ref().err());
+        tracing::info!(time = ?self.now, ?lost, ?participants, ?error, "planning a view reset");
+        let Some(plan) = plan.and_then(Result::ok).filter(|plan| plan.is_lossless) else {
+            self.coverage.count_path("disks_returned");
+            for (machine, snapshot, committee) in snapshots {
+                self.machines[machine].disk.restore_snapshot(&snapshot);
+                self.machines[machine].set_committee(committee);
+            }
+            return None;
+        };
+        lost.iter()
+            .for_each(|&machine| self.invariants.record_erasure(machine));
+        self.invariants
+            .abandon_later_epochs(self.machines[participants[0]].committee.clone());
+        self.apply_plan(&plan, participants);
+        Some(plan.reset_block.height.get_epoch())
+    }
+
+    /// Empties the disk of the stopped `machine`, with the proofs beside its key.
+    pub fn erase_machine(&mut self, machine: NodeId) {
+        self.machines[machine].disk.wipe_contents();
+        self.machines[machine].set_committee(self.keys.committee.clone());
+    }
+
+    /// Returns the plan for new reports of the stopped `participants`, or `None` if they are in different epochs.
+    pub fn derive_plan(&mut self, participants: &[NodeId]) -> Option<Result<Plan, PlanError>> {
+        let committee = self.machines[participants[0]].committee.clone();
+        let mut epochs = participants.iter().map(|&machine| self.get_epoch(machine));
+        epochs
+            .all(|epoch| epoch == committee.get_epoch())
+            .then_some(())?;
         let reports = Vec::from_iter(
             participants
                 .iter()
                 .map(|&machine| self.create_reset_report(machine)),
         );
-        let (genesis, clock) = (&self.keys.genesis, self.read_wall_clock(replicas[0]));
-        let plan = Plan::derive_plan(genesis, self.get_committee(), &reports, None, clock);
-        tracing::info!(time = ?self.now, ?lost, ?participants, error = ?plan.as_ref().err(), "planning a view reset");
-        match plan.ok().filter(|plan| plan.is_lossless) {
-            Some(plan) => {
-                lost.iter()
-                    .for_each(|&machine| self.invariants.record_erasure(machine));
-                self.apply_plan(&plan, participants);
-            }
-            None => {
-                self.coverage.count_path("disks_returned");
-                for (machine, snapshot) in snapshots {
-                    self.machines[machine].disk.restore_snapshot(&snapshot);
-                }
-            }
-        }
+        let (genesis, clock) = (&self.keys.genesis, self.read_wall_clock(participants[0]));
+        Some(Plan::derive_plan(
+            genesis, &committee, &reports, None, clock,
+        ))
     }
 
     /// Runs until q replicas that are not Byzantine have a state, from when on P5 applies.

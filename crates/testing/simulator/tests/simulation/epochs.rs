@@ -1,7 +1,9 @@
 //! Changes of the replicas under faults.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use heronfield_byzantine::ByzantineBehavior;
 use heronfield_consensus_stage::OrderingInput;
 use heronfield_protocol::{Epoch, PeerMessage, ReplicaIndex, SigningKey};
 use heronfield_simulator::command::Summary;
@@ -107,4 +109,151 @@ fn enter_no_epoch_on_a_proof_without_a_quorum() {
     cluster.run_for(SECOND);
     cluster.verify_promises();
     assert_eq!(cluster.get_newest_committee().get_epoch(), Epoch(0));
+}
+
+/// Proposes that replica 3 gets `key` or keeps its own, and cuts all power `delay` later. Without a `delay`, it does so
+/// once replicas 0 and 1 have entered the next epoch, of whose proof the others learn nothing.
+fn interrupt_change(key: Option<SigningKey>, delay: Option<Duration>) -> Simulation {
+    let mut settings = Settings::new(4);
+    (settings.max_link_delay, settings.jitter) =
+        (Duration::from_millis(4), Duration::from_millis(4));
+    let mut cluster = start_cluster_with(settings, 1);
+    cluster.check_commits_resume();
+    let key = key.unwrap_or_else(|| cluster.get_consensus_key(3));
+    cluster.propose_replacement(3, &key);
+    if let Some(delay) = delay {
+        cluster.run_for(delay);
+    } else {
+        cluster.set_message_filter(Some(Box::new(|_, receiver, message| {
+            use PeerMessage::{Checkpoint, Epoch, EpochProof, Heartbeat};
+            receiver < 2
+                || !matches!(
+                    message,
+                    Checkpoint(_) | Heartbeat(_) | Epoch(_) | EpochProof(_)
+                )
+        })));
+        cluster.wait_until(|cluster| (0..2).all(|machine| cluster.get_epoch(machine) == Epoch(1)));
+        cluster.set_message_filter(None);
+    }
+    (0..4).for_each(|machine| cluster.crash_replica(machine, Crash::PowerLoss));
+    cluster
+}
+
+#[test]
+fn reset_the_view_at_every_moment_of_an_epoch_change() {
+    // The epoch of each reset, whether a block had sealed the state, and whether the next epoch had begun.
+    let mut cases = BTreeSet::new();
+    let delays = (0..100)
+        .step_by(4)
+        .map(|delay_ms| Some(Duration::from_millis(delay_ms)));
+    for delay in delays.chain([None]) {
+        let mut cluster = interrupt_change(None, delay);
+        let (is_sealed, has_begun) = (
+            cluster.has_sealed_block(),
+            cluster.get_newest_committee().get_epoch() == Epoch(1),
+        );
+        let epoch = cluster.reset_view(&[0, 1], &[0, 1, 2, 3]);
+        cases.extend(epoch.map(|epoch| (epoch.0, is_sealed, has_begun)));
+        cluster.end_faults();
+        cluster.wait_until(|cluster| (0..4).all(|machine| cluster.get_epoch(machine) == Epoch(1)));
+        cluster.verify_promises();
+    }
+    let expected = [
+        (0, false, false),
+        (0, true, false),
+        (0, true, true),
+        (1, true, true),
+    ];
+    assert!(cases.is_superset(&expected.into()), "cases={cases:?}");
+}
+
+/// The two lost replicas and the joiner are a quorum of the next epoch, unless replica 3 stays.
+#[test]
+fn call_no_reset_lossless_whose_intact_records_include_a_leaving_replica() {
+    for key in [None, Some(build_key(1))] {
+        let is_staying = key.is_none();
+        let mut cluster = interrupt_change(key, None);
+        [0, 1]
+            .into_iter()
+            .for_each(|machine| cluster.erase_machine(machine));
+        let plan = cluster.derive_plan(&[0, 1, 2, 3]).unwrap().unwrap();
+        assert_eq!(
+            (plan.intact_record_count, plan.is_lossless),
+            (2, is_staying)
+        );
+    }
+}
+
+#[test]
+fn keep_promises_across_resizes_and_observers() {
+    let summary = Summary::run_seeds(Profile::Membership, 0, 24, || {});
+    assert!(summary.failed_seeds.is_empty(), "{summary}");
+    for path in [
+        "cluster_grown",
+        "cluster_shrunk",
+        "observer_promoted",
+        "observer_removed",
+    ] {
+        assert!(summary.coverage.get_count(path) > 0, "{summary}");
+    }
+}
+
+/// Returns four replicas, of which replica 1 has `behavior`, and three observers that are ready.
+fn start_observers(behavior: ByzantineBehavior) -> Simulation {
+    let mut settings = Settings::new(4);
+    (settings.spare_count, settings.max_link_delay) = (3, Duration::from_millis(1));
+    settings.consensus.tail_bytes = 1 << 20;
+    let mut cluster = start_cluster_with(settings, 1);
+    cluster.set_behavior(1, Some(behavior));
+    cluster.propose_observers(cluster.list_spares());
+    cluster.wait_until(|cluster| cluster.get_newest_committee().get_epoch() == Epoch(1));
+    cluster.update_spares();
+    cluster.wait_until(|cluster| {
+        cluster
+            .list_spares()
+            .all(|machine| cluster.get_status(machine).unwrap().is_ready)
+    });
+    cluster
+}
+
+#[test]
+fn follow_and_promote_without_a_state_transfer_while_a_voter_falsifies_its_answers() {
+    let mut cluster = start_observers(ByzantineBehavior::BadState);
+    let get_counts = |cluster: &Simulation| {
+        ["state_synchronization", "state_unavailable"]
+            .map(|path| cluster.get_coverage().get_count(path))
+    };
+    let (counts, invalid_count) = (
+        get_counts(&cluster),
+        cluster.get_coverage().get_count("invalid_answer"),
+    );
+    cluster.run_for(10 * SECOND);
+    cluster.propose_growth();
+    cluster.wait_until(|cluster| {
+        cluster
+            .list_spares()
+            .all(|machine| cluster.is_ready(machine))
+    });
+    assert_eq!(get_counts(&cluster), counts);
+    assert!(cluster.get_coverage().get_count("invalid_answer") > invalid_count);
+    cluster.verify_promises();
+}
+
+#[test]
+fn survive_power_loss_of_all_replicas_throughout_a_promotion_with_a_liar() {
+    for operation_count in (0..).step_by(2) {
+        let mut cluster = start_observers(ByzantineBehavior::Equivocate);
+        cluster.propose_growth();
+        (0..7)
+            .for_each(|machine| cluster.schedule_crash(machine, operation_count, Crash::PowerLoss));
+        cluster.wait_until(|cluster| (0..7).any(|machine| !cluster.is_running(machine)));
+        let has_covered_all_steps = (0..7).all(|machine| cluster.get_epoch(machine) == Epoch(2));
+        cluster.restart_replicas(0..7, Crash::PowerLoss);
+        cluster.end_faults();
+        cluster.wait_until(|cluster| (0..7).all(|machine| cluster.get_epoch(machine) == Epoch(2)));
+        cluster.verify_promises();
+        if has_covered_all_steps {
+            break;
+        }
+    }
 }

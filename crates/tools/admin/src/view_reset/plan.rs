@@ -8,7 +8,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use super::pending_epoch::is_epoch_ending;
+use super::pending_epoch::excludes_next_quorum;
 use heronfield_consensus::validation::get_min_timestamp;
 use heronfield_consensus::{FullBlock, LogEntry};
 use heronfield_protocol::peer_message::LatestCertificates;
@@ -49,10 +49,10 @@ pub enum PlanError {
     )]
     UnconfirmedReset(ReplicaIndex, u32),
     #[error(
-        "the kept history includes a change of the replicas whose epoch has not begun on any of them; \
-a view reset does not support that, so use the original disks"
+        "the state of replica {0} has ended this epoch; run the replicas until `status` shows the next epoch on each, \
+         and report again"
     )]
-    PendingEpoch,
+    PendingEpoch(ReplicaIndex),
 }
 
 /// What a view reset keeps.
@@ -103,10 +103,10 @@ impl Plan {
                 clock,
             )
         };
-        let stored = reports.iter().filter_map(|report| report.stored.as_ref());
-        let intact_checkpoint = stored
-            .map(|stored| stored.statement)
-            .max_by_key(Statement::get_position);
+        let stored = reports
+            .iter()
+            .filter_map(|report| report.find_stored_checkpoint(committee));
+        let intact_checkpoint = stored.max_by_key(Statement::get_position);
         let intact_plan = derive_from(intact_checkpoint);
         let inventories = Vec::from_iter(reports.iter().map(|report| &report.inventory));
         let get_position = |checkpoint: Option<Checkpoint>| checkpoint.map(|c| c.get_position());
@@ -164,9 +164,13 @@ impl Plan {
 
         let last_context = tree.get_context(&last_block.digest);
         let mut blocks = tree.list_chain(&last_block);
-        // The reset block would follow the seal, and never be executed.
-        if is_epoch_ending(committee, reports, checkpoint, &blocks) {
-            return Err(PlanError::PendingEpoch);
+        // A certified sealed state proves the next epoch, in which the reset then runs.
+        if checkpoint.block != committee.get_start_block()
+            && let Some(report) = reports
+                .iter()
+                .find(|report| report.inventory.has_sealed_state(checkpoint.state_root))
+        {
+            return Err(PlanError::PendingEpoch(report.index));
         }
         let is_kept = |block: &BlockRef| {
             *block == checkpoint.block || blocks.iter().any(|full| full.block.get_ref() == *block)
@@ -184,15 +188,15 @@ impl Plan {
             .filter(is_kept)
             .map(|block| tree.get_context(&block.digest).timestamp)
             .fold(checkpoint.timestamp, Timestamp::max);
-        let intact_record_count = reports
-            .iter()
-            .filter(|report| report.is_record_intact)
-            .count();
+        let intact_reports = reports.iter().filter(|report| report.is_record_intact);
+        let intact_replicas = Vec::from_iter(intact_reports.map(|report| report.index));
+        let intact_record_count = intact_replicas.len();
         let may_drop_fast_commit = fast_votes
             .list_possible_commits()
             .any(|block| !is_kept(block));
         // Any f+1 replicas include one of the q that voted for a committed block.
         let is_lossless = committee.is_weak_quorum(intact_record_count)
+            && excludes_next_quorum(committee, &blocks, &intact_replicas)
             && is_highest_lock
             && dropped_height.is_none()
             && !may_drop_fast_commit;

@@ -8,8 +8,9 @@ use heronfield_protocol::keys::{Message, SignatureClaim};
 use heronfield_protocol::peer_message::LatestCertificates;
 use heronfield_protocol::view_start::FastChain;
 use heronfield_protocol::{
-    BlockRef, Certificate, CertificateError, Committee, Digest, Epoch, Prepare, ReplicaIndex,
-    Signature, SigningKey, StableCertificate, TimeoutCertificate, decode_value, encode_value,
+    BlockRef, Certificate, CertificateError, Checkpoint, Committee, Digest, Epoch, Prepare,
+    ReplicaIndex, Signature, SigningKey, StableCertificate, TimeoutCertificate, decode_value,
+    encode_value,
 };
 
 use crate::StateInventory;
@@ -60,7 +61,7 @@ pub enum ReportError {
     Signature(ReplicaIndex),
     #[error(
         "it is of epoch {0}, and this replica is in epoch {1}; copy the epochs.json of the later one to the \
-other replica's keys, and report again there"
+         other replica's keys, and report again there"
     )]
     Epoch(Epoch, Epoch),
     #[error("it holds an invalid certificate: {0}")]
@@ -70,6 +71,12 @@ other replica's keys, and report again there"
 impl Report {
     fn get_epoch(&self) -> Epoch {
         self.high_certificate.statement.0.height.get_epoch()
+    }
+
+    /// Returns the checkpoint of the epoch of `committee` that `stored` stands for. The sealed state of the epoch before
+    /// is at its start.
+    pub fn find_stored_checkpoint(&self, committee: &Committee) -> Option<Checkpoint> {
+        committee.to_own_checkpoint(self.stored.as_ref()?.statement)
     }
 
     /// Returns the contents of the report's file.
@@ -150,13 +157,12 @@ impl Report {
                     .any(|fast| has_later_vote(fast.statement.0, &fast.signatures)))
     }
 
-    /// Returns the certificates of checkpoints.
+    /// Returns the certificates of checkpoints of the report's epoch.
     pub(crate) fn list_stable_certificates(&self) -> impl Iterator<Item = &StableCertificate> {
-        self.stored.iter().chain(&self.certificates.stable).chain(
-            self.inventory
-                .get_certificate()
-                .filter(|stored| stored.statement.get_epoch() == self.get_epoch()),
-        )
+        let stored = self.stored.iter().chain(self.inventory.get_certificate());
+        stored
+            .chain(&self.certificates.stable)
+            .filter(|stable| stable.statement.get_epoch() == self.get_epoch())
     }
 
     fn verify_certificates(&self, committee: &Committee) -> Result<(), CertificateError> {

@@ -10,13 +10,13 @@ use heronfield_console::parsers::parse_id;
 use heronfield_console::progress::start_spinner;
 use heronfield_console::{Output, UnknownOutcome};
 use heronfield_files::{Access, replace_file};
-use heronfield_membership::read_proof_file;
 use heronfield_protocol::{Detail, Genesis, Operation, OperationId, Receipt, ResultCode};
 use serde_json::{Value, json};
 
 use super::ConnectionOptions;
 use super::lookup::{EARLIEST_CREATED_AT, describe_failed_lookup};
 use crate::record_fields::describe_record;
+use crate::trust::TrustOptions;
 
 /// The subcommands of `receipt`.
 #[derive(Debug, Subcommand)]
@@ -37,9 +37,9 @@ pub enum ReceiptCommand {
         /// The genesis file
         #[arg(long, value_name = "FILE")]
         genesis: PathBuf,
-        /// An epochs.json that you trust; refuse a receipt that only the keys of an earlier epoch have signed
-        #[arg(long = "epochs", value_name = "FILE")]
-        epochs_file: Option<PathBuf>,
+        /// The epoch that the verifier trusts.
+        #[command(flatten)]
+        trust: TrustOptions,
     },
     /// Check a receipt of the bank, and ask the ledger whether a view reset has dropped its record
     #[command(
@@ -86,14 +86,16 @@ impl ReceiptCommand {
             Self::Verify {
                 receipt_file,
                 genesis,
-                epochs_file,
+                trust,
             } => {
                 let (receipt, genesis) =
                     (read_receipt(&receipt_file)?, Genesis::read_file(&genesis)?);
                 let fields = verify_receipt(&receipt, &genesis)?;
-                if let Some(path) = epochs_file {
-                    check_epoch(&receipt, &genesis, &path)?;
-                }
+                trust.check_certificate(
+                    &genesis.build_committee(),
+                    &receipt.epoch_proofs,
+                    Some(&receipt.certificate),
+                )?;
                 output.print_fields(&fields)
             }
         }
@@ -160,24 +162,6 @@ fn wait_for_receipt(client: &Client, record_index: u64) -> Result<Receipt> {
 fn read_receipt(path: &Path) -> Result<Receipt> {
     let parse_file = || anyhow::Ok(serde_json::from_slice(&fs::read(path)?)?);
     parse_file().with_context(|| format!("cannot read receipt {}", path.display()))
-}
-
-/// Fails unless the verified `receipt` holds even if the keys that the proofs at `path` retire have leaked.
-fn check_epoch(receipt: &Receipt, genesis: &Genesis, path: &Path) -> Result<()> {
-    let trusted = read_proof_file(path, &genesis.build_committee())
-        .with_context(|| format!("cannot use {}", path.display()))?;
-    let (newest, checkpoint) = (
-        trusted.follow_proofs(&receipt.epoch_proofs)?,
-        receipt.certificate.statement,
-    );
-    receipt.verify_proof(&newest, &genesis.parameters)?;
-    ensure!(
-        newest.trusts_checkpoint(&checkpoint),
-        "superseded: the receipt's certificate is of epoch {}, but epoch {} has begun; `receipt get` gives a new receipt of the record",
-        checkpoint.get_epoch(),
-        newest.get_epoch()
-    );
-    Ok(())
 }
 
 fn verify_receipt(receipt: &Receipt, genesis: &Genesis) -> Result<Value> {

@@ -283,6 +283,7 @@ mod tests {
         };
         StatusReport {
             observers: Vec::new(),
+            epoch_conflict: None,
             replicas: (0..7).map(build_replica).collect(),
         }
     }

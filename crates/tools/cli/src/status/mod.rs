@@ -53,6 +53,7 @@ pub fn run_status(arguments: &StatusArguments, output: &Output) -> Result<()> {
         .observers
         .extend(monitor.fetch_observers(|index| Some(index) != monitor.find_own_index())?);
     full_report.observers.sort_by_key(|observer| observer.index);
+    full_report.epoch_conflict = monitor.search_conflict();
     output.print_result(&full_report, &full_report)?;
     if let Some(timeout) = arguments.wait_ready {
         ensure!(

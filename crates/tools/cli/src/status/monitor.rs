@@ -9,10 +9,11 @@ use anyhow::{Context, Result};
 use heronfield_client::BankConfig;
 use heronfield_console::progress::start_spinner;
 use heronfield_membership::{
-    Location, list_complete_replicas, read_saved_committee, resolve_locations, update_committee,
+    Location, list_complete_replicas, read_saved_committee, resolve_locations, search_conflict,
+    update_committee,
 };
 use heronfield_protocol::status::Phase;
-use heronfield_protocol::{Committee, Genesis, ReplicaIndex, ReplicaStatus};
+use heronfield_protocol::{Committee, EpochConflict, Genesis, ReplicaIndex, ReplicaStatus};
 use heronfield_replica::{
     ReplicaConfig, STATUS_TIMEOUT, StatusQueryError, find_leader_index, query_observers,
     query_statuses,
@@ -125,6 +126,11 @@ impl ClusterMonitor {
         is_later
     }
 
+    /// Compares the replicas' proofs with those of the newest known committee.
+    pub fn search_conflict(&self) -> Option<EpochConflict> {
+        search_conflict(&self.get_committee(), &self.configured, &self.key)
+    }
+
     fn get_query_key(&self) -> &Signer {
         let fallback_key = self.fallback_key.as_ref();
         fallback_key
@@ -195,6 +201,7 @@ impl ClusterMonitor {
         );
         Ok(StatusReport {
             replicas: replicas.collect(),
+            epoch_conflict: None,
             observers: self.fetch_observers(|index| Some(index) == self.find_own_index())?,
         })
     }

@@ -7,23 +7,31 @@ use heronfield_protocol::statement::Equivocation;
 use heronfield_protocol::status::DetailsStatus;
 use heronfield_protocol::status::{ArchiveStatus, PeerStatus, Phase, RecoveryProgress};
 use heronfield_protocol::{
-    Committee, Digest, Epoch, OBSERVER_INDEXES, ReplicaIndex, ReplicaStatus, RulesVersion,
-    encode_value,
+    Committee, Digest, Epoch, EpochConflict, OBSERVER_INDEXES, ReplicaIndex, ReplicaStatus,
+    RulesVersion, encode_value,
 };
 use serde::Serialize;
+use serde::ser::SerializeMap;
 
 /// The status of every replica, in index order.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct StatusReport {
     /// One entry per voter of the newest epoch.
     pub replicas: Vec<ReplicaReport>,
     /// The observers that were asked. JSON lists them in `replicas`, after the voters.
     pub observers: Vec<ReplicaReport>,
+    /// A replica's proof that contradicts those of this program's key.
+    pub epoch_conflict: Option<EpochConflict>,
 }
 
 impl Serialize for StatusReport {
     fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_map([("replicas", Vec::from_iter(self.list_all_replicas()))])
+        let mut map = serializer.serialize_map(None)?;
+        map.serialize_entry("replicas", &Vec::from_iter(self.list_all_replicas()))?;
+        if let Some(conflict) = self.epoch_conflict {
+            map.serialize_entry("epoch_conflict", &conflict.to_string())?;
+        }
+        map.end()
     }
 }
 
@@ -320,7 +328,7 @@ mod tests {
         assert_eq!(replicas[0].evidence.len(), 1);
         let text = StatusReport {
             replicas,
-            observers: Vec::new(),
+            ..StatusReport::default()
         }
         .to_string();
         assert!(

@@ -78,6 +78,9 @@ impl Display for StatusReport {
         if let Some((epoch, fingerprint)) = epochs.max().filter(|(epoch, _)| epoch.0 > 0) {
             write!(formatter, "\nEpoch {epoch}, fingerprint {fingerprint}")?;
         }
+        if let Some(conflict) = self.epoch_conflict {
+            write!(formatter, "\nALARM: {conflict}")?;
+        }
         for ReplicaReport {
             index,
             alarms,

@@ -1,6 +1,7 @@
 //! The procedures of `docs/epochs.md`, and those of the runbook for observers, run as written.
 
 mod observers;
+mod trust;
 
 use std::path::Path;
 use std::process::Command;
@@ -17,7 +18,7 @@ use crate::payments::{expect_all_details, send_payments};
 use crate::support::{
     BackgroundCommand, CommandResult, Load, PROGRAM, TestCluster, flip_bit, wait_until,
 };
-use crate::view_reset::reset_view;
+use crate::view_reset::{reset_stopped_cluster, reset_view};
 
 const PAGES: &str = concat!(
     include_str!("../../../../../docs/epochs.md"),
@@ -400,6 +401,39 @@ fn grow_to_ten_replicas_shrink_to_seven_and_move_one_under_load() {
     network.cluster.start_replicas([3]);
     network.wait_for_epoch(3, 0..7);
     network.cluster.kill_replicas([0, 1]);
+    load.wait_for_transfers(500);
+    load.verify_ledger_with(&network.sequences);
+}
+
+#[test]
+fn reset_the_view_in_an_epoch_that_has_never_committed() {
+    let (mut network, load) = start_network();
+    network.cluster.kill_replicas([5, 6]);
+    let variables = format!("NEW=new INDEX=4 ADDRESS={}", network.format_address(4));
+    network.enact_section("Replace a replica", "4 3 2 1 0", &variables);
+    network
+        .cluster
+        .wait_for_status("four replicas are in epoch 1", |report| {
+            report.replicas[..4]
+                .iter()
+                .all(|replica| replica.epoch == Some(Epoch(1)))
+        });
+    network.cluster.kill_replicas(0..5);
+    network.copy_settings("new");
+    network.rename_path("replica-4", "old-4");
+    network.rename_path("new", "replica-4");
+    let root = network.cluster.directory.get_root();
+    for index in 0..3 {
+        fs::remove_dir_all(network.cluster.directory.get_data_directory(index)).unwrap();
+    }
+    for index in [5, 6] {
+        fs::copy(
+            root.join("replica-3/epochs.json"),
+            root.join(format!("replica-{index}/epochs.json")),
+        )
+        .unwrap();
+    }
+    reset_stopped_cluster(&mut network.cluster);
     load.wait_for_transfers(500);
     load.verify_ledger_with(&network.sequences);
 }

@@ -9,8 +9,9 @@ use clap::Args;
 use heronfield_console::TextFormat;
 use heronfield_console::progress::start_spinner;
 use heronfield_files::{defer_syncs, sync_file_system};
+use heronfield_membership::Confirmation;
 use heronfield_protocol::genesis::MAX_REPLICA_COUNT;
-use heronfield_protocol::{BankId, Digest, Genesis, Parameters, ReplicaIndex, Timestamp};
+use heronfield_protocol::{BankId, Digest, Epoch, Genesis, Parameters, ReplicaIndex, Timestamp};
 use heronfield_replica::{ArchivePolicy, ReplicaConfig, initialize_data_directory};
 use heronfield_storage::OsFileSystem;
 use rayon::prelude::*;
@@ -248,6 +249,9 @@ fn write_cluster(directory: &ClusterDirectory, options: &InitOptions) -> Result<
         let root = directory.get_root();
         sync_file_system(root).with_context(|| format!("cannot sync {}", root.display()))?;
     }
+    // The genesis time may be long past, but no key of a new network has retired.
+    let (epoch, time) = (Epoch(0), Timestamp::read_clock());
+    Confirmation { epoch, time }.save_file(&directory.get_genesis_path());
     // Written last: an interrupted run does not leave a directory that looks complete.
     Ok(genesis.write_file(&directory.get_genesis_path())?)
 }

@@ -1,5 +1,7 @@
 //! `replica join`: sets up a voter or an observer that the operators have admitted to a running network.
 
+use std::time::{Duration, Instant};
+
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use heronfield_console::Output;
@@ -16,6 +18,10 @@ use super::{GENESIS_NAME, JoinOptions, REPLICA_CONFIG_NAME, parse_address, write
 use crate::genesis::refuse_existing_file;
 use crate::genesis_entry::verify_replica_entry;
 use crate::keys::TLS_KEY_NAME;
+
+/// The replicas answer a proposal before they have its proof, and accept the admitted key only with that.
+const ADMISSION_TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The arguments of `replica join`.
 #[derive(Debug, Args)]
@@ -46,8 +52,19 @@ pub fn run_replica_join(arguments: &ReplicaJoinArguments, output: &Output) -> Re
         address: address.clone(),
         ..Location::default()
     }));
-    let saved = read_saved_committee(&key_file, &genesis.build_committee());
-    let committee = fetch_committee(&saved, &configured, &SigningKey::read_file(&key_file)?);
+    let mut committee = read_saved_committee(&key_file, &genesis.build_committee());
+    let (key, deadline) = (
+        SigningKey::read_file(&key_file)?,
+        Instant::now() + ADMISSION_TIMEOUT,
+    );
+    loop {
+        committee = fetch_committee(&committee, &configured, &key);
+        if committee.find_participant(key.get_public_key()).is_some() || Instant::now() >= deadline
+        {
+            break;
+        }
+        std::thread::sleep(RETRY_INTERVAL);
+    }
     let index = verify_replica_entry(directory, &committee)
         .context("the operators have not yet enacted the proposal that admits these keys, or no replica at --addresses has answered")?;
     let (address_count, replica_count) = (configured.len(), committee.get_replica_count());

@@ -22,7 +22,7 @@ impl ExecutionStage {
             && let Some(certificate) = certified.certificate.clone()
             && let Some(proposal) = execution.executor.find_replica_change(seal.proposal_digest)
         {
-            execution.is_seal_stored = true;
+            execution.stored_seal_root = Some(certified.checkpoint.state_root);
             let proof = EpochProof::new(certificate, certified.summary, &proposal);
             actions.push(StateAction::Event(StateEvent::Sealed(Box::new(proof))));
         }
@@ -49,12 +49,14 @@ impl ExecutionStage {
         if execution.height >= checkpoint.block.height {
             return;
         }
-        if !execution.is_seal_stored || execution.seal != proof.summary.seal {
+        if execution.stored_seal_root != Some(checkpoint.state_root)
+            || execution.executor.get_tables().get_record_count() != proof.summary.record_count
+        {
             let seal_height = proof.summary.seal.map(|seal| seal.block.height);
             actions.push(StateAction::Event(StateEvent::Unavailable));
             return self.suspend_for_transfer(seal_height, actions);
         }
-        (execution.seal, execution.is_seal_stored) = (None, false);
+        (execution.seal, execution.stored_seal_root) = (None, None);
         (execution.height, execution.reported_height) =
             (checkpoint.block.height, checkpoint.block.height);
         execution.synced_number = checkpoint.number;

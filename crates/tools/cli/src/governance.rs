@@ -114,7 +114,7 @@ impl GovernanceCommand {
                         .read_archive_state()?
                         .check_import(import)?;
                 }
-                let approval = sign_approval(&proposal, &config)?;
+                let approval = sign_approval(&file, &config)?;
                 create_json_file(&approval_file, Access::Private, &approval)?;
                 save_approval(&config, &file, &approval);
                 output.print_fields(&json!(file))
@@ -134,6 +134,7 @@ impl GovernanceCommand {
                 );
                 let approvals = read_approvals(&approval_files)?;
                 let committee = connection.client.fetch_current_committee();
+                file.verify_possession(&committee)?;
                 let write = build_approved_write(&proposal, approvals.clone(), &committee)?;
                 connection
                     .client
@@ -155,14 +156,16 @@ impl GovernanceCommand {
     }
 }
 
-fn sign_approval(proposal: &Proposal, config_path: &Path) -> Result<Approval> {
+fn sign_approval(file: &ProposalFile, config_path: &Path) -> Result<Approval> {
+    let proposal = file.parse_proposal()?;
     let config = BankConfig::load_file(config_path)?;
     let (genesis, key) = (
         Genesis::read_file(&config.genesis_file)?,
         Signer::open_file(&config.key_file)?,
     );
     let mut committee = read_saved_committee(&config.key_file, &genesis.build_committee());
-    if !is_operator(&committee, key.get_public_key()) {
+    if !is_operator(&committee, key.get_public_key()) || file.verify_possession(&committee).is_err()
+    {
         committee = update_committee(&committee, &config.list_locations(), &key, &config.key_file);
     }
     ensure!(
@@ -170,6 +173,7 @@ fn sign_approval(proposal: &Proposal, config_path: &Path) -> Result<Approval> {
         "{} is not an operator's key",
         config.key_file.display()
     );
+    file.verify_possession(&committee)?;
     Ok(Approval {
         public_key: key.get_public_key(),
         signature: key.sign_message(&proposal.build_message(committee.get_cluster_id()))?,

@@ -101,7 +101,7 @@ fn create_genesis_file(arguments: &CreateArguments) -> Result<Genesis> {
     let (mut replicas, mut banks) = (Vec::new(), Vec::new());
     for path in &arguments.descriptor_files {
         match read_json_file(path)? {
-            Descriptor::Replica(replica) => replicas.push(replica),
+            Descriptor::Replica(replica) => replicas.push(replica.to_genesis_replica()),
             Descriptor::Bank(bank) => banks.push(bank),
         }
     }

@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use clap::Subcommand;
+use clap::{Args, Subcommand};
 use heronfield_client::payments::Keyring;
 use heronfield_console::Output;
 use heronfield_console::json_file::create_json_file;
 use heronfield_console::parsers::parse_bank_id;
 use heronfield_files::{Access, create_private_directories};
+use heronfield_formats::governance::ReplicaKeys;
+use heronfield_formats::identity::parse_public_key;
 use heronfield_protocol::{
     BankId, Bic, Digest, GenesisBank, GenesisReplica, PublicKey, SigningKey,
 };
@@ -35,6 +37,9 @@ pub enum KeysCommand {
         /// The replica's directory, created if missing
         #[arg(value_name = "DIR")]
         directory: PathBuf,
+        /// The keys that a rotation keeps.
+        #[command(flatten)]
+        kept_keys: Box<KeptKeys>,
         /// The HSM for the operator key.
         #[command(flatten)]
         hsm: HsmOptions,
@@ -66,19 +71,39 @@ pub enum KeysCommand {
     },
 }
 
+/// The present keys of a replica that rotates only the others.
+#[derive(Debug, Args)]
+pub struct KeptKeys {
+    /// Keep this present consensus key instead of generating one
+    #[arg(long = "keep-consensus-key", value_name = "HEX", value_parser = parse_public_key)]
+    consensus_key: Option<PublicKey>,
+    /// Keep this present TLS key instead of generating one
+    #[arg(long = "keep-tls-key", value_name = "HEX", value_parser = parse_public_key)]
+    tls_key: Option<PublicKey>,
+    /// Keep this present operator key instead of generating one
+    #[arg(long = "keep-operator-key", value_name = "HEX", value_parser = parse_public_key)]
+    operator_key: Option<PublicKey>,
+}
+
 impl KeysCommand {
     /// Runs the subcommand and prints its result to `output`.
     pub fn run_command(self, output: &Output) -> Result<()> {
         let (run, descriptor, directory) = match self {
-            Self::Replica { directory, hsm } => {
+            Self::Replica {
+                directory,
+                kept_keys,
+                hsm,
+            } => {
                 let run = start_key_run(
                     &directory,
                     &[CONSENSUS_KEY_NAME, TLS_KEY_NAME, OPERATOR_KEY_NAME],
                 )?;
-                hsm.create_key_file(&directory.join(OPERATOR_KEY_NAME))?;
+                if kept_keys.operator_key.is_none() {
+                    hsm.create_key_file(&directory.join(OPERATOR_KEY_NAME))?;
+                }
                 (
                     run,
-                    Descriptor::Replica(generate_replica_keys(&directory, None)?),
+                    Descriptor::Replica(generate_proven_keys(&directory, &kept_keys)?.into()),
                     directory,
                 )
             }
@@ -139,7 +164,7 @@ fn start_key_run(directory: &Path, key_names: &[&str]) -> Result<UnfinishedRun> 
 #[serde(rename_all = "snake_case")]
 pub enum Descriptor {
     /// An operator and its replica.
-    Replica(GenesisReplica),
+    Replica(Box<ReplicaKeys>),
     /// A member bank.
     Bank(GenesisBank),
 }
@@ -153,6 +178,26 @@ pub fn generate_replica_keys(directory: &Path, seed: Option<Digest>) -> Result<G
         tls_key: generate_key(directory, TLS_KEY_NAME, seed)?,
         operator_key: generate_key(directory, OPERATOR_KEY_NAME, seed)?,
     })
+}
+
+/// Writes the keys that `kept_keys` lacks into `directory`, and has each prove its possession.
+fn generate_proven_keys(directory: &Path, kept_keys: &KeptKeys) -> Result<ReplicaKeys> {
+    let roles = [
+        (CONSENSUS_KEY_NAME, kept_keys.consensus_key),
+        (TLS_KEY_NAME, kept_keys.tls_key),
+        (OPERATOR_KEY_NAME, kept_keys.operator_key),
+    ];
+    let [consensus_key, tls_key, operator_key] = roles
+        .map(|(name, kept_key)| kept_key.map_or_else(|| generate_key(directory, name, None), Ok));
+    ReplicaKeys::sign_keys(
+        [consensus_key?, tls_key?, operator_key?],
+        |role, message| match roles[role] {
+            (name, None) => Ok(Some(
+                Signer::open_file(&directory.join(name))?.sign_message(message)?,
+            )),
+            (_, Some(_)) => Ok(None),
+        },
+    )
 }
 
 /// Writes a new signing key and encryption key into `directory`. Keeps an existing key. See [`generate_replica_keys`] for `seed`.

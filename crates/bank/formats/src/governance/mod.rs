@@ -5,6 +5,7 @@
 
 mod action;
 mod delegation;
+mod replica_keys;
 mod replicas;
 
 use heronfield_protocol::money::MoneyError;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 pub use self::action::{Action, DecimalAmount};
+pub use self::replica_keys::{ReplicaKeys, UnprovenKey};
 use crate::time::{TimeError, parse_time};
 
 /// The content of the file that `heronfield governance propose` writes.
@@ -77,6 +79,18 @@ pub enum ApprovalError {
 }
 
 impl ProposalFile {
+    /// Fails if the action gives a replica a key that is new to `committee`, without a proof of possession.
+    pub fn verify_possession(&self, committee: &Committee) -> Result<(), UnprovenKey> {
+        let keys = match &self.action {
+            Action::ReplaceReplica(replacement) => std::slice::from_ref(&replacement.keys),
+            Action::AdmitObserver(admission) => std::slice::from_ref(&admission.keys),
+            Action::Resize(resizing) => &resizing.added_keys[..],
+            _ => &[],
+        };
+        keys.iter()
+            .try_for_each(|keys| keys.verify_possession(committee))
+    }
+
     /// Converts to the proposal that operators sign.
     pub fn parse_proposal(&self) -> Result<Proposal, ProposalError> {
         let parse_field =

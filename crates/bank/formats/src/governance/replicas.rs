@@ -3,26 +3,13 @@
 use clap::{Args, value_parser};
 use heronfield_protocol::operation::MAX_CHANGED_MEMBER_COUNT;
 use heronfield_protocol::{
-    Epoch, HostAddress, MAX_REPLICA_COUNT, NewMember, OBSERVER_INDEXES, PublicKey, ReplicaChange,
-    ReplicaIndex,
+    Epoch, HostAddress, MAX_REPLICA_COUNT, NewMember, OBSERVER_INDEXES, ReplicaChange, ReplicaIndex,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::ProposalError;
+use super::{ProposalError, ReplicaKeys};
 use crate::versioned_file::VersionedFile;
-
-/// The public keys in a replica's descriptor file.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct ReplicaKeys {
-    #[schema(value_type = String)]
-    consensus_key: PublicKey,
-    #[schema(value_type = String)]
-    tls_key: PublicKey,
-    #[schema(value_type = String)]
-    operator_key: PublicKey,
-}
 
 impl ReplicaKeys {
     fn to_member(self, index: u16, address: HostAddress) -> NewMember {
@@ -30,6 +17,7 @@ impl ReplicaKeys {
             consensus_key,
             tls_key,
             operator_key,
+            ..
         } = self;
         NewMember {
             index: ReplicaIndex(index),
@@ -62,7 +50,7 @@ pub struct Replacement {
     index: u16,
     /// The descriptor.json with its keys, which may be new, its present ones, or those of an observer to promote
     #[arg(long = "descriptor", value_name = "FILE", value_parser = read_descriptor)]
-    keys: ReplicaKeys,
+    pub(super) keys: ReplicaKeys,
     /// Where peers and banks reach it
     #[arg(long, value_name = "HOST:PORT")]
     #[schema(value_type = String)]
@@ -98,7 +86,7 @@ pub struct Resizing {
     replica_count: u16,
     /// The descriptor.json of each added replica, in index order
     #[arg(long = "descriptor", value_name = "FILE", value_parser = read_descriptor)]
-    added_keys: Vec<ReplicaKeys>,
+    pub(super) added_keys: Vec<ReplicaKeys>,
     /// The address of each added replica, in index order
     #[arg(long = "address", value_name = "HOST:PORT")]
     #[schema(value_type = Vec<String>)]
@@ -158,7 +146,7 @@ pub struct ObserverAdmission {
     index: u16,
     /// The descriptor.json with its keys
     #[arg(long = "descriptor", value_name = "FILE", value_parser = read_descriptor)]
-    keys: ReplicaKeys,
+    pub(super) keys: ReplicaKeys,
     /// Where `status` reaches it
     #[arg(long, value_name = "HOST:PORT")]
     #[schema(value_type = String)]

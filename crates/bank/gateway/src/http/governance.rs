@@ -94,6 +94,12 @@ pub(super) async fn submit_proposal(
                 refusal,
             )
         })?;
+    // The check has fetched the newest committee.
+    let possession = request
+        .proposal
+        .content
+        .verify_possession(&client.get_current_committee());
+    possession.map_err(|error| Problem::from_field("proposal", error))?;
     let write_id = WriteId {
         id: write.id,
         created_at: write.created_at,

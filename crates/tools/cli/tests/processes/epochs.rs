@@ -181,6 +181,37 @@ fn start_network() -> (Network, Load) {
     )
 }
 
+/// Posts `own.json`, which retires the key of operator 2, as that operator. Then offers it without a proof of possession.
+fn expect_gateway_refusals(cluster: &TestCluster) {
+    let read_json =
+        |name: String| serde_json::from_str::<Value>(&cluster.read_file(&name)).unwrap();
+    let approvals = Vec::from_iter((1..6).map(|index| read_json(format!("own-{index}.json"))));
+    let mut request =
+        serde_json::json!({ "proposal": read_json("own.json".into()), "approvals": approvals });
+    let post_request = |index: usize, request: &Value| {
+        let gateway =
+            Gateway::start_with_config(cluster, &format!("replica-{index}/operator.toml"), "");
+        let (status, problem) = gateway.post_json("/v1/governance", request);
+        assert_eq!(status, 422, "{problem}");
+        problem.to_string()
+    };
+    assert!(post_request(2, &request).contains("another operator must submit it"));
+
+    let keys = &mut request["proposal"]["content"]["action"]["replace_replica"]["keys"];
+    keys["tls_proof"] = keys["consensus_proof"].clone();
+    let expected = "has no valid proof of possession";
+    assert!(post_request(3, &request).contains(expected));
+    let path = cluster.directory.get_root().join("unproven.json");
+    fs::write(path, request["proposal"].to_string()).unwrap();
+    for command in [
+        "approve unproven.json --output unproven-3.json",
+        "submit unproven.json own-1.json own-2.json own-3.json own-4.json own-5.json",
+    ] {
+        let command = format!("governance {command} --config replica-3/operator.toml");
+        cluster.run_command(&command).expect_failure(expected);
+    }
+}
+
 #[test]
 fn replace_replicas_and_rotate_keys_under_load_while_one_replica_sleeps() {
     let (mut network, load) = start_network();
@@ -246,6 +277,7 @@ fn replace_replicas_and_rotate_keys_under_load_while_one_replica_sleeps() {
         .cluster
         .run_command(submit)
         .expect_failure("another operator must submit it");
+    expect_gateway_refusals(&network.cluster);
     network.enact_section("Rotate keys", "0 1 3 4 5", &variables);
     network.cluster.kill_replicas([2]);
     network.cluster.start_replicas([2, 6]);

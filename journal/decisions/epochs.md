@@ -26,6 +26,5 @@ No call was unanswered. The longest commit gap was 25 ms without injected delay,
 ## Not built
 
 - Observers, which would let a new replica fetch a large state before it counts among the f faults.
-- Rules and wire versions in a change, for rolling upgrades.
 - A trusting period for banks, and an alarm for two proofs of one epoch.
 - Changes of the number of replicas, and view resets after a change, in the simulator. Process tests cover one of each.

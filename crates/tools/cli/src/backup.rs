@@ -27,11 +27,18 @@ const LOCK_NAME: &str = "backup.lock";
 #[derive(Debug, Subcommand)]
 pub enum BackupCommand {
     /// Copy the newest certified checkpoint while the replica runs; over an earlier backup, only the changes
+    ///
+    /// `unarchived` in the backup has the expired segments that the archive has not received yet. A newer checkpoint,
+    /// another cluster's or a history that a view reset has dropped is never replaced. To replace a backup from
+    /// before a reset, its last segment must be in the replica's state or archive.
     #[command(
         after_help = "Example:\n  heronfield backup create /mnt/backup --config replica.toml"
     )]
     Create(BackupArguments),
     /// Verify a backup and copy it into the data directory of a stopped replica
+    ///
+    /// It changes nothing if `state` lacks space, or has a newer checkpoint, another cluster's or a history that a
+    /// view reset has dropped.
     #[command(
         after_help = "Example:\n  heronfield backup restore /mnt/backup --config replica.toml"
     )]

@@ -38,6 +38,10 @@ pub enum ReplicaCommand {
         config: PathBuf,
     },
     /// Succeed only if the other replicas keep a quorum without this one
+    ///
+    /// It also fails while another replica has yet to refill an archived segment or payment details that this one
+    /// holds, unless f+1 others plus --spare have verified their copies. It assumes that an unready or unreachable
+    /// peer lacks every segment, and that this replica, if it is unready, holds every segment.
     #[command(
         after_help = "Example:\n  heronfield replica can-stop --config replica.toml --spare 1 && systemctl stop heronfield-replica"
     )]

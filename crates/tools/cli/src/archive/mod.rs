@@ -29,12 +29,23 @@ use crate::replica::locate_replica_files;
 #[derive(Debug, Subcommand)]
 pub enum ArchiveCommand {
     /// Copy the replica's archived segments to a store, and verify the copies
+    ///
+    /// The export verifies each object that is new to it or has changed, and replaces a damaged one, so after a disk
+    /// replacement it reads the whole store. If a segment has no intact copy or cannot be written, it exports the
+    /// others and then fails with that one in `failed_segments`.
+    ///
+    /// It refuses a store that is the archive or lies in the data directory. With --prune-above it refuses a store
+    /// without the `store-id-N` of the first export, such as an unmounted one; if you have replaced the store, delete
+    /// `state/export-stores`. It prunes nothing into a new store until you have copied the old one into it.
     #[command(
         after_help = "Example:\n  heronfield archive export https://s3.example.net/ledger/replica-2 \\\n    \
         --config replica.toml --prune-above 2TB --follow 60"
     )]
     Export(ExportArguments),
     /// Copy the segments that the replica's archive lacks from a store or from the other replicas
+    ///
+    /// Each replica serves up to 100 MiB/s. To replace a damaged segment that no peer has, delete it and fetch. A
+    /// fetch fails before it would leave less than `state.low_disk_bytes` free.
     #[command(
         after_help = "Example:\n  heronfield archive fetch /mnt/archive --config replica.toml --from-segment 1200\n  \
         heronfield archive fetch --peers --config replica.toml"

@@ -37,6 +37,25 @@ fn read_every_kind_of_row() {
 }
 
 #[test]
+fn explain_only_its_own_position_by_an_operators_write() {
+    let [first_id, second_id, proposal_id] = [1, 2, 3].map(uuid::Uuid::from_u128);
+    for (proposal_sequence, second_sequence, expected_kind) in [
+        (2, 3, None),
+        (2, 4, Some(ViolationKind::UnexplainedWrites)),
+        (2, 2, Some(ViolationKind::SequenceReused)),
+    ] {
+        let rows = format!(
+            "1,2,1,transfer,{first_id},1,2,1,ok,1,\n3,4,0,govern,{proposal_id},,,,ok,{proposal_sequence},\n\
+             5,6,1,transfer,{second_id},1,2,1,ok,{second_sequence},\n"
+        );
+        let violations = read_rows(&rows).unwrap().violations;
+        let is_expected =
+            expected_kind.map_or(violations.is_empty(), |kind| violations.contains_kind(kind));
+        assert!(is_expected, "expected {expected_kind:?}, got {violations}");
+    }
+}
+
+#[test]
 fn name_line_of_malformed_row() {
     let error = format!(
         "{:#}",

@@ -40,7 +40,11 @@ impl Gateway {
         Self::start_with_config(cluster, &format!("bank-{bank_id}/bank.toml"), extra_options)
     }
 
-    pub fn start_with_config(cluster: &TestCluster, config_path: &str, extra_options: &str) -> Self {
+    pub fn start_with_config(
+        cluster: &TestCluster,
+        config_path: &str,
+        extra_options: &str,
+    ) -> Self {
         let arguments =
             format!("gateway --json --config {config_path} --listen 127.0.0.1:0 {extra_options}");
         let mut process = Command::new(PROGRAM)

@@ -140,7 +140,10 @@ impl ChaosCluster {
                     operators.enact_new_keys(&choose_address(&addresses[index], number))?;
                 operators.join_network(&addresses).map(|()| Some(outcome))
             }
-            Change::RotateKeys => operators.enact_new_keys(&addresses[index]).map(Some),
+            Change::RotateKeys => {
+                let outcome = operators.enact_new_keys(&addresses[index])?;
+                operators.fetch_proof().map(|()| Some(outcome))
+            }
             Change::Upgrade(_) if is_down => Ok(None),
             Change::Upgrade(_) => operators
                 .wait_until_stoppable(&operators.directory.get_replica_config_path(index))

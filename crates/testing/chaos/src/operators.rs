@@ -6,7 +6,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use heronfield_protocol::{Committee, OperationId, RulesVersion};
+use heronfield_protocol::{Committee, Genesis, OperationId, RulesVersion};
+use heronfield_replica::ReplicaConfig;
 use heronfield_setup::cluster::ClusterDirectory;
 use serde::Deserialize;
 
@@ -59,6 +60,20 @@ impl Operators {
         ));
         self.repeat_command(command.arg(self.directory.get_genesis_path()))
             .map(drop)
+    }
+
+    /// Has the replica save the proof of its new keys, without which it starts only while a peer runs.
+    pub fn fetch_proof(&self) -> Result<()> {
+        let config_path = self.directory.get_replica_config_path(self.index);
+        let config = ReplicaConfig::read_file(&config_path)?;
+        let genesis = Genesis::read_file(&config.genesis_file)?;
+        loop {
+            self.repeat_command(self.build_command("status --config").arg(&config_path))?;
+            if config.read_committee(&genesis).get_epoch() > self.committee.get_epoch() {
+                return Ok(());
+            }
+            thread::sleep(RETRY_INTERVAL);
+        }
     }
 
     pub fn activate_rules(&self, version: RulesVersion) -> Result<ProposalOutcome> {

@@ -1,11 +1,11 @@
 //! `governance`: one operator proposes, 2f+1 approve offline, and any of them submits.
 
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use clap::Subcommand;
-use heronfield_client::{BankConfig, WriteId};
+use heronfield_client::{BankConfig, Client, WriteId};
 use heronfield_console::Output;
 use heronfield_console::json_file::{create_json_file, read_json_file};
 use heronfield_console::parsers::parse_seconds;
@@ -20,6 +20,8 @@ use serde_json::json;
 use crate::bank::{ConnectionOptions, execute_write};
 use crate::replica::locate_replica_files;
 use crate::view_reset::saved_approvals::save_approval;
+
+const EPOCH_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// The subcommands of `governance`.
 #[derive(Debug, Subcommand)]
@@ -150,10 +152,37 @@ impl GovernanceCommand {
                     },
                     write.command,
                     output,
-                )
+                )?;
+                wait_for_epoch(&connection.client, &proposal)
             }
         }
     }
+}
+
+/// Waits until the epoch has begun that the accepted `proposal` starts, if any. The reply precedes that epoch's proof,
+/// which the next step of each procedure needs.
+fn wait_for_epoch(client: &Client, proposal: &Proposal) -> Result<()> {
+    if !matches!(proposal.action, GovernanceAction::ChangeReplicas(_)) {
+        return Ok(());
+    }
+    let (digest, timeout, started_at) = (
+        proposal.compute_digest(),
+        client.get_limits().timeout,
+        Instant::now(),
+    );
+    while client
+        .get_current_committee()
+        .find_enactment(digest)
+        .is_none()
+    {
+        ensure!(
+            started_at.elapsed() < timeout,
+            "the ledger has accepted the proposal, but its epoch has not begun within {timeout:?}; \
+             repeat this command before the next step"
+        );
+        std::thread::sleep(EPOCH_POLL_INTERVAL);
+    }
+    Ok(())
 }
 
 fn sign_approval(file: &ProposalFile, config_path: &Path) -> Result<Approval> {

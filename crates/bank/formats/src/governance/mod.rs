@@ -113,14 +113,7 @@ pub fn build_approved_write(
 ) -> Result<Write<'static>, ApprovalError> {
     // An enacted change of the replicas may be submitted again, although it has retired some of its approvers.
     let (cluster_id, digest) = (newest.get_cluster_id(), proposal.compute_digest());
-    let mut pairs = newest
-        .list_committees()
-        .zip(newest.list_committees().skip(1));
-    let enactment = pairs.find(|(next, _)| {
-        next.get_opening_seal()
-            .is_some_and(|seal| seal.proposal_digest == digest)
-    });
-    let committee = enactment.map_or(newest, |(_, previous)| previous);
+    let committee = newest.find_enactment(digest).unwrap_or(newest);
     let mut approvals = Vec::new();
     for (name, approval) in named_approvals {
         if !is_operator(committee, approval.public_key)

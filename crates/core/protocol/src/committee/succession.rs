@@ -220,6 +220,16 @@ impl Committee {
             .find(|committee| committee.epoch == epoch)
     }
 
+    /// Returns the committee whose epoch the proposal with `digest` has ended, if that precedes this one.
+    pub fn find_enactment(&self, digest: Digest) -> Option<&Self> {
+        let mut origins = self
+            .list_committees()
+            .filter_map(|committee| committee.origin.as_deref());
+        origins
+            .find(|origin| origin.seal.proposal_digest == digest)
+            .map(|origin| &origin.previous)
+    }
+
     /// Returns the proof that has opened this epoch; `None` in epoch 0.
     pub fn get_opening_proof(&self) -> Option<&EpochProof> {
         Some(&self.origin.as_ref()?.proof)

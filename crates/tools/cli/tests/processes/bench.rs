@@ -55,6 +55,18 @@ fn verify_every_profile_in_turn_under_one_seed() {
 }
 
 #[test]
+fn read_back_the_details_of_payments() {
+    let cluster = TestCluster::start_cluster("");
+    let report = cluster
+        .run_command("bench --cluster . --profile payments --rate 200 --duration 1")
+        .expect_success();
+    assert!(
+        report["verified_details_count"].as_u64() > Some(0),
+        "{report}"
+    );
+}
+
+#[test]
 fn verify_each_account_of_the_load_beyond_the_sample() {
     let cluster = TestCluster::start_cluster("");
     let rate = ACCOUNT_COUNT / 4;

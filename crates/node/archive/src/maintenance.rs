@@ -2,6 +2,13 @@
 //!
 //! A file counts as verified only if this process has hashed or written it, and its length has not
 //! changed since: between two starts the archive may have been copied, or have lost unsynced data.
+//!
+//! The archive is listed every second, or every 90 s at 1 TB, and counts as unavailable if it does not
+//! respond within 5 s. A file that cannot be opened is reported like a gap, but is not replaced. Refilling
+//! pauses while the volume is low on space.
+//!
+//! Without an intact `pruned-segments`, as on a new disk with a copied archive, every absent segment is a gap.
+//! The next `archive export --prune-above` records as pruned each gap beyond that size that it has verified in its store.
 
 use std::collections::BTreeSet;
 use std::ops::Range;

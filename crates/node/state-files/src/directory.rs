@@ -4,14 +4,20 @@
 //! |---|---|
 //! | `checkpoint` | The newest stored certificate and its summary, checksummed |
 //! | `checkpoint.expired` | The same for a state that an unfinished transfer has removed |
+//! | `epochs` | The epoch proofs from genesis, once the replicas have changed |
 //! | `segment-roots` | The 32-byte root of every sealed segment since genesis |
-//! | `segment-N.v1` | The records of segment N, one after the other |
+//! | `segment-N.v1` | The records of segment N, one after the other. Other bytes may follow in the open one |
 //! | `details-N.v1` | The payment details to which those records refer |
 //! | `index-N.v1` | Derived from segment N, for statements; rebuilt when needed |
 //! | `index-N.lL.v1` | Derived from the indexes of the Nth span of 16^L segments |
 //! | `image-N.v1` | The chunks of the tables after N records |
 //! | `ids-N.v1` | The manifest of the id index that ends before segment N |
 //! | `ids-N.lL.v1` | The partition of level L that the expiry of segment N has added to the id index |
+//! | `pruned-segments` | A format version, the ranges of segments that `archive export` has left to its store, and a CRC-64 |
+//! | `verified-objects` | The objects of its store that `archive export` has verified; rebuilt when needed |
+//! | `export-stores` | The id of the store at each location that `archive export` has used, in JSON |
+//!
+//! An unfinished file ends in `.partial`, and `spare-NAME.tmp` is an expired file that will be overwritten.
 //!
 //! A process modifies in place only files that it created itself, and expired segments that have no
 //! other link: everything else is replaced by a rename. All files of a stopped replica can

@@ -8,7 +8,14 @@
 //!
 //! So a step does a bounded amount of work, no file is ever rewritten, and no merge outlives a crash
 //! unfinished. The summary's `ids_root` is the hash of the manifest, which has the digest of each
-//! partition, which covers the digest of each of its pages. `docs/state.md` describes the files.
+//! partition, which covers the digest of each of its pages.
+//!
+//! A partition has 2^20 entries by default. It is cut by count, so chosen ids cannot enlarge it. A span has
+//! `id_span_segment_count` segments, and is dropped once its last record is `id_retention_us` older than the
+//! expiring segment.
+//!
+//! Each id is written once for each of up to seven levels. A new id costs execution about 25 ns per run, and
+//! one page read for about 0.2% of the ids per run. Seven days at 25,000 transfers/s have about 27 runs.
 
 mod entry;
 mod filter;

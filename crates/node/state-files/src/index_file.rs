@@ -5,6 +5,9 @@
 //! against the segment's root, and the checksums of an activity index cover the root of its span. A
 //! missing, damaged or foreign file is rebuilt.
 //!
+//! Indexes of formats 1 and 2 do not name their history. If pruning prevents rebuilding one, it is used
+//! only in a network that has had no view reset.
+//!
 //! An index lies in the directory of its last segment.
 
 use std::collections::BTreeSet;

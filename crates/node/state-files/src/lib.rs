@@ -1,7 +1,7 @@
 //! The files of a replica's state: history segments, base images, indexes and the certificate.
 //!
 //! The state stages, the archive, the queries and the operators' tools all read them through this crate.
-//! `docs/state.md` describes the formats.
+//! [`directory`] lists the files, and the module of each describes its format.
 
 pub mod block_read_pool;
 pub mod bulk_io;

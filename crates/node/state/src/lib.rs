@@ -9,7 +9,7 @@
 //! The state moves along this ring. Recovery builds it from disk and from peers and passes it to
 //! execution; a suspension collects it from each stage in turn and brings it back. So exactly one
 //! side owns the tables, the index and the open segment at any time. [`StateStage`] describes how a
-//! runtime drives the stages, and `docs/state.md` describes the files and the recovery.
+//! runtime drives the stages, and `docs/state.md` describes the checkpoints and the recovery.
 
 mod block_reader;
 mod config;

@@ -19,7 +19,8 @@ use crate::{StateAction, StateCounter, StateError};
 /// The most segments that one step reads, that it verifies, and that it replays. A disk reads this
 /// many in about the time that one core verifies one.
 const BATCH_SEGMENT_COUNT: usize = 6;
-/// The segments of the default size after the replayed ones that may be in memory.
+/// The segments of the default size after the replayed ones that may be in memory. With a batch
+/// that is being replayed, they take about 400 MB.
 const WINDOW_SEGMENT_COUNT: usize = 2 * BATCH_SEGMENT_COUNT;
 /// The part of the window for segments after the base image, while earlier ones remain.
 const INTERLEAVED_WINDOW_SEGMENT_COUNT: u64 = 2;

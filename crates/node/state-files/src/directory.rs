@@ -5,6 +5,7 @@
 //! | `checkpoint` | The newest stored certificate and its summary, checksummed |
 //! | `checkpoint.expired` | The same for a state that an unfinished transfer has removed |
 //! | `epochs` | The epoch proofs from genesis, once the replicas have changed |
+//! | `fetched` | Empty. It marks a state that has come wholly from peers, which is replaced if a view reset has dropped it |
 //! | `segment-roots` | The 32-byte root of every sealed segment since genesis |
 //! | `segment-N.v1` | The records of segment N, one after the other. Other bytes may follow in the open one |
 //! | `details-N.v1` | The payment details to which those records refer |

@@ -1,5 +1,6 @@
 //! The lists of the bank's accounts, open holds and keys, and those of the scheme. Each page is read at its own position in the ledger's order.
 
+use futures_util::future::try_join_all;
 use heronfield_protocol::listing::MAX_LISTING_LENGTH;
 use heronfield_protocol::{
     AccountState, ActivityQuery, BankId, BankStatus, Currency, DelegateState, Detail, HoldState,
@@ -8,6 +9,9 @@ use heronfield_protocol::{
 
 use super::QueryError;
 use crate::{Client, ClientError};
+
+/// With commits of 45 ms, this many concurrent pages take about half of a bank's budget for queries.
+const CONCURRENT_PAGE_COUNT: usize = 4;
 
 /// One page of a list.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -50,6 +54,31 @@ impl Client {
                 offset.saturating_add(MAX_LISTING_LENGTH as u32)
             })),
             _ => Err(QueryError::MalformedReply),
+        }
+    }
+
+    /// Reads every page of [`Self::list_bank_accounts`], several at a time. `report_progress` gets the number of
+    /// accounts so far.
+    pub async fn list_all_accounts(
+        &self,
+        bank_id: BankId,
+        mut report_progress: impl FnMut(usize),
+    ) -> Result<Vec<AccountState>, QueryError> {
+        let (mut accounts, mut page_count) = (Vec::new(), 1);
+        loop {
+            let offsets = (accounts.len()..).step_by(MAX_LISTING_LENGTH);
+            let reads = offsets
+                .take(page_count)
+                .map(|offset| self.list_bank_accounts(bank_id, offset as u32));
+            for page in try_join_all(reads).await? {
+                accounts.extend(page.entries);
+                // A later page may have been read after more accounts were opened, which would leave a gap.
+                if page.next.is_none() {
+                    return Ok(accounts);
+                }
+            }
+            report_progress(accounts.len());
+            page_count = CONCURRENT_PAGE_COUNT;
         }
     }
 

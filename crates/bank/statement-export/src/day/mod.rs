@@ -98,9 +98,11 @@ impl DayExport {
         format: DayFormat,
     ) -> Result<Self, StatementError> {
         let reset_number = client.read_lineage().await?.get_reset_number();
-        let first_account = *list_accounts(client, 1)
+        let first_account = *client
+            .list_accounts(0)
             .await?
-            .front()
+            .entries
+            .first()
             .ok_or(StatementError::NoAccount)?;
         let balances = client.read_balances(first_account.account_id, day.start, end);
         let range = match balances.await {
@@ -108,7 +110,11 @@ impl DayExport {
             result => result?.range,
         };
         // Only now does the list have every account that was opened before `end`.
-        let accounts = list_accounts(client, usize::MAX).await?;
+        let accounts = VecDeque::from(
+            client
+                .list_all_accounts(client.get_bank_id(), |_| ())
+                .await?,
+        );
         let summary = DaySummary::new(client.get_bank_id(), day, end);
         Ok(Self {
             client: client.clone(),
@@ -239,18 +245,4 @@ impl DayExport {
         (self.is_finished, self.summary.totals) = (true, self.totals.list_figures());
         self.document.finish_document(&self.summary)
     }
-}
-
-/// Reads at least the first `min_count` accounts.
-async fn list_accounts(
-    client: &Client,
-    min_count: usize,
-) -> Result<VecDeque<AccountState>, QueryError> {
-    let (mut accounts, mut next) = (VecDeque::new(), Some(0));
-    while let Some(offset) = next.filter(|_| accounts.len() < min_count) {
-        let page = client.list_accounts(offset).await?;
-        accounts.extend(page.entries);
-        next = page.next;
-    }
-    Ok(accounts)
 }

@@ -3,9 +3,9 @@
 use anyhow::{Context, Result};
 use clap::Args;
 use heronfield_client::{ListPage, QueryError};
+use heronfield_console::Output;
 use heronfield_console::parsers::parse_bank_id;
 use heronfield_console::progress::start_spinner;
-use heronfield_console::{Output, format_table};
 use heronfield_formats::time::format_time;
 use heronfield_protocol::BankId;
 use serde_json::{Value, json};
@@ -27,7 +27,11 @@ pub struct ListOptions {
 pub(super) fn print_accounts(options: &ListOptions, output: &Output) -> Result<()> {
     let client = options.connection.open_connection()?.client;
     let bank_id = options.bank_id.unwrap_or(client.get_bank_id());
-    let accounts = read_pages(|offset| client.list_bank_accounts(bank_id, offset.unwrap_or(0)))?;
+    let spinner = start_spinner("Reading the list");
+    let report_progress = |count| spinner.set_message(format!("Read {count} entries"));
+    let accounts = pollster::block_on(client.list_all_accounts(bank_id, report_progress))
+        .context("cannot read the list")?;
+    drop(spinner);
     let columns = [
         "account_id",
         "currency",
@@ -130,12 +134,22 @@ fn print_list<T, const N: usize>(
             .replace('_', " ")
             .to_uppercase()
     });
-    let rows = entries
-        .iter()
-        .filter(|_| !output.is_json())
-        .map(describe)
-        .map(format_row);
-    let table = format_table(header.each_ref().map(String::as_str), rows);
+    let iterate_rows = || {
+        let rows = entries.iter().map(describe).map(format_row);
+        [header.clone()].into_iter().chain(rows)
+    };
+    // Two passes, because the cells of millions of rows do not fit in memory. Every value is ASCII.
+    let table = std::fmt::from_fn(|formatter| {
+        let widths = iterate_rows().fold([0; N], |widths, row| {
+            std::array::from_fn(|index| row[index].len().max(widths[index]))
+        });
+        iterate_rows().enumerate().try_for_each(|(index, row)| {
+            let cells = row.iter().zip(widths);
+            let line = String::from_iter(cells.map(|(cell, width)| format!("{cell:width$}  ")));
+            let separator = if index == 0 { "" } else { "\n" };
+            write!(formatter, "{separator}{}", line.trim_end())
+        })
+    });
     output.print_result(
         &std::collections::BTreeMap::from([(name, JsonList(entries, describe))]),
         table,

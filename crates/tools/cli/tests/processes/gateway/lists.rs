@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 
 use super::{Gateway, build_terms, build_transfer, generate_id};
-use crate::support::{SMALL_SIZES, TestCluster, run_command};
+use crate::support::{PROGRAM, SMALL_SIZES, TestCluster, run_command};
 
 fn list_fields(entries: &Value, name: &str) -> Vec<Value> {
     let entries = entries.as_array().unwrap().iter();
@@ -14,7 +14,7 @@ fn list_fields(entries: &Value, name: &str) -> Vec<Value> {
 fn list_the_own_accounts_holds_and_keys() {
     let mut cluster = TestCluster::build_cluster(|directory, base_port| {
         let command = format!(
-            "cluster init . --base-port {base_port} --banks 2 --accounts 1100 {SMALL_SIZES}"
+            "cluster init . --base-port {base_port} --banks 2 --accounts 6100 {SMALL_SIZES}"
         );
         run_command(directory.get_root(), &command).expect_success();
     });
@@ -26,19 +26,34 @@ fn list_the_own_accounts_holds_and_keys() {
     };
     let first_page = gateway.get_json("/v1/accounts").1;
     assert_eq!(first_page["next_offset"], 500);
-    let last_page = gateway.get_json("/v1/accounts?offset=500").1;
+    let last_page = gateway.get_json("/v1/accounts?offset=3000").1;
     assert_eq!(last_page.get("next_offset"), None);
-    let expected_ids = (1..1100_u64).step_by(2);
+    let expected_ids = (1..6100_u64).step_by(2);
     let account_ids =
         [first_page, last_page].map(|page| list_fields(&page["accounts"], "account_id"));
     assert_eq!(
         account_ids.concat(),
-        Vec::from_iter(expected_ids.clone().map(|id| id.to_string()))
+        Vec::from_iter(
+            (1..1000)
+                .chain(6000..6100)
+                .filter(|id| id % 2 == 1)
+                .map(|id| id.to_string())
+        )
     );
     assert_eq!(
         list_fields(&run_list("account list", 1)["accounts"], "account_id"),
         Vec::from_iter(expected_ids)
     );
+    let mut command = std::process::Command::new(PROGRAM);
+    command.current_dir(cluster.directory.get_root());
+    let output = command
+        .args(["account", "list", "--config", "bank-1/bank.toml"])
+        .output();
+    let table = String::from_utf8(output.unwrap().stdout).unwrap();
+    let lines = Vec::from_iter(table.lines());
+    assert_eq!(lines.len(), 1 + 3050);
+    assert!(lines[0].starts_with("ACCOUNT ID  CURRENCY  BALANCE        HELD"));
+    assert!(lines[3050].starts_with("6099        EUR       1000000000.00  0.00"));
 
     let hold_id = generate_id();
     let hold =

@@ -30,7 +30,20 @@ One set of runs stalled at the first change. The cause was a stale `heronfield` 
 
 ## Measured
 
-RESULTS
+One run each, with debug builds on a machine with a load average of 100 to 200 on 32 cores. No call was unanswered, and no check failed.
+
+| Schedule | Banks, transfers/s, round trip | Longest commit gap |
+|---|---|---|
+| `replace-all`, shipped binary, `payments` | 200, 3,000, 20 ms | 163 ms |
+| `rotate-all`, shipped binary | 200, 3,000, 20 ms | 357 ms |
+| `upgrade-all`, with the activation | 200, 3,000, 20 ms | 138 ms |
+| `replace-all-liar`, `payments` | 50, 1,000, 10 ms | 241 ms |
+| `replace-all-power-loss`, `payments` | 50, 1,000, 10 ms | 1,874 ms, which includes the restart of all seven |
+
+Ten random schedules of five changes, with power losses and mostly a liar, gave no wrong answer. Three of them, and the logs of the runs, showed [two races with the epoch proof](../bugs/join-before-the-epoch-proof.md).
+In two others a liar took 12 s to become ready after a restart, which was its own behavior: it stayed silent, or dropped the handshake's answers.
+
+A first test waited for evidence against one equivocating leader, and timed out once. Its followers split three to three, so none need see both blocks. The test now signs the conflict itself.
 
 ## Not built
 

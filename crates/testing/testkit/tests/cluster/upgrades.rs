@@ -12,7 +12,8 @@ use heronfield_chaos::{ChaosCluster, Target};
 use heronfield_checker::ViolationKind;
 use heronfield_client::{BankConfig, Client};
 use heronfield_protocol::{
-    AccountId, BankName, Currency, Epoch, Operation, ResultCode, RulesVersion,
+    AccountId, BankName, BlockRef, Currency, Digest, Epoch, Height, Operation, PeerMessage,
+    Prepare, ReplicaIndex, ResultCode, RulesVersion, Signed, SigningKey, View,
 };
 use walkdir::WalkDir;
 
@@ -198,6 +199,47 @@ fn upgrade_a_loaded_cluster_roll_one_replica_back_and_activate_the_new_rules() {
     );
 }
 
+/// Adds votes for one slot to the run's record, and removes them again. Their signer has joined in epoch 2, as the
+/// successor of a liar, or is an honest replica of epochs 1 and 2.
+fn expect_conflicts_within_epochs(cluster: &ChaosCluster, successor: usize) -> Result<()> {
+    let (log, directory) = (cluster.get_message_log(), cluster.get_directory());
+    let writer = log.create_writer(ReplicaIndex(99))?;
+    let has_conflict_after = |index: usize, epoch, digest_byte| -> Result<bool> {
+        let key =
+            SigningKey::read_file(&directory.get_replica_directory(index).join("consensus.key"))?;
+        let committee = cluster
+            .get_committee()
+            .find_committee(Epoch(epoch))
+            .context("the epoch is unknown")?;
+        let block = BlockRef {
+            view: View(1 << 20),
+            height: Height(1),
+            digest: Digest([digest_byte; 32]),
+        };
+        let signer = ReplicaIndex(index as u16);
+        let vote = Signed::sign_statement(Prepare(block), signer, &key, committee);
+        writer.record_message(signer, &PeerMessage::Prepare(vote))?;
+        Ok(log
+            .check_signatures()?
+            .violations
+            .contains_kind(ViolationKind::ConflictingSignatures))
+    };
+    let other = (successor + 1) % 7;
+    assert!(!has_conflict_after(other, 1, 1)? && !has_conflict_after(other, 2, 2)?);
+    assert!(!has_conflict_after(successor, 2, 1)? && has_conflict_after(successor, 2, 2)?);
+    for entry in fs::read_dir(directory.get_root().join("messages"))? {
+        let entry = entry?;
+        if entry
+            .file_name()
+            .to_string_lossy()
+            .starts_with("receiver-99-")
+        {
+            fs::remove_file(entry.path())?;
+        }
+    }
+    Ok(())
+}
+
 #[test]
 fn replace_a_liar_and_rotate_keys_through_power_losses() {
     let report = check_scenario("", |cluster, _| {
@@ -212,21 +254,9 @@ fn replace_a_liar_and_rotate_keys_through_power_losses() {
         }
 
         let liar = cluster.inject_at("lie equivocate", Target::Leader)?[0];
-        cluster.wait_for_condition("evidence against the liar", |cluster| {
-            (0..7)
-                .filter_map(|index| cluster.get_status(index))
-                .any(|status| !status.equivocations.is_empty())
-        })?;
+        cluster.wait_for_checkpoints(2)?;
         cluster.inject_steps(&["replace", "wait_ready"], &[liar])?;
-        // The check of P3 finds the conflicts of epoch 1, once their key is not exempt.
-        let log = cluster.get_message_log();
-        log.write_byzantine_keys(&Default::default())?;
-        assert!(
-            log.check_signatures()?
-                .violations
-                .contains_kind(ViolationKind::ConflictingSignatures)
-        );
-        log.write_byzantine_keys(cluster.get_byzantine_keys())
+        expect_conflicts_within_epochs(cluster, liar)
     });
     assert_eq!(report.epoch, Epoch(2));
 }

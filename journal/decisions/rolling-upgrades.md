@@ -37,10 +37,12 @@ One run each, with debug builds on a machine with a load average of 100 to 200 o
 | `replace-all`, shipped binary, `payments` | 200, 3,000, 20 ms | 163 ms |
 | `rotate-all`, shipped binary | 200, 3,000, 20 ms | 357 ms |
 | `upgrade-all`, with the activation | 200, 3,000, 20 ms | 138 ms |
+| `replace-all`, shipped binary; the load ended near the last replacement | 1,800, 20,000, 20 ms | 321 ms |
+| `upgrade-all`, from the shipped binary | 1,800, 20,000, 20 ms | 240 ms; one bank waited 1,333 ms |
 | `replace-all-liar`, `payments` | 50, 1,000, 10 ms | 241 ms |
 | `replace-all-power-loss`, `payments` | 50, 1,000, 10 ms | 1,874 ms, which includes the restart of all seven |
 
-Ten random schedules of five changes, with power losses and mostly a liar, gave no wrong answer. Three of them, and the logs of the runs, showed [two races with the epoch proof](../bugs/join-before-the-epoch-proof.md).
+Ten random schedules of five changes, with power losses and mostly a liar, gave no wrong answer. Three of them, and the logs of the runs, showed [two races with the epoch proof](../bugs/join-before-the-epoch-proof.md). Those three passed after the fixes.
 In two others a liar took 12 s to become ready after a restart, which was its own behavior: it stayed silent, or dropped the handshake's answers.
 
 A first test waited for evidence against one equivocating leader, and timed out once. Its followers split three to three, so none need see both blocks. The test now signs the conflict itself.
@@ -48,4 +50,5 @@ A first test waited for evidence against one equivocating leader, and timed out 
 ## Not built
 
 - The simulator activates no rules, because the next version is global to a process. It runs the same epoch change for other causes.
+- The gateway answers a change as soon as the ledger accepts it. Only `governance submit` waits for its epoch.
 - No test has a bank with the next wire version. Its dialer is the one that replicas use.

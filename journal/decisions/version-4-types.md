@@ -17,7 +17,7 @@ So this page fixes the shapes, and each type lands with its first user. The id i
 | A table | Append it. Empty trailing tables change no root and no manifest |
 | A value that is constant in an epoch | A field of `EpochConfig` or `Committee` |
 | The end of something that was pending | An end record under its id (`end-records.md`) |
-| A message for one wire version | Test `Peer.format_version` |
+| A message for one wire version | Test `Peer.format_version`; see `rolling-upgrades.md` |
 
 ## Tags
 

@@ -67,6 +67,13 @@ fn accept_one_valid_change_per_epoch_and_replace_the_operator_key() {
     let member = build_member(3, 100);
     let cases = [
         (build_action(1, 4, &[member]), WrongEpoch),
+        (
+            GovernanceAction::ChangeReplicas(ReplicaChange {
+                rules_version: Some(RulesVersion::CURRENT),
+                ..ReplicaChange::default()
+            }),
+            ResultCode::WrongRulesVersion,
+        ),
         (build_action(0, 5, &[member]), InvalidCommittee),
         (build_action(0, 7, &[member]), InvalidCommittee),
         (

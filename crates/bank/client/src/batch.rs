@@ -1,9 +1,7 @@
 //! Calls with any number of operations: how they are cut into submissions, and sent again.
 
 use std::ops::Range;
-use std::time::Duration;
 
-use futures_timer::Delay;
 use futures_util::future::{join, join_all};
 use heronfield_protocol::{Operation, ResultCode, Timestamp};
 
@@ -11,8 +9,6 @@ use crate::{CallResult, Client, ClientError, OutcomeUnknown, WriteId};
 
 /// This many operations always fit in a request.
 const CHUNK_OPERATION_COUNT: usize = 32;
-/// The time until an operation that was answered `throttled` is sent again.
-pub(crate) const THROTTLE_DELAY: Duration = Duration::from_millis(50);
 
 /// Cuts `operations` into the ranges that cannot be separated: a requirement with all of its direct
 /// and indirect dependents, or any other single operation.
@@ -162,26 +158,32 @@ impl Client {
     async fn retry_units(
         &self,
         operations: &[Operation<'_>],
-        mut units: Vec<Range<usize>>,
+        units: Vec<Range<usize>>,
         results: &mut [CallResult],
     ) {
-        loop {
+        let keep_throttled = |mut units: Vec<Range<usize>>, results: &[CallResult]| {
             units.retain(|unit| results[unit.clone()].iter().any(needs_retry));
-            if units.is_empty() || self.get_remaining_time() <= THROTTLE_DELAY {
-                break;
-            }
-            Delay::new(THROTTLE_DELAY).await;
-            let new_results = self.execute_units(operations, &units).await;
-            for (index, result) in units.iter().cloned().flatten().zip(new_results) {
-                // A retry without a reply adds nothing to the ledger's last answer.
-                let has_reply = result
-                    .as_ref()
-                    .is_err_and(|error| error.get_result_code().is_some());
-                if result.is_ok() || has_reply && results[index].is_err() {
-                    results[index] = result;
+            units
+        };
+        let state = (keep_throttled(units, results), results);
+        self.retry_while_throttled(
+            state,
+            |(units, _)| units.len(),
+            |(units, results)| async move {
+                let new_results = self.execute_units(operations, &units).await;
+                for (index, result) in units.iter().cloned().flatten().zip(new_results) {
+                    // A retry without a reply adds nothing to the ledger's last answer.
+                    let has_reply = result
+                        .as_ref()
+                        .is_err_and(|error| error.get_result_code().is_some());
+                    if result.is_ok() || has_reply && results[index].is_err() {
+                        results[index] = result;
+                    }
                 }
-            }
-        }
+                (keep_throttled(units, results), results)
+            },
+        )
+        .await;
     }
 
     /// Executes `units` once, and returns the results of their operations.

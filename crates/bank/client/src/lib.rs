@@ -46,6 +46,7 @@ mod network_thread;
 pub mod payments;
 mod pool;
 mod query;
+mod retry;
 pub mod session;
 mod targets;
 mod timeout;

@@ -24,7 +24,7 @@ use tokio::sync::watch;
 pub(crate) use self::signing_queue::SigningQueue;
 use crate::CallResult;
 use crate::epoch_follower::EpochFollower;
-use crate::query::{QueryCommand, QueryTable};
+use crate::query::{QUERY_RESEND_DELAY, QueryCommand, QueryTable};
 use crate::session::{Action, BatchQueue, Input, Session, can_queue_request};
 use crate::targets::ReplicaTargets;
 
@@ -35,8 +35,6 @@ const INPUT_INTERVAL_DIVISOR: u32 = 96;
 /// A timer for a shorter interval would cost more than it saves.
 const MIN_INPUT_INTERVAL: Duration = Duration::from_micros(200);
 const MAX_INPUT_INTERVAL: Duration = Duration::from_millis(1);
-/// The time until a query is sent again to a replica that was not ready for it.
-const QUERY_RESEND_DELAY: Duration = Duration::from_millis(100);
 
 /// The connection error of a replica before the first attempt has ended.
 pub(crate) const NOT_CONNECTED: &str = "not connected yet";

@@ -8,7 +8,7 @@ use std::time::Duration;
 use heronfield_protocol::{Operation, OperationId, Outcome, ResultCode};
 
 use super::window::RequestWindow;
-use crate::batch::THROTTLE_DELAY;
+use crate::retry::THROTTLE_DELAY;
 use crate::session::discard_reordered_reads;
 use crate::{CallResult, ClientError, NotSent, OutcomeUnknown, get_result_code};
 

@@ -32,6 +32,8 @@ pub(crate) enum QueryEvent {
         lacking_count: usize,
         too_old_count: usize,
     },
+    /// The query has executed, perhaps before enough replicas were connected to reply.
+    Missed,
 }
 
 impl QueryEvent {
@@ -40,7 +42,7 @@ impl QueryEvent {
             Self::Agreed { payload, .. } | Self::Unconfirmed(payload) => {
                 payload.len() + EVENT_OVERHEAD_BYTES
             }
-            Self::Lacking { .. } => EVENT_OVERHEAD_BYTES,
+            Self::Lacking { .. } | Self::Missed => EVENT_OVERHEAD_BYTES,
         }
     }
 }
@@ -53,6 +55,17 @@ pub(crate) struct QuerySender {
 }
 
 impl QuerySender {
+    /// Returns a new channel.
+    pub(super) fn new() -> (Self, mpsc::UnboundedReceiver<QueryEvent>) {
+        let (events, receiver) = mpsc::unbounded();
+        let sender = Self {
+            events,
+            buffered_bytes: Arc::default(),
+            last_event_at: Arc::new(Mutex::new(Instant::now())),
+        };
+        (sender, receiver)
+    }
+
     pub(super) fn send_event(&self, event: QueryEvent) {
         *self.last_event_at.lock() = Instant::now();
         if self.buffered_bytes.load(Ordering::Relaxed) < MAX_BUFFERED_BYTES {
@@ -78,14 +91,9 @@ pub(super) struct QueryReceiver {
 impl QueryReceiver {
     /// Registers a query. All feeds of a client share one subscription.
     pub(super) fn register_query(client: &Client, is_feed: bool) -> Self {
-        let (query_id, buffered_bytes) = (rand::random(), Arc::<AtomicUsize>::default());
-        let last_event_at = Arc::new(Mutex::new(Instant::now()));
-        let (sender, events) = mpsc::unbounded();
-        let sender = QuerySender {
-            events: sender,
-            buffered_bytes: buffered_bytes.clone(),
-            last_event_at: last_event_at.clone(),
-        };
+        let (query_id, (sender, events)) = (rand::random(), QuerySender::new());
+        let (buffered_bytes, last_event_at) =
+            (sender.buffered_bytes.clone(), sender.last_event_at.clone());
         client.send_query_command(QueryCommand::Open {
             query_id,
             is_feed,

@@ -12,6 +12,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// Enough for the default read budget of 200 queries a second at a latency of 0.6 s.
 const MAX_QUERIES_PER_KIND: usize = 128;
+/// A late query for details is repeated at all replicas. With more in flight, they would make each other late.
+const MAX_DETAILS_QUERIES: usize = 12;
 
 /// Each kind of query has its own limit, so that statements delay neither a receipt nor the first outcome of a used id.
 #[derive(Default)]
@@ -25,11 +27,15 @@ pub(crate) struct QueryLimiter {
 impl QueryLimiter {
     /// Waits, in order of arrival, until `query` may be sent.
     pub(super) async fn acquire_permit(&self, query: ActivityQuery) -> OwnedSemaphorePermit {
+        let max_count = match query {
+            ActivityQuery::ReadDetails { .. } => MAX_DETAILS_QUERIES,
+            _ => MAX_QUERIES_PER_KIND,
+        };
         let semaphore = self
             .semaphores
             .lock()
             .entry(discriminant(&query))
-            .or_insert_with(|| Arc::new(Semaphore::new(MAX_QUERIES_PER_KIND)))
+            .or_insert_with(|| Arc::new(Semaphore::new(max_count)))
             .clone();
         semaphore
             .acquire_owned()

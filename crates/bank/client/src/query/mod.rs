@@ -7,6 +7,7 @@
 mod channel;
 mod cursor;
 mod details;
+mod exchange;
 mod feed;
 mod limiter;
 mod listing;
@@ -20,13 +21,12 @@ mod table;
 mod tally;
 
 use std::ops::Range;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use heronfield_protocol::activity::{HistoryRange, Page};
 use heronfield_protocol::outcome::decode_outcomes;
 use heronfield_protocol::{AccountId, ActivityQuery, Detail, ResultCode, Timestamp};
 
-use self::channel::{QueryEvent, QueryReceiver};
 pub use self::cursor::{Lineage, get_record_index};
 pub use self::feed::{Feed, PolledPage};
 pub(crate) use self::limiter::QueryLimiter;
@@ -36,13 +36,11 @@ pub(crate) use self::renewal::RenewalTimer;
 pub use self::statement::{Balances, Statement, StatementEntry};
 pub(crate) use self::table::{QueryCommand, QueryTable};
 use crate::Client;
-use crate::batch::THROTTLE_DELAY;
-use crate::timeout::run_with_timeout;
 
 /// The time until an unanswered query is signed again. It doubles with each attempt.
 const INITIAL_RETRY_TIMEOUT: Duration = Duration::from_secs(2);
-/// The time until a `throttled` query is sent again doubles up to this.
-const MAX_THROTTLE_DELAY: Duration = Duration::from_millis(400);
+/// The time until a query is sent again that a replica was not ready for, or may have missed.
+pub(crate) const QUERY_RESEND_DELAY: Duration = Duration::from_millis(100);
 /// An upper bound on the size of an outcome without a detail.
 const MAX_REFUSAL_BYTES: usize = 32;
 
@@ -203,98 +201,6 @@ impl Client {
             Detail::Page(page) => Ok(*page),
             _ => Err(QueryError::MalformedReply),
         }
-    }
-
-    /// Sends `query` until f+1 replicas agree on its answer, or `verify` accepts that of one.
-    async fn run_query(
-        &self,
-        query: ActivityQuery,
-        verify: impl Fn(&[u8]) -> Option<Detail>,
-    ) -> Result<Detail, QueryError> {
-        Ok(self.run_numbered_query(query, verify).await?.1)
-    }
-
-    /// Like [`Self::run_query`]. It also returns the reset number that f+1 replicas name, or 0 with an
-    /// answer that `verify` has accepted.
-    async fn run_numbered_query(
-        &self,
-        query: ActivityQuery,
-        verify: impl Fn(&[u8]) -> Option<Detail>,
-    ) -> Result<(u64, Detail), QueryError> {
-        let (timeout, limiter) = (self.get_limits().timeout, self.get_query_limiter());
-        let (started_at, remaining_time) = (Instant::now(), self.get_remaining_time());
-        let deadline = started_at + remaining_time;
-        let permit = run_with_timeout(remaining_time, limiter.acquire_permit(query)).await;
-        // The queries for which this one has waited tell why.
-        let mut error = match limiter.is_throttled_since(started_at) {
-            true => QueryError::Refused(ResultCode::Throttled),
-            false => QueryError::Timeout(timeout),
-        };
-        let _permit = permit.ok_or(error)?;
-        let mut receiver = QueryReceiver::register_query(self, false);
-        let (mut send_at, mut retry_timeout) = (Instant::now(), INITIAL_RETRY_TIMEOUT);
-        let mut throttle_delay = THROTTLE_DELAY;
-        while Instant::now() < deadline {
-            let committee = self.get_current_committee();
-            let (replica_count, weak_quorum_size) = (
-                committee.get_replica_count(),
-                committee.get_weak_quorum_size(),
-            );
-            let required_count = match query {
-                ActivityQuery::GetReceipt { .. } => 1,
-                _ => weak_quorum_size,
-            };
-            if Instant::now() >= send_at {
-                receiver.send_query(query);
-                send_at = Instant::now() + retry_timeout;
-                retry_timeout *= 2;
-            }
-            match receiver.receive_until(send_at.min(deadline)).await {
-                Some(QueryEvent::Agreed {
-                    payload,
-                    reset_number,
-                }) => match decode_detail(&payload) {
-                    Err(throttled @ QueryError::Refused(ResultCode::Throttled)) => {
-                        (error, receiver) = (throttled, QueryReceiver::register_query(self, false));
-                        (send_at, retry_timeout) =
-                            (Instant::now() + throttle_delay, INITIAL_RETRY_TIMEOUT);
-                        throttle_delay = MAX_THROTTLE_DELAY.min(2 * throttle_delay);
-                        limiter.record_throttling();
-                    }
-                    result => return Ok((reset_number, result?)),
-                },
-                Some(QueryEvent::Unconfirmed(payload)) => {
-                    if let Some(detail) = verify(&payload) {
-                        return Ok((0, detail));
-                    }
-                }
-                Some(QueryEvent::Lacking {
-                    lacking_count,
-                    too_old_count,
-                }) if lacking_count >= weak_quorum_size => {
-                    let remaining_count = replica_count.saturating_sub(lacking_count);
-                    let is_too_old = replica_count.saturating_sub(too_old_count) < weak_quorum_size;
-                    error = if is_too_old {
-                        QueryError::Refused(ResultCode::TooOld)
-                    } else if remaining_count < weak_quorum_size {
-                        QueryError::Refused(ResultCode::HistoryUnavailable)
-                    } else {
-                        QueryError::HistoryUnavailable {
-                            lacking_count,
-                            timeout,
-                        }
-                    };
-                    // Otherwise the remaining replicas could still make it `too_old`.
-                    let is_decided =
-                        is_too_old || lacking_count - too_old_count >= weak_quorum_size;
-                    if remaining_count < required_count && is_decided {
-                        break;
-                    }
-                }
-                Some(QueryEvent::Lacking { .. }) | None => {}
-            }
-        }
-        Err(error)
     }
 }
 

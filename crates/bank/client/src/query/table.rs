@@ -47,6 +47,8 @@ struct Attempt {
     refusing_replicas: ReplicaMask,
     /// The bounds of the subscription's newest page that has a quorum.
     agreed_bounds: Option<(u64, u64)>,
+    /// The replicas that were connected when the request was signed.
+    connected_replicas: ReplicaMask,
 }
 
 impl Attempt {
@@ -75,12 +77,27 @@ impl Entry {
             .for_each(|sender| sender.send_event(event.clone()));
     }
 
-    fn add_attempt(&mut self, request: Request) -> Request {
+    /// Tells the caller if the newest attempt has executed, and a replica on whose reply it may depend has connected
+    /// after it was signed. A replica replies only on a connection that it has when it executes the request.
+    fn report_missed_replies(&self, connected_replicas: ReplicaMask, committee: &Committee) {
+        if let Some(attempt) = self.attempts.front()
+            && !self.is_feed
+            && !committee.is_quorum(attempt.connected_replicas.count_replicas())
+            && (connected_replicas - attempt.connected_replicas).count_replicas() > 0
+            && attempt.answering_replicas.count_replicas() > 0
+            && attempt.needs_replies(committee.get_weak_quorum_size())
+        {
+            self.send_event(&QueryEvent::Missed);
+        }
+    }
+
+    fn add_attempt(&mut self, request: Request, connected_replicas: ReplicaMask) -> Request {
         self.attempts.push_front(Attempt {
             request: request.clone(),
             answering_replicas: ReplicaMask::default(),
             refusing_replicas: ReplicaMask::default(),
             agreed_bounds: None,
+            connected_replicas,
         });
         let is_unexpired_subscription = |attempt: &&Attempt| {
             let expires_at = attempt.request.get_header().expires_at;
@@ -102,6 +119,7 @@ impl Entry {
 pub(crate) struct QueryTable {
     committee: Committee,
     entries: Vec<Entry>,
+    connected_replicas: ReplicaMask,
     sources: FeedSources,
     has_new_sources: bool,
     spare_feed_replica_count: usize,
@@ -113,6 +131,7 @@ impl QueryTable {
         replicas.shuffle(&mut rand::rng());
         Self {
             entries: Vec::new(),
+            connected_replicas: ReplicaMask::default(),
             sources: FeedSources::new(
                 replicas,
                 committee.get_weak_quorum_size(),
@@ -175,12 +194,12 @@ impl QueryTable {
                     .entries
                     .iter_mut()
                     .find(|entry| entry.senders.contains_key(&query_id))?;
-                Some(entry.add_attempt(sign_query(query)))
+                Some(entry.add_attempt(sign_query(query), self.connected_replicas))
             }
             QueryCommand::Subscribe => {
                 let entry = self.entries.iter_mut().find(|entry| entry.is_feed)?;
                 let query = build_subscription(self.sources.get_standby_replicas());
-                Some(entry.add_attempt(sign_query(query)))
+                Some(entry.add_attempt(sign_query(query), self.connected_replicas))
             }
             QueryCommand::Close { query_id } => {
                 self.entries.retain_mut(|entry| {
@@ -237,6 +256,14 @@ impl QueryTable {
         is_connected: bool,
         now: Duration,
     ) {
+        if is_connected {
+            self.connected_replicas.insert_replica(replica);
+            for entry in &self.entries {
+                entry.report_missed_replies(self.connected_replicas, &self.committee);
+            }
+        } else {
+            self.connected_replicas.remove_replica(replica);
+        }
         self.sources.set_connected(replica, is_connected);
         self.has_new_sources |= !is_connected && self.sources.replace_disconnected(now);
     }
@@ -308,6 +335,7 @@ impl QueryTable {
                 false => return true,
             };
             entry.send_event(&event);
+            entry.report_missed_replies(self.connected_replicas, &self.committee);
             return true;
         }
         false
@@ -383,6 +411,34 @@ mod tests {
             assert_eq!(
                 table.take_refused_request(replica, digest).is_some(),
                 expected
+            );
+        }
+    }
+
+    #[test]
+    fn report_a_query_that_has_executed_before_a_quorum_was_connected() {
+        for (connected_count, is_reply_first, expected) in
+            [(1, true, true), (1, false, true), (5, true, false)]
+        {
+            let mut table = build_feed_table();
+            (0..connected_count)
+                .for_each(|index| table.set_connected(ReplicaIndex(index), true, Duration::ZERO));
+            let reply = add_subscription(&mut table, 0);
+            let (sender, events) = QuerySender::new();
+            table.entries[0].is_feed = false;
+            table.entries[0].senders.insert(0, sender);
+            for is_reply in [is_reply_first, !is_reply_first] {
+                match is_reply {
+                    true => assert!(table.handle_reply(ReplicaIndex(0), &reply, Duration::ZERO)),
+                    false => table.set_connected(ReplicaIndex(6), true, Duration::ZERO),
+                }
+            }
+            drop(table);
+            let mut events = futures_executor::block_on_stream(events);
+            assert_eq!(
+                events.any(|event| event == QueryEvent::Missed),
+                expected,
+                "connected_count={connected_count}, is_reply_first={is_reply_first}"
             );
         }
     }

@@ -241,14 +241,17 @@ impl<'a> Bank<'a> {
             Some((self.observe_record(index, &record)?, index, record))
         }));
         let records = Vec::from_iter(received.iter().map(|(_, index, record)| (*index, record)));
-        let details = retry_call(async || {
-            self.clients[0]
-                .read_details(&records)
-                .await
+        // Each attempt keeps what it has read, or a long batch could fail forever.
+        let details = RefCell::new(Vec::new());
+        retry_call(async || {
+            let unread_records = &records[details.borrow().len()..];
+            let results = self.clients[0].read_details(unread_records).await;
+            results
                 .into_iter()
-                .collect::<Result<Vec<_>, _>>()
+                .try_for_each(|result| result.map(|bytes| details.borrow_mut().push(bytes)))
         })
         .await?;
+        let details = details.into_inner();
         let is_equal = |(entry, details): &(&(u64, _, _), Option<Vec<u8>>)| {
             *details == Some(build_details(entry.0))
         };

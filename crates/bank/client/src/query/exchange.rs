@@ -1,0 +1,177 @@
+//! Sends one query until it has an answer. Every query except a subscription takes this path.
+
+use std::time::{Duration, Instant};
+
+use heronfield_protocol::{ActivityQuery, Detail, ReplicaMask, ResultCode};
+use rand::seq::IteratorRandom;
+
+use super::channel::{QueryEvent, QueryReceiver};
+use super::{INITIAL_RETRY_TIMEOUT, QUERY_RESEND_DELAY, QueryError, decode_detail};
+use crate::Client;
+use crate::timeout::run_with_timeout;
+
+/// The time until all replicas are asked for details instead of one.
+const SINGLE_REPLICA_TIMEOUT: Duration = Duration::from_millis(500);
+
+const THROTTLED: QueryError = QueryError::Refused(ResultCode::Throttled);
+
+/// The reset number that f+1 replicas name, or 0 with an answer that carries its own proof, and the answer.
+type QueryResult = Result<(u64, Detail), QueryError>;
+
+impl Client {
+    /// Sends `query` until f+1 replicas agree on its answer, or `verify` accepts that of one.
+    pub(super) async fn run_query(
+        &self,
+        query: ActivityQuery,
+        verify: impl Fn(&[u8]) -> Option<Detail>,
+    ) -> Result<Detail, QueryError> {
+        Ok(self.run_numbered_query(query, verify).await?.1)
+    }
+
+    /// Like [`Self::run_query`], with the reset number.
+    pub(super) async fn run_numbered_query(
+        &self,
+        query: ActivityQuery,
+        verify: impl Fn(&[u8]) -> Option<Detail>,
+    ) -> QueryResult {
+        let (client, limiter) = (&self.with_shared_timeout(), self.get_query_limiter());
+        let (started_at, verify) = (Instant::now(), &verify);
+        let permit = limiter.acquire_permit(query);
+        let permit = run_with_timeout(client.get_remaining_time(), permit).await;
+        // The queries for which this one has waited tell why.
+        let timeout_error = match limiter.is_throttled_since(started_at) {
+            true => THROTTLED,
+            false => QueryError::Timeout(self.get_limits().timeout),
+        };
+        let _permit = permit.ok_or(timeout_error)?;
+        let result = client.exchange_query(query, verify, timeout_error).await;
+        let count_throttled = |result: &QueryResult| usize::from(matches!(result, Err(THROTTLED)));
+        let retry = |_| client.exchange_query(query, verify, THROTTLED);
+        client
+            .retry_while_throttled(result, count_throttled, retry)
+            .await
+    }
+
+    /// Signs `query` again whenever its replies may be lost, and returns the ledger's first answer. Without
+    /// one, it fails with `error` at the timeout.
+    async fn exchange_query(
+        &self,
+        query: ActivityQuery,
+        verify: &impl Fn(&[u8]) -> Option<Detail>,
+        mut error: QueryError,
+    ) -> QueryResult {
+        let deadline = Instant::now() + self.get_remaining_time();
+        let mut receiver = QueryReceiver::register_query(self, false);
+        let (mut send_at, mut retry_timeout) = (Instant::now(), INITIAL_RETRY_TIMEOUT);
+        let mut single_query = self.restrict_to_one_replica(query);
+        let mut is_single = false;
+        while Instant::now() < deadline {
+            if Instant::now() >= send_at {
+                is_single = single_query.is_some();
+                receiver.send_query(single_query.take().unwrap_or(query));
+                send_at = Instant::now()
+                    + match is_single {
+                        true => SINGLE_REPLICA_TIMEOUT,
+                        false => retry_timeout,
+                    };
+                retry_timeout *= if is_single { 1 } else { 2 };
+            }
+            let Some(event) = receiver.receive_until(send_at.min(deadline)).await else {
+                continue;
+            };
+            match event {
+                QueryEvent::Agreed {
+                    payload,
+                    reset_number,
+                } => match (decode_detail(&payload), query) {
+                    (Ok(_), ActivityQuery::ReadDetails { .. }) => match verify(&payload) {
+                        Some(detail) => return Ok((reset_number, detail)),
+                        // These replicas are still refilling, or have lost the details. Others may have them.
+                        None => error = QueryError::Refused(ResultCode::HistoryUnavailable),
+                    },
+                    (result, _) => {
+                        if matches!(result, Err(THROTTLED)) {
+                            self.get_query_limiter().record_throttling();
+                        }
+                        return Ok((reset_number, result?));
+                    }
+                },
+                QueryEvent::Unconfirmed(payload) => match verify(&payload) {
+                    Some(detail) => return Ok((0, detail)),
+                    // All replicas send that answer.
+                    None if is_single && matches!(decode_detail(&payload), Err(THROTTLED)) => {
+                        continue;
+                    }
+                    None => {}
+                },
+                QueryEvent::Lacking {
+                    lacking_count,
+                    too_old_count,
+                } => {
+                    if let Some(lack) = self.explain_lack(query, lacking_count, too_old_count) {
+                        error = lack?;
+                    }
+                }
+                QueryEvent::Missed => {
+                    send_at = send_at.min(Instant::now() + QUERY_RESEND_DELAY);
+                    retry_timeout = INITIAL_RETRY_TIMEOUT;
+                    continue;
+                }
+            }
+            if is_single {
+                send_at = Instant::now();
+            }
+        }
+        Err(error)
+    }
+
+    /// Returns a form of `query` that one connected replica answers, if its answer can be verified.
+    fn restrict_to_one_replica(&self, mut query: ActivityQuery) -> Option<ActivityQuery> {
+        let ActivityQuery::ReadDetails { repliers, .. } = &mut query else {
+            return None;
+        };
+        let errors = self.list_connection_errors();
+        let replica = repliers
+            .list_replicas()
+            .filter(|replica| errors.iter().all(|error| error.0 != *replica))
+            .choose(&mut rand::rng())?;
+        *repliers = ReplicaMask::from_iter([replica]);
+        Some(query)
+    }
+
+    /// Returns the error of `query` once an honest replica lacks its records: as `Err` if it is final, and
+    /// as `Ok` if the remaining replicas can still answer or change it.
+    fn explain_lack(
+        &self,
+        query: ActivityQuery,
+        lacking_count: usize,
+        too_old_count: usize,
+    ) -> Option<Result<QueryError, QueryError>> {
+        let committee = self.get_current_committee();
+        let weak_quorum_size = committee.get_weak_quorum_size();
+        if lacking_count < weak_quorum_size {
+            return None;
+        }
+        let remaining_count = committee.get_replica_count().saturating_sub(lacking_count);
+        let is_too_old =
+            committee.get_replica_count().saturating_sub(too_old_count) < weak_quorum_size;
+        let error = if is_too_old {
+            QueryError::Refused(ResultCode::TooOld)
+        } else if remaining_count < weak_quorum_size {
+            QueryError::Refused(ResultCode::HistoryUnavailable)
+        } else {
+            QueryError::HistoryUnavailable {
+                lacking_count,
+                timeout: self.get_limits().timeout,
+            }
+        };
+        // Otherwise the remaining replicas could still make it `too_old`.
+        let is_decided = is_too_old || lacking_count - too_old_count >= weak_quorum_size;
+        let is_final = match query {
+            ActivityQuery::ReadDetails { .. } => is_too_old,
+            ActivityQuery::GetReceipt { .. } => is_decided && remaining_count == 0,
+            _ => is_decided && remaining_count < weak_quorum_size,
+        };
+        Some(if is_final { Err(error) } else { Ok(error) })
+    }
+}

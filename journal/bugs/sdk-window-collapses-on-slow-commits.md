@@ -48,3 +48,8 @@ in its target, in its burst, and in the silence after which it stops sending. Bo
 `answer_every_call_of_busy_banks_when_syncs_start_to_take_over_a_second` with real replicas in the simulator. Commits that take seconds for another reason still follow the earlier rule.
 
 Estimating the share from the spacing of answers was rejected: a fair queue serves a few small requests in one turn, which looks like an unlimited rate.
+
+## Any other cause
+
+A session now keeps the highest rate of its last 7.5 s for 1.5 times the latency of a request without a queue, if that is below half of the timeout. All sessions' earlier rates add up to what the cluster has carried, so this
+builds no queue as a larger burst or target would. Both cases without an announcement pass unchanged. The 20 sessions on one saturated link were not run again; credit now limits them.

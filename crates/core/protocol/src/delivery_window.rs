@@ -61,18 +61,21 @@ impl DeliveryWindow {
         (self.sent_bytes - self.delivered_bytes) as usize
     }
 
-    /// Returns how many more bytes may be sent. The period ends at the last delivery, so the result
-    /// does not change with time alone.
-    pub fn count_free_bytes(&self, min_bytes: usize, target_delay: Duration) -> usize {
+    /// Returns the bytes that were delivered within `period` before the last delivery, that one included.
+    pub fn count_delivered_bytes(&self, period: Duration) -> usize {
         let end = self.deliveries.back().map_or(Duration::ZERO, |last| last.0);
         let index = self
             .deliveries
-            .partition_point(|&(time, _)| time + target_delay < end);
-        let recent_bytes = self
-            .deliveries
-            .get(index)
-            .map_or(0, |(_, earlier_bytes)| self.delivered_bytes - earlier_bytes);
-        (min_bytes + recent_bytes as usize).saturating_sub(self.count_in_flight_bytes())
+            .partition_point(|&(time, _)| time + period < end);
+        let earliest = self.deliveries.get(index);
+        earliest.map_or(0, |(_, earlier_bytes)| self.delivered_bytes - earlier_bytes) as usize
+    }
+
+    /// Returns how many more bytes may be sent. The period ends at the last delivery, so the result
+    /// does not change with time alone.
+    pub fn count_free_bytes(&self, min_bytes: usize, target_delay: Duration) -> usize {
+        (min_bytes + self.count_delivered_bytes(target_delay))
+            .saturating_sub(self.count_in_flight_bytes())
     }
 }
 

@@ -43,6 +43,10 @@ pub(super) struct Window {
     in_flight_count: usize,
     /// The latency of the last request that was sent without a queue, or any lower one since.
     unqueued_latency: Duration,
+    /// A batch is sent only while it has this much of its timeout left, so no longer latency is worth sustaining.
+    max_sustained_latency: Duration,
+    /// The most bytes that were recently answered within [`TARGET_LATENCY`], and when.
+    peak: (usize, Duration),
 }
 
 impl Window {
@@ -58,6 +62,8 @@ impl Window {
             limit_bytes: MAX_WINDOW_BYTES,
             in_flight_count: 0,
             unqueued_latency: Duration::ZERO,
+            max_sustained_latency: call_timeout / 2,
+            peak: Default::default(),
         }
     }
 
@@ -74,8 +80,18 @@ impl Window {
         let target_latency = unqueued_target
             .clamp(TARGET_LATENCY, self.max_target_latency)
             .max(self.commit_time.mul_f64(UNQUEUED_LATENCY_GAIN));
-        self.deliveries
-            .count_free_bytes(self.burst_bytes, target_latency)
+        // A session keeps its rate when even a request without a queue starts to take seconds, for whatever reason.
+        // The sessions' earlier rates add up to no more than the cluster has carried, so this builds no queue.
+        let sustained_bytes = match self.unqueued_latency < self.max_sustained_latency {
+            true => self.peak.0 as f64 * unqueued_target.div_duration_f64(TARGET_LATENCY),
+            false => 0.0,
+        };
+        (sustained_bytes as usize)
+            .saturating_sub(self.deliveries.count_in_flight_bytes())
+            .max(
+                self.deliveries
+                    .count_free_bytes(self.burst_bytes, target_latency),
+            )
     }
 
     /// Returns whether the request is queued behind others: more than one batch's bytes are now in flight.
@@ -111,6 +127,10 @@ impl Window {
             };
         self.burst_bytes = max_bytes.min((batch_count * MAX_OPEN_BYTES as f64) as usize);
         self.deliveries.record_delivery(byte_count, now);
+        let recent_bytes = self.deliveries.count_delivered_bytes(TARGET_LATENCY);
+        if recent_bytes >= self.peak.0 || now >= self.peak.1 + MAX_TARGET_LATENCY {
+            self.peak = (recent_bytes, now);
+        }
         self.in_flight_count -= 1;
         self.limit_bytes = MAX_WINDOW_BYTES.min(self.limit_bytes + byte_count / RECOVERY_DIVISOR);
     }
@@ -118,7 +138,7 @@ impl Window {
     /// Records that a batch has reached its deadline. Its request may still be queued, uncounted.
     pub(super) fn record_timeout(&mut self, byte_count: usize) {
         self.deliveries.record_loss(byte_count);
-        self.burst_bytes = 0;
+        (self.burst_bytes, self.peak) = Default::default();
         self.in_flight_count -= 1;
     }
 

@@ -137,16 +137,12 @@ fn answer_every_call_within_the_default_timeout_when_commits_start_to_take_3_s()
     check_slow_commits(3_000, Limits::default().timeout, 3);
 }
 
-/// Known issue: without `SlowSyncs`, the window cannot tell slow commits from other sessions' queues.
 #[test]
-#[should_panic(expected = "latency_ms=4500, waiting_time=")]
 fn answer_every_call_while_unannounced_commits_take_4500_ms() {
     check_slow_commits(4_500, Limits::default().timeout, 0);
 }
 
-/// Known issue: for the same reason the window grows slowly, and calls expire in the queue meanwhile.
 #[test]
-#[should_panic(expected = "latency_ms=3000, waiting_time=")]
 fn answer_every_call_when_unannounced_commits_start_to_take_3_s() {
     check_slow_commits(3_000, Limits::default().timeout, 0);
 }

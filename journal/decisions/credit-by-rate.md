@@ -98,6 +98,6 @@ A gateway batch of 10,000 transfers took 7.1 s. Each step, with links of 50 Mbit
 
 ## Open
 
-- Hundreds of banks that ignore credit deliver a socket buffer each before a pause takes effect.
 - A link whose capacity falls suddenly is overloaded until the first samples; the sessions' allowances are not revoked sooner.
-- The simulator has tests and mutations for credit, but no invariant that holds in every seed.
+
+[Later work](credit-on-idle-and-full-links.md) removed the demand in advance, and covers `month-end`, banks that ignore credit and the invariant.

@@ -4,6 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::decode_value;
 
+/// A smaller request is mostly overhead. At 20 Mbit/s, 1,800 grants of this size take under 4 s.
+pub const MIN_GRANT_BYTES: usize = 4 << 10;
 /// The largest grant.
 pub const MAX_GRANT_BYTES: usize = 4 << 20;
 /// The size of an encoded [`Demand`]. Every request is longer.
@@ -52,7 +54,10 @@ pub struct Grant {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Allowance {
     /// The replica's link is full, so only a nearly idle session needs no grant.
-    Congested,
+    Congested {
+        /// How often the session may send, or ask for credit, with a backlog below [`MIN_GRANT_BYTES`].
+        small_requests_per_minute: u16,
+    },
     /// The session may continue at its recent rate, and send this many bytes more at once.
     Burst(u32),
 }

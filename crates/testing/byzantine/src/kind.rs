@@ -107,6 +107,8 @@ pub enum ByzantineBehavior {
     FeignSaturation,
     /// Hides its proposals from f peers, sends them no prepare vote and nobody a later vote or a certificate.
     HideCertificates,
+    /// Enlarges every grant and allowance to the maximum.
+    InflateCredit,
     /// Sends no prepare, commit or fast votes, and no certificates.
     #[value(skip)]
     WithholdVotes,

@@ -22,6 +22,7 @@ mod votes;
 
 use std::time::Duration;
 
+use heronfield_protocol::credit::Allowance;
 use heronfield_protocol::peer_message::{LatestCertificates, WitnessedVotes};
 use heronfield_protocol::{
     BankId, BankMessage, Certificate, Commit, Committee, Digest, FastVote, Height, InlineRequests,
@@ -446,6 +447,13 @@ impl ByzantineReplica {
                         + u64::from(self.signer.index.0),
                 );
                 Some(BankMessage::Reply(reply))
+            }
+            (ByzantineBehavior::InflateCredit, BankMessage::Grant(mut grant)) => {
+                grant.byte_count = u32::MAX;
+                Some(BankMessage::Grant(grant))
+            }
+            (ByzantineBehavior::InflateCredit, BankMessage::Allowance(_)) => {
+                Some(BankMessage::Allowance(Allowance::Burst(u32::MAX)))
             }
             (ByzantineBehavior::WrongReply, BankMessage::Reply(reply)) => {
                 Some(BankMessage::Reply(corruption::falsify_reply(reply)))

@@ -288,6 +288,7 @@ fn is_signed_behavior(behavior: ByzantineBehavior) -> bool {
         | Censor
         | IgnoreBanks
         | WithholdRelays
+        | InflateCredit
         | WithholdVotes
         | FeignSaturation
         | HideCertificates

@@ -41,6 +41,8 @@ pub enum ViolationKind {
     OversizedMessage,
     /// An honest follower relayed a request that names another replica, which multiplies a bank's traffic.
     ForeignRelay,
+    /// An honest bank sent more than the honest replicas had granted or allowed.
+    ExceededCredit,
     /// One transfer was saved at two sequence numbers.
     DuplicateExecution,
     /// The order holds more writes than the clients submitted.
@@ -78,6 +80,7 @@ impl ViolationKind {
             Self::CommitStall
             | Self::ThroughputCollapse
             | Self::OversizedMessage
+            | Self::ExceededCredit
             | Self::ForeignRelay => "P5",
             Self::TruncationBeforeStable => "P6",
             Self::SignatureBeforeSync => "P7",

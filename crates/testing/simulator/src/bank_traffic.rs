@@ -149,7 +149,13 @@ impl Simulation {
             {
                 return;
             }
-            Packet::Frame(Frame::Reply(message)) => Input::Message(replica, message),
+            Packet::Frame(Frame::Reply(message)) => {
+                if !self.machines[machine].is_byzantine {
+                    let checker = &mut self.invariants.credit_checker;
+                    checker.record_message(bank_index, machine, &message);
+                }
+                Input::Message(replica, message)
+            }
             Packet::Frame(_) | Packet::Readable => unreachable!("banks receive only replies"),
         };
         self.run_session(bank_index, input);
@@ -170,6 +176,7 @@ impl Simulation {
         bank_index: usize,
         actions: Vec<Action<(usize, Attempt)>>,
     ) {
+        self.check_credit(bank_index, &actions);
         let bank = &mut self.banks[bank_index];
         if let Some(deadline) = bank.session.get_next_deadline()
             && deadline < bank.tick_time

@@ -1,8 +1,9 @@
-//! Banks that break the rules of credit, and the path of a demand.
+//! Banks that break the rules of credit, the check of the others, and the path of a demand.
 
 use std::time::Duration;
 
-use heronfield_client::session::Input;
+use heronfield_checker::ViolationKind;
+use heronfield_client::session::{Action, Input};
 use heronfield_protocol::credit::Demand;
 use heronfield_protocol::{BankMessage, ReplicaIndex, encode_value};
 
@@ -33,6 +34,21 @@ impl Simulation {
         self.schedule_action(interval, move |cluster| {
             cluster.hoard_credit(bank_index, interval)
         });
+    }
+
+    pub(super) fn check_credit<Token>(&mut self, bank_index: usize, actions: &[Action<Token>]) {
+        if actions.is_empty() || self.banks[bank_index].ignores_credit {
+            return;
+        }
+        let requests = actions.iter().filter_map(|action| match action {
+            Action::Send(_, request) => Some(request),
+            _ => None,
+        });
+        let checker = &mut self.invariants.credit_checker;
+        if let Err(message) = checker.check_requests(bank_index, requests, self.now) {
+            let violations = &mut self.invariants.violations;
+            violations.add_violation(ViolationKind::ExceededCredit, message);
+        }
     }
 
     pub(super) fn send_demand(&mut self, bank_index: usize, replica: ReplicaIndex, demand: Demand) {

@@ -386,7 +386,7 @@ impl Simulation {
         if message == BankMessage::Redirect {
             self.coverage.count_path("redirect");
         }
-        if message == BankMessage::Allowance(Allowance::Congested) {
+        if matches!(message, BankMessage::Allowance(Allowance::Congested { .. })) {
             self.coverage.count_path("congested_allowance");
         }
         if let BankMessage::Refusal { reason, .. } = message {

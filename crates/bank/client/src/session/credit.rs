@@ -25,8 +25,6 @@ const LINK_PERIOD: Duration = Duration::from_secs(1);
 const MIN_LINK_BYTES: usize = 5 << 10;
 /// Bounds the extrapolation from one sample, because a traffic shaper passes a short burst at once.
 const MAX_LINK_GAIN: f64 = 16.0;
-/// How long a grant that was demanded in advance waits for the caller's next requests.
-const ADVANCE_LIFETIME: Duration = Duration::from_millis(100);
 
 struct PendingDemand {
     demand: Demand,
@@ -39,6 +37,8 @@ struct PendingDemand {
 pub(super) struct CreditTracker {
     pending: Option<PendingDemand>,
     demand_count: u32,
+    /// Random, from 0 to 1.
+    phase: f64,
     /// By replica index.
     allowances: Vec<Allowance>,
     /// The (f+1)-th lowest of those, which faulty replicas can neither lower nor raise.
@@ -46,32 +46,27 @@ pub(super) struct CreditTracker {
     /// The bytes that were sent without a grant and in all, which decay with their periods since `sent_at`.
     burst_bytes: f64,
     rate_bytes: f64,
-    sent_at: Duration,
+    sent_at: Option<Duration>,
     /// The bytes of broadcasts that the bank's link is known to carry in [`LINK_PERIOD`].
     link_bytes: usize,
     /// The lowest latency of a demand, without its wait at the replicas.
     round_trip: Option<Duration>,
-    /// Whether the last demand was for requests that the caller builds only once the link is measured.
-    is_in_advance: bool,
-    /// What remains of its grant, and until when.
-    advance: (usize, Duration),
 }
 
 impl CreditTracker {
     /// Starts with an empty demand, which measures the round trip.
-    pub(super) fn new(replica_count: usize) -> Self {
+    pub(super) fn new(replica_count: usize, phase: f64) -> Self {
         let mut tracker = Self {
             pending: None,
             demand_count: 0,
+            phase,
             allowances: vec![Allowance::default(); replica_count],
             allowance: Allowance::default(),
             burst_bytes: 0.0,
             rate_bytes: 0.0,
-            sent_at: Duration::ZERO,
+            sent_at: None,
             link_bytes: MIN_LINK_BYTES,
             round_trip: None,
-            is_in_advance: false,
-            advance: Default::default(),
         };
         tracker.start_demand(0, 0, 0, Duration::ZERO);
         tracker
@@ -82,7 +77,7 @@ impl CreditTracker {
     }
 
     fn decay_counters(&self, now: Duration) -> (f64, f64) {
-        let elapsed = now.saturating_sub(self.sent_at);
+        let elapsed = now.saturating_sub(self.sent_at.unwrap_or(now));
         let decay_value = |value: f64, period| value * (-elapsed.div_duration_f64(period)).exp();
         (
             decay_value(self.burst_bytes, BURST_PERIOD),
@@ -90,11 +85,17 @@ impl CreditTracker {
         )
     }
 
-    /// Returns the size of the request that may be sent without a demand, as the first of `backlog_bytes`.
+    /// Returns the size of the request that may be sent without a demand, as the first of `backlog_bytes`, of
+    /// which `min_bytes` cannot be divided.
     ///
     /// Only the replicas' part of the allowance is sized for a burst of all banks. So the rest serves no backlog
     /// that exceeds it.
-    pub(super) fn count_allowed_bytes(&self, backlog_bytes: usize, now: Duration) -> usize {
+    pub(super) fn count_allowed_bytes(
+        &self,
+        min_bytes: usize,
+        backlog_bytes: usize,
+        now: Duration,
+    ) -> usize {
         let (burst_bytes, rate_bytes) = self.decay_counters(now);
         let own_bytes = (MIN_ALLOWANCE_BYTES - REQUEST_COST_BYTES) as f64 - backlog_bytes as f64;
         let is_overdue = |pending: &PendingDemand| {
@@ -102,11 +103,11 @@ impl CreditTracker {
         };
         match self.allowance {
             Allowance::Burst(byte_count) if !self.pending.as_ref().is_some_and(is_overdue) => {
-                let shared_bytes = self.link_bytes.min(byte_count as usize) as f64 - burst_bytes;
+                // A grant would not make an indivisible request any shorter for the bank's own link.
+                let link_bytes = self.link_bytes.max(min_bytes);
+                let shared_bytes = link_bytes.min(byte_count as usize) as f64 - burst_bytes;
                 if own_bytes + (rate_bytes - burst_bytes) / 2.0 + shared_bytes >= 0.0 {
                     usize::MAX
-                } else if self.advance.0 > 0 && now < self.advance.1 {
-                    self.link_bytes
                 } else if shared_bytes >= (MIN_LINK_BYTES / 2) as f64 {
                     shared_bytes as usize
                 } else {
@@ -118,26 +119,37 @@ impl CreditTracker {
         }
     }
 
-    /// Keeps `unused_bytes` of a grant if it was demanded in advance, and returns whether it was.
-    pub(super) fn keep_advance(&mut self, unused_bytes: usize, now: Duration) -> bool {
-        if self.is_in_advance {
-            self.advance = (unused_bytes, now + ADVANCE_LIFETIME);
-        }
-        self.is_in_advance
-    }
-
     pub(super) fn record_send(&mut self, byte_count: usize, is_granted: bool, now: Duration) {
         let cost_bytes = (byte_count + REQUEST_COST_BYTES) as f64;
         (self.burst_bytes, self.rate_bytes) = self.decay_counters(now);
-        self.sent_at = now;
-        self.advance.0 = self.advance.0.saturating_sub(byte_count);
+        self.sent_at = Some(now);
         self.rate_bytes += cost_bytes;
         self.burst_bytes += if is_granted { 0.0 } else { cost_bytes };
     }
 
     /// Returns whether an honest replica's link is full.
     pub(super) fn is_congested(&self) -> bool {
-        self.allowance == Allowance::Congested
+        matches!(self.allowance, Allowance::Congested { .. })
+    }
+
+    /// Returns the time that the replicas ask for between two small requests.
+    pub(super) fn get_request_interval(&self) -> Duration {
+        match self.allowance {
+            Allowance::Congested {
+                small_requests_per_minute,
+            } => Duration::from_secs(60) / small_requests_per_minute.max(1).into(),
+            Allowance::Burst(_) => Duration::ZERO,
+        }
+    }
+
+    /// Returns when the next small request is due, if there is one per `interval`. Each session has its own phase,
+    /// so that sessions which have learned of the congestion together do not send together.
+    pub(super) fn get_next_slot(&self, interval: Duration) -> Duration {
+        let Some(sent_at) = self.sent_at.filter(|_| !interval.is_zero()) else {
+            return Duration::ZERO;
+        };
+        let position = (sent_at.div_duration_f64(interval) + self.phase).fract();
+        sent_at + interval.mul_f64(1.0 - position) + Duration::from_micros(1)
     }
 
     /// Returns whether a demand for more than 0 bytes lacks its grants.
@@ -169,22 +181,15 @@ impl CreditTracker {
             _ => (sent_bytes, now),
         };
         let max_link_bytes = estimate_link_bytes(preceding_bytes, Duration::ZERO);
-        // A caller that has filled the estimate of the link probably has more.
-        self.is_in_advance = !self.is_congested()
-            && preceding_bytes >= self.link_bytes / 4 * 3
-            && max_link_bytes >= 2 * self.link_bytes;
-        // The backlog may grow while the demand waits.
-        let expected_bytes = if self.is_in_advance {
-            max_link_bytes
-        } else {
-            2 * backlog_bytes
-        };
-        self.advance.0 = 0;
+        // A backlog of several submissions may grow while the demand waits. The replicas pay for a grant
+        // whether or not it is used, so a single submission asks for no more than its size.
+        let expected_bytes = 2 * backlog_bytes - min_bytes;
         self.demand_count = self.demand_count.wrapping_add(1);
         let demand = Demand {
             number: self.demand_count,
             min_bytes: min_bytes as u32,
-            max_bytes: expected_bytes.min(self.link_bytes.max(max_link_bytes)) as u32,
+            max_bytes: expected_bytes.min(self.link_bytes.max(max_link_bytes).max(min_bytes))
+                as u32,
         };
         self.pending = Some(PendingDemand {
             demand,
@@ -220,6 +225,10 @@ impl CreditTracker {
         allowances.sort_unstable();
         let fault_limit = leaders.get_committee().get_fault_limit();
         self.allowance = allowances.get(fault_limit).copied().unwrap_or_default();
+        // Among fewer replicas, that one may be faulty and above every honest one.
+        if allowances.len() <= 2 * fault_limit {
+            self.allowance = self.allowance.min(Allowance::default());
+        }
     }
 
     pub(super) fn record_grant(&mut self, replica: ReplicaIndex, grant: Grant) {

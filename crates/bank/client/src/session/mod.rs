@@ -9,7 +9,6 @@
 //!
 //! Every accepted submission appears in exactly one [`Completion`]. Signing again is safe because
 //! writes are deduplicated by id, and a read that a second execution has reordered is not reported.
-//! `docs/protocol.md` states the bounds.
 
 mod credit;
 mod epoch;
@@ -121,7 +120,7 @@ impl<Token> Session<Token> {
         Self {
             session_keys: committee.list_replicas().map(derive_key).collect(),
             leaders: LeaderTracker::new(committee.clone()),
-            credit: CreditTracker::new(committee.get_replica_count()),
+            credit: CreditTracker::new(committee.get_replica_count(), jitter),
             cluster,
             bank_id,
             session_id,
@@ -203,9 +202,9 @@ impl<Token> Session<Token> {
             Input::Message(replica, BankMessage::Grant(grant)) => {
                 self.credit.record_grant(replica, grant)
             }
-            Input::Message(replica, BankMessage::Allowance(allowance)) => self
-                .credit
-                .record_allowance(replica, allowance, &self.leaders),
+            Input::Message(replica, BankMessage::Allowance(allowance)) => {
+                self.record_allowance(replica, allowance)
+            }
             Input::Message(replica, BankMessage::SlowSyncs { sync_time_ms }) => {
                 let sync_time = Duration::from_millis(sync_time_ms.into());
                 self.sync_times
@@ -331,8 +330,7 @@ impl<Token> Session<Token> {
         actions: &mut Vec<Action<Token>>,
     ) {
         self.leaders.record_connection(replica, now);
-        self.credit
-            .record_allowance(replica, Allowance::default(), &self.leaders);
+        self.record_allowance(replica, Allowance::default());
         actions.push(Action::Demand(replica, self.credit.record_connection(now)));
         if replica == self.leaders.get_confirmed_leader() {
             // It may have lost its view while this session was idle.
@@ -352,8 +350,7 @@ impl<Token> Session<Token> {
         actions: &mut Vec<Action<Token>>,
     ) {
         self.leaders.record_disconnection(replica, now);
-        self.credit
-            .record_allowance(replica, Allowance::default(), &self.leaders);
+        self.record_allowance(replica, Allowance::default());
         self.router.replace_replier(replica, &self.leaders);
         for batch in &mut self.in_flight {
             batch.record_disconnection(replica, &self.leaders, now);

@@ -75,7 +75,8 @@ impl<Token> Batch<Token> {
     }
 }
 
-/// A batch accepts submissions for the timeout over this, so that none loses more of its timeout.
+/// A batch accepts submissions for the timeout over this, so that none loses more of its timeout,
+/// unless the replicas' link is full.
 const OPEN_TIME_DIVISOR: u32 = 16;
 
 /// Beyond this size a request's fixed cost no longer matters, and smaller ones share a block more fairly.
@@ -90,6 +91,8 @@ pub(crate) struct BatchQueue<Token> {
     submission_count: usize,
     max_queued_bytes: usize,
     max_open_time: Duration,
+    /// The least time between two small requests. A batch stays open for at least this long.
+    pub(super) request_interval: Duration,
 }
 
 impl<Token> BatchQueue<Token> {
@@ -100,6 +103,7 @@ impl<Token> BatchQueue<Token> {
             submission_count: 0,
             max_queued_bytes: limits.max_queued_bytes,
             max_open_time: limits.timeout / OPEN_TIME_DIVISOR,
+            request_interval: Duration::ZERO,
         }
     }
 
@@ -131,7 +135,7 @@ impl<Token> BatchQueue<Token> {
             let start = batch.payload.as_bytes().len();
             if can_share_request
                 && batch.is_shared
-                && started_at < batch.opened_at + self.max_open_time
+                && started_at < batch.opened_at + self.max_open_time.max(self.request_interval)
                 && batch.max_expires_at == max_expires_at
                 && start < MAX_OPEN_BYTES
                 && (1..=MAX_REQUEST_OPERATIONS - batch.operation_count).contains(&operation_count)

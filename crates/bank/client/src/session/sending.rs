@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use heronfield_protocol::credit::{Allowance, MIN_GRANT_BYTES};
 use heronfield_protocol::request::REQUEST_OVERHEAD_BYTES;
-use heronfield_protocol::{Now, PublicKey};
+use heronfield_protocol::{Now, PublicKey, ReplicaIndex};
 
 use super::in_flight::InFlightBatch;
 use super::queue::{Batch, BatchQueue};
@@ -13,9 +14,6 @@ use super::routing::Path;
 use super::window::TARGET_LATENCY;
 use super::witnesses::Witnesses;
 use super::{Action, Session};
-
-/// A demand returns the rest of a grant to the replicas, which is worth its messages above this size.
-const MAX_FORFEITED_BYTES: usize = 4 << 10;
 
 /// The request, the proposal, two votes and the reply take two and a half.
 const COMMIT_ROUND_TRIP_COUNT: u32 = 3;
@@ -59,6 +57,13 @@ impl<Token> Session<Token> {
         COMMIT_ROUND_TRIP_COUNT * self.credit.get_round_trip() + COMMIT_SYNC_COUNT * sync_time
     }
 
+    pub(super) fn record_allowance(&mut self, replica: ReplicaIndex, allowance: Allowance) {
+        self.credit
+            .record_allowance(replica, allowance, &self.leaders);
+        let interval = self.credit.get_request_interval();
+        self.queue.lock().request_interval = interval.min(TARGET_LATENCY).min(self.timeout / 4);
+    }
+
     /// Returns `None` if `queue` is empty or must wait for a request in flight.
     pub(super) fn find_next_batch(&self, queue: &BatchQueue<Token>) -> Option<NextBatch> {
         let retry_timeout = self.retry_timer.get_timeout();
@@ -77,20 +82,27 @@ impl<Token> Session<Token> {
         let is_stalled = !self.in_flight.is_empty()
             && stall_time >= retry_timeout.max(MAX_RETRY_INTERVAL + self.estimate_commit_time());
         let request_bytes = batch.get_request_bytes();
+        let min_bytes = batch.estimate_min_bytes();
         let backlog_bytes = REQUEST_OVERHEAD_BYTES + queue.get_queued_bytes();
+        let earliest_time = match backlog_bytes {
+            ..MIN_GRANT_BYTES => self.credit.get_next_slot(queue.request_interval),
+            _ => Duration::ZERO,
+        };
         (!is_stalled && self.window.has_room_for(request_bytes)).then(|| NextBatch {
             index,
             request_bytes,
-            min_bytes: batch.estimate_min_bytes(),
+            min_bytes,
             backlog_bytes,
             due_at: match queue.is_sealed(index) {
                 true => batch.opened_at,
-                false => self.pacer.get_next_send_time(),
+                false => self.pacer.get_next_send_time().max(earliest_time),
             }
             .max(self.signer_ready_at),
-            allowed_bytes: self
-                .credit
-                .count_allowed_bytes(backlog_bytes, self.last_input_at),
+            allowed_bytes: self.credit.count_allowed_bytes(
+                min_bytes,
+                backlog_bytes,
+                self.last_input_at,
+            ),
         })
     }
 
@@ -98,8 +110,6 @@ impl<Token> Session<Token> {
         let first_action_index = actions.len();
         let grant = self.credit.take_grant(&self.leaders, now.monotonic);
         let unused_bytes = grant.map(|byte_count| self.spend_grant(byte_count, now, actions));
-        let unused_bytes =
-            unused_bytes.filter(|&byte_count| !self.credit.keep_advance(byte_count, now.monotonic));
         let waiting_batch = loop {
             let mut queue = self.queue.lock();
             let next = self.find_next_batch(&queue);
@@ -124,7 +134,8 @@ impl<Token> Session<Token> {
             .as_ref()
             .is_some_and(|next| grant.is_some() || next.due_at <= now.monotonic);
         if is_grant_due && !self.credit.is_waiting()
-            || unused_bytes.is_some_and(|byte_count| byte_count > MAX_FORFEITED_BYTES)
+            // A demand returns the rest of a grant to the replicas.
+            || unused_bytes.is_some_and(|byte_count| byte_count > MIN_GRANT_BYTES)
             || self.credit.can_measure_link(sent_bytes)
         {
             let (min_bytes, backlog_bytes) =

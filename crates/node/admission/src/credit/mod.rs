@@ -2,6 +2,9 @@
 //!
 //! TCP gives each of hundreds of banks as much of a full link as a peer, which stops the votes. So one token
 //! bucket pays for every grant and for every request without one, and demands wait for it in a fair queue.
+//!
+//! While the link is idle, each request that has arrived returns its bytes to the bucket. The rate then bounds
+//! only how fast the bytes on their way may grow, so a sender waits only behind bytes that the link has not delivered.
 
 mod rate;
 #[cfg(test)]
@@ -12,7 +15,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use heronfield_protocol::bank_message::AddressedMessage;
-use heronfield_protocol::credit::{Allowance, Demand, Grant, MAX_GRANT_BYTES};
+use heronfield_protocol::credit::{Allowance, Demand, Grant, MAX_GRANT_BYTES, MIN_GRANT_BYTES};
 use heronfield_protocol::request::MAX_REQUEST_BYTES;
 use heronfield_protocol::{BankId, BankMessage, ReplicaIndex, SessionId};
 use parking_lot::Mutex;
@@ -27,8 +30,10 @@ const ROUND_DURATIONS: [Duration; 2] = [Duration::from_millis(500), Duration::fr
 const MAX_DEBT_DURATION: Duration = Duration::from_millis(100);
 /// The headers of a frame's first packet, and the acknowledgement of its answer.
 const FRAME_COST_BYTES: usize = 150;
-/// A smaller grant would be mostly overhead. At 20 Mbit/s, 1,800 of them take under 4 s.
-const MIN_GRANT_BYTES: usize = 4 << 10;
+/// What a request costs the link apart from its operations: its header, signature, digest, demand and packets.
+const REQUEST_COST_BYTES: f64 = 400.0;
+/// While limiting, that cost of the small requests is at most this fraction of the capacity.
+const SMALL_REQUEST_SHARE: f64 = 0.06;
 /// Grants are this large if a round then takes at most [`MAX_ROUND_DURATION`].
 const EFFICIENT_GRANT_BYTES: usize = 32 << 10;
 const MAX_ROUND_DURATION: Duration = Duration::from_secs(2);
@@ -79,6 +84,27 @@ struct SessionCredit {
     allowance: Option<Allowance>,
     /// The bytes beyond the session's grants and share, at a time.
     excess: Option<(f64, Instant)>,
+    active_at: Option<Instant>,
+}
+
+/// Counts the sessions that have sent a frame in the current or the previous [`MAX_ROUND_DURATION`].
+struct ActiveSessions {
+    period_start: Instant,
+    counts: [usize; 2],
+}
+
+impl ActiveSessions {
+    /// `active_at` is the time of the session's last frame.
+    fn record_frame(&mut self, active_at: &mut Option<Instant>, now: Instant) {
+        if now >= self.period_start + MAX_ROUND_DURATION {
+            (self.period_start, self.counts) = (now, [self.counts[1], 0]);
+        }
+        self.counts[1] += usize::from(active_at.replace(now) < Some(self.period_start));
+    }
+
+    fn get_count(&self) -> usize {
+        self.counts[0].max(self.counts[1])
+    }
 }
 
 /// The credit of all sessions of one replica. Its bank loops share it.
@@ -90,6 +116,7 @@ pub struct CreditScheduler {
     exhausted_since: Option<Instant>,
     limiting_until: Instant,
     sessions: HashMap<SessionKey, SessionCredit>,
+    active_sessions: ActiveSessions,
     queue: BTreeMap<QueueKey, (SessionKey, Demand, Instant)>,
     /// The bytes that a session would have been granted if it had always waited.
     virtual_time: u64,
@@ -108,6 +135,10 @@ impl CreditScheduler {
             exhausted_since: None,
             limiting_until: now,
             sessions: HashMap::new(),
+            active_sessions: ActiveSessions {
+                period_start: now,
+                counts: [0; 2],
+            },
             queue: BTreeMap::new(),
             virtual_time: 0,
             demand_count: 0,
@@ -197,9 +228,14 @@ impl CreditScheduler {
     fn charge_request(&mut self, key: SessionKey, byte_count: usize, output: &mut CreditOutput) {
         self.rate.record_arrival(byte_count);
         let session = self.sessions.entry(key).or_default();
+        self.active_sessions
+            .record_frame(&mut session.active_at, self.refilled_at);
         let ungranted_bytes = byte_count.saturating_sub(session.granted_bytes) as f64;
         session.granted_bytes = session.granted_bytes.saturating_sub(byte_count);
         self.charge_frame(ungranted_bytes);
+        if self.rate.is_idle() {
+            self.add_tokens((byte_count + FRAME_COST_BYTES) as f64);
+        }
         if ungranted_bytes > 0.0 && self.is_limiting(self.refilled_at) {
             let pause = self.charge_excess(key, ungranted_bytes);
             output.pauses.extend(pause.map(|duration| (key, duration)));
@@ -239,6 +275,8 @@ impl CreditScheduler {
         self.cancel_credit(key);
         self.charge_frame(0.0);
         let session = self.sessions.entry(key).or_default();
+        self.active_sessions
+            .record_frame(&mut session.active_at, self.refilled_at);
         session.allowance.get_or_insert_default();
         if demand.max_bytes == 0 {
             return push_message(key, BankMessage::Grant(demand.build_full_grant()), output);
@@ -277,12 +315,23 @@ impl CreditScheduler {
         true
     }
 
+    /// Returns each active session's share of small requests per minute. Only its two highest bits are
+    /// kept, so that it seldom changes.
+    fn compute_small_request_rate(&self) -> u16 {
+        let total_rate = 60.0 * SMALL_REQUEST_SHARE * self.rate.get_capacity() / REQUEST_COST_BYTES;
+        let rate = ((total_rate / self.active_sessions.get_count().max(1) as f64) as u16).max(2);
+        let shift = rate.ilog2() - 1;
+        rate >> shift << shift
+    }
+
     /// Tells an active session its allowance, if that has changed. An idle one costs no message.
     fn update_allowance(&mut self, key: SessionKey, output: &mut CreditOutput) {
         let total_bytes = self.rate.get_capacity() * ALLOWANCE_DURATION.as_secs_f64();
         let share_bytes = MAX_GRANT_BYTES.min(total_bytes as usize / self.sessions.len().max(1));
         let allowance = match share_bytes {
-            _ if self.is_limiting(self.refilled_at) => Allowance::Congested,
+            _ if self.is_limiting(self.refilled_at) => Allowance::Congested {
+                small_requests_per_minute: self.compute_small_request_rate(),
+            },
             ..MIN_GRANT_BYTES => Allowance::default(),
             _ => Allowance::Burst(1 << share_bytes.ilog2()),
         };

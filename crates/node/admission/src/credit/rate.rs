@@ -162,6 +162,14 @@ impl RateController {
         IDLE_GAINS[0] + (IDLE_GAINS[1] - IDLE_GAINS[0]) * progress * progress
     }
 
+    /// Returns whether the peers' input shows no queue, and has shown none for [`GAIN_RISE_TIME`].
+    pub fn is_idle(&self) -> bool {
+        !self.is_silent
+            && self
+                .congested_at
+                .is_none_or(|time| self.updated_at >= time + GAIN_RISE_TIME)
+    }
+
     pub fn is_congested(&self) -> bool {
         self.queueing_delay > MAX_IDLE_DELAY
     }

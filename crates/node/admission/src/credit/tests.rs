@@ -80,6 +80,24 @@ fn limit_the_banks_only_if_most_peers_are_delayed() {
     }
 }
 
+/// The load is ten times the first rate.
+#[test]
+fn delay_no_grant_on_an_idle_link_whose_earlier_grants_have_arrived() {
+    let (mut harness, byte_count) = (Harness::new(), 60_000);
+    let demand = Demand {
+        number: 1,
+        min_bytes: byte_count as u32,
+        max_bytes: byte_count as u32,
+    };
+    for id in 0..200 {
+        let output = harness.run_step(vec![
+            (id, CreditEvent::Request { byte_count }),
+            (id + 1, CreditEvent::Demand(demand)),
+        ]);
+        assert_eq!(list_grants(output), [(id + 1, byte_count)]);
+    }
+}
+
 #[test]
 fn grant_a_small_demand_before_earlier_large_ones() {
     let mut harness = Harness::new();

@@ -8,6 +8,7 @@ use std::time::Instant;
 use heronfield_admission::{AdmissionOutput, BankSession, BankStage, InputInterval};
 use heronfield_protocol::authenticator::{SessionCredential, SessionKey};
 use heronfield_protocol::bank_message::AddressedMessage;
+use heronfield_protocol::credit::Demand;
 use heronfield_protocol::encoding::encode_into;
 use heronfield_protocol::{BankId, BankMessage, PublicKey, SessionId};
 use heronfield_transport::{CloseReason, ConnectionId, Connections, Handler, Peer};
@@ -31,6 +32,8 @@ pub(super) struct BankLoop {
     stage: BankStage<ConnectionId>,
     input_interval: InputInterval,
     lead_time: LeadTime,
+    /// Whether the last frame was a demand. The request that follows its grant must not wait for a second interval.
+    awaits_request: bool,
     io: FilteredIo,
     frame: Vec<u8>,
     batch_seconds: Histogram,
@@ -42,6 +45,7 @@ impl BankLoop {
             stage: BankStage::new(router.cluster_id, router.credit_scheduler.clone()),
             input_interval: InputInterval::new(config.max_input_interval_us, Instant::now()),
             lead_time: LeadTime::default(),
+            awaits_request: false,
             io: FilteredIo::new(router.traffic_filter.clone()),
             frame: Vec::new(),
             batch_seconds: router.metrics.get_stage_histogram("admission"),
@@ -149,6 +153,7 @@ impl Handler for BankLoop {
             return;
         };
         self.stage.limit_request_rate(connections, bank_id);
+        self.awaits_request = Demand::parse_frame(frame).is_some();
         if self
             .io
             .accept_frame(Endpoint::Bank(bank_id, session_id), frame)
@@ -166,6 +171,9 @@ impl Handler for BankLoop {
     }
 
     fn get_input_time(&self, last_input_at: Instant) -> Instant {
+        if self.awaits_request {
+            return last_input_at;
+        }
         let schedule = &self.router.block_schedule;
         let find_read_time =
             || schedule.find_read_time(last_input_at, self.lead_time.get_duration());

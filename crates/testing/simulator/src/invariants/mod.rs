@@ -4,6 +4,7 @@
 //! block is committed, and a checkpoint stable, only if enough votes were really released.
 
 mod agreement;
+mod credit;
 mod epochs;
 mod expiry;
 mod outcomes;
@@ -23,6 +24,7 @@ use heronfield_protocol::{
 };
 use heronfield_safety::VotingRecord;
 
+use self::credit::CreditChecker;
 use self::expiry::ExpiryChecker;
 use self::outcomes::OutcomeChecker;
 use super::cluster_keys::{ClusterKeys, build_opening_tables};
@@ -164,6 +166,7 @@ pub struct Invariants {
     executed_requests: HashMap<Digest, RequestFacts>,
     outcome_checker: OutcomeChecker,
     pub expiry_checker: ExpiryChecker,
+    pub credit_checker: CreditChecker,
     computed_checkpoints: BTreeMap<u64, Checkpoint>,
     stable_checkpoints: BTreeMap<u64, Checkpoint>,
     /// The stable checkpoints that a view reset has dropped.
@@ -209,6 +212,7 @@ impl Invariants {
             executed_chain: settings.has_exhaustive_checks.then(Vec::new),
             executed_requests: HashMap::new(),
             outcome_checker: create_outcome_checker(keys, settings),
+            credit_checker: CreditChecker::default(),
             expiry_checker: ExpiryChecker::default(),
             computed_checkpoints: BTreeMap::new(),
             stable_checkpoints: BTreeMap::new(),

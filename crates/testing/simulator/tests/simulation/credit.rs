@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use heronfield_byzantine::ByzantineBehavior;
 use heronfield_simulator::{Hardware, LoadReport, MONTH_END_EXPONENT, Settings, Simulation};
 
 use crate::scenario::{SECOND, Scenario};
@@ -66,6 +67,24 @@ fn carry_a_steady_load_of_four_times_the_link() {
 }
 
 #[test]
+fn carry_uneven_single_calls_at_four_times_the_link() {
+    let mut cluster = start_thin_links();
+    cluster.set_total_rate(4.0 * LINK_CALLS_PER_S, MONTH_END_EXPONENT);
+    assert_link_carried(cluster, 0.9);
+}
+
+#[test]
+fn carry_a_burst_while_two_replicas_inflate_their_credit() {
+    let mut cluster = start_thin_links();
+    for offset in 1..=2 {
+        let follower = cluster.get_follower(offset);
+        cluster.set_behavior(follower, Some(ByzantineBehavior::InflateCredit));
+    }
+    submit_burst(&mut cluster);
+    assert_link_carried(cluster, 0.9);
+}
+
+#[test]
 fn carry_a_burst_while_banks_hoard_credit() {
     let mut cluster = start_thin_links();
     for (offset, interval_ms) in (0..FAULTY_BANK_COUNT).zip([30, 200, 1_000].into_iter().cycle()) {
@@ -88,6 +107,16 @@ fn serve_the_other_banks_while_some_ignore_their_credit() {
         report.max_bank_stall_ms < 2_900.0,
         "honest banks starve: {report}"
     );
+}
+
+/// Known issue: each connection's receive window admits a bank's whole burst, before the replica can see an excess.
+#[test]
+#[should_panic(expected = "commits stalled")]
+fn carry_a_burst_of_300_banks_that_ignore_their_credit() {
+    let mut cluster = start_thin_links();
+    (0..HONEST_BANK_COUNT).for_each(|bank_index| cluster.ignore_credit(bank_index));
+    submit_burst(&mut cluster);
+    assert_link_carried(cluster, 0.7);
 }
 
 /// A window that takes the waits of threads or jitter for a full link answers 15% and 65% of this load. The first

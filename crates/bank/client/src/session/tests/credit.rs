@@ -5,6 +5,10 @@ use heronfield_protocol::Command;
 use super::*;
 use crate::WriteId;
 
+const CONGESTED: Allowance = Allowance::Congested {
+    small_requests_per_minute: 60,
+};
+
 /// Returns a session that has just submitted `count` operations of 165 bytes one by one, and gets no grant by itself.
 fn submit_backlog(mut bank: Harness, count: u64) -> Harness {
     bank.defers_grants = true;
@@ -69,17 +73,80 @@ fn keep_a_steady_rate_without_grants_until_an_honest_replica_is_congested() {
         count_demands(&mut bank);
     }
     bank.defers_grants = true;
-    send_allowances(&mut bank, 0..2, Allowance::Congested);
+    send_allowances(&mut bank, 0..2, CONGESTED);
     assert_eq!(count_demands(&mut bank), 0);
-    send_allowances(&mut bank, 2..3, Allowance::Congested);
+    send_allowances(&mut bank, 2..3, CONGESTED);
     assert_eq!(count_demands(&mut bank), 1);
 }
 
 #[test]
 fn send_a_single_call_at_once_during_congestion() {
     let mut bank = Harness::connect_session(Limits::default());
-    send_allowances(&mut bank, 0..7, Allowance::Congested);
+    send_allowances(&mut bank, 0..7, CONGESTED);
     assert_eq!(submit_backlog(bank, 1).take_requests().len(), 1);
+}
+
+#[test]
+fn send_small_requests_at_the_rate_that_congested_replicas_state() {
+    let mut bank = Harness::connect_session(Limits::default());
+    send_allowances(&mut bank, 0..7, CONGESTED);
+    let mut request_count = 0;
+    for operation in 0..100 {
+        bank.submit_operation(operation);
+        for request in bank.take_requests() {
+            bank.send_replies(&[0, 1, 2], &request, b"ok");
+            request_count += 1;
+        }
+        bank.advance_time(100 * MILLISECOND);
+    }
+    assert!(
+        (10..=11).contains(&request_count),
+        "request_count={request_count}"
+    );
+}
+
+/// Submits 1,000 operations together, and returns the sum of what replica 0 grants until they are sent.
+fn count_granted_bytes(bank: &mut Harness) -> usize {
+    bank.defers_grants = true;
+    let operations = [[0_u8; 60]; 1_000];
+    let result = bank.session.submit_operations(&operations, 0, bank.time);
+    result.unwrap();
+    bank.advance_time(Duration::ZERO);
+    let mut granted_bytes = 0;
+    while let Some(&(replica, grant)) = bank.grants.front() {
+        granted_bytes += usize::from(replica.0 == 0) * grant.byte_count as usize;
+        bank.deliver_grant();
+    }
+    let [request] = &bank.take_requests()[..] else {
+        panic!("expected one request");
+    };
+    bank.send_replies(&[0, 1, 2], request, b"ok");
+    bank.advance_time(5 * SECOND);
+    granted_bytes
+}
+
+/// The replicas pay for a grant whether or not it is used, so other sessions would wait for the excess.
+#[test]
+fn demand_only_the_size_of_a_single_submission_and_nothing_within_the_allowance() {
+    let mut bank = Harness::connect_session(Limits::default());
+    for _ in 0..3 {
+        let granted_bytes = count_granted_bytes(&mut bank);
+        assert!(
+            (60_000..61_000).contains(&granted_bytes),
+            "granted_bytes={granted_bytes}"
+        );
+    }
+    let mut bank = Harness::connect_session(Limits::default());
+    send_allowances(&mut bank, 0..7, Allowance::Burst(1 << 16));
+    assert_eq!(count_granted_bytes(&mut bank), 0);
+}
+
+#[test]
+fn ignore_the_allowance_of_f_replicas_while_few_others_are_connected() {
+    let mut bank = Harness::connect_session(Limits::default());
+    (3..7).for_each(|index| bank.apply_input(Input::Disconnected(ReplicaIndex(index))));
+    send_allowances(&mut bank, 0..2, Allowance::Burst(u32::MAX));
+    assert_eq!(submit_backlog(bank, 25).take_requests(), []);
 }
 
 #[test]

@@ -17,7 +17,7 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use super::random_schedule::draw_schedule;
 use super::run::{ChaosReport, ChaosSetup, LoadHandle, run_scenario};
 use super::schedule::{Fault, read_schedule};
-use super::{Action, ChaosCluster};
+use super::{Action, Change, ChaosCluster};
 use crate::redating::RedatingLoad;
 
 /// The length of a random schedule for a trace of unknown length. It ends with the load.
@@ -73,6 +73,15 @@ fn run_in_directory(options: &ChaosOptions, root: &Path) -> Result<ChaosReport> 
         (options.network.replica_count, options.shipped_binary);
     let read_faults = |path: &Path| read_schedule(path, replica_count, is_shipped_binary);
     let given_faults = options.faults.as_deref().map(read_faults).transpose()?;
+    for fault in given_faults.iter().flatten() {
+        if let Action::Change(Change::Upgrade(path)) = &fault.action {
+            ensure!(
+                path.is_file(),
+                "upgrade needs an executable, and {} is no file",
+                path.display()
+            );
+        }
+    }
     let setup = ChaosSetup {
         directory: ClusterDirectory::new(root),
         program: find_program(is_shipped_binary)?,

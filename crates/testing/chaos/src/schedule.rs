@@ -189,16 +189,11 @@ impl Action {
 
 /// Returns the executable at the path `argument`. A name without a directory is that of one beside the testkit.
 fn locate_program(argument: &str) -> Result<PathBuf> {
-    let path = match argument.contains(std::path::is_separator) {
+    ensure!(!argument.is_empty(), "upgrade needs an executable");
+    Ok(match argument.contains(std::path::is_separator) {
         true => std::path::absolute(argument)?,
         false => std::env::current_exe()?.with_file_name(argument),
-    };
-    ensure!(
-        path.is_file(),
-        "upgrade needs an executable, and {} is no file",
-        path.display()
-    );
-    Ok(path)
+    })
 }
 
 impl FromStr for Target {

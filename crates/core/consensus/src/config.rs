@@ -13,6 +13,16 @@ pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(25);
 /// The WAL space that the appends of one block take beyond its requests.
 pub(crate) const WAL_BYTES_PER_BLOCK: usize = 16 << 10;
 
+/// The part of the leader's timeout that covers an idle leader's block interval, or the queues of an overloaded one.
+pub(crate) const TIMEOUT_MARGIN: Duration = Duration::from_millis(200);
+/// Leading alone adds this much to a quarter of the round trips on a busy host.
+pub(crate) const SLOW_MARGIN: Duration = Duration::from_millis(10);
+
+/// Returns by how much a round trip must exceed `reference` to be slow.
+pub(crate) fn compute_slow_margin(reference: Duration) -> Duration {
+    SLOW_MARGIN.max(reference / 4)
+}
+
 /// Returns the time between two blocks that are not full, unless the configuration or the window needs more.
 ///
 /// A block costs every replica a sync and signatures, whatever it holds. An eighth of `round_trip` adds 3% to

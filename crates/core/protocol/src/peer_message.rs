@@ -150,8 +150,6 @@ pub struct Heartbeat {
     pub is_joining: bool,
     /// Whether its clock is skewed, or its votes or execution lag. Only the peers' status shows it.
     pub is_impaired: bool,
-    /// Whether it leads `view` and has more bodies to relay than its uplink carries.
-    pub is_saturated: bool,
     /// The sender's current complaint about the leader of `view`.
     pub complaint: Option<ComplaintSeverity>,
     /// The smoothed duration of the sender's WAL syncs.

@@ -103,8 +103,6 @@ pub enum ByzantineBehavior {
     SelectReports,
     /// Redirects every bank, claims to have forwarded their requests, and relays them only to the leader.
     WithholdRelays,
-    /// Reports a saturated uplink, and delays each proposal by 400 ms.
-    FeignSaturation,
     /// Hides its proposals from f peers, sends them no prepare vote and nobody a later vote or a certificate.
     HideCertificates,
     /// Enlarges every grant and allowance to the maximum.

@@ -130,7 +130,6 @@ pub struct ByzantineReplica {
     old_responses: RecentItems<TransferMessage>,
     oldest_certificates: Option<LatestCertificates>,
     flood_count: u64,
-    saturation_report_count: usize,
     /// The view of this replica's last heartbeat.
     view: View,
     /// The calendar time of the last proposal received.
@@ -162,7 +161,6 @@ impl ByzantineReplica {
             old_responses: RecentItems::default(),
             oldest_certificates: None,
             flood_count: 0,
-            saturation_report_count: 0,
             view: View(0),
             calendar_time: Timestamp(0),
             signer: Signer {
@@ -279,9 +277,6 @@ impl ByzantineReplica {
             }
             (ByzantineBehavior::PrivateChains, message) => {
                 return self.send_private_chain(receiver, message);
-            }
-            (ByzantineBehavior::FeignSaturation, message) => {
-                return vec![self.feign_saturation(message)];
             }
             (ByzantineBehavior::WithholdVotes, message) => {
                 Vec::from_iter(relaying::withhold_votes(message))

@@ -1,12 +1,10 @@
 //! Byzantine behaviors against relays, redirects and the end of the leader's duty at a certificate.
 
-use std::time::Duration;
-
 use heronfield_protocol::peer_message::LatestCertificates;
 use heronfield_protocol::{BankMessage, PeerMessage, ReplicaIndex, Reply, View};
 use rand::RngExt;
 
-use super::{ByzantineReplica, Delayed, PROPOSAL_DELAY};
+use super::ByzantineReplica;
 
 /// Sends no vote, and no certificate that would reveal one.
 pub(super) fn withhold_votes(mut message: PeerMessage) -> Option<PeerMessage> {
@@ -21,20 +19,6 @@ pub(super) fn withhold_votes(mut message: PeerMessage) -> Option<PeerMessage> {
 }
 
 impl ByzantineReplica {
-    /// A delay holds up the whole connection, so it starts only once each peer has the report.
-    pub(super) fn feign_saturation(&mut self, mut message: PeerMessage) -> Delayed<PeerMessage> {
-        let is_reported = self.saturation_report_count >= self.signer.committee.get_peer_count();
-        match &mut message {
-            PeerMessage::Proposal(_) if is_reported => return (PROPOSAL_DELAY, message),
-            PeerMessage::Heartbeat(heartbeat) => {
-                heartbeat.is_saturated = true;
-                self.saturation_report_count += 1;
-            }
-            _ => {}
-        }
-        (Duration::ZERO, message)
-    }
-
     pub(super) fn withhold_relays(
         &mut self,
         receiver: ReplicaIndex,

@@ -290,7 +290,6 @@ fn is_signed_behavior(behavior: ByzantineBehavior) -> bool {
         | WithholdRelays
         | InflateCredit
         | WithholdVotes
-        | FeignSaturation
         | HideCertificates
         | SlowLeader
         | Silent

@@ -96,6 +96,7 @@ impl Dissemination {
         self.send_inline_bodies(batch, context);
     }
 
+    /// Records that `sender` has the proposals up to `received_height`, and the requests of `short_ids`.
     pub(crate) fn handle_inventory(
         &mut self,
         sender: ReplicaIndex,
@@ -110,6 +111,7 @@ impl Dissemination {
             self.links
                 .collect_inventories(&self.committee, context.peers, context.now.monotonic);
         self.flow_control
+            .uplink
             .record_reception(inventories.compute_received_height(), context.now.monotonic);
     }
 

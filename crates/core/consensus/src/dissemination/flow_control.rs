@@ -1,8 +1,8 @@
 //! How much a leader may propose, and when.
 //!
 //! A backlog belongs in the pool, where banks take turns. Every queue after a proposal is first in,
-//! first out, so one flooding bank in it would delay all others. Two [`DeliveryWindow`]s keep those
-//! queues short: one on the leader's uplink, and one on everything up to its own execution.
+//! first out, so one flooding bank in it would delay all others. Two windows keep those
+//! queues short: one on the leader's [`Uplink`], and one on everything up to its own execution.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -13,12 +13,11 @@ use heronfield_protocol::{Committee, DeliveryWindow, Height, ReplicaIndex};
 use super::DisseminationConfig;
 use super::lane::TOTAL_LANE_WEIGHT;
 use super::request_pool::{Batch, Credit};
+use super::uplink::Uplink;
 use crate::config::{IDLE_BLOCK_INTERVAL, compute_block_interval};
 
 /// Beyond what is in transit, each window queues this much work plus one largest block.
 const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(50);
-/// The most bytes in flight per follower. It bounds the queue when the rate of a fast uplink collapses.
-const MAX_RELAYED_BYTES: usize = 4 << 20;
 const FULL_LINK_BLOCK_INTERVAL: Duration = Duration::from_millis(25);
 
 #[derive(Debug)]
@@ -33,9 +32,7 @@ struct ProposedBlock {
 /// its followers before anything commits.
 #[derive(Debug, Default)]
 pub(crate) struct FlowControl {
-    /// The bytes that were sent to all followers for each block that a quorum has not received.
-    unreceived: VecDeque<(Height, usize)>,
-    uplink_window: DeliveryWindow,
+    pub(super) uplink: Uplink,
     unexecuted: VecDeque<ProposedBlock>,
     /// The executed blocks that still count in `lane_weights`.
     executed: VecDeque<ProposedBlock>,
@@ -60,9 +57,14 @@ impl FlowControl {
         self.sync_time = vote_delay.saturating_sub(round_trip);
     }
 
+    /// Returns the lowest round trip to a quorum in this view.
+    pub(crate) fn get_min_round_trip(&self) -> Duration {
+        self.min_round_trip.unwrap_or_default()
+    }
+
     /// Returns the time from sending to a follower until its report arrives, when the uplink is full.
     pub(crate) fn get_uplink_delay(&self) -> Duration {
-        MAX_QUEUEING_DELAY + self.min_round_trip.unwrap_or_default()
+        MAX_QUEUEING_DELAY + self.get_min_round_trip()
     }
 
     /// Returns what the next block may add to the windows.
@@ -73,13 +75,8 @@ impl FlowControl {
         let bank_weight = self
             .execution_window
             .count_free_bytes(MAX_BLOCK_BYTES, execution_delay);
-        let follower_count = committee.get_peer_count();
-        let uplink = &self.uplink_window;
-        let relay_bytes = uplink.count_free_bytes(min_uplink_bytes, self.get_uplink_delay());
-        let max_relay_bytes =
-            (MAX_RELAYED_BYTES * follower_count).saturating_sub(uplink.count_in_flight_bytes());
         // An honest follower refills its window once it has executed it, which may precede the release here.
-        let max_lane_weight = 2 * TOTAL_LANE_WEIGHT / follower_count;
+        let max_lane_weight = 2 * TOTAL_LANE_WEIGHT / committee.get_peer_count();
         let full_lanes = self
             .lane_weights
             .iter()
@@ -88,11 +85,11 @@ impl FlowControl {
             can_serve_lanes: true,
             full_lanes: full_lanes.map(|(&follower, _)| follower).collect(),
             can_serve_banks: bank_weight > 0,
-            // A block is released as a whole, so one that took the whole window would leave the uplink idle.
-            // Bodies that followers presumably hold count too, and they grow with the number of followers.
-            relay_bytes: relay_bytes
-                .min(max_relay_bytes)
-                .min(follower_count.max(6) * MAX_BLOCK_BYTES / 12),
+            relay_bytes: self.uplink.count_free_bytes(
+                min_uplink_bytes,
+                self.get_uplink_delay(),
+                committee,
+            ),
         }
     }
 
@@ -155,9 +152,8 @@ impl FlowControl {
         now: Duration,
     ) {
         self.last_proposal_at = Some(now);
-        let byte_count = header_bytes + batch.relay_bytes;
-        self.unreceived.push_back((height, byte_count));
-        self.uplink_window.record_send(byte_count);
+        self.uplink
+            .record_proposal(height, header_bytes + batch.relay_bytes, batch.sent_bytes);
         self.unexecuted.push_back(ProposedBlock {
             height,
             proposed_at: now,
@@ -170,16 +166,9 @@ impl FlowControl {
         }
     }
 
-    /// Records that a quorum has received the proposals up to `height`.
-    pub(crate) fn record_reception(&mut self, height: Height, now: Duration) {
-        while let Some((_, byte_count)) = self.unreceived.pop_front_if(|block| block.0 <= height) {
-            self.uplink_window.record_delivery(byte_count, now);
-        }
-    }
-
     /// Records that this replica has executed the blocks up to `height`.
     pub(crate) fn record_execution(&mut self, height: Height, now: Duration) {
-        self.record_reception(height, now);
+        self.uplink.record_reception(height, now);
         while let Some(block) = self.unexecuted.pop_front_if(|block| block.height <= height) {
             self.execution_window
                 .record_delivery(block.bank_weight, now);
@@ -204,14 +193,13 @@ impl FlowControl {
 
     /// Panics unless the windows hold exactly the blocks in flight.
     pub(crate) fn check_invariants(&self) {
+        self.uplink.check_invariants();
         assert_eq!(
             [
-                self.uplink_window.count_in_flight_bytes(),
                 self.execution_window.count_in_flight_bytes(),
                 self.lane_weights.values().sum(),
             ],
             [
-                self.unreceived.iter().map(|block| block.1).sum(),
                 self.unexecuted
                     .iter()
                     .map(|block| block.bank_weight)
@@ -222,7 +210,7 @@ impl FlowControl {
                     .flat_map(|block| block.lane_weights.values())
                     .sum(),
             ],
-            "uplink_window, execution_window or lane_weights differs from the blocks in flight"
+            "execution_window or lane_weights differs from the blocks in flight"
         );
     }
 }

@@ -18,6 +18,7 @@ mod relay_budget;
 mod relaying;
 mod request_pool;
 mod session_keys;
+mod uplink;
 
 use std::time::Duration;
 

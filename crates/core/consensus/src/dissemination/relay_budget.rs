@@ -11,22 +11,22 @@ use heronfield_protocol::block::MAX_BLOCK_BYTES;
 use heronfield_protocol::request::REQUEST_OVERHEAD_BYTES;
 use heronfield_protocol::{BankId, BankMessage, Delivery, Request, SessionId};
 
+use super::uplink::MIN_UPLINK_BYTES;
+
 /// The bytes are compared with the budget this often.
 const PERIOD: Duration = Duration::from_millis(100);
-
-/// The smallest uplink window halves in each period in which it is full, this many times at most, and doubles in
-/// any other. On a slow link it would otherwise hold more than the leader's timeout.
-const MAX_HALVING_COUNT: u32 = 4;
 
 #[derive(Debug)]
 pub(super) struct RelayBudget {
     budget_mbit: u64,
     period_start: Duration,
+    /// What the previous period has left of its budget. It covers a burst, such as the backlog of a view change.
+    spare_bytes: usize,
     /// The bytes of the period, and the part of them that each session could avoid.
     total_bytes: usize,
     session_bytes: HashMap<(BankId, SessionId), usize>,
-    full_window_at: Option<Duration>,
-    halving_count: u32,
+    /// The first and the last time at which the window was full, with gaps of less than a period between them.
+    full_window_times: Option<(Duration, Duration)>,
     /// When admission last reported that the banks fill this replica's link.
     pub(super) link_full_at: Option<Duration>,
 }
@@ -36,21 +36,22 @@ impl RelayBudget {
         Self {
             budget_mbit,
             period_start: Duration::ZERO,
+            spare_bytes: 0,
             total_bytes: 0,
             session_bytes: HashMap::new(),
-            full_window_at: None,
-            halving_count: 0,
+            full_window_times: None,
             link_full_at: None,
         }
     }
 
     /// Returns what the uplink window admits beyond the bytes that the link has recently delivered.
     pub(super) fn get_min_window_bytes(&self, now: Duration) -> usize {
-        let byte_count = match self.is_link_full(now) {
-            true => 0,
-            false => MAX_BLOCK_BYTES.min(self.count_allowed_bytes(PERIOD / 4)),
-        };
-        (byte_count >> self.halving_count).max(MAX_BLOCK_BYTES >> MAX_HALVING_COUNT)
+        match self.is_link_full(now) {
+            true => MIN_UPLINK_BYTES,
+            false => self
+                .count_allowed_bytes(PERIOD / 4)
+                .clamp(MIN_UPLINK_BYTES, MAX_BLOCK_BYTES),
+        }
     }
 
     pub(super) fn is_link_full(&self, now: Duration) -> bool {
@@ -77,20 +78,23 @@ impl RelayBudget {
         }
     }
 
-    /// Records that flow control allows no further relay, so the link carries less than the budget.
+    /// Records that flow control allows no further relay.
     pub(super) fn record_full_window(&mut self, now: Duration) {
-        self.full_window_at = Some(now);
+        let times = self
+            .full_window_times
+            .filter(|&(_, last)| now < last + PERIOD);
+        self.full_window_times = Some((times.map_or(now, |(first, _)| first), now));
     }
 
-    pub(super) fn is_saturated(&self, now: Duration) -> bool {
-        self.is_link_full(now)
-            || self
-                .full_window_at
-                .is_some_and(|time| now < time + 2 * PERIOD)
+    /// Returns whether the window has been full for a period, so that the link carries less than the budget.
+    /// A burst or a short stall fills it for less.
+    pub(super) fn is_congested(&self, now: Duration) -> bool {
+        self.full_window_times
+            .is_some_and(|(first, last)| first + PERIOD <= last && now < last + PERIOD)
     }
 
     /// Ends the period if it is over. Returns a redirect for each of the largest sessions, until the others fit
-    /// into the budget, and into three quarters of what was sent if the window was full.
+    /// into the budget, and into three quarters of what was sent if the link is congested.
     pub(super) fn take_redirects(&mut self, now: Duration) -> Vec<AddressedMessage> {
         let elapsed = now.saturating_sub(self.period_start);
         if elapsed < PERIOD {
@@ -98,11 +102,13 @@ impl RelayBudget {
         }
         let mut byte_count = std::mem::take(&mut self.total_bytes);
         let mut max_bytes = self.count_allowed_bytes(elapsed);
-        if self.full_window_at >= Some(std::mem::replace(&mut self.period_start, now)) {
+        self.period_start = now;
+        let spare_bytes =
+            std::mem::replace(&mut self.spare_bytes, max_bytes.saturating_sub(byte_count));
+        if self.is_congested(now) {
             max_bytes = max_bytes.min(byte_count / 4 * 3);
-            self.halving_count = MAX_HALVING_COUNT.min(self.halving_count + 1);
-        } else {
-            self.halving_count = self.halving_count.saturating_sub(1);
+        } else if byte_count <= max_bytes + spare_bytes {
+            max_bytes += spare_bytes;
         }
         let mut sessions = Vec::from_iter(
             self.session_bytes
@@ -133,7 +139,7 @@ mod tests {
     use crate::dissemination::request_pool::tests::build_request;
 
     /// Returns the redirected banks after bank k has caused k times 10 kB within one period, for k from 1 to 4.
-    fn list_redirected_banks(budget: &mut RelayBudget) -> Vec<u32> {
+    fn list_redirected_banks(budget: &mut RelayBudget, now: Duration) -> Vec<u32> {
         for bank_id in 1..=4 {
             let header = RequestHeader {
                 route: Route::build_direct([], 0),
@@ -147,14 +153,23 @@ mod tests {
             let request = Request::build_signed(header, &payload, ClusterId::default(), &key);
             budget.charge_request(&request.unwrap(), bank_id as usize);
         }
-        let redirects = budget.take_redirects(PERIOD);
+        let redirects = budget.take_redirects(now);
         Vec::from_iter(redirects.iter().map(|redirect| redirect.bank_id.0))
     }
 
     #[test]
     fn redirect_the_largest_sessions_until_the_others_fit() {
-        let actual = [8, 7, 4].map(|mbit| list_redirected_banks(&mut RelayBudget::new(mbit)));
+        let actual =
+            [8, 7, 4].map(|mbit| list_redirected_banks(&mut RelayBudget::new(mbit), PERIOD));
         assert_eq!(actual, [vec![], vec![4], vec![4, 3]]);
+    }
+
+    #[test]
+    fn redirect_for_a_lasting_excess_but_not_for_one_burst() {
+        let mut budget = RelayBudget::new(5);
+        assert_eq!(budget.take_redirects(PERIOD), []);
+        let actual = [2, 3].map(|count| list_redirected_banks(&mut budget, count * PERIOD));
+        assert_eq!(actual, [vec![], vec![4]]);
     }
 
     #[test]
@@ -164,13 +179,20 @@ mod tests {
     }
 
     #[test]
-    fn redirect_and_shrink_the_window_while_it_is_full() {
-        let mut budget = RelayBudget::new(1_000);
-        budget.record_full_window(PERIOD / 2);
-        assert_eq!(list_redirected_banks(&mut budget), [4]);
-        assert_eq!(budget.get_min_window_bytes(PERIOD), MAX_BLOCK_BYTES / 2);
-        assert_eq!(budget.take_redirects(3 * PERIOD), []);
-        assert!(!budget.is_saturated(3 * PERIOD));
-        assert_eq!(budget.get_min_window_bytes(PERIOD), MAX_BLOCK_BYTES);
+    fn redirect_only_while_the_window_stays_full() {
+        let list_redirects = |full_times_ms: &[u64]| {
+            let mut budget = RelayBudget::new(1_000);
+            for &time_ms in full_times_ms {
+                budget.record_full_window(Duration::from_millis(time_ms));
+            }
+            list_redirected_banks(&mut budget, 3 * PERIOD)
+        };
+        assert_eq!(list_redirects(&[150, 200, 250]), [4]);
+        for full_times_ms in [&[210, 290][..], &[150, 290], &[0, 50, 100]] {
+            assert!(
+                list_redirects(full_times_ms).is_empty(),
+                "{full_times_ms:?}"
+            );
+        }
     }
 }

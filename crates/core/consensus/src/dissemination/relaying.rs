@@ -14,8 +14,11 @@ impl Dissemination {
     /// Relays the next batch if it is due. Returns when to call it again, if requests may be waiting.
     pub(crate) fn relay_requests(&mut self, context: &mut Context<'_>) -> Option<Duration> {
         let (index, now) = (self.index, context.now.monotonic);
-        if !self.has_unrelayed_requests || !self.can_use_lane(context) || self.lane.window.is_full()
-        {
+        if !self.has_unrelayed_requests || !self.can_use_lane(context) {
+            return None;
+        }
+        if self.lane.window.is_full() {
+            self.relay_budget.record_full_window(now);
             return None;
         }
         if now < self.next_relay_at {
@@ -35,9 +38,6 @@ impl Dissemination {
         for request in &requests {
             self.relay_budget.charge_request(request, receivers.len());
         }
-        if self.lane.window.is_full() {
-            self.relay_budget.record_full_window(now);
-        }
         for receiver in receivers {
             let requests = requests.clone();
             let message = PeerMessage::InlineRequests(InlineRequests { receiver, requests });
@@ -48,15 +48,24 @@ impl Dissemination {
         Some(self.next_relay_at)
     }
 
-    /// Redirects the sessions for which this replica has relayed the most, if it has exceeded its budget.
+    /// Redirects the sessions for which this replica has relayed the most, if it has exceeded its budget or its link.
+    /// Banks may ignore that, so a leader also limits what it sends.
     pub(crate) fn enforce_relay_budget(&mut self, context: &mut Context<'_>) {
-        let redirects = self.relay_budget.take_redirects(context.now.monotonic);
+        let (flow_control, now) = (&mut self.flow_control, context.now.monotonic);
+        if self.relay_budget.is_congested(now) {
+            let rank = self.committee.get_quorum_peer_count();
+            let round_trip = context
+                .peers
+                .select_delay(rank, now, |peer| Some(peer.get_last_round_trip()));
+            let min_round_trip = flow_control.get_min_round_trip();
+            flow_control
+                .uplink
+                .limit_queue(round_trip, min_round_trip, now);
+        } else {
+            flow_control.uplink.remove_queue_limit();
+        }
+        let redirects = self.relay_budget.take_redirects(now);
         context.outbox.refusals.extend(redirects);
-    }
-
-    /// Returns whether the window of this replica's relays has recently been full.
-    pub(crate) fn is_saturated(&self, now: Duration) -> bool {
-        self.relay_budget.is_saturated(now)
     }
 
     pub(crate) fn record_full_link(&mut self, now: Duration) {

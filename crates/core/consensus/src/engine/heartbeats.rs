@@ -126,7 +126,6 @@ impl Consensus {
             is_ready: role.is_participating(),
             is_joining: role.participation == Participation::Joining,
             is_impaired: self.find_impairment(now).is_some(),
-            is_saturated: role.is_leader() && self.dissemination.is_saturated(now.monotonic),
             complaint: self.monitor.get_severity(),
             sync_time_us: convert_to_microseconds(self.wal_queue.get_sync_time(now.monotonic)),
             last_sync_time_us: convert_to_microseconds(

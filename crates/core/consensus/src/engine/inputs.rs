@@ -3,7 +3,8 @@
 use heronfield_protocol::authenticator::SessionCredential;
 use heronfield_protocol::peer_message::Proposal;
 use heronfield_protocol::{
-    Digest, InlineRequests, Now, PeerMessage, ReplicaIndex, TimeoutCertificate, VerifiedRequest,
+    Digest, InlineRequests, Now, PeerMessage, Prepare, ReplicaIndex, Signed, TimeoutCertificate,
+    VerifiedRequest,
 };
 
 use super::Consensus;
@@ -106,7 +107,7 @@ impl Consensus {
         }
         match message {
             PeerMessage::Proposal(proposal) => self.handle_proposal(sender, *proposal, now),
-            PeerMessage::Prepare(vote) => self.agreement.handle_prepare(vote),
+            PeerMessage::Prepare(vote) => self.handle_prepare(vote, now),
             PeerMessage::Commit(vote) => self.agreement.handle_commit(vote),
             PeerMessage::FastVote(vote) => self.agreement.handle_fast_vote(vote),
             PeerMessage::Checkpoint(vote) => self.agreement.handle_checkpoint_vote(vote),
@@ -180,6 +181,17 @@ impl Consensus {
             }
         }
         self.apply_agreement_events(now);
+    }
+
+    /// A prepare also releases the leader's uplink, sooner and more evenly than the follower's next inventory.
+    fn handle_prepare(&mut self, vote: Signed<Prepare>, now: Now) {
+        let block = vote.statement.0;
+        if self.is_leader() && block.view == self.get_view() {
+            self.call_dissemination(now, |dissemination, context| {
+                dissemination.handle_inventory(vote.signer, block.height, &[], context)
+            });
+        }
+        self.agreement.handle_prepare(vote);
     }
 
     fn handle_proposal(&mut self, sender: ReplicaIndex, proposal: Proposal, now: Now) {

@@ -60,7 +60,7 @@ impl std::fmt::Display for Complaint {
             ComplaintKind::OverdueAnnouncement => "an announced request is uncommitted",
             ComplaintKind::Silence => "no message",
             ComplaintKind::Distant => "slow, at over twice the peers' round trip",
-            ComplaintKind::Slow => "slow round trips, syncs or proposals",
+            ComplaintKind::Slow => "slow round trips or syncs",
         };
         let (elapsed_ms, limit_ms) = (self.elapsed.as_millis(), self.limit.as_millis());
         write!(

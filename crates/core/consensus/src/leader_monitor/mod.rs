@@ -19,12 +19,10 @@ use self::complaint::{Complaint, ComplaintKind};
 pub(crate) use self::observation::LocalSample;
 use self::observation::Observation;
 use self::slowness::SlownessDetector;
-use crate::config::TICK_INTERVAL;
+use crate::config::{TICK_INTERVAL, TIMEOUT_MARGIN};
 use crate::peers::Peers;
 use crate::view_change_budget::ViewChangeBudget;
 
-/// The part of the timeout that covers an idle leader's block interval, or the queues of an overloaded one.
-const TIMEOUT_MARGIN: Duration = Duration::from_millis(200);
 /// One wait below this length causes no complaint, however short the timeout, because busy hosts stall that long.
 const MIN_FAULTY_WAIT: Duration = Duration::from_millis(550);
 
@@ -55,15 +53,10 @@ impl ViewTimers {
         }
     }
 
-    /// Returns for how long the oldest due announcement has been without a certificate in this view.
-    fn measure_due_wait(&self, observation: &Observation, time: Duration) -> Duration {
-        time - observation.due_since.unwrap_or(time).max(self.started_at)
-    }
-
     /// Returns the longest wait. A commit takes two votes, so its wait counts half.
     fn measure_wait(&self, observation: &Observation, time: Duration) -> (Duration, ComplaintKind) {
         let commit_wait = (time - self.certified_at).max((time - self.committed_at) / 2);
-        match self.measure_due_wait(observation, time) {
+        match time - observation.due_since.unwrap_or(time).max(self.started_at) {
             wait if wait > commit_wait => (wait, ComplaintKind::OverdueAnnouncement),
             _ => (commit_wait, ComplaintKind::NoCommit),
         }
@@ -189,13 +182,8 @@ impl LeaderMonitor {
                 observation.silent_time,
                 observation.silence_timeout + extension,
             )
-            .filter(|_| self.have_connections_recovered() && !observation.is_leader_saturated);
-        // While nothing is certified, requests wait whichever replica is the cause, and the timeout applies.
-        let delays_requests = self.time - self.timers.certified_at < timeout
-            && self.timers.measure_due_wait(observation, self.time) + TIMEOUT_MARGIN / 2 >= timeout;
-        let slowness = self
-            .slowness
-            .record_observation(observation, delays_requests, elapsed);
+            .filter(|_| self.have_connections_recovered());
+        let slowness = self.slowness.record_observation(observation, elapsed);
         overdue.or(invalid_message).or(silence).or(slowness)
     }
 }
@@ -253,10 +241,7 @@ mod tests {
             monitor.record_commit();
             (time_ms <= 5_000).then_some(0)
         });
-        let last = complaints
-            .iter()
-            .rfind(|entry| entry.1.kind != ComplaintKind::Slow);
-        assert_eq!(last.map(|last| last.0), Some(5_000));
+        assert_eq!(complaints.last().map(|last| last.0), Some(5_000));
     }
 
     #[test]

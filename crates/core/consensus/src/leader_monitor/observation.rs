@@ -4,13 +4,9 @@ use std::time::Duration;
 
 use heronfield_protocol::{Committee, ReplicaIndex};
 
-use super::TIMEOUT_MARGIN;
+use crate::config::{SLOW_MARGIN, compute_slow_margin};
 use crate::peers::{Peer, Peers};
 use crate::role::Role;
-
-/// A round trip is slow if it exceeds the (f+1)-th shortest mean by a quarter, and by this. Leading alone
-/// adds this much to a quarter of the samples on a busy host.
-const SLOW_MARGIN: Duration = Duration::from_millis(10);
 
 /// What the other components of this replica contribute to an [`Observation`].
 #[derive(Clone, Copy, Debug)]
@@ -32,12 +28,10 @@ pub(super) struct Observation {
     pub(super) silence_timeout: Duration,
     /// Whether the leader is ignored for an invalid signature or proof.
     pub(super) is_leader_banned: bool,
-    /// Whether its last round trip or sync exceeds the reference by [`SLOW_MARGIN`].
+    /// Whether its last round trip or sync is slow, compared with the (f+1)-th shortest mean or the vote delay.
     pub(super) is_leader_slow: bool,
     /// Whether the round trip to it is over twice the (f+1)-th shortest.
     pub(super) is_leader_distant: bool,
-    /// Whether it reports a full uplink.
-    pub(super) is_leader_saturated: bool,
     /// Whether 2f peers are ready and not silent.
     pub(super) has_quorum: bool,
     /// See [`Peers::find_needed_delays`].
@@ -63,12 +57,10 @@ impl Observation {
             now,
             Peer::get_mean_round_trip,
         );
-        let max_round_trip = reference + SLOW_MARGIN.max(reference / 4);
-        // A full uplink adds its queue, which flow control bounds, to the round trip.
+        let max_round_trip = reference + compute_slow_margin(reference);
         // A proposal waits for no sync, but long ones fill the leader's queues.
         let is_slow = |peer: &Peer| {
-            let is_saturated = peer.get_report().is_some_and(|report| report.is_saturated);
-            peer.get_last_round_trip() > max_round_trip + TIMEOUT_MARGIN * u32::from(is_saturated)
+            peer.get_last_round_trip() > max_round_trip
                 || peer
                     .get_report()
                     .is_some_and(|report| report.last_sync_time > vote_delay + SLOW_MARGIN)
@@ -88,9 +80,6 @@ impl Observation {
             is_leader_distant: leader.get_mean_round_trip().is_some_and(|mean| {
                 mean.min(leader.get_last_round_trip()) > 2 * reference + SLOW_MARGIN
             }),
-            is_leader_saturated: leader
-                .get_report()
-                .is_some_and(|report| report.is_saturated),
             has_quorum: committee.is_quorum(1 + peers.list_voters(sample.sync_time, now).count()),
             round_trip,
             sync_time,

@@ -53,20 +53,18 @@ impl SlownessDetector {
         self.was_slow_as_follower = timer.time >= SLOW_DURATION / 2;
     }
 
-    /// Records `observation`, and whether the leader `delays_requests`, for the last `elapsed`.
+    /// Records `observation` for the last `elapsed`.
     pub(super) fn record_observation(
         &mut self,
         observation: &Observation,
-        delays_requests: bool,
         elapsed: Duration,
     ) -> Option<Complaint> {
         for &(follower, is_slow) in &observation.slow_followers {
             let timer = self.follower_timers.entry(follower).or_default();
             timer.record_sample(is_slow, elapsed);
         }
-        let is_slow =
-            observation.is_leader_slow || delays_requests && !observation.is_leader_saturated;
-        self.leader_timer.record_sample(is_slow, elapsed);
+        self.leader_timer
+            .record_sample(observation.is_leader_slow, elapsed);
         if self.leader_timer.time < SLOW_DURATION / 4 {
             self.evaluation_period = self.evaluation_period.saturating_sub(elapsed);
         }
@@ -102,7 +100,7 @@ mod tests {
                     ..Observation::default()
                 };
                 for _ in 0..step_count {
-                    complaint = detector.record_observation(&observation, false, SLOW_DURATION / 7);
+                    complaint = detector.record_observation(&observation, SLOW_DURATION / 7);
                 }
             }
         }

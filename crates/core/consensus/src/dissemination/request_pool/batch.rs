@@ -51,6 +51,8 @@ pub(crate) struct Batch {
     pub(crate) byte_count: usize,
     /// The size of all copies that [`Relay::copy_count`] counts.
     pub(crate) relay_bytes: usize,
+    /// The part of that which goes ahead of the proposal.
+    pub(crate) sent_bytes: usize,
     pub(crate) lane_weights: BTreeMap<ReplicaIndex, usize>,
     pub(crate) bank_weight: usize,
     /// Whether a request was left out only because of the size of the block.
@@ -90,8 +92,9 @@ impl Batch {
         self.operation_count += request.get_operation_count();
         self.byte_count += request.as_bytes().len();
         // A follower gets only its own MAC.
-        self.relay_bytes +=
-            relay.copy_count * (REQUEST_OVERHEAD_BYTES + request.get_payload().len());
+        let copy_bytes = REQUEST_OVERHEAD_BYTES + request.get_payload().len();
+        self.relay_bytes += relay.copy_count * copy_bytes;
+        self.sent_bytes += relay.receivers.count_replicas() * copy_bytes;
         let weight = compute_weight(&request);
         match source {
             Source::Peer(peer) => *self.lane_weights.entry(peer).or_default() += weight,

@@ -1,7 +1,9 @@
 //! What banks see through the SDK when the leader cannot relay all of their requests.
 
+use std::time::Duration;
+
 use heronfield_byzantine::ByzantineBehavior;
-use heronfield_simulator::{Hardware, LoadReport, Settings, Simulation};
+use heronfield_simulator::{Hardware, LinkConditions, LoadReport, Settings, Simulation};
 
 use crate::SECOND;
 use crate::leader_monitor::byzantine_monitoring::{build_load_settings, start_load};
@@ -85,4 +87,22 @@ fn keep_the_route_while_followers_misdirect_banks() {
     }
     let report = assert_latency(&mut simulation, 200.0);
     assert!(report.p50_ms < 50.0, "{report}");
+}
+
+/// The delay fills the leader's uplink window, although its link is almost idle.
+#[test]
+fn replace_a_leader_that_sends_late_while_it_relays_most_of_its_budget() {
+    for delay_ms in [60, 100, 150] {
+        let mut simulation = start_banks(7, 1_000.0, 60, 3_000.0);
+        let leader = simulation.get_leader();
+        let conditions = LinkConditions {
+            extra_delay: Duration::from_millis(delay_ms),
+            ..LinkConditions::default()
+        };
+        simulation.set_link_conditions(|sender, _| sender == leader, conditions);
+        assert!(
+            simulation.run_until(SECOND, |simulation| simulation.get_leader() != leader),
+            "the late leader has stayed: delay_ms={delay_ms}"
+        );
+    }
 }

@@ -148,8 +148,8 @@ fn replace_two_slow_leaders_in_a_row() {
 }
 
 #[test]
-fn replace_a_late_leader_that_reports_a_saturated_uplink() {
-    let behaviors = [(0, ByzantineBehavior::FeignSaturation)];
+fn replace_a_leader_that_delays_its_proposals() {
+    let behaviors = [(0, ByzantineBehavior::SlowLeader)];
     assert_recovered(&measure_after_behaviors(4, &behaviors, ALLOWED_DURATION));
 }
 

@@ -72,6 +72,10 @@ impl Agreement {
         if let Some(proof) = view_proof {
             self.handle_view_proof(sender, proof, context);
         }
+        if sender == self.index && timeout.statement.view.get_next() == self.get_view() {
+            // The view began during the sync of this timeout, which is all that its leader has to wait for.
+            self.view.wal_offset = None;
+        }
         if timeout.statement.view != self.get_view() || self.view.timeouts.contains_key(&sender) {
             return;
         }

@@ -13,14 +13,11 @@ use super::request_pool::RequestPool;
 use super::{Context, Dissemination};
 use crate::Outbox;
 use crate::block_store::{BlockStore, WalLimit, get_key, get_parent_key};
-use crate::config::{IDLE_BLOCK_INTERVAL, TICK_INTERVAL};
+use crate::config::{IDLE_BLOCK_INTERVAL, TICK_INTERVAL, TIMEOUT_MARGIN};
 use crate::validation::is_valid_at;
 
 /// A request this close to its expiry may be dropped by an honest leader.
 const EXPIRY_MARGIN: Duration = Duration::from_secs(1);
-/// An announcement that no block names is repeated after this time plus three vote delays, which is
-/// before it is late.
-const REPEAT_MARGIN: Duration = Duration::from_millis(100);
 /// A request is overdue after two vote delays, or after this time, like the SDK's retry.
 const MAX_UNANNOUNCED_TIME: Duration = Duration::from_millis(450);
 
@@ -107,7 +104,8 @@ impl Dissemination {
             let digest = request.get_digest();
             self.pool.has_request(&digest) && !self.pool.is_proposed_in(&digest, view)
         };
-        let timeout = REPEAT_MARGIN + 3 * context.peers.get_vote_delay();
+        // The leader fetches and proposes a request within two round trips, and waits for no sync.
+        let timeout = TIMEOUT_MARGIN / 2 + 2 * context.peers.get_round_trip();
         for (receiver, message) in self.lane.repeat_overdue(
             leader,
             context.peers,

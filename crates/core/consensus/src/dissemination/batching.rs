@@ -39,7 +39,7 @@ impl Dissemination {
             }
             false => Credit::default(),
         };
-        if credit.can_serve_lanes && credit.relay_bytes == 0 {
+        if credit.can_serve_lanes && credit.relay_bytes.min(credit.sent_bytes) == 0 {
             self.relay_budget.record_full_window(now);
         }
         let idle_block_at = flow_control.get_idle_block_time();

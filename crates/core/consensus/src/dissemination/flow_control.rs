@@ -85,6 +85,7 @@ impl FlowControl {
             can_serve_lanes: true,
             full_lanes: full_lanes.map(|(&follower, _)| follower).collect(),
             can_serve_banks: bank_weight > 0,
+            sent_bytes: self.uplink.count_free_body_bytes(),
             relay_bytes: self.uplink.count_free_bytes(
                 min_uplink_bytes,
                 self.get_uplink_delay(),

@@ -2,7 +2,8 @@
 //!
 //! A peer acknowledges an announcement once it has the requests, and fetches those that it lacks from
 //! the follower. After 2f acknowledgements the leader only has to name them in a block, whatever its
-//! load. The window bounds that work, and only execution releases it.
+//! load. The window bounds that work, and only execution releases it. Lanes are neither signed nor stored,
+//! because they decide only when a follower complains.
 
 use std::collections::VecDeque;
 use std::time::Duration;

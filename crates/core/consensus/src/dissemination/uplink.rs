@@ -37,7 +37,7 @@ pub(super) struct Uplink {
 }
 
 impl Uplink {
-    /// Returns the bytes that the next block may send. See [`DeliveryWindow::count_free_bytes`].
+    /// Returns the copies that the next block may send or presume, in bytes. See [`DeliveryWindow::count_free_bytes`].
     pub(super) fn count_free_bytes(
         &self,
         min_bytes: usize,
@@ -46,17 +46,18 @@ impl Uplink {
     ) -> usize {
         let follower_count = committee.get_peer_count();
         let max_bytes = MAX_RELAYED_BYTES * follower_count;
-        // A block is released as a whole, so one that took the whole window would queue and then leave the link
-        // idle. A round trip has about eight blocks.
-        let free_body_bytes = self.max_body_bytes.map_or(usize::MAX, |limit| {
-            limit.saturating_sub(self.count_body_bytes()).min(limit / 8)
-        });
         self.window
             .count_free_bytes(min_bytes, target_delay)
             .min(max_bytes.saturating_sub(self.window.count_in_flight_bytes()))
-            .min(free_body_bytes)
-            // Bodies that followers presumably hold count too, and they grow with the number of followers.
+            // A block is released as a whole, so one that took the whole window would leave the link idle.
             .min(follower_count.max(6) * MAX_BLOCK_BYTES / 12)
+    }
+
+    /// Returns how many of those bytes it may send. The limit is spread over the eight blocks of a round trip.
+    pub(super) fn count_free_body_bytes(&self) -> usize {
+        self.max_body_bytes.map_or(usize::MAX, |limit| {
+            limit.saturating_sub(self.count_body_bytes()).min(limit / 8)
+        })
     }
 
     /// Scales the limit on bodies so that `round_trip` exceeds `min_round_trip` by half of what counts as slow.

@@ -83,7 +83,7 @@ impl Consensus {
             agreement: Agreement::new(index, epoch.clone(), agreement_config, signer),
             dissemination: Dissemination::new(index, committee.clone(), dissemination_config),
             block_sync: BlockSync::new(index, committee.clone()),
-            monitor: LeaderMonitor::new(committee.clone()),
+            monitor: LeaderMonitor::new(committee.clone(), config.window_block_count),
             store: BlockStore::new(&epoch, BlockStoreConfig::new(&config)),
             wal_queue: WalQueue::new(config.in_flight_bytes),
             peers: Peers::new(index, committee),

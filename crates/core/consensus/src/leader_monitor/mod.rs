@@ -26,12 +26,6 @@ use crate::view_change_budget::ViewChangeBudget;
 /// One wait below this length causes no complaint, however short the timeout, because busy hosts stall that long.
 const MIN_FAULTY_WAIT: Duration = Duration::from_millis(550);
 
-/// Returns the time in which an honest leader gets a certificate. It may have to fetch the request first, a new
-/// leader syncs its view, and a vote may wait for a sync in progress before its own.
-fn compute_timeout(observation: &Observation) -> Duration {
-    TIMEOUT_MARGIN + 2 * observation.round_trip + 3 * observation.sync_time
-}
-
 /// The timers of one view, on the monitor's clock.
 #[derive(Debug, Default)]
 struct ViewTimers {
@@ -67,6 +61,7 @@ impl ViewTimers {
 #[derive(Debug)]
 pub(crate) struct LeaderMonitor {
     committee: Committee,
+    window_block_count: u64,
     /// The result of the last observation in this view.
     complaint: Option<Complaint>,
     /// Limits how often faulty peers can move the leadership by making it look slow.
@@ -85,10 +80,11 @@ pub(crate) struct LeaderMonitor {
 }
 
 impl LeaderMonitor {
-    pub(crate) fn new(committee: Committee) -> Self {
+    pub(crate) fn new(committee: Committee, window_block_count: u64) -> Self {
         Self {
             back_off: BackOff::new(committee.get_fault_limit()),
             committee,
+            window_block_count,
             complaint: None,
             slowness_budget: ViewChangeBudget::default(),
             time: Duration::ZERO,
@@ -153,12 +149,24 @@ impl LeaderMonitor {
         self.slowness.enter_view(leader);
     }
 
+    /// Returns the time in which an honest leader gets a certificate. It may have to fetch the request, which takes
+    /// one message delay beyond the announcement. The proposal and the votes take two more, and a vote may wait for
+    /// a sync in progress before its own.
+    fn compute_timeout(&self, observation: &Observation) -> Duration {
+        // It also waits for its next block. Flow control spreads 2 / (q + 2) of the window over the four syncs
+        // of a commit.
+        let window_share =
+            2.0 * (self.committee.get_quorum_size() + 2) as f64 / self.window_block_count as f64;
+        let sync_time = observation.sync_time.mul_f64(2.0 + window_share.min(1.0));
+        TIMEOUT_MARGIN + observation.round_trip * 3 / 2 + sync_time
+    }
+
     /// Updates the detectors for the time since the previous observation. Returns the most severe complaint.
     fn record_observation(&mut self, observation: &Observation) -> Option<Complaint> {
         let elapsed = self.time - std::mem::replace(&mut self.observed_at, self.time);
         self.has_quorum = observation.has_quorum;
         let (wait, kind) = self.timers.measure_wait(observation, self.time);
-        let plain_timeout = compute_timeout(observation);
+        let plain_timeout = self.compute_timeout(observation);
         if wait >= plain_timeout || observation.silent_time >= observation.silence_timeout {
             self.back_off.record_excess(self.time);
         }
@@ -197,12 +205,12 @@ mod tests {
     const STEP_MS: u64 = 10;
 
     /// Returns each complaint within 10 s, with its time in milliseconds. `run_step` takes that time, and returns
-    /// since when an announcement is due. The timeout is 240 ms.
+    /// since when an announcement is due. The timeout is 230 ms.
     fn list_complaints(
         mut run_step: impl FnMut(&mut LeaderMonitor, u64) -> Option<u64>,
     ) -> Vec<(u64, Complaint)> {
         let committee = Committee::new(ClusterId::default(), vec![PublicKey([0; 32]); 7]);
-        let mut monitor = LeaderMonitor::new(committee);
+        let mut monitor = LeaderMonitor::new(committee, 64);
         let times_ms = (0..1_000).map(|step| step * STEP_MS);
         Vec::from_iter(times_ms.filter_map(|time_ms| {
             monitor.advance_clock(Duration::from_millis(time_ms));
@@ -222,7 +230,7 @@ mod tests {
         let complaint = list_complaints(|_, _| None)[0].1;
         assert_eq!(
             complaint.to_string(),
-            "no commit: elapsed_ms=550, limit_ms=240"
+            "no commit: elapsed_ms=550, limit_ms=230"
         );
     }
 

@@ -200,6 +200,35 @@ fn avoid_the_leader_after_more_than_f_followers_have_forwarded_two_requests() {
     }
 }
 
+/// A notice shows that the leader lacked the request, so it is no reason to leave a follower that was on time.
+#[test]
+fn leave_a_follower_after_two_retries_that_another_has_forwarded() {
+    for (latency_ms, has_notice, is_follower_kept) in
+        [(300, true, false), (300, false, true), (50, true, true)]
+    {
+        let mut harness = start_direct_route();
+        harness.apply_input(Input::Disconnected(ReplicaIndex(1)));
+        let mut relayers = Vec::new();
+        while relayers.len() < 3 {
+            let (request, receivers) = send_next_request(&mut harness);
+            harness.advance_time(latency_ms * MILLISECOND);
+            if let [relayer] = receivers[..] {
+                relayers.push(relayer);
+                if has_notice {
+                    let message = BankMessage::Forwarded(request.get_digest());
+                    harness.apply_input(Input::Message(ReplicaIndex(0), message));
+                }
+            }
+            answer_request(&mut harness, &request, 0);
+        }
+        assert_eq!(
+            relayers[0] == relayers[2],
+            is_follower_kept,
+            "latency_ms={latency_ms}, has_notice={has_notice}"
+        );
+    }
+}
+
 #[test]
 fn send_copies_for_a_while_after_a_redirect_of_the_leader_alone() {
     let mut harness = start_direct_route();

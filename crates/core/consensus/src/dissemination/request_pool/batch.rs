@@ -20,6 +20,8 @@ pub(crate) struct Credit {
     pub(crate) can_serve_banks: bool,
     /// Once [`Batch::relay_bytes`] reaches this, the block takes only requests that a quorum has.
     pub(crate) relay_bytes: usize,
+    /// Once [`Batch::sent_bytes`] reaches this, the block takes only requests whose bodies need not be sent.
+    pub(crate) sent_bytes: usize,
 }
 
 impl Credit {
@@ -119,14 +121,13 @@ impl RequestPool {
     /// Fills a block of `view`: announced requests first, within their share, then banks in turn.
     pub(crate) fn take_batch(&mut self, view: View, rules: BatchRules<'_>) -> Batch {
         let mut batch = Batch::default();
-        let half_relay_bytes = rules.credit.relay_bytes.div_ceil(2);
-        self.fill_batch(&mut batch, Class::Lanes, half_relay_bytes, view, rules);
+        let credit = [rules.credit.relay_bytes, rules.credit.sent_bytes];
+        let halves = credit.map(|byte_count| byte_count.div_ceil(2));
+        self.fill_batch(&mut batch, Class::Lanes, halves, view, rules);
         // Banks get their half even if one large announced request has exceeded the whole credit.
-        let max_relay_bytes = rules
-            .credit
-            .relay_bytes
-            .max(batch.relay_bytes + half_relay_bytes);
-        self.fill_batch(&mut batch, Class::Banks, max_relay_bytes, view, rules);
+        let used = [batch.relay_bytes, batch.sent_bytes];
+        let limits = [0, 1].map(|index| credit[index].max(used[index] + halves[index]));
+        self.fill_batch(&mut batch, Class::Banks, limits, view, rules);
         batch
     }
 
@@ -134,7 +135,7 @@ impl RequestPool {
         &mut self,
         batch: &mut Batch,
         class: Class,
-        max_relay_bytes: usize,
+        [max_relay_bytes, max_sent_bytes]: [usize; 2],
         view: View,
         rules: BatchRules<'_>,
     ) {
@@ -154,8 +155,12 @@ impl RequestPool {
                 is_sent_to_all: !entry.is_from_bank
                     || request.get_header().get_delivery() == Delivery::Copied,
             };
+            let has_credit = |relay: Relay| {
+                batch.relay_bytes < max_relay_bytes
+                    && (batch.sent_bytes < max_sent_bytes || relay.receivers.count_replicas() == 0)
+            };
             let relay = match (rules.plan_relay)(request, arrival) {
-                Some(relay) if batch.relay_bytes < max_relay_bytes => relay,
+                Some(relay) if has_credit(relay) => relay,
                 Some(relay) if !relay.is_required => Relay::default(),
                 _ => return Selection::Defer,
             };

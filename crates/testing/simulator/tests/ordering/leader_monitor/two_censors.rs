@@ -32,9 +32,12 @@ fn measure_two_censors(round_trip_ms: u64, sync_time: Duration, duration: Durati
 }
 
 #[test]
-fn answer_every_bank_within_5_s_under_two_censors_at_380_ms() {
+fn answer_every_call_within_5_s_under_two_censors_at_380_ms() {
     let report = measure_two_censors(380, Hardware::default().sync_time, 7 * SECOND);
-    assert!(report.max_bank_stall_ms < 5_000.0, "{report}");
+    assert!(
+        report.max_bank_stall_ms.max(report.max_ms) < 5_000.0,
+        "{report}"
+    );
 }
 
 #[test]
@@ -45,13 +48,20 @@ fn answer_every_bank_within_5_s_under_two_censors_with_syncs_of_250_and_300_ms()
     }
 }
 
-/// An open bug: the retry, two timeouts, two view changes and the commit add up to over 6 s.
+/// An open bug: the retry, two timeouts, two view changes and the commit add up to over 5 s, depending on
+/// the phase of the syncs.
 #[test]
 #[should_panic(expected = "a call has waited for over 5 s")]
-fn answer_every_call_within_5_s_under_two_censors_at_100_ms_with_syncs_of_280_ms() {
-    let report = measure_two_censors(100, Duration::from_millis(280), 12 * SECOND);
-    assert!(
-        report.max_ms < 5_000.0,
-        "a call has waited for over 5 s: {report}"
-    );
+fn answer_every_call_within_5_s_under_two_censors_with_syncs_of_200_to_300_ms() {
+    for (round_trip_ms, sync_time_ms) in [(100, 280), (20, 300), (100, 300), (200, 200)] {
+        let report = measure_two_censors(
+            round_trip_ms,
+            Duration::from_millis(sync_time_ms),
+            12 * SECOND,
+        );
+        assert!(
+            report.max_ms < 5_000.0,
+            "a call has waited for over 5 s: {report}"
+        );
+    }
 }

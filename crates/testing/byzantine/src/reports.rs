@@ -81,7 +81,8 @@ impl ReportSelection {
         self.latest_reports.insert(sender, message.clone());
     }
 
-    /// Returns a start from the q lowest reports. Half of the results are also made invalid.
+    /// Returns a start from the q lowest reports. Half of the results, and each that follows a valid one, are also
+    /// made invalid.
     fn select_reports(
         &mut self,
         honest: &ViewStart,
@@ -114,7 +115,9 @@ impl ReportSelection {
             _ => {}
         }
         reports.sort_by_key(|report| report.report.signer);
-        if random.random_bool(0.2) {
+        let previous = self.start.as_ref();
+        let was_valid = previous.is_some_and(|start| start.verify_signatures(committee).is_ok());
+        if random.random_bool(0.2) || was_valid {
             reports.reverse();
         }
         ViewStart {

@@ -100,7 +100,7 @@ pub(super) struct Router {
     /// Counts requests from a random start, which spreads all sessions' broadcasts, spare repliers and relayers.
     rotation: u64,
     avoid_duration: Duration,
-    /// The follower that relays for this session, once it has needed one.
+    /// The follower that relays for this session, while it needs one.
     follower: Option<ReplicaIndex>,
     /// Until when the leader, or else that follower, has no relay budget for this session.
     leader_redirect_until: Duration,
@@ -184,10 +184,12 @@ impl Router {
         leaders: &LeaderTracker,
         now: Duration,
     ) {
-        // A late answer may be from before the last change of the follower.
+        // A late answer may be from before the last change of the path, and a broadcast says nothing about a follower.
         let is_current = match receiver {
             Receiver::Follower(follower) => self.follower == Some(follower),
-            Receiver::Leader | Receiver::All => now >= self.leader_slow_until,
+            Receiver::Leader | Receiver::All => {
+                self.follower.is_none() && now >= self.leader_slow_until
+            }
         };
         if is_current
             && self
@@ -340,11 +342,13 @@ impl Router {
     ) -> Receiver {
         if now >= self.leader_slow_until && !leaders.is_successor_overdue(now) {
             if now >= self.leader_redirect_until {
+                self.follower = None;
                 return Receiver::Leader;
             }
             let prefers_copies = leaders.get_committee().get_replica_count() <= MAX_COPY_COUNT
                 || now < self.follower_redirect_until;
             if prefers_copies && now >= self.copies_slow_until {
+                self.follower = None;
                 return Receiver::All;
             }
         }

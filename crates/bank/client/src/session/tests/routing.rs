@@ -211,8 +211,9 @@ fn leave_a_follower_after_two_retries_that_another_has_forwarded() {
         let mut relayers = Vec::new();
         while relayers.len() < 3 {
             let (request, receivers) = send_next_request(&mut harness);
-            harness.advance_time(latency_ms * MILLISECOND);
+            harness.advance_time(50 * MILLISECOND);
             if let [relayer] = receivers[..] {
+                harness.advance_time((latency_ms - 50) * MILLISECOND);
                 relayers.push(relayer);
                 if has_notice {
                     let message = BankMessage::Forwarded(request.get_digest());

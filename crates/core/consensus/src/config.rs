@@ -18,7 +18,7 @@ pub(crate) const TIMEOUT_MARGIN: Duration = Duration::from_millis(200);
 /// Leading alone adds this much to a quarter of the round trips on a busy host.
 pub(crate) const SLOW_MARGIN: Duration = Duration::from_millis(10);
 
-/// Returns by how much a round trip must exceed `reference` to be slow.
+/// Returns by how much a round trip or a sync must exceed `reference` to be slow.
 pub(crate) fn compute_slow_margin(reference: Duration) -> Duration {
     SLOW_MARGIN.max(reference / 4)
 }

@@ -58,12 +58,13 @@ impl Observation {
             Peer::get_mean_round_trip,
         );
         let max_round_trip = reference + compute_slow_margin(reference);
+        let max_sync_time = vote_delay + compute_slow_margin(vote_delay);
         // A proposal waits for no sync, but long ones fill the leader's queues.
         let is_slow = |peer: &Peer| {
             peer.get_last_round_trip() > max_round_trip
                 || peer
                     .get_report()
-                    .is_some_and(|report| report.last_sync_time > vote_delay + SLOW_MARGIN)
+                    .is_some_and(|report| report.last_sync_time > max_sync_time)
         };
         let (round_trip, sync_time) =
             peers.find_needed_delays(role.leader, sample.sync_time, committee, now);

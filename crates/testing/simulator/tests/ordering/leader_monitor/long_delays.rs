@@ -181,6 +181,21 @@ fn keep_the_leader_while_two_replicas_are_down_and_a_third_syncs_slowly() {
     }
 }
 
+#[test]
+fn keep_a_leader_whose_syncs_take_a_tenth_longer_than_those_of_its_slow_followers() {
+    let mut cluster = start_cluster(2);
+    let (view, leader) = (cluster.get_view(), cluster.get_leader());
+    for replica in ALL {
+        set_sync_time(
+            &mut cluster,
+            replica,
+            if replica == leader { 330 } else { 300 },
+        );
+    }
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.get_view(), view);
+}
+
 /// Returns the commit gap after the leader and a follower fail while a third replica syncs slowly.
 /// Asserts that the next leader stays.
 fn measure_failover_gap(sync_time_ms: u64) -> Duration {

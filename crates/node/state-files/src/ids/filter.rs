@@ -1,8 +1,9 @@
-//! A split-block Bloom filter whose blocks are cache lines. It passes about one absent key in 500.
+//! A split-block Bloom filter whose blocks are cache lines. It passes about one absent key in 400.
 
 use super::IdKey;
 
-const BITS_PER_KEY: usize = 14;
+/// With 13.5 bits per key, the index stays below 2 bytes per id, with what the allocator adds.
+const BITS_PER_KEY_PAIR: usize = 27;
 const BLOCK_BYTES: usize = size_of::<Block>();
 
 /// A key sets one bit in each word of one block.
@@ -35,7 +36,7 @@ pub(super) struct Filter(Box<[Block]>);
 impl Filter {
     /// Returns the encoded size of the filter of `key_count` keys.
     pub fn get_byte_count(key_count: usize) -> usize {
-        (key_count * BITS_PER_KEY).div_ceil(8 * BLOCK_BYTES) * BLOCK_BYTES
+        (key_count * BITS_PER_KEY_PAIR).div_ceil(2 * 8 * BLOCK_BYTES) * BLOCK_BYTES
     }
 
     pub fn from_keys(keys: impl ExactSizeIterator<Item = IdKey>) -> Self {

@@ -19,7 +19,7 @@ use super::{IdKey, PartitionName, PartitionRef};
 use crate::directory::{Directory, StateFile};
 
 /// The unit of reading and verification.
-pub const PAGE_BYTES: usize = 4096;
+pub const PAGE_BYTES: usize = 8192;
 const PAGE_ENTRY_COUNT: usize = PAGE_BYTES / ENTRY_BYTES;
 
 /// A page cannot be read, or does not match its digest. That says nothing about the ids in it.

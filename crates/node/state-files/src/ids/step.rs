@@ -17,7 +17,7 @@ const FAN_IN: u64 = 4;
 /// With [`Parameters::MAX_ID_SPAN_COUNT`], this keeps a manifest within one transfer message.
 const MAX_SPAN_PARTITION_COUNT: u64 = 1024;
 /// A merge reads this many pages at once.
-const READ_PAGE_COUNT: usize = 64;
+const READ_PAGE_COUNT: usize = 32;
 
 /// The sizes of the index, from the genesis parameters.
 #[derive(Clone, Copy, Debug)]

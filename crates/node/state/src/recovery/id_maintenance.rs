@@ -14,7 +14,7 @@ use heronfield_storage::IoError;
 use crate::context::RecoveryContext;
 
 /// The pages that one step of scrubbing verifies, and the least that it is charged for.
-const STEP_PAGE_COUNT: usize = 64;
+const STEP_PAGE_COUNT: usize = 32;
 /// A dropped file stays for this many steps, so that a transfer or a backup can finish reading its index. That
 /// takes about 2 GB by default, however slow the reader is.
 const GRACE_STEP_COUNT: u64 = 64;

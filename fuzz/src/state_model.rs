@@ -57,7 +57,8 @@ impl StateModel {
                 }
             }
             StateCommand::Stable(certificate) => self.unmatched = Some(certificate),
-            StateCommand::Reset(_)
+            StateCommand::Prefetch { .. }
+            | StateCommand::Reset(_)
             | StateCommand::EnterEpoch(_)
             | StateCommand::FetchBlocks(_)
             | StateCommand::Refetch { .. } => {}

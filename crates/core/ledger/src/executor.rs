@@ -229,6 +229,17 @@ impl Executor {
         Ok(self.run_plan(plan, context, reset_requests)?)
     }
 
+    /// Announces to `reader` the reads that `requests` would need as the next block. It reads and changes nothing.
+    pub fn announce_reads(
+        &mut self,
+        context: BlockContext,
+        requests: &[RequestContent<'_>],
+        reader: &impl HistoryReader,
+    ) {
+        self.index.finish_summaries();
+        BlockPlan::announce_reads(self, context, requests, reader);
+    }
+
     /// The second phase, which does not depend on the type of the reader.
     fn run_plan(
         &mut self,

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use heronfield_consensus::Consensus;
+use heronfield_consensus::{Consensus, FullBlock};
 use heronfield_pipeline::{CommittedBlock, StateCommand};
 use heronfield_protocol::{BlockRef, Checkpoint, Height, ReplicaIndex};
 
@@ -108,6 +108,15 @@ impl ExecutionFeed {
             self.in_flight_bytes -= byte_count;
             self.executed_height = self.executed_height.get_next();
         }
+    }
+
+    /// Returns the hint for a block that is being logged, unless execution already has it.
+    pub(crate) fn build_prefetch(&self, full: &FullBlock) -> Option<StateCommand> {
+        let is_useful = full.block.height >= self.next_height && !full.requests.is_empty();
+        is_useful.then(|| StateCommand::Prefetch {
+            block: full.block.clone(),
+            requests: full.requests.clone(),
+        })
     }
 
     /// Returns the command for the next block, if it is committed and fewer than `byte_limit` bytes

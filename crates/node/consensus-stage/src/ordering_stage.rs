@@ -150,12 +150,20 @@ impl OrderingStage {
             .consensus
             .take_append(self.truncation_block.is_some(), now)
         {
+            let feed = self.feed.as_ref().filter(|_| self.is_ready);
+            let hints = Vec::from_iter(
+                entry
+                    .blocks
+                    .iter()
+                    .filter_map(|full| feed?.build_prefetch(full)),
+            );
             actions.push(OrderingAction::Wal(Box::new(WalCommand {
                 record,
                 entry,
                 byte_count,
                 truncation_block: self.truncation_block.take(),
             })));
+            actions.extend(hints.into_iter().map(OrderingAction::State));
         }
         let is_leading = self.is_ready && self.consensus.is_leader();
         if self

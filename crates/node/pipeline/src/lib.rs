@@ -6,6 +6,8 @@
 
 use std::time::Duration;
 
+use std::sync::Arc;
+
 use heronfield_protocol::status::RecoveryProgress;
 use heronfield_protocol::{
     Block, BlockRef, Checkpoint, Committee, EpochProof, Height, ReplicaIndex, Request,
@@ -32,6 +34,13 @@ pub enum StateCommand {
         generation: u64,
         /// The block.
         block: CommittedBlock,
+    },
+    /// A hint that a proposed block is likely to commit, so that its reads can start. It changes no state.
+    Prefetch {
+        /// The block.
+        block: Block,
+        /// Its requests, in order.
+        requests: Arc<[Request]>,
     },
     /// A verified certificate, newer than any sent before in this process. It may be ahead of local
     /// execution, may skip numbers, and is also sent while the state is not loaded.

@@ -109,7 +109,9 @@ fn measure_searches(
             Vec::from_iter(candidates.iter().map(|&candidate| keys[candidate])),
             Arc::clone(index),
         );
-        let results = pool.read_all(candidate_keys, move |&key| index.find_record_index(key));
+        let results = pool.finish_reads(
+            &pool.build_reads(candidate_keys, move |_, &key| index.find_record_index(key)),
+        );
         (filter_time, read_time) = (
             filter_time + (filtered_at - started_at),
             read_time + filtered_at.elapsed(),

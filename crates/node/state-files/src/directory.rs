@@ -148,6 +148,10 @@ fn parse_format_version(name: &str) -> Option<u32> {
     suffix.split_once(".v")?.1.parse().ok()
 }
 
+/// The file of the last read, which stays open for the next. Opening takes a third of a cached page's read.
+#[derive(Default)]
+pub struct LastFile(Option<(StateFile, Arc<dyn File>)>);
+
 /// A directory of [`StateFile`]s: a replica's state or its archive.
 #[derive(Clone, Debug)]
 pub struct Directory {
@@ -281,9 +285,23 @@ impl Directory {
 
     /// Reads `range` of `file`.
     pub fn read_range(&self, file: StateFile, range: Range<usize>) -> Result<Bytes, IoError> {
-        let path = self.get_path(file);
-        let handle = self.file_system.open_file(&path, OpenMode::Read)?;
-        self.read_open_range(&*handle, range)
+        self.read_next_range(&mut LastFile::default(), file, range)
+    }
+
+    /// Like [`Self::read_range`], but reuses `last_file`, which must be of this directory.
+    pub fn read_next_range(
+        &self,
+        last_file: &mut LastFile,
+        file: StateFile,
+        range: Range<usize>,
+    ) -> Result<Bytes, IoError> {
+        let handle = match last_file.0.take() {
+            Some((name, handle)) if name == file => handle,
+            _ => self
+                .file_system
+                .open_file(&self.get_path(file), OpenMode::Read)?,
+        };
+        self.read_open_range(&*last_file.0.insert((file, handle)).1, range)
     }
 
     /// Reads `range` of the open `file`. A large range bypasses the page cache.

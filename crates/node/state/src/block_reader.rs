@@ -1,16 +1,19 @@
 //! The history and the id index as the executor reads it during one block.
 //!
-//! The executor announces the block's reads, and those that need the disk run in parallel. An old
-//! page stays until the block ends. Recent records, for which banks pay as if they were in memory, stay
+//! The executor announces the block's reads, and those that need the disk run in parallel, unless they have
+//! [started at the block's proposal](crate::prefetch). Old records stay until the block ends. Recent records, for which banks pay as if they were in memory, stay
 //! while they are recent, so each is read from the disk once after a load.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use heronfield_ledger::HistoryReader;
-use heronfield_protocol::{BankId, OperationId};
+use heronfield_protocol::{BankId, Digest, OperationId};
+use heronfield_state_files::block_read_pool::PendingReads;
+use heronfield_state_files::directory::LastFile;
 use heronfield_state_files::history::{ReadError, RecordBatch};
 use heronfield_state_files::ids::{DamagedPartition, IdIndex, IdKey};
 
@@ -27,6 +30,33 @@ pub enum BlockReadError {
     #[error(transparent)]
     IdIndex(#[from] DamagedPartition),
 }
+
+/// What the reader of a proposed block has started. It saves time, and changes no result.
+#[derive(Default)]
+pub struct EarlyReads {
+    batches: Option<PendingReads<Range<u64>, BatchResult>>,
+    /// The other fields hold only for the index with this root.
+    ids_root: Option<Digest>,
+    /// The ids of the block, and the indexes of those that pass the filters.
+    filtered_ids: Option<(Vec<Id>, Vec<usize>)>,
+    expired_records: Option<PendingReads<Id, Result<Option<u64>, DamagedPartition>>>,
+}
+
+impl EarlyReads {
+    /// Returns the number of runs of records and of searches.
+    pub fn count_reads(&self) -> usize {
+        self.batches
+            .as_ref()
+            .map_or(0, |reads| reads.get_items().len())
+            + self
+                .expired_records
+                .as_ref()
+                .map_or(0, |reads| reads.get_items().len())
+    }
+}
+
+type Id = (BankId, OperationId);
+type BatchResult = Result<Arc<RecordBatch>, ReadError>;
 
 /// Runs of records, by the index of the first.
 #[derive(Default)]
@@ -57,7 +87,12 @@ pub struct BlockReader<'a> {
     batches: BatchMap,
     id_index: &'a Arc<IdIndex>,
     /// The results of the announced searches in `id_index`.
-    expired_records: RefCell<BTreeMap<(BankId, OperationId), Option<u64>>>,
+    expired_records: RefCell<BTreeMap<Id, Option<u64>>>,
+    early_reads: RefCell<EarlyReads>,
+    /// For a proposed block: how many more reads may start. Its reader waits for none.
+    max_early_count: Option<Cell<usize>>,
+    /// Whether an announced record was not in memory, or an announced id passed a filter.
+    has_read_files: Cell<bool>,
 }
 
 impl<'a> BlockReader<'a> {
@@ -73,7 +108,93 @@ impl<'a> BlockReader<'a> {
             batches: BatchMap::default(),
             id_index,
             expired_records: RefCell::default(),
+            early_reads: RefCell::default(),
+            max_early_count: None,
+            has_read_files: Cell::new(false),
         }
+    }
+
+    /// Returns a reader that only starts up to `max_count` announced reads, for [`Self::into_early_reads`].
+    pub fn for_proposal(self, max_count: usize) -> Self {
+        self.early_reads.borrow_mut().ids_root = self.id_index.get_root();
+        Self {
+            max_early_count: Some(Cell::new(max_count)),
+            ..self
+        }
+    }
+
+    /// Returns what the reader of a proposal has started.
+    pub fn into_early_reads(self) -> EarlyReads {
+        self.early_reads.into_inner()
+    }
+
+    /// Returns a reader that continues `early_reads`.
+    pub fn with_early_reads(self, mut early_reads: EarlyReads) -> Self {
+        if early_reads.ids_root != self.id_index.get_root() {
+            (early_reads.filtered_ids, early_reads.expired_records) = (None, None);
+        }
+        self.has_read_files.set(early_reads.count_reads() > 0);
+        Self {
+            early_reads: early_reads.into(),
+            ..self
+        }
+    }
+
+    /// Returns whether the block needed more than the replica's memory.
+    pub fn has_read_files(&self) -> bool {
+        self.has_read_files.get()
+    }
+
+    /// Starts the reads of `items` if the block is only proposed, and otherwise leaves that to their finishing.
+    fn prepare_reads<T: Send + Sync + 'static, R: Send + 'static>(
+        &self,
+        mut items: Vec<T>,
+        read_item: impl Fn(&mut LastFile, &T) -> R + Send + Sync + 'static,
+    ) -> Option<PendingReads<T, R>> {
+        if items.is_empty() {
+            return None;
+        }
+        self.has_read_files.set(true);
+        let pool = &self.context.block_read_pool;
+        let Some(max_count) = &self.max_early_count else {
+            return Some(pool.build_reads(items, read_item));
+        };
+        items.truncate(max_count.get());
+        max_count.set(max_count.get() - items.len());
+        Some(pool.start_reads(items, read_item))
+    }
+
+    /// A failed read is repeated and reported if the record turns out to be needed.
+    fn finish_batches(&self, recent_start: u64) {
+        let reads = self.early_reads.borrow_mut().batches.take();
+        let results = reads
+            .iter()
+            .flat_map(|reads| self.context.block_read_pool.finish_reads(reads));
+        for batch in results.flatten() {
+            match batch.get_first_index() >= recent_start {
+                true => self.recent_batches.insert_batch(batch),
+                false => self.batches.insert_batch(batch),
+            }
+        }
+    }
+
+    /// A failed search is repeated and reported if the id turns out to be needed.
+    fn finish_searches(&self) {
+        if let Some(reads) = self.early_reads.borrow_mut().expired_records.take() {
+            let results = reads
+                .get_items()
+                .iter()
+                .zip(self.context.block_read_pool.finish_reads(&reads));
+            self.expired_records
+                .borrow_mut()
+                .extend(results.filter_map(|(&id, result)| Some((id, result.ok()?))));
+        }
+    }
+
+    fn find_batch(&self, record_index: u64) -> Option<Arc<RecordBatch>> {
+        self.batches
+            .find_batch(record_index)
+            .or_else(|| self.recent_batches.find_batch(record_index))
     }
 
     fn get_window_size(&self) -> u64 {
@@ -103,11 +224,7 @@ impl HistoryReader for BlockReader<'_> {
     type Error = BlockReadError;
 
     fn read_record(&self, record_index: u64, output: &mut Vec<u8>) -> Result<(), BlockReadError> {
-        let found = self
-            .batches
-            .find_batch(record_index)
-            .or_else(|| self.recent_batches.find_batch(record_index));
-        let batch = match found {
+        let batch = match self.find_batch(record_index) {
             Some(batch) => batch,
             None => {
                 let batch = self
@@ -127,27 +244,32 @@ impl HistoryReader for BlockReader<'_> {
     fn prefetch_records(&self, record_indexes: &[u64], first_recent_index: u64) {
         let history = &self.context.history;
         let recent_start = first_recent_index - first_recent_index % self.get_window_size();
-        self.recent_batches.remove_batches_before(recent_start);
+        if self.max_early_count.is_none() {
+            self.recent_batches.remove_batches_before(recent_start);
+            self.finish_batches(recent_start);
+        }
         let first_cached_index = history.get_first_cached_index();
         let mut missing_indexes = record_indexes.to_vec();
-        missing_indexes.retain(|&index| {
-            index < first_cached_index && self.recent_batches.find_batch(index).is_none()
-        });
+        missing_indexes
+            .retain(|&index| index < first_cached_index && self.find_batch(index).is_none());
         missing_indexes.sort_unstable();
         let runs = self.list_runs(&missing_indexes, recent_start);
         let history = Arc::clone(history);
-        let results = self.context.block_read_pool.read_all(runs, move |run| {
+        self.early_reads.borrow_mut().batches = self.prepare_reads(runs, move |last_file, run| {
+            let batch = match run.start < recent_start {
+                // The copy lets this thread free the pages, and reuse them while they are in its cache.
+                true => RecordBatch::new(
+                    run.start,
+                    Bytes::copy_from_slice(&history.read_next_records(last_file, run.clone())?),
+                ),
+                false => history.get_batch(run.clone())?,
+            };
             // That splits the batch into records, on the thread that has just read it.
-            history
-                .get_batch(run.clone())
-                .inspect(|batch| _ = batch.get_end_index())
+            batch.get_end_index();
+            Ok(batch)
         });
-        // A failed read is repeated and reported if the record turns out to be needed.
-        for batch in results.into_iter().flatten() {
-            match batch.get_first_index() >= recent_start {
-                true => self.recent_batches.insert_batch(batch),
-                false => self.batches.insert_batch(batch),
-            }
+        if self.max_early_count.is_none() {
+            self.finish_batches(recent_start);
         }
     }
 
@@ -157,23 +279,31 @@ impl HistoryReader for BlockReader<'_> {
             .map(|_| self.id_index.get_first_record_index())
     }
 
-    fn filter_expired_ids(&self, ids: &[(BankId, OperationId)]) -> Vec<usize> {
-        self.id_index.filter_keys(&IdKey::hash_ids(ids))
+    fn filter_expired_ids(&self, ids: &[Id]) -> Vec<usize> {
+        let filtered_ids = &mut self.early_reads.borrow_mut().filtered_ids;
+        let indexes = match filtered_ids.take() {
+            Some((early_ids, indexes)) if early_ids == ids => indexes,
+            _ => self.id_index.filter_keys(&IdKey::hash_ids(ids)),
+        };
+        if self.max_early_count.is_some() {
+            *filtered_ids = Some((ids.to_vec(), indexes.clone()));
+        }
+        indexes
     }
 
-    fn prefetch_expired_ids(&self, ids: &[(BankId, OperationId)]) {
-        let (index, pool) = (Arc::clone(self.id_index), &self.context.block_read_pool);
-        let results = pool.read_all(IdKey::hash_ids(ids), move |&key| {
-            index.find_record_index(key)
+    fn prefetch_expired_ids(&self, ids: &[Id]) {
+        self.finish_searches();
+        let (index, mut ids) = (Arc::clone(self.id_index), ids.to_vec());
+        ids.retain(|id| !self.expired_records.borrow().contains_key(id));
+        self.early_reads.borrow_mut().expired_records = self.prepare_reads(ids, move |_, &id| {
+            index.find_record_index(IdKey::hash_ids(&[id])[0])
         });
-        let results = ids.iter().zip(results);
-        // A failed read is repeated and reported if the id turns out to be needed.
-        self.expired_records
-            .borrow_mut()
-            .extend(results.filter_map(|(&id, result)| Some((id, result.ok()?))));
+        if self.max_early_count.is_none() {
+            self.finish_searches();
+        }
     }
 
-    fn find_expired_id(&self, id: (BankId, OperationId)) -> Result<Option<u64>, BlockReadError> {
+    fn find_expired_id(&self, id: Id) -> Result<Option<u64>, BlockReadError> {
         match self.expired_records.borrow().get(&id) {
             Some(&record_index) => Ok(record_index),
             None => Ok(self.id_index.find_record_index(IdKey::hash_ids(&[id])[0])?),

@@ -4,19 +4,20 @@ use bytes::Bytes;
 use heronfield_ledger::{FeedBlock, HashSeed, LedgerReply, RequestContent, Subscriptions};
 use heronfield_pipeline::CommittedBlock;
 use heronfield_protocol::bank_message::AddressedMessage;
-use heronfield_protocol::{BankMessage, ReplicaIndex, Reply, View};
+use heronfield_protocol::{BankMessage, ReplicaIndex, Reply, Request, View};
 
-/// Returns the requests of `committed`. Only those whose route names its replier get a reply.
-pub(crate) fn list_request_contents(committed: &CommittedBlock) -> Vec<RequestContent<'_>> {
-    Vec::from_iter(committed.requests.iter().map(|request| {
+/// Returns the contents of `requests`. Only those whose route names `replier` get a reply.
+pub(crate) fn list_request_contents(
+    requests: &[Request],
+    replier: Option<ReplicaIndex>,
+) -> Vec<RequestContent<'_>> {
+    Vec::from_iter(requests.iter().map(|request| {
         let header = request.get_header();
         RequestContent {
             header,
             digest: request.get_digest(),
             payload: request.get_payload(),
-            should_reply: committed
-                .replier
-                .is_some_and(|index| header.route.has_replier(index)),
+            should_reply: replier.is_some_and(|index| header.route.has_replier(index)),
         }
     }))
 }

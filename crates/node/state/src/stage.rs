@@ -154,6 +154,7 @@ pub trait StateStage: Send {
 pub fn route_command(command: StateCommand) -> (StageId, StateInput) {
     let stage_id = match command {
         StateCommand::Execute { .. }
+        | StateCommand::Prefetch { .. }
         | StateCommand::Synchronize { .. }
         | StateCommand::EnterEpoch(_) => StageId::Execution,
         StateCommand::Stable(_) => StageId::History,

@@ -42,6 +42,7 @@ const REQUIRED_PATHS: &[&str] = &[
     "payment_returned",
     "proposal_enacted",
     "quota_exceeded",
+    "read_prefetch",
     "record_recovered",
     "redirect",
     "repeat_recorded",

@@ -153,6 +153,7 @@ impl Simulation {
                     StateCommand::Synchronize { .. } => {
                         self.coverage.count_path("state_synchronization");
                     }
+                    StateCommand::Prefetch { .. } => self.coverage.count_path("read_prefetch"),
                     StateCommand::Stable(_)
                     | StateCommand::Reset(_)
                     | StateCommand::Refetch { .. }

@@ -37,6 +37,19 @@ impl<'a> BlockPlan<'a> {
         requests: &[RequestContent<'a>],
         reader: &R,
     ) -> Result<Self, ExecutionError<R::Error>> {
+        let mut plan = Self::announce_reads(executor, context, requests, reader);
+        let summaries = executor.index.get_finished_summaries();
+        plan.confirm_candidates(&executor.tables, summaries, reader)?;
+        Ok(plan)
+    }
+
+    /// Returns the plan with unconfirmed candidates, whose reads it has announced to `reader`.
+    pub fn announce_reads(
+        executor: &Executor,
+        context: BlockContext,
+        requests: &[RequestContent<'a>],
+        reader: &impl HistoryReader,
+    ) -> Self {
         let tables = &executor.tables;
         let mut plan = Self {
             context,
@@ -61,8 +74,7 @@ impl<'a> BlockPlan<'a> {
             reader.prefetch_records(&record_indexes, plan.budgets.first_recent_index);
             reader.prefetch_expired_ids(&ids);
         }
-        plan.confirm_candidates(tables, summaries, reader)?;
-        Ok(plan)
+        plan
     }
 
     /// Returns the records and the ids of the banks' candidates that the budgets allow, if all are hits.

@@ -12,7 +12,7 @@ use parking_lot::{Mutex, RwLock};
 use super::recent::{RecentRecords, RecordBatch};
 use super::segment_index::skip_records;
 use super::{Geometry, SegmentIndex};
-use crate::directory::{Directory, StateFile};
+use crate::directory::{Directory, LastFile, StateFile};
 use crate::spare_files::SpareFiles;
 
 /// About two seconds of history at the highest rate.
@@ -188,9 +188,18 @@ impl HistoryStore {
 
     /// Reads and verifies the records at `indexes`, which must lie in one segment.
     pub fn read_records(&self, indexes: Range<u64>) -> Result<Bytes, ReadError> {
+        self.read_next_records(&mut LastFile::default(), indexes)
+    }
+
+    /// Like [`Self::read_records`], for a series of reads that share `last_file`.
+    pub fn read_next_records(
+        &self,
+        last_file: &mut LastFile,
+        indexes: Range<u64>,
+    ) -> Result<Bytes, ReadError> {
         let number = self.geometry.get_segment_number(indexes.start);
         let index = self.get_segment(number).ok_or(ReadError::Missing(number))?;
-        read_verified_records(&self.directory, self.geometry, &index, indexes)
+        read_next_verified_records(&self.directory, last_file, self.geometry, &index, indexes)
     }
 }
 
@@ -219,6 +228,22 @@ pub fn read_verified_records(
     index: &SegmentIndex,
     indexes: Range<u64>,
 ) -> Result<Bytes, ReadError> {
+    read_next_verified_records(
+        directory,
+        &mut LastFile::default(),
+        geometry,
+        index,
+        indexes,
+    )
+}
+
+fn read_next_verified_records(
+    directory: &Directory,
+    last_file: &mut LastFile,
+    geometry: Geometry,
+    index: &SegmentIndex,
+    indexes: Range<u64>,
+) -> Result<Bytes, ReadError> {
     let number = geometry.get_segment_number(indexes.start);
     let start = geometry.get_record_offset(indexes.start);
     let end = start.saturating_add(indexes.end.saturating_sub(indexes.start));
@@ -228,7 +253,8 @@ pub fn read_verified_records(
     let page_size = geometry.get_page_size();
     let pages = (start / page_size) as usize..end.div_ceil(page_size) as usize;
     let bytes = directory
-        .read_range(
+        .read_next_range(
+            last_file,
             StateFile::Segment(number),
             index.get_byte_range(pages.clone()),
         )

@@ -14,6 +14,7 @@ use crate::block_reader::{BatchMap, BlockReadError, BlockReader};
 use crate::context::ExecutionContext;
 use crate::expired_ids::ExpiredIds;
 use crate::internal::{Batch, LoadedState, Message, PendingCheckpoint, Suspension};
+use crate::prefetch::Prefetcher;
 use crate::replies::{FeedInput, build_messages, list_request_contents};
 use crate::{BankKeys, StageId, StateAction, StateError, StateInput, StateStage};
 
@@ -33,6 +34,7 @@ struct Execution {
     generation: u64,
     executor: Executor,
     recent_batches: BatchMap,
+    prefetcher: Prefetcher,
     expired_ids: ExpiredIds,
     height: Height,
     reported_height: Height,
@@ -102,6 +104,7 @@ impl ExecutionStage {
                 .expect("recovery has indexed every retained record")
                 .with_genesis_time(self.context.opening.timestamp),
             recent_batches: BatchMap::default(),
+            prefetcher: Prefetcher::default(),
             expired_ids: ExpiredIds::new(&self.context, &state.certified.summary),
             height: checkpoint.block.height,
             reported_height: checkpoint.block.height,
@@ -242,11 +245,13 @@ impl Execution {
             self.report_height(actions);
             return Ok(());
         };
-        let requests = list_request_contents(committed);
-        let reader = BlockReader::new(context, &self.recent_batches, &self.expired_ids.index);
+        let requests = list_request_contents(&committed.requests, committed.replier);
+        let reader = BlockReader::new(context, &self.recent_batches, &self.expired_ids.index)
+            .with_early_reads(self.prefetcher.take_reads(block));
         let output = self
             .executor
             .execute_requests(block_context, &requests, &reader)?;
+        self.prefetcher.finish_block(block, &reader);
         self.height = block.height;
         let new_seal = output.replica_change.as_ref().map(|change| Seal {
             block: block.get_ref(),
@@ -382,6 +387,21 @@ impl StateStage for ExecutionStage {
                 self.context
                     .recent_blocks
                     .record_block(block, has_observers);
+            }
+            StateInput::Command(StateCommand::Prefetch { block, requests }) => {
+                if let Some(execution) = &mut self.loaded {
+                    let reader = BlockReader::new(
+                        &self.context,
+                        &execution.recent_batches,
+                        &execution.expired_ids.index,
+                    );
+                    execution.prefetcher.start_block(
+                        &mut execution.executor,
+                        reader,
+                        &block,
+                        &requests,
+                    );
+                }
             }
             StateInput::Command(StateCommand::Synchronize { generation })
                 if get_current(&mut self.loaded, generation).is_some() =>

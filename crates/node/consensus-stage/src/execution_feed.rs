@@ -16,11 +16,16 @@ pub(crate) fn report_fork(height: Height) -> String {
     text
 }
 
+/// While committed blocks wait, the reads of this many overlap the execution of those before them.
+const PREFETCH_BLOCK_COUNT: u64 = 16;
+
 /// The position of execution in one generation of the state.
 #[derive(Debug)]
 pub(crate) struct ExecutionFeed {
     generation: u64,
     next_height: Height,
+    /// The highest block for which a [`StateCommand::Prefetch`] was built.
+    prefetched_height: Height,
     /// The block before `next_height`, as the state knows it.
     parent: BlockRef,
     /// Whether the committed block at `next_height` has another parent, or a view reset has dropped `parent`.
@@ -40,6 +45,7 @@ impl ExecutionFeed {
         Self {
             generation,
             next_height: checkpoint.block.height.get_next(),
+            prefetched_height: checkpoint.block.height,
             parent: checkpoint.block,
             is_forked: false,
             executed_height: checkpoint.block.height,
@@ -110,17 +116,29 @@ impl ExecutionFeed {
         }
     }
 
-    /// Returns the hint for a block that is being logged, unless execution already has it.
-    pub(crate) fn build_prefetch(&self, full: &FullBlock) -> Option<StateCommand> {
-        let is_useful = full.block.height >= self.next_height && !full.requests.is_empty();
-        is_useful.then(|| StateCommand::Prefetch {
+    /// Returns the hint for a proposed or committed block, unless execution already has the block or a hint for it.
+    pub(crate) fn build_prefetch(&mut self, full: &FullBlock) -> Option<StateCommand> {
+        let height = full.block.height;
+        let is_due = self.prefetched_height < height && self.next_height <= height;
+        if is_due {
+            self.prefetched_height = height;
+        }
+        (is_due && !full.requests.is_empty()).then(|| StateCommand::Prefetch {
             block: full.block.clone(),
             requests: full.requests.clone(),
         })
     }
 
+    /// Returns the hint for a committed block that waits behind the next one.
+    fn prefetch_backlog(&mut self, consensus: &Consensus) -> Option<StateCommand> {
+        let start = self.prefetched_height.max(self.next_height).0 + 1;
+        (start..=self.next_height.0 + PREFETCH_BLOCK_COUNT)
+            .map_while(|height| consensus.get_committed_block(Height(height)))
+            .find_map(|full| self.build_prefetch(full))
+    }
+
     /// Returns the command for the next block, if it is committed and fewer than `byte_limit` bytes
-    /// are in flight.
+    /// are in flight. The hints for the blocks after it come first.
     pub(crate) fn take_command(
         &mut self,
         consensus: &mut Consensus,
@@ -130,6 +148,9 @@ impl ExecutionFeed {
         self.is_forked |= consensus.is_dropped(&self.parent);
         if self.is_forked || self.in_flight_bytes >= byte_limit {
             return None;
+        }
+        if let Some(hint) = self.prefetch_backlog(consensus) {
+            return Some(hint);
         }
         let full = consensus.take_for_execution(self.next_height)?;
         if full.block.parent_digest != self.parent.digest {

@@ -150,12 +150,12 @@ impl OrderingStage {
             .consensus
             .take_append(self.truncation_block.is_some(), now)
         {
-            let feed = self.feed.as_ref().filter(|_| self.is_ready);
+            let mut feed = self.feed.as_mut().filter(|_| self.is_ready);
             let hints = Vec::from_iter(
                 entry
                     .blocks
                     .iter()
-                    .filter_map(|full| feed?.build_prefetch(full)),
+                    .filter_map(|full| feed.as_mut()?.build_prefetch(full)),
             );
             actions.push(OrderingAction::Wal(Box::new(WalCommand {
                 record,

@@ -35,7 +35,7 @@ pub enum StateCommand {
         /// The block.
         block: CommittedBlock,
     },
-    /// A hint that a proposed block is likely to commit, so that its reads can start. It changes no state.
+    /// A hint that a proposed or committed block is likely to be executed soon, so that its reads can start. It changes no state.
     Prefetch {
         /// The block.
         block: Block,

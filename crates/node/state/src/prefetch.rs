@@ -1,4 +1,5 @@
-//! Starts the reads of a block when it is proposed, so that they end during the votes.
+//! Starts the reads of a block when it is proposed, so that they end during the votes, or while earlier blocks of a
+//! backlog execute.
 //!
 //! Whether an id is used decides a payment, and each hit is charged to a budget in the state. So execution cannot
 //! leave a read for later, but it can start one earlier. Only the committed block's own plan selects what is used.

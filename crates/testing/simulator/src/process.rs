@@ -302,6 +302,13 @@ impl Process {
         actions.into_iter().map(StageOutput::Ordering).collect()
     }
 
+    /// Hands a `StateCommand::Prefetch` to execution at once. Its reads take no simulated time, so neither does the hint.
+    pub fn apply_hint(&mut self, hint: heronfield_pipeline::StateCommand) {
+        let stage = &mut self.state_stages[StageId::Execution as usize];
+        let result = stage.handle_input(StateInput::Command(hint), Now::default(), &mut Vec::new());
+        result.expect("a hint performs no I/O");
+    }
+
     fn run_state_step(
         &mut self,
         stage_id: StageId,

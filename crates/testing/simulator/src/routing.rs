@@ -153,7 +153,13 @@ impl Simulation {
                     StateCommand::Synchronize { .. } => {
                         self.coverage.count_path("state_synchronization");
                     }
-                    StateCommand::Prefetch { .. } => self.coverage.count_path("read_prefetch"),
+                    StateCommand::Prefetch { .. } => {
+                        self.coverage.count_path("read_prefetch");
+                        if let Some(process) = &mut self.machines[machine].process {
+                            process.apply_hint(command);
+                        }
+                        return;
+                    }
                     StateCommand::Stable(_)
                     | StateCommand::Reset(_)
                     | StateCommand::Refetch { .. }

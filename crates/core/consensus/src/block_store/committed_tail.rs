@@ -115,6 +115,10 @@ impl CommittedTail {
         });
     }
 
+    pub(crate) fn get_block(&self, height: Height) -> Option<&FullBlock> {
+        Some(&self.blocks.get(self.get_index(height)?)?.full)
+    }
+
     pub(super) fn get_mut(&mut self, height: Height) -> Option<&mut TailBlock> {
         let index = self.get_index(height)?;
         self.blocks.get_mut(index)

@@ -85,6 +85,11 @@ impl Consensus {
         self.store.take_for_execution(height, &mut self.wal_queue)
     }
 
+    /// Returns the committed block at `height`, if it is in memory.
+    pub fn get_committed_block(&self, height: Height) -> Option<&FullBlock> {
+        self.store.get_tail().get_block(height)
+    }
+
     /// Notes that the blocks up to `height` are executed.
     pub fn record_execution(&mut self, height: Height, now: Now) {
         self.execution_lag.record_progress(height);

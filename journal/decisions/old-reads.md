@@ -35,4 +35,27 @@ The rest was tried with four replicas at 40,000 new and 30,000 old ids a second,
 The last row's run answered everything, at a p99 of 149 ms against 49 ms without old ids. The full case has not been repeated on a quiet machine; with four times as many runnable threads as cores it left 9% unanswered.
 So the target is not shown to be met. The new price also lets flooding banks cause eight times as many reads, which has not been measured either.
 
-The reads are still on the path of a block. Starting them when the block is proposed would hide them behind the votes.
+On a quiet machine that build then answered everything, at a p99 of 390, 1,260 and 464 ms.
+
+## Reading at the proposal
+
+| Option | Verdict |
+|---|---|
+| Answer look-ups and resends later, from another thread | A resend's read decides whether it is paid, because the table of ids has false candidates, and each hit is charged in the state. The SDK also puts a bank's new and old ids into one request |
+| An exact table of ids | 16 more bytes of memory per retained id |
+| **Start the reads when the block enters the WAL** | No rule changes. Execution plans the block twice, and uses an early result only where its own plan asks for it |
+
+A backlog of committed blocks gets the same hint 16 blocks ahead, because a restarted replica otherwise waited for each block's reads in turn.
+The early plan gets the budgets' refill of only its own block interval; with that of all blocks in flight, a flooding bank would cause about ten times its reads.
+
+Profiles of one replica under the full load, on a machine that others shared, so only the CPU times and counts mean much:
+
+| Finding | Change |
+|---|---|
+| Execution ran for 1.9 s and waited for a core for 4.1 s. A third of its context switches were in the call that wakes a helper, which had inherited its short time slice | Helpers use `SCHED_BATCH`, and execution wakes one, which wakes the others |
+| Hints stopped behind a backlog of eight blocks, so a backlog sustained itself | No such limit. They stop after 16 blocks without a read, which spares bulk loads the second plan |
+| A read takes 16 to 20 µs, a third of it to open and close the segment | A thread keeps its last file open during a block's reads |
+| Pages were freed by execution, on another core | A helper returns only the requested records |
+
+A checksum per page in place of its 85 hashes would save about another third, but every other read of the history is verified against the certified hashes.
+In the simulator, queueing the hints like other inputs changed every seed's path, and two tests failed. The hints now take no simulated time, like the reads.

@@ -38,10 +38,20 @@ Partitions are cut by count, so there is no partition whose ids a bank could cho
 | Steps, per id | 292 ns, 78 written bytes | 235 to 323 ns, 66 written bytes |
 
 With huge pages the resident memory grows by 2.08 bytes per id, which misses the target by 4%. The guess that the filter's alignment made the allocator pad it was wrong: without it nothing changed.
-Filters of 13 bits would meet the target, at half as many reads again. The 10 bytes for each retained id come on top.
+The cause is that the allocator gives a filter 29 slices of 64 KiB, of which 17 fit in a chunk of 32 MiB. Allocating the parts of 500 partitions in a loop showed it:
+
+| Filter, page | Exact | Resident |
+|---|---|---|
+| 14 bits, 4 KiB | 1.952 | 2.088 |
+| 14 bits, 8 KiB | 1.851 | 1.972 |
+| **13.5 bits, 8 KiB** | 1.788 | 1.904 |
+| 13 bits, 8 KiB | 1.725 | 1.868 |
+
+The chosen row passes about a fifth more unused ids (calculated). With 1,037 million ids, from `cluster init --history-size 90GB --retention 1GB` (21 minutes on a busy machine), each of seven replicas had 2,650 to 2,667 MB,
+against 658 to 680 MB with a million: **1.92 bytes per id**. The 10 bytes for each retained id come on top.
 
 A week's index costs the execution thread about as much per transfer as executing it does. That is 6% of a core at 70,000/s, but it will lower the highest bulk rate. Spreading the probes of a large block over threads is the next step.
-No cluster was measured with a large index. `cluster init --history-size 40GB --retention 1GB` generates one.
+The probes now run [when a block is proposed](old-reads.md#reading-at-the-proposal). In 10 s at 70,000/s, execution took 2.44 s of CPU with the billion ids and 2.53 s without, in one run each on a busy machine.
 
 ## What went wrong first
 

@@ -175,6 +175,6 @@ fn keep_the_root_of_a_known_index() {
         });
     assert_eq!(
         index.get_root().unwrap().to_string(),
-        "8c89b0a8853ecb5fe49dee242580848d0cfc1d8daa075c5181139449e763f32a"
+        "f3492a907a7eed21f30e7217c70b06701ad617c4bf3660929973d12c8808539c"
     );
 }

@@ -2,6 +2,13 @@
 //!
 //! The certificates of dropped blocks stay valid. Every certified block of a reset extends all that the
 //! reset has kept, so an earlier block that is not its ancestor is dropped.
+//!
+//! | From before the reset | After it |
+//! |---|---|
+//! | Votes | They are neither repeated nor counted |
+//! | A peer's certificate | It is adopted only if the WAL or fetched headers show that the reset kept its block |
+//! | A certificate in the WAL, or a peer's state | It is ignored if it is provably dropped |
+//! | The committed chain of a replica that did not approve | It is discarded, unless it is complete and not provably dropped |
 
 use std::collections::BTreeMap;
 

@@ -4,6 +4,12 @@
 //! builds a prepare certificate or casts a commit vote for a block that they commit in time. Every prepare
 //! is still sent, so the slow path can start at any moment. Votes are only delayed or omitted, which the
 //! network could do too, so the voting rules are unaffected.
+//!
+//! | The deferral ends when | Because |
+//! |---|---|
+//! | The block is uncommitted after its grace period, or lacks the replica's own fast vote | The fast commit is late |
+//! | A peer has cast its commit vote | That peer lacks fast votes |
+//! | The fast votes fill half of their limits, or no certificate was built for a heartbeat interval | Only a higher certificate makes room for more |
 
 use std::collections::VecDeque;
 use std::time::Duration;

@@ -4,6 +4,8 @@
 //! replicas if that keeps more blocks. It passes through the highest certified block that
 //! the reported blocks reach, and the fast votes above it, as a view change would. It then follows the
 //! highest valid blocks: their certificates may be among the lost ones, so they may have committed.
+//! A plan that drops a block with a fast vote is lossless only if f+2 intact records of followers have no fast
+//! vote for it, or f+1 after a fork.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;

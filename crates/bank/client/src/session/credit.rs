@@ -34,6 +34,11 @@ struct PendingDemand {
     grants: Vec<(ReplicaIndex, Grant)>,
 }
 
+/// Returns what a backlog would count against the allowance if each submission took its own request.
+pub(super) fn compute_backlog_cost(byte_count: usize, submission_count: usize) -> usize {
+    byte_count + submission_count * REQUEST_COST_BYTES
+}
+
 pub(super) struct CreditTracker {
     pending: Option<PendingDemand>,
     demand_count: u32,
@@ -51,6 +56,8 @@ pub(super) struct CreditTracker {
     link_bytes: usize,
     /// The lowest latency of a demand, without its wait at the replicas.
     round_trip: Option<Duration>,
+    /// The cost of the backlog at the last demand, and the time of that demand.
+    demanded_backlog: (usize, Duration),
 }
 
 impl CreditTracker {
@@ -67,6 +74,7 @@ impl CreditTracker {
             sent_at: None,
             link_bytes: MIN_LINK_BYTES,
             round_trip: None,
+            demanded_backlog: Default::default(),
         };
         tracker.start_demand(0, 0, 0, Duration::ZERO);
         tracker
@@ -125,6 +133,25 @@ impl CreditTracker {
         self.sent_at = Some(now);
         self.rate_bytes += cost_bytes;
         self.burst_bytes += if is_granted { 0.0 } else { cost_bytes };
+    }
+
+    /// Records the [`compute_backlog_cost`] of the queue at the time of a demand.
+    pub(super) fn record_demanded_backlog(&mut self, cost_bytes: usize, now: Duration) {
+        self.demanded_backlog = (cost_bytes, now);
+    }
+
+    /// Records that a grant has sufficed for the backlog, whose cost had grown to `cost_bytes`.
+    ///
+    /// The growth shows a steady stream of calls, which then counts as if it had already lasted. It would otherwise
+    /// stop for one grant after another until its rate had been measured over several [`BURST_PERIOD`]s.
+    pub(super) fn record_granted_backlog(&mut self, cost_bytes: usize, now: Duration) {
+        let (demanded_bytes, demanded_at) = self.demanded_backlog;
+        let gain = MAX_LINK_GAIN.min(RATE_PERIOD.div_duration_f64(now - demanded_at));
+        let stream_bytes = cost_bytes.saturating_sub(demanded_bytes) as f64 * gain;
+        if !self.is_congested() {
+            let stream_bytes = stream_bytes.min(self.link_bytes as f64);
+            self.rate_bytes = self.rate_bytes.max(stream_bytes);
+        }
     }
 
     /// Returns whether an honest replica's link is full.

@@ -183,6 +183,10 @@ impl<Token> BatchQueue<Token> {
         Ok(true)
     }
 
+    pub(super) fn get_submission_count(&self) -> usize {
+        self.submission_count
+    }
+
     pub(super) fn get_queued_bytes(&self) -> usize {
         self.queued_bytes
     }

@@ -6,6 +6,7 @@ use heronfield_protocol::credit::{Allowance, MIN_GRANT_BYTES};
 use heronfield_protocol::request::REQUEST_OVERHEAD_BYTES;
 use heronfield_protocol::{Now, PublicKey, ReplicaIndex};
 
+use super::credit::compute_backlog_cost;
 use super::in_flight::InFlightBatch;
 use super::queue::{Batch, BatchQueue};
 use super::reply_quorum::ReplyQuorum;
@@ -109,6 +110,7 @@ impl<Token> Session<Token> {
     pub(super) fn send_batches(&mut self, now: Now, actions: &mut Vec<Action<Token>>) {
         let first_action_index = actions.len();
         let grant = self.credit.take_grant(&self.leaders, now.monotonic);
+        let granted_cost = grant.map(|_| self.compute_backlog_cost());
         let unused_bytes = grant.map(|byte_count| self.spend_grant(byte_count, now, actions));
         let waiting_batch = loop {
             let mut queue = self.queue.lock();
@@ -123,6 +125,13 @@ impl<Token> Session<Token> {
                 None => break next.filter(NextBatch::needs_grant),
             }
         };
+        if let Some(cost_bytes) = granted_cost
+            && waiting_batch.is_none()
+            && self.queue.lock().get_queued_bytes() < MIN_GRANT_BYTES
+        {
+            self.credit
+                .record_granted_backlog(cost_bytes, now.monotonic);
+        }
         let sent_sizes = actions[first_action_index..]
             .iter()
             .map(|action| match action {
@@ -143,9 +152,16 @@ impl<Token> Session<Token> {
             let demand =
                 self.credit
                     .start_demand(min_bytes, backlog_bytes, sent_bytes, now.monotonic);
+            self.credit
+                .record_demanded_backlog(self.compute_backlog_cost(), now.monotonic);
             let replicas = self.leaders.get_connected().list_replicas();
             actions.extend(replicas.map(|replica| Action::Demand(replica, demand)));
         }
+    }
+
+    fn compute_backlog_cost(&self) -> usize {
+        let queue = self.queue.lock();
+        compute_backlog_cost(queue.get_queued_bytes(), queue.get_submission_count())
     }
 
     /// Sends at least one submission, and returns the unused bytes. Only the first batch is divided.

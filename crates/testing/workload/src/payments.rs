@@ -50,7 +50,21 @@ impl PaymentTraffic {
         let sender = random.draw_index(2);
         let operations = (0..=random.draw_index(5))
             .map(|_| self.draw_operation(sender, now, record_count, random));
-        (sender, operations.collect())
+        let mut operations = Vec::from_iter(operations);
+        // An accepted offer is rejected only if its account was blocked after the offer, which chance rarely does.
+        if random.draw_bool(0.4) {
+            let [block, unblock] = [true, false].map(|is_credit_blocked| {
+                let command = Command::SetAccountBlocks {
+                    account_id: self.parties[sender].account_ids[1],
+                    is_debit_blocked: false,
+                    is_credit_blocked,
+                };
+                Operation::build_write(OperationId::from_u128(random.draw_id(now)), now, command)
+            });
+            operations.insert(0, block);
+            operations.push(unblock);
+        }
+        (sender, operations)
     }
 
     fn draw_operation(

@@ -437,3 +437,37 @@ fn find_a_conflict_only_in_a_valid_proof_of_another_epoch_start() {
         );
     }
 }
+
+#[test]
+fn count_a_signature_only_in_its_epoch_and_trust_only_sealed_states_of_earlier_ones() {
+    let first = build_committee(7);
+    let second = enact_change(&first, ReplicaChange::default());
+    let suspect = Suspect(View(9));
+    assert_ne!(
+        encode_value(&first.build_message(&suspect)),
+        encode_value(&second.build_message(&suspect))
+    );
+    let sealed = second.get_opening_proof().unwrap().certificate.statement;
+    let other = Checkpoint {
+        state_root: Digest::default(),
+        ..sealed
+    };
+    assert_eq!(
+        [sealed, other].map(|checkpoint| second.trusts_checkpoint(&checkpoint)),
+        [true, false]
+    );
+}
+
+#[test]
+fn refuse_a_proof_that_the_committee_which_it_names_has_signed() {
+    let (first, change) = (
+        build_committee(4),
+        build_change(0, 4, &[build_member(2, 100)]),
+    );
+    let mut proof = build_proof(&first, &[0, 1, 2], change, 9);
+    proof.certificate = build_proof(&first, &[0, 1, 100], change, 9).certificate;
+    assert!(matches!(
+        first.verify_successor(proof),
+        Err(EpochProofError::Certificate(_))
+    ));
+}

@@ -86,3 +86,55 @@ impl<Id: Copy + Ord> TransferStage<Id> {
         (!self.paused_connections.is_empty()).then(|| connections.get_time() + RESUME_INTERVAL)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    struct Table {
+        now: Instant,
+        is_paused: bool,
+    }
+
+    impl ConnectionTable for Table {
+        type Id = ();
+
+        fn get_time(&self) -> Instant {
+            self.now
+        }
+
+        fn get_queued_size(&self, (): ()) -> Option<usize> {
+            Some(0)
+        }
+
+        fn set_paused(&mut self, (): (), is_paused: bool) {
+            self.is_paused = is_paused;
+        }
+
+        fn close_connection(&mut self, (): ()) {}
+    }
+
+    #[test]
+    fn limit_the_frames_of_an_observer_even_if_they_are_handled_at_once() {
+        for (sender, expected_counts) in [(1, 50_000..=50_000), (100, 4_000..=4_500)] {
+            let (mut stage, mut frame_count) = (TransferStage::default(), 0);
+            let mut table = Table {
+                now: Instant::now(),
+                is_paused: false,
+            };
+            for _ in 0..1000 {
+                // One read yields 50 frames.
+                for _ in 0..if table.is_paused { 0 } else { 50 } {
+                    stage.admit_frame(&mut table, (), ReplicaIndex(sender), 10);
+                    frame_count += 1;
+                }
+                table.now += RESUME_INTERVAL;
+                stage.resume_connections(&mut table);
+            }
+            assert!(
+                expected_counts.contains(&frame_count),
+                "sender={sender}, frame_count={frame_count}"
+            );
+        }
+    }
+}

@@ -1,4 +1,5 @@
 mod credit;
+mod epochs;
 mod flow_control;
 mod repeated_reads;
 mod routing;

@@ -109,3 +109,11 @@ fn start_the_next_epoch_in_the_view_of_its_seal_and_never_return() {
         Err(EpochRefusal::RecordAhead(Epoch(1)))
     );
 }
+
+#[test]
+fn refuse_a_proof_from_before_a_view_reset() {
+    let mut signer = start_unused_signer();
+    signer.enter_view(&build_view_proof(View::for_reset(1).0, None));
+    let result = signer.get_record().enter_epoch(&build_successor(5));
+    assert_eq!(result, Err(EpochRefusal::OlderReset(Epoch(1))));
+}

@@ -8,6 +8,7 @@ mod dropped_state;
 mod ids;
 mod indexes;
 mod latency;
+mod observers;
 mod offline;
 mod power_loss;
 mod query;

@@ -33,7 +33,7 @@ fn count_archived_segments(cluster: &TestCluster) -> usize {
 }
 
 /// Starts a cluster and loads it until the first transfer and several segments have left the state.
-fn start_expiring_cluster() -> (TestCluster, Load) {
+pub fn start_expiring_cluster() -> (TestCluster, Load) {
     let cluster = TestCluster::start_cluster(
         "--parameter segment_record_count=256 --parameter retention_bytes=50000 --parameter min_retention_us=0",
     );

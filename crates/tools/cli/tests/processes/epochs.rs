@@ -13,6 +13,7 @@ use heronfield_replica::ReplicaConfig;
 use pollster::block_on;
 use serde_json::Value;
 
+use crate::archive::start_expiring_cluster;
 use crate::gateway::Gateway;
 use crate::payments::{expect_all_details, send_payments};
 use crate::support::{
@@ -468,4 +469,40 @@ fn reset_the_view_in_an_epoch_that_has_never_committed() {
     reset_stopped_cluster(&mut network.cluster);
     load.wait_for_transfers(500);
     load.verify_ledger_with(&network.sequences);
+}
+
+#[test]
+fn refill_the_archive_from_replicas_that_were_added_after_the_start() {
+    let (cluster, load) = start_expiring_cluster();
+    drop(load);
+    let mut network = Network {
+        cluster,
+        sequences: Vec::new(),
+    };
+    let [h, i, j] = [57, 58, 59].map(|offset| network.format_address(offset));
+    network.enact_section(
+        "Add three replicas",
+        "0 1 2 3 4",
+        &format!("EPOCH=0 ADDRESS_H={h} ADDRESS_I={i} ADDRESS_J={j}"),
+    );
+    let _added = network.start_joined_replica("h");
+    network.wait_for_epoch(1, 0..8);
+    network
+        .cluster
+        .run_command("archive status --config h/replica.toml --wait 50")
+        .expect_success();
+
+    let root = network.cluster.directory.get_root();
+    let paths = Vec::from_iter((0..7).map(|index| {
+        root.join(format!(
+            "replica-{index}/data/archive/segment-0000000000.v1"
+        ))
+    }));
+    wait_until("every replica has archived the segment", || {
+        paths.iter().all(|path| path.exists())
+    });
+    paths.iter().for_each(|path| fs::remove_file(path).unwrap());
+    wait_until("the original replicas have refilled it", || {
+        paths.iter().all(|path| path.exists())
+    });
 }

@@ -471,3 +471,10 @@ fn refuse_a_proof_that_the_committee_which_it_names_has_signed() {
         Err(EpochProofError::Certificate(_))
     ));
 }
+
+#[test]
+fn rank_the_start_of_an_epoch_above_every_checkpoint_before_it() {
+    let second = enact_change(&build_committee(7), ReplicaChange::default());
+    let sealed = second.get_opening_proof().unwrap().certificate.statement;
+    assert!(second.build_start_checkpoint().unwrap().get_position() > sealed.get_position());
+}

@@ -10,7 +10,9 @@ use std::time::Duration;
 use heronfield_consensus::{ConsensusSetup, LogEntry};
 use heronfield_pipeline::{CertifiedBlocks, FetchFailure, StateCommand, StateEvent};
 use heronfield_protocol::status::{Phase, RecoveryProgress};
-use heronfield_protocol::{Checkpoint, Committee, Height, Now, ReplicaStatus, Request};
+use heronfield_protocol::{
+    Checkpoint, Committee, Height, Now, ReplicaIndex, ReplicaStatus, Request,
+};
 use heronfield_safety::VotingRecord;
 
 use crate::{EpochStage, OrderingAction, OrderingInput, RecoveredLog};
@@ -239,6 +241,13 @@ impl ObserverStage {
         };
     }
 
+    fn is_listed(&self, committee: &Committee, index: ReplicaIndex) -> bool {
+        let key = committee
+            .get_participant(index)
+            .map(|member| member.consensus_key);
+        key == Some(self.setup.consensus_key.get_public_key())
+    }
+
     fn adopt_committee(&mut self, committee: Committee, now: Now) {
         let (newest, deadline) = self
             .next
@@ -255,7 +264,10 @@ impl ObserverStage {
             && committee.descends_from(&newest)
             && !self.feed.as_ref().is_some_and(is_outdated)
         {
-            self.next = Some((committee, deadline));
+            // The voters serve a removed observer no further block.
+            let index = committee.follow_promotion(self.get_committee(), self.setup.index);
+            let is_removed = !self.is_listed(&committee, index);
+            self.next = Some((committee, if is_removed { now.monotonic } else { deadline }));
         }
     }
 
@@ -297,11 +309,9 @@ impl ObserverStage {
         tracing::info!(%epoch, fingerprint = %committee.get_fingerprint(), %index, "entering an epoch");
         actions.push(OrderingAction::EnterEpoch(committee.clone()));
         self.close_feed(Phase::CatchingUp);
-        let own_key = self.setup.consensus_key.get_public_key();
-        let is_listed = committee
-            .get_participant(index)
-            .is_some_and(|member| member.consensus_key == own_key);
-        if !is_listed || committee.get_rules_version().require_support().is_err() {
+        if !self.is_listed(&committee, index)
+            || committee.get_rules_version().require_support().is_err()
+        {
             self.retire_stage(format!(
                 "the keys of this process are no observer's or voter's in epoch {epoch}"
             ));

@@ -176,10 +176,11 @@ impl FollowerStage {
             let Some(request) = span.get_next_request() else {
                 continue;
             };
-            // The voters take turns, but the leader has the least bandwidth to spare.
+            // The voters take turns, but one that owes a poll may be down, and the leader has the least bandwidth to spare.
             let leader = committee.get_leader(span.get_checkpoint().block.view);
             let get_rank = |&voter: &ReplicaIndex| {
-                let is_demoted = self.demoted_until.get(&voter) > Some(&now);
+                let is_demoted = self.demoted_until.get(&voter) > Some(&now)
+                    || self.awaited.contains(&(voter, POLL_REQUEST_ID));
                 (
                     is_demoted,
                     voter == leader,

@@ -257,3 +257,42 @@ fn survive_power_loss_of_all_replicas_throughout_a_promotion_with_a_liar() {
         }
     }
 }
+
+/// The leaving replica is the first to store the sealed state and to send its proof, and never returns.
+#[test]
+fn store_the_sealed_state_before_entering_the_epoch_on_a_peers_proof() {
+    let mut cluster = start_cluster_with(Settings::new(4), 1);
+    cluster.check_commits_resume();
+    cluster.set_message_filter(Some(Box::new(|_, receiver, message| {
+        receiver == 3
+            || !matches!(
+                message,
+                PeerMessage::Checkpoint(_) | PeerMessage::Heartbeat(_)
+            )
+    })));
+    cluster.propose_replacement(3, &build_key(1));
+    let find_entrant = |cluster: &Simulation| {
+        (0..3)
+            .find(|&machine| cluster.is_running(machine) && cluster.get_epoch(machine) == Epoch(1))
+    };
+    for _ in 0..3 {
+        cluster.wait_until(|cluster| find_entrant(cluster).is_some());
+        cluster.crash_replica(find_entrant(&cluster).unwrap(), Crash::PowerLoss);
+    }
+    cluster.end_faults();
+    cluster.start_successor(3, build_key(1), false);
+    cluster.verify_promises();
+}
+
+#[test]
+fn detect_a_rollback_of_a_disk_to_the_previous_epoch() {
+    let mut cluster = start_cluster_with(Settings::new(4), 1);
+    cluster.check_commits_resume();
+    cluster.save_disk(2);
+    replace_replica(&mut cluster, 3, build_key(1));
+    cluster.check_replicas_recover();
+    cluster.restore_disk(2);
+    cluster.start_replica(2);
+    cluster.verify_promises();
+    assert_eq!(cluster.get_coverage().get_count("loss_reported_by_peer"), 1);
+}

@@ -8,6 +8,6 @@
 - **On real processes.** The emptied replica raised `fork` before the fix. With it, it was ready together with the approvers, also when one approver had started with it.
 - **What failed.** Requiring f+1 peers ended transfers from the only two reachable ones, which `keep_several_requests_in_flight_to_a_distant_peer` needs.
 - **Cost.** A replica that reaches fewer than f peers starts no transfer.
-- **Still open.** If the whole transfer ends before ordering has learned the reset from the approver, and no later checkpoint exists yet, the dropped state is stored and raises `fork`.
+- **Left open, and [fixed later](fetched-dropped-state-raises-fork.md).** If the whole transfer ends before ordering has learned the reset from the approver, and no later checkpoint exists yet, the dropped state is stored and raises `fork`.
   A stored state does not record that it came from a peer, so it counts as the replica's own. The expected failure is `replace_a_dropped_state_whose_transfer_ended_before_the_reset_was_known`.
 - **Tests.** `fetch_no_state_that_only_one_peer_has_offered`, `replace_an_unfinished_target_by_a_state_of_a_later_reset`, `abandon_an_unfinished_target_that_a_reset_proves_dropped`.

@@ -14,17 +14,43 @@
 | Addresses are in the proposal | Banks change no file | Addresses outside the ledger |
 | A signer of the sealed checkpoint stores it before it leaves the epoch | The next engine cannot replay the old WAL, so a power loss of all replicas would lose the state | Keeping two WALs |
 | A lost voting record stays fenced, unless its fence is below the seal's view | It may have signed in the next epoch before the loss | A fresh record in every epoch |
+| A view reset keeps a seal, and executes its own block after it, with the seal's time | The next voters may have committed on that seal. So the reset is lossless only if f+1 of them have an intact record | Dropping the seal |
+| After the trusting period of 14 days, the SDK needs 2f+1 voters to confirm its epoch | It raises the number of retired TLS keys that can deceive an idle bank from f+1 to 2f+1, and banks change no file | Requiring a published fingerprint, which stops every new or idle bank until a person acts |
+| Two conflicting proofs raise an alarm and change nothing | Both are valid, so only the published fingerprint can decide | Following the longer chain, which the holder of leaked keys can extend |
 
 The simulator's `epochs` profile found two defects. A new engine trusted the wall clock, so a change during a clock step advanced block time by a day; it now continues
-the filtered clock. And one lost announcement left a peer ignored until it reconnected; announcements are now repeated. Seeds 1,000 to 3,999 then passed. The mutation `execute-after-seal` fails 29 of 40 seeds; the fence rule and the wait for the sealed state have none yet.
+the filtered clock. And one lost announcement left a peer ignored until it reconnected; announcements are now repeated. Seeds 1,000 to 3,999 then passed.
 
 ## Measured
 
 All seven replicas were replaced in turn, three of them after a kill, at 1,000 transfers/s on one busy machine with a debug build and 2,000 accounts.
 No call was unanswered. The longest commit gap was 25 ms without injected delay, and 105 ms at a round trip of 20 ms. One run each.
 
+## Checked
+
+The simulator's `membership` profile draws resizes, [observers](observers.md) and several epochs in a row, with a liar and power losses. Seeds 0 to 99 found one defect, in the harness.
+
+Of the 28 mutations added to [`mutations/`](../../mutations), three survived at first and got new tests: `skip-handshake-on-entry`, `rank-without-epoch` and `leave-before-seal-is-stored`.
+Removing the bound on joining voters changes nothing, because the bound on leaving voters implies it for up to three changes.
+
+An explicit-state model enumerates commits, fast commits that one replica sees, view changes, lost disks, proofs and a view reset. It assumes agreement within an epoch and a correct fence,
+and a quorum signs a checkpoint in one step. It checks the design, not the code.
+
+| Change | Faults | States without a violation |
+|---|---|---|
+| Replace one of 4 | One; two in turn; a liar that stays; one that leaves; a view reset | 165,590; 237,587; 2,209; 3,099; 1,342,303 |
+| 4 to 7 | One; a liar; a view reset right after the loss | 552,082; 46,174; 61,816 |
+| 7 to 10; 10 to 7 | A liar | 2,509,512; 2,798,694 |
+| Two replacements in a row | A liar that stays; one that leaves | 1,443,591; 5,939,019 |
+
+Four searches were stopped at 16 million states without a violation: 4 to 7 with a reset at any later time, and two replacements with a fault or with a reset in two variants.
+The model finds a violation if a reset ignores fast votes, counts only the old voters or uses their f, if any passed fence or a fresh record is trusted, or if two of four are replaced.
+It finds a deadlock if no fence is trusted. Comparing a fence with only the newest first view was not refuted within the state limit.
+
+It also found a limit. After two replacements, one voter and the two retired replicas lose their disks and `epochs.json`, and reset the first epoch while the other three voters commit in the third.
+Nothing on those machines shows the later epochs, so the reset procedure tells operators to check the epoch. Erasing retired keys also prevents it.
+
 ## Not built
 
-- Observers, which would let a new replica fetch a large state before it counts among the f faults.
-- A trusting period for banks, and an alarm for two proofs of one epoch.
-- Changes of the number of replicas, and view resets after a change, in the simulator. Process tests cover one of each.
+- A check that enough of the next voters are running before a change is accepted.
+- View resets during a change in the simulator's random profiles. Directed tests cover the lossless cases; a lossy reset after a seal has none.

@@ -258,29 +258,38 @@ fn survive_power_loss_of_all_replicas_throughout_a_promotion_with_a_liar() {
     }
 }
 
-/// The leaving replica is the first to store the sealed state and to send its proof, and never returns.
+/// Replica 2 is the first to store the sealed state and to send its proof. It then stays down, so the next epoch needs
+/// the state of the replicas 0 and 1, which lose power as they enter it.
 #[test]
 fn store_the_sealed_state_before_entering_the_epoch_on_a_peers_proof() {
     let mut cluster = start_cluster_with(Settings::new(4), 1);
     cluster.check_commits_resume();
-    cluster.set_message_filter(Some(Box::new(|_, receiver, message| {
-        receiver == 3
-            || !matches!(
+    cluster.drop_messages(|_, receiver, message| {
+        receiver != 2
+            && matches!(
                 message,
                 PeerMessage::Checkpoint(_) | PeerMessage::Heartbeat(_)
             )
-    })));
+    });
     cluster.propose_replacement(3, &build_key(1));
     let find_entrant = |cluster: &Simulation| {
-        (0..3)
+        (0..2)
             .find(|&machine| cluster.is_running(machine) && cluster.get_epoch(machine) == Epoch(1))
     };
-    for _ in 0..3 {
+    for _ in 0..2 {
         cluster.wait_until(|cluster| find_entrant(cluster).is_some());
         cluster.crash_replica(find_entrant(&cluster).unwrap(), Crash::PowerLoss);
     }
-    cluster.end_faults();
+    cluster.crash_replica(2, Crash::Kill);
+    cluster.set_message_filter(None);
+    (0..2).for_each(|machine| cluster.start_replica(machine));
     cluster.start_successor(3, build_key(1), false);
+    cluster.wait_until(|cluster| {
+        [0, 1, 3]
+            .into_iter()
+            .all(|machine| cluster.is_ready(machine))
+    });
+    cluster.end_faults();
     cluster.verify_promises();
 }
 

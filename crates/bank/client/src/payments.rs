@@ -151,10 +151,14 @@ impl Client {
                 ResultCode::Ok => refusal.map_or(PaymentState::Settled, PaymentState::Refused),
                 ResultCode::AlreadySettled => PaymentState::Settled,
                 ResultCode::PaymentExpired => PaymentState::Expired,
+                ResultCode::PaymentCancelled => PaymentState::Cancelled,
                 ResultCode::AlreadyRefused | ResultCode::UnknownPayment => {
                     match client.get_incoming_payment(key).await?.state {
                         // The offer was executed after the answer.
                         PaymentState::Pending { .. } => continue,
+                        PaymentState::Queued { .. } => {
+                            return Err(PaymentError::Rejected(ResultCode::UnknownPayment));
+                        }
                         state => state,
                     }
                 }

@@ -103,6 +103,10 @@ impl TransactionStatus {
                 "offered: the credited bank may answer until {}",
                 format_time(expires_at)
             )),
+            PaymentState::Queued { expires_at, .. } => {
+                Self::from_unknown(format!("queued until {}", format_time(expires_at)))
+            }
+            PaymentState::Cancelled => from_result(ResultCode::PaymentCancelled),
             PaymentState::Settled => from_result(ResultCode::Ok),
             PaymentState::Rejected(result) => from_result(result),
             PaymentState::Refused(reason) => Self {

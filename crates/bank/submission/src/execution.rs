@@ -29,8 +29,8 @@ impl WriteStatus {
             Ok(ResultCode::Ok) => Self::Applied,
             // An attempt that is still in flight may be ordered after the look-up.
             Ok(ResultCode::NotFound) | Err(_) => Self::Unknown,
-            // The credited bank decides, and only the payment's state shows how.
-            Ok(ResultCode::Offered) => Self::Unknown,
+            // Only the payment's state shows how it ends.
+            Ok(ResultCode::Offered | ResultCode::Queued) => Self::Unknown,
             Ok(_) => Self::Rejected,
         }
     }

@@ -17,6 +17,7 @@ mod genesis_time;
 mod id_import;
 mod plan;
 mod proposals;
+mod queue;
 mod recorder;
 mod repeats;
 mod reset;
@@ -159,12 +160,13 @@ impl Executor {
     /// Creates an executor. `index` must hold exactly the records that `tables` retain, or more
     /// whole segments before them.
     pub fn new(
-        tables: Tables,
+        mut tables: Tables,
         mut index: HistoryIndex,
         parameters: Parameters,
         cluster_id: ClusterId,
     ) -> Result<Self, CoverageError> {
         let retained_indexes = tables.get_first_retained_index()..tables.get_record_count();
+        tables.mark_all_queues();
         index.finish_loading();
         index.expire_records(retained_indexes.start);
         index.get_summaries().check_coverage(retained_indexes)?;
@@ -255,10 +257,12 @@ impl Executor {
             reset::record_reset(&mut recorder, reset_number, reset_requests)?;
         }
         expiry::expire_holds_and_keys(&mut recorder)?;
+        queue::advance_queue_time(&mut recorder)?;
         plan.budgets.record_charges(&mut recorder)?;
         let genesis_time =
             genesis_time::resolve_genesis_time(&mut recorder, &plan, genesis_time, &parameters)?;
         run::run_requests(plan, &mut recorder, &cluster_id, genesis_time)?;
+        queue::settle_queued_transfers(&mut recorder)?;
         expiry::expire_segments(&mut recorder, &parameters, context, expiry_start)?;
         Ok(recorder.finish_block())
     }

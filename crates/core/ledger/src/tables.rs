@@ -1,5 +1,5 @@
 //! The mutable part of the state: accounts, banks, keys, issuance accounts, holds, view resets, the
-//! confirmed time, how banks receive payments, the position of the details, delegates, restrictions and a few counters.
+//! confirmed time, how banks receive payments, the position of the details, delegates, restrictions, the queue and a few counters.
 //!
 //! Invariants:
 //! - After the opening, only applying a record changes a row, so equal histories give equal
@@ -22,6 +22,7 @@ mod lookups;
 mod mirror;
 mod opening;
 mod payments;
+mod queue;
 mod replay;
 mod resets;
 mod restrictions;
@@ -43,15 +44,16 @@ pub use image::{ChunkSlot, ImageError, ImageImporter, ImageManifest, MAX_CHUNK_H
 use lookups::Lookups;
 pub use mirror::{Mirror, RowChanges};
 pub use opening::{OpeningAccount, OpeningError};
+pub(crate) use queue::QueuedRows;
 use rows::{
     AccountRow, BankRow, ConfirmedTimeRow, DelegateRow, DetailsPositionRow, HoldRow, IssuanceRow,
-    KeyRow, ReceiverRow, ResetRow, RestrictionRow,
+    KeyRow, OffsettingRow, QueueRow, ReceiverRow, ResetRow, RestrictionRow,
 };
 use table::{RawTable, Table};
 
 use crate::tag_table::{KeyHash, SparseTable};
 
-const TABLE_COUNT: usize = 11;
+const TABLE_COUNT: usize = 13;
 /// The tables of rules before version 4.
 const BASE_TABLE_COUNT: usize = 5;
 
@@ -91,6 +93,8 @@ pub struct Tables {
     details_position: Table<DetailsPositionRow>,
     restrictions: Table<RestrictionRow>,
     delegates: Table<DelegateRow>,
+    queue: Table<QueueRow>,
+    offsetting: Table<OffsettingRow>,
     lookups: Lookups,
     /// Whether [`Self::replay_records`] is applying changes of balances out of order.
     is_reordering: bool,
@@ -114,6 +118,8 @@ impl Tables {
             details_position,
             restrictions,
             delegates,
+            queue,
+            offsetting,
         ] = raw_tables;
         Self {
             counters,
@@ -128,6 +134,8 @@ impl Tables {
             details_position: details_position.into(),
             restrictions: restrictions.into(),
             delegates: delegates.into(),
+            queue: queue.into(),
+            offsetting: offsetting.into(),
             lookups,
             is_reordering: false,
         }
@@ -147,6 +155,8 @@ impl Tables {
             &mut self.details_position.raw,
             &mut self.restrictions.raw,
             &mut self.delegates.raw,
+            &mut self.queue.raw,
+            &mut self.offsetting.raw,
         ]
     }
 

@@ -13,6 +13,7 @@ pub mod operation;
 pub mod outcome;
 pub mod payment;
 pub mod permissions;
+pub mod queue;
 pub mod record;
 pub mod reset;
 pub mod rules;
@@ -37,6 +38,7 @@ pub use payment::{
     PaymentReturn, PaymentState, ReasonCode, Receiver, ReceivingMode,
 };
 pub use permissions::{AmountLimit, Permissions, Role, Roles};
+pub use queue::{PaymentProgress, QueueEntry, QueuedTransfer};
 pub use record::{
     ConfirmedTime, Event, Movement, Posting, Record, RecordedWrite, ReleaseReason, RepeatEvent,
     WriteEvent,

@@ -6,7 +6,8 @@ use heronfield_primitives::compact::{
 use heronfield_primitives::{PublicKey, Timestamp};
 
 use crate::{
-    AccountState, Currency, DelegateState, HoldState, OperationId, Permissions, PositionList,
+    AccountState, Currency, DelegateState, HoldState, OperationId, PaymentKey, Permissions,
+    PositionList, QueueEntry,
 };
 
 /// The number of entries in a full [`Listing`]. A shorter one is the last of its list.
@@ -36,6 +37,13 @@ pub enum ListQuery {
     },
     /// The valid delegations, for the operators and every delegate.
     Delegates,
+    /// The queued transfers from or to the bank, in the order of their keys.
+    Queue {
+        /// Whether the bank is their payee.
+        is_incoming: bool,
+        /// The last key of the previous page.
+        after: Option<PaymentKey>,
+    },
 }
 
 implement_compact_enum!(<'a> ListQuery {
@@ -44,6 +52,7 @@ implement_compact_enum!(<'a> ListQuery {
     2 => Keys,
     80 => Positions { currency, offset },
     81 => Delegates,
+    95 => Queue { is_incoming, after },
 });
 
 /// One page of the answer to a [`ListQuery`].
@@ -59,6 +68,8 @@ pub enum Listing {
     Positions(PositionList),
     /// The answer to [`ListQuery::Delegates`].
     Delegates(ListEntries<DelegateState>),
+    /// The answer to [`ListQuery::Queue`].
+    Queue(ListEntries<QueueEntry>),
 }
 
 implement_compact_enum!(<'a> Listing {
@@ -67,6 +78,7 @@ implement_compact_enum!(<'a> Listing {
     2 => Keys(keys),
     80 => Positions(list),
     81 => Delegates(delegates),
+    95 => Queue(entries),
 });
 
 /// Up to `MAX_LENGTH` entries, or none.

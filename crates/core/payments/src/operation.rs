@@ -106,6 +106,9 @@ pub enum Operation<'a> {
     GetReceiver(BankName),
     /// Reads a member's [`BankStatus`](crate::BankStatus), or answers `unknown_bank`.
     GetStatus(BankId),
+    /// Reads the [state](crate::PaymentProgress) of an offer or a queued transfer of which the bank is a party,
+    /// without its write, which may have left the state. It is `unknown_payment` once its end has left too.
+    GetPaymentState(PaymentKey),
 }
 
 implement_compact_enum!(<'a> Operation<'a> {
@@ -123,6 +126,7 @@ implement_compact_enum!(<'a> Operation<'a> {
     40 => GetPayment(key),
     41 => GetReceiver(name),
     80 => GetStatus(bank_id),
+    95 => GetPaymentState(key),
 });
 
 impl<'a> Operation<'a> {
@@ -170,13 +174,17 @@ impl<'a> Operation<'a> {
                         | Command::AddKeyWithPermissions(_)
                         | Command::Restrict(_)
                         | Command::Fund(_)
-                        | Command::Defund(_),
+                        | Command::Defund(_)
+                        | Command::QueueTransfer(_)
+                        | Command::CancelQueued(_)
+                        | Command::SetUrgent { .. },
                     ..
                 },
             )
             | Self::GetPayment(_)
             | Self::GetReceiver(_)
             | Self::GetStatus(_)
+            | Self::GetPaymentState(_)
             | Self::Query(ActivityQuery::ListOfBank { .. })
             | Self::Query(ActivityQuery::ReadDetails { .. }) => RulesVersion::V4,
             Self::Write(write) if write.command.get_reference().is_some_and(is_long) => {

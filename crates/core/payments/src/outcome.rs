@@ -17,8 +17,8 @@ use heronfield_primitives::{BankId, Digest, Timestamp};
 use crate::activity::StatementStart;
 use crate::{
     AccountId, Amount, BankStatus, Currency, DetailsPage, DirectoryEntry, HistoryRange, Listing,
-    OperationId, Page, Payment, Receiver, ReleaseReason, ResetList, TermsDigest, Transfer,
-    WriteKind,
+    OperationId, Page, Payment, PaymentProgress, Receiver, ReleaseReason, ResetList, TermsDigest,
+    Transfer, WriteKind,
 };
 
 /// An upper bound on the encoded size of one outcome, other than that of a query.
@@ -99,6 +99,8 @@ pub enum Detail {
     Details(Box<DetailsPage>),
     /// The answer to [`Operation::GetStatus`](crate::Operation::GetStatus).
     Status(Box<BankStatus>),
+    /// The answer to [`Operation::GetPaymentState`](crate::Operation::GetPaymentState).
+    Progress(Box<PaymentProgress>),
 }
 
 /// The tag of [`Detail::Page`].
@@ -125,6 +127,7 @@ implement_compact_enum!(<'a> Detail {
     41 => Receiver(receiver),
     42 => Details(page),
     80 => Status(status),
+    95 => Progress(progress),
 });
 
 /// Above the size of a receipt with the largest record and committee.

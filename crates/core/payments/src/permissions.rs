@@ -97,7 +97,7 @@ impl Roles {
             | Command::VoidHold(_)
             | Command::OfferPayment(_)
             | Command::ReturnPayment(_)
-            | Command::CancelId => Role::Pay,
+            | Command::QueueTransfer(_) | Command::CancelQueued(_) | Command::SetUrgent { .. } | Command::CancelId => Role::Pay,
             Command::SendNotice(notice) if notice.kind == NoticeKind::Recall => Role::Pay,
             Command::SendNotice(_) | Command::AnswerPayment { .. } | Command::SetReceiving(_) => {
                 Role::Answer

@@ -22,8 +22,8 @@ use heronfield_primitives::{BankId, PublicKey, Timestamp};
 
 use crate::reset::ImposedRestriction;
 use crate::{
-    BankRestriction, Command, DetailsRef, HoldState, OperationId, PaymentEndEvent, ResultCode,
-    TermsDigest, Transfer,
+    BankRestriction, Command, DetailsRef, HoldState, OperationId, PaymentEndEvent, PaymentKey,
+    ResultCode, TermsDigest, Transfer,
 };
 
 /// An upper bound on the size of one record, with its length prefix.
@@ -102,10 +102,14 @@ pub enum Event<'a> {
     ViewReset(u32),
     /// That reset imposes a restriction of the history that it has dropped.
     Restricted(Box<ImposedRestriction>),
-    /// An offer is no longer pending.
+    /// An offer is no longer pending, or a transfer no longer queued.
     PaymentEnded(Box<PaymentEndEvent>),
     /// A controller's restriction of these directions has lapsed.
     RestrictionLapsed(BankRestriction),
+    /// The `not_before` of a queued transfer has passed.
+    PaymentDue(PaymentKey),
+    /// The ledger has searched for queued transfers that can settle only together. Their ends follow.
+    QueueOffset,
 }
 
 implement_compact_enum!(<'a> Event<'a> {
@@ -126,6 +130,8 @@ implement_compact_enum!(<'a> Event<'a> {
     21 => Restricted(restriction),
     40 => PaymentEnded(ended),
     80 => RestrictionLapsed(restriction),
+    95 => PaymentDue(key),
+    96 => QueueOffset,
 });
 
 /// The calendar times on which banks rely, because `CheckTime` has answered `ok`.
@@ -234,11 +240,13 @@ impl<'a> Compact<'a> for WriteEvent<'a> {
 }
 
 impl WriteEvent<'_> {
-    /// Returns the result that the write's sender gets. For an offer that took effect, it is `offered`.
+    /// Returns the result that the write's sender gets. For an offer that took effect, it is `offered`, and
+    /// for a transfer that waits, `queued`.
     #[inline]
     pub fn get_outcome_result(&self) -> ResultCode {
         match (self.result, &self.command) {
             (ResultCode::Ok, Command::OfferPayment(_)) => ResultCode::Offered,
+            (ResultCode::Ok, Command::QueueTransfer(_)) => ResultCode::Queued,
             (result, _) => result,
         }
     }

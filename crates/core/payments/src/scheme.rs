@@ -14,7 +14,7 @@ pub const MAX_DELEGATES: usize = 64;
 /// The block time after which a controller's restriction lapses: 24 hours.
 pub const RESTRICTION_DURATION_US: u64 = DAY_US;
 /// The most banks in one [`PositionList`], which then stays below the size of a page.
-pub const MAX_POSITION_COUNT: usize = 6000;
+pub const MAX_POSITION_COUNT: usize = 5000;
 /// The length of a funder's day, which starts at midnight UTC in block time.
 pub const DAY_US: u64 = 24 * 3600 * 1_000_000;
 
@@ -144,21 +144,25 @@ pub struct BankPosition {
     pub held: i128,
     /// The sum of the credit limits.
     pub credit_limit: i128,
+    /// The sum of its queued transfers, scheduled ones included.
+    pub queued: i128,
     /// Its status.
     pub status: BankStatus,
 }
 
-implement_compact_struct!(<'a> BankPosition { bank_id, balance, held, credit_limit, status });
+implement_compact_struct!(<'a> BankPosition { bank_id, balance, held, credit_limit, queued, status });
 
 /// The positions of the members after one write.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PositionList {
     /// The sequence of that write.
     pub sequence: u64,
+    /// The number of records before the read. A queued transfer settles without a sequence of its own.
+    pub record_count: u64,
     /// The balance of the issuance account, which is minus the sum of all members' balances.
     pub issuance_balance: i128,
     /// In the order of admission. Only a network of over [`MAX_POSITION_COUNT`] members has a second page.
     pub positions: ListEntries<BankPosition, MAX_POSITION_COUNT>,
 }
 
-implement_compact_struct!(<'a> PositionList { sequence, issuance_balance, positions });
+implement_compact_struct!(<'a> PositionList { sequence, record_count, issuance_balance, positions });

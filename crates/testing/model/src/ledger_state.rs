@@ -48,6 +48,9 @@ pub struct LedgerState {
     /// The holds whose release is in the retained history. Record indexes are not modelled.
     pub ended_holds: BTreeMap<(BankId, OperationId), EndedHold>,
     pub offers: BTreeMap<PaymentKey, OfferState>,
+    /// The number of transfers that were ever queued.
+    pub arrival_count: u64,
+    pub next_offsetting_time: Timestamp,
     /// The index of the oldest record whose id is known.
     pub id_window_start: u64,
     /// The `end_segment` of the import of ids that the block awaits.
@@ -197,6 +200,17 @@ impl LedgerState {
                 public_key,
                 overlap_us,
             } => self.retire_key(bank_id, public_key, overlap_us),
+            Command::QueueTransfer(ref queued) => self.queue_transfer(
+                PaymentKey {
+                    debit_bank_id: bank_id,
+                    id: write.id,
+                },
+                queued,
+            ),
+            Command::CancelQueued(id) => self.cancel_queued(bank_id, id),
+            Command::SetUrgent { id, is_urgent } => self
+                .get_queued_mut(bank_id, id)
+                .map(|entry| entry.is_urgent = is_urgent),
             Command::Restrict(restriction) => self.restrict_bank(bank_id, restriction),
             Command::Fund(ref funding) => self.execute_funding(bank_id, funding.terms, true),
             Command::Defund(ref funding) => self.execute_funding(bank_id, funding.terms, false),

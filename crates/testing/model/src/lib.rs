@@ -14,6 +14,7 @@ mod ledger_state;
 mod listing;
 mod payments;
 mod permissions;
+mod queue;
 mod reads;
 mod replicas;
 mod resets;
@@ -134,6 +135,7 @@ impl Model {
         self.state.expire_holds();
         self.state.expire_offers();
         self.state.expire_keys();
+        self.state.advance_queue_time();
         self.state.expire_restrictions();
         self.block_keys = self.state.list_usable_keys().collect();
     }
@@ -240,6 +242,7 @@ impl Model {
             Operation::Write(_)
                 | Operation::GetTransfer { .. }
                 | Operation::GetPayment(_)
+                | Operation::GetPaymentState(_)
                 | Operation::Query(_)
                 | Operation::CheckOwner { .. }
         );
@@ -295,6 +298,7 @@ impl Model {
                 .state
                 .check_stated_owner(account_id, owner)
                 .map(|()| Detail::None),
+            Operation::GetPaymentState(key) => self.state.get_progress(bank_id, key, actual),
             Operation::GetPayment(key) => return self.check_payment_lookup(bank_id, key, actual),
             Operation::FindBank {
                 name: BankName::Account(id),

@@ -87,6 +87,13 @@ impl LedgerState {
                     .then_some(())
                     .ok_or_else(|| format!("{expected:?}"))
             }
+            (ListQuery::Queue { is_incoming, after }, Listing::Queue(entries)) => {
+                let mut expected = self.list_queue(bank_id, is_incoming);
+                let after = after.map(|key| (key.debit_bank_id, key.id));
+                expected.retain(|entry| Some((entry.terms.bank_id, entry.terms.hold_id)) > after);
+                expected.truncate(MAX_LISTING_LENGTH);
+                require_equal(&entries.to_vec(), &expected)
+            }
             (ListQuery::Delegates, Listing::Delegates(delegates)) => {
                 let mut delegates = delegates.to_vec();
                 delegates.sort_by_key(|state| state.delegation.delegate_id);

@@ -7,26 +7,53 @@ use heronfield_protocol::ResultCode::{
 };
 use heronfield_protocol::{
     BankId, BankName, Command, Currency, Detail, DetailsRef, Notice, NoticeKind, Offer,
-    OperationId, Outcome, Payment, PaymentKey, PaymentReturn, PaymentState, ReasonCode, Receiver,
-    ReceivingMode, ResultCode, Timestamp, Transfer, Write, WriteKind,
+    OperationId, Outcome, Payment, PaymentKey, PaymentProgress, PaymentReturn, PaymentState,
+    ReasonCode, Receiver, ReceivingMode, ResultCode, Timestamp, Transfer, Write, WriteKind,
 };
 
 use crate::ledger_state::{LedgerState, Verdict, require_condition};
 use crate::{Model, require_equal};
 
-/// An offer that is pending, or whose end is in the retained history.
+/// An offer or a queued transfer that has not ended, or whose end is in the retained history.
 #[derive(Clone)]
 pub struct OfferState {
     pub transfer: Transfer<'static>,
-    credit_bank_id: BankId,
-    state: PaymentState,
+    pub credit_bank_id: BankId,
+    pub state: PaymentState,
+    /// This and the next field order the queued transfers.
+    pub is_urgent: bool,
+    pub arrival_number: u64,
     /// Above 1 only if the id was used again after it had been forgotten.
-    retained_end_count: u32,
+    pub retained_end_count: u32,
 }
 
 impl OfferState {
     pub fn is_pending(&self) -> bool {
         matches!(self.state, PaymentState::Pending { .. })
+    }
+
+    /// A transfer that the operators have released in this block has expired, although it has no end yet.
+    pub fn get_state(&self, now: Timestamp) -> PaymentState {
+        match self.state {
+            PaymentState::Queued { expires_at, .. } if expires_at <= now => PaymentState::Expired,
+            state => state,
+        }
+    }
+
+    pub fn record_end(&mut self, state: PaymentState) {
+        self.state = state;
+        self.retained_end_count += 1;
+    }
+}
+
+/// Returns the result of a command that needs another `state`.
+pub fn explain_state(state: PaymentState) -> ResultCode {
+    match state {
+        PaymentState::Pending { .. } | PaymentState::Queued { .. } => UnknownPayment,
+        PaymentState::Settled => AlreadySettled,
+        PaymentState::Refused(_) | PaymentState::Rejected(_) => AlreadyRefused,
+        PaymentState::Expired => PaymentExpired,
+        PaymentState::Cancelled => ResultCode::PaymentCancelled,
     }
 }
 
@@ -78,6 +105,8 @@ impl LedgerState {
         let state = OfferState {
             transfer: transfer.clone().into_owned(),
             credit_bank_id,
+            is_urgent: false,
+            arrival_number: 0,
             retained_end_count: self
                 .offers
                 .get(&key)
@@ -88,7 +117,7 @@ impl LedgerState {
         };
         let earlier = self.offers.insert(key, state);
         require_condition(
-            earlier.is_none_or(|earlier| !earlier.is_pending()),
+            earlier.is_none_or(|earlier| earlier.state.is_final()),
             HoldExists,
         )?;
         let pending = self.offers.iter().filter(|(other, offer)| {
@@ -111,12 +140,10 @@ impl LedgerState {
         let OfferState {
             transfer, state, ..
         } = offer.cloned().ok_or(UnknownPayment)?;
-        match state {
-            PaymentState::Pending { .. } => {}
-            PaymentState::Settled => return Err(AlreadySettled),
-            PaymentState::Refused(_) | PaymentState::Rejected(_) => return Err(AlreadyRefused),
-            PaymentState::Expired => return Err(PaymentExpired),
-        }
+        require_condition(
+            matches!(state, PaymentState::Pending { .. }),
+            explain_state(state),
+        )?;
         if let Some(reason) = refusal {
             self.end_offer(key, PaymentState::Refused(reason));
             return Ok(());
@@ -133,8 +160,7 @@ impl LedgerState {
 
     fn end_offer(&mut self, key: PaymentKey, state: PaymentState) {
         let offer = self.offers.get_mut(&key).expect("the offer is pending");
-        offer.state = state;
-        offer.retained_end_count += 1;
+        offer.record_end(state);
         let (account_id, amount) = (offer.transfer.debit_account, offer.transfer.amount);
         self.get_account_mut(account_id).held.0 -= amount.0;
     }
@@ -143,9 +169,33 @@ impl LedgerState {
     pub fn forget_offer(&mut self, key: PaymentKey) {
         let offer = self.offers.get_mut(&key).expect("the offer has ended");
         offer.retained_end_count -= 1;
-        if offer.retained_end_count == 0 && !offer.is_pending() {
+        if offer.retained_end_count == 0 && offer.state.is_final() {
             self.offers.remove(&key);
         }
+    }
+
+    /// Takes the record indexes, which are not modelled, from `actual`.
+    pub fn get_progress(
+        &self,
+        bank_id: BankId,
+        key: PaymentKey,
+        actual: &Outcome,
+    ) -> Verdict<Detail> {
+        let entry = self.offers.get(&key).ok_or(UnknownPayment)?;
+        require_condition(
+            bank_id == key.debit_bank_id || bank_id == entry.credit_bank_id,
+            UnknownPayment,
+        )?;
+        let (record_index, end_record_index) = match &actual.detail {
+            Detail::Progress(progress) => (progress.record_index, progress.end_record_index),
+            _ => (0, None),
+        };
+        let state = entry.get_state(self.now);
+        Ok(Detail::Progress(Box::new(PaymentProgress {
+            record_index,
+            state,
+            end_record_index,
+        })))
     }
 
     pub fn expire_offers(&mut self) {
@@ -209,6 +259,7 @@ impl LedgerState {
         let (transfer, link) = match &write.command {
             Command::Transfer(transfer) => (transfer, None),
             Command::OfferPayment(offer) => (&offer.transfer, None),
+            Command::QueueTransfer(queued) => (&queued.transfer, None),
             Command::ReturnPayment(link) => (&link.transfer, Some(link)),
             _ => return None,
         };
@@ -216,7 +267,10 @@ impl LedgerState {
             debit_bank_id: bank_id,
             id: write.id,
         };
-        let has_effect = matches!(result, ResultCode::Ok | ResultCode::Offered);
+        let has_effect = matches!(
+            result,
+            ResultCode::Ok | ResultCode::Offered | ResultCode::Queued
+        );
         let own_currency = self.get_own_account(bank_id, transfer.debit_account).ok();
         Some(Payment {
             key,
@@ -236,7 +290,7 @@ impl LedgerState {
                 .map(|details| DetailsRef::new(details, 0)),
             state: match result {
                 ResultCode::Ok => PaymentState::Settled,
-                ResultCode::Offered => self.offers[&key].state,
+                ResultCode::Offered | ResultCode::Queued => self.offers[&key].state,
                 rejection => PaymentState::Rejected(rejection),
             },
             end_record_index: None,
@@ -260,8 +314,13 @@ impl Model {
                 UnknownPayment
             });
         }
-        if matches!(payment.state, PaymentState::Pending { .. }) {
-            payment.state = self.state.offers.get(&key).ok_or(ResultCode::IdUsed)?.state;
+        if !payment.state.is_final() {
+            payment.state = self
+                .state
+                .offers
+                .get(&key)
+                .ok_or(ResultCode::IdUsed)?
+                .get_state(self.state.now);
         }
         Ok(payment)
     }

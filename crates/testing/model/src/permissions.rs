@@ -24,7 +24,7 @@ fn list_sufficient_roles(operation: &Operation<'_>) -> &'static [Role] {
         SendNotice if is_recall => &[Role::Pay],
         AnswerPayment | SendNotice | SetReceiving => &[Role::Answer],
         Transfer | TransferGroup | CreateHold | PostHold | VoidHold | OfferPayment
-        | ReturnPayment | CancelId => &[Role::Pay],
+        | ReturnPayment | QueueTransfer | CancelQueued | SetUrgent | CancelId => &[Role::Pay],
         OpenAccount | SetAccountBlocks | CloseAccount | AddKey | RetireKey | SetEncryptionKey
         | Govern | Restrict | Fund | Defund => &[Role::Administer],
     }
@@ -93,6 +93,7 @@ impl LedgerState {
             Command::Transfer(transfer) => describe_transfer(transfer),
             Command::CreateHold(hold) => describe_transfer(&hold.transfer),
             Command::OfferPayment(offer) => describe_transfer(&offer.transfer),
+            Command::QueueTransfer(queued) => describe_transfer(&queued.transfer),
             Command::ReturnPayment(link) => describe_transfer(&link.transfer),
             Command::PostHoldInCurrency(posting) => {
                 self.list_debits(bank_id, &posting.to_recorded_command())

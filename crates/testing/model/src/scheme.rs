@@ -7,7 +7,7 @@ use heronfield_protocol::ResultCode::{
 use heronfield_protocol::{
     AccountAmount, AccountId, AccountState, ActivityQuery, Amount, BankId, BankPosition,
     BankRestriction, BankStatus, Currency, DelegateRole, DelegateState, Delegation,
-    GovernanceAction, ListQuery, Timestamp,
+    GovernanceAction, ListQuery, PaymentState, Timestamp,
 };
 
 use crate::ledger_state::{LedgerState, Verdict, require_condition};
@@ -146,6 +146,13 @@ impl LedgerState {
         {
             hold.expires_at = self.now;
         }
+        for (key, entry) in &mut self.offers {
+            if let PaymentState::Queued { expires_at, .. } = &mut entry.state
+                && key.debit_bank_id == bank_id
+            {
+                *expires_at = self.now;
+            }
+        }
         self.get_member_mut(bank_id).map(drop)
     }
 
@@ -237,6 +244,12 @@ impl LedgerState {
                 status: self.get_status(bank_id).ok()?,
                 balance: sum_field(|account| account.balance),
                 held: sum_field(|account| account.held),
+                queued: self
+                    .list_queue(bank_id, false)
+                    .iter()
+                    .filter(|entry| entry.terms.currency == currency)
+                    .map(|entry| i128::from(entry.terms.amount.0))
+                    .sum(),
                 credit_limit: sum_field(|account| account.credit_limit),
             })
         };

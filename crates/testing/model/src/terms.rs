@@ -4,6 +4,7 @@ use std::mem::take;
 
 use heronfield_protocol::{
     AccountId, Command, Compact, Currency, Reference, RulesVersion, TermsDigest, Transfer, Write,
+    WriteKind,
 };
 
 #[derive(Clone)]
@@ -17,8 +18,8 @@ pub struct Terms {
     reference: String,
     timeout_us: u64,
     pub digest: Option<TermsDigest>,
-    /// An offer has the encoding of its transfer.
-    pub is_offer: bool,
+    /// Set for an offer and a queued transfer, which have the encoding of their transfer.
+    pub waiting_kind: Option<WriteKind>,
 }
 
 impl Terms {
@@ -27,10 +28,13 @@ impl Terms {
         if let Command::PostHoldInCurrency(posting) = &command {
             command = posting.to_recorded_command();
         }
-        let is_offer = matches!(command, Command::OfferPayment(_));
-        if let Command::OfferPayment(offer) = command {
-            command = Command::Transfer(offer.transfer);
-        }
+        let waiting_kind = Some(command.get_kind())
+            .filter(|kind| matches!(kind, WriteKind::OfferPayment | WriteKind::QueueTransfer));
+        command = match command {
+            Command::OfferPayment(offer) => Command::Transfer(offer.transfer),
+            Command::QueueTransfer(queued) => Command::Transfer(queued.transfer),
+            command => command,
+        };
         let take_text = |reference: &mut Reference<'_>| take(reference).as_str().to_owned();
         let mut strip_transfer = |transfer: &mut Transfer<'_>| {
             (debit_account, currency) = (Some(transfer.debit_account), transfer.currency.take());
@@ -56,7 +60,7 @@ impl Terms {
         };
         Self {
             encoding,
-            is_offer,
+            waiting_kind,
             debit_account,
             currency,
             reference,
@@ -86,7 +90,7 @@ impl Terms {
             || self.timeout_us != other.timeout_us
             || is_contradiction(format_digest(self), format_digest(other));
         self.encoding == other.encoding
-            && (other.is_offer || !self.is_offer)
+            && (self.waiting_kind.is_none() || self.waiting_kind == other.waiting_kind)
             && !is_contradiction(self.currency, other.currency)
             && (rules == RulesVersion::V1 || !has_other_details)
     }

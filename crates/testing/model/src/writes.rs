@@ -210,11 +210,15 @@ impl Model {
         terms.infer_currency(|id| Some(self.state.get_own_account(bank_id, id).ok()?.currency));
         let mut kind = write.command.get_kind();
         let result = match self.execute_command(header, write) {
-            Ok(()) if self.state.is_automatic_offer(&write.command) => {
-                (kind, terms.is_offer) = (WriteKind::Transfer, false);
+            Ok(())
+                if self.state.is_automatic_offer(&write.command)
+                    || kind == WriteKind::QueueTransfer && !self.state.changes.is_empty() =>
+            {
+                (kind, terms.waiting_kind) = (WriteKind::Transfer, None);
                 ResultCode::Ok
             }
             Ok(()) if kind == WriteKind::OfferPayment => ResultCode::Offered,
+            Ok(()) if kind == WriteKind::QueueTransfer => ResultCode::Queued,
             verdict => verdict.err().unwrap_or(ResultCode::Ok),
         };
         // The movement of an accepted offer belongs to the offer.

@@ -41,6 +41,8 @@ const REQUIRED_PATHS: &[&str] = &[
     "payment_expired",
     "payment_returned",
     "proposal_enacted",
+    "queue_offset",
+    "queued",
     "quota_exceeded",
     "read_prefetch",
     "record_recovered",

@@ -1,4 +1,4 @@
-//! Keys with roles and limits, which sign a bank's other traffic too, and the scheme's delegates.
+//! Keys with roles and limits, which sign a bank's other traffic too, the scheme's delegates, and the queue.
 
 use heronfield_protocol::{
     AccountAmount, AccountId, ActivityQuery, Amount, AmountLimit, BankId, BankRestriction, Command,
@@ -7,6 +7,7 @@ use heronfield_protocol::{
 };
 
 use crate::Random;
+use crate::queue::QueueTraffic;
 use crate::settlement::{OperatorKeys, Sender, draw_write_id};
 
 /// They start as a supervisor, a controller and a funder.
@@ -21,6 +22,7 @@ pub struct ControlTraffic {
     delegates: [(SigningKey, DelegateRole); 3],
     /// The longest validity of a delegation.
     max_validity_us: u64,
+    queue: QueueTraffic,
     operator_keys: OperatorKeys,
     /// The bank adds and retires these.
     spare_keys: [SigningKey; 6],
@@ -47,6 +49,7 @@ impl ControlTraffic {
             first_account_id,
             delegates: roles.map(|(seed, role)| (SigningKey::from_seed([seed; 32]), role)),
             max_validity_us,
+            queue: QueueTraffic::new(bank_id, first_account_id),
             bank_id,
             operator_keys,
             spare_keys: [200, 201, 202, 203, 204, 205]
@@ -75,7 +78,8 @@ impl ControlTraffic {
     ) -> (Sender, Vec<Operation<'static>>) {
         let (index, (id, created_at)) = (random.draw_index(3), draw_write_id(now, random));
         let mut sender = Sender::Key(DELEGATE_IDS[index], self.delegates[index].0.clone().into());
-        let operation = match random.draw_index(10) {
+        let operation = match random.draw_index(14) {
+            10.. => return (Sender::Bank, self.queue.draw_operations(now, random)),
             0..3 => return self.draw_key_change(now, random),
             3..6 => {
                 let action = self.draw_action(index, now, random);

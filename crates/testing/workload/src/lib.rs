@@ -3,6 +3,7 @@
 pub mod controls;
 pub mod payment_load;
 pub mod payments;
+mod queue;
 mod random;
 pub mod redating;
 pub mod settlement;

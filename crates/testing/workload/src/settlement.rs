@@ -424,8 +424,10 @@ pub fn classify_event(event: &Event<'_>) -> Option<&'static str> {
             PaymentEnd::Refused(_) => "offer_refused",
             PaymentEnd::Rejected(_) => "offer_rejected",
             PaymentEnd::Expired => "offer_expired",
+            PaymentEnd::Cancelled => "queued_transfer_cancelled",
         }),
         Event::RestrictionLapsed(_) => Some("restriction_lapsed"),
+        Event::QueueOffset => Some("queue_offset"),
         Event::Repeat(_) => Some("repeat_recorded"),
         Event::Write(write) if write.result == ResultCode::Ok => match &write.command {
             Command::TransferGroup(group) if group.legs.iter().any(|leg| leg.hold_id.is_some()) => {

@@ -80,6 +80,12 @@ pub enum Command {
         after_help = "Example:\n  heronfield payment get 01a2b3c4-d5e6-7f80-9a1b-2c3d4e5f6071 --from-bank 1 --config network/bank-2/bank.toml"
     )]
     Payment(bank::PaymentCommand),
+    /// List, cancel and prioritize the transfers that wait for funds or for a date
+    #[command(
+        subcommand,
+        after_help = "Example:\n  heronfield queue list --config bank.toml"
+    )]
+    Queue(bank::QueueCommand),
     /// Reserve money, then post or void it
     #[command(
         subcommand,
@@ -205,6 +211,7 @@ impl Command {
             Self::Lookup(arguments) => bank::run_lookup(&arguments, output),
             Self::Account(command) => command.run_command(output),
             Self::Payment(command) => command.run_command(output),
+            Self::Queue(command) => command.run_command(output),
             Self::Hold(command) => command.run_command(output),
             Self::Statement(arguments) => run_async(bank::run_statement(&arguments, output)),
             Self::DayStatement(arguments) => run_async(bank::run_day_statement(&arguments, output)),

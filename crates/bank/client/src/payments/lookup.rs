@@ -25,6 +25,18 @@ impl Client {
         }
     }
 
+    /// Like [`Self::get_payment`], but faster for an offer or a queued transfer.
+    pub async fn get_payment_state(&self, key: PaymentKey) -> Result<PaymentState, PaymentError> {
+        match self
+            .execute_operation(Operation::GetPaymentState(key))
+            .await?
+            .detail
+        {
+            Detail::Progress(progress) => Ok(progress.state),
+            _ => Ok(self.get_payment(key).await?.state),
+        }
+    }
+
     /// Like [`Self::get_payment`], for a payment that credits this bank.
     pub(super) async fn get_incoming_payment(
         &self,
@@ -76,15 +88,18 @@ impl Client {
                 }
             }
         };
-        if matches!(payment.state, PaymentState::Pending { .. }) {
+        if !payment.state.is_final() {
             match self
-                .execute_operation(Operation::GetPayment(payment.key))
+                .execute_operation(Operation::GetPaymentState(payment.key))
                 .await
             {
                 Ok(Outcome {
-                    detail: Detail::Payment(current),
+                    detail: Detail::Progress(current),
                     ..
-                }) if current.record_index == record_index => return Ok(*current),
+                }) if current.record_index == record_index => {
+                    (payment.state, payment.end_record_index) =
+                        (current.state, current.end_record_index)
+                }
                 Err(error)
                     if error
                         .get_result_code()
@@ -98,7 +113,7 @@ impl Client {
         Ok(payment)
     }
 
-    /// Reads the bank's feed from the offer to its end, which follows within its timeout or little more.
+    /// Reads the bank's feed from the write to its end, which follows by its expiry or little later.
     async fn find_end_in_history(&self, payment: &mut Payment) -> Result<(), PaymentError> {
         let end_index = self.find_range(None, None, None).await?.record_count;
         let mut start_index = payment.record_index + 1;

@@ -4,7 +4,7 @@ use futures_util::future::try_join_all;
 use heronfield_protocol::listing::MAX_LISTING_LENGTH;
 use heronfield_protocol::{
     AccountState, ActivityQuery, BankId, BankStatus, Currency, DelegateState, Detail, HoldState,
-    KeyState, ListQuery, Listing, Operation, OperationId, PositionList,
+    KeyState, ListQuery, Listing, Operation, OperationId, PaymentKey, PositionList, QueueEntry,
 };
 
 use super::QueryError;
@@ -101,6 +101,26 @@ impl Client {
             .await?
         {
             Listing::Holds(holds) => Ok(ListPage::new(&holds, |hold| hold.hold_id)),
+            _ => Err(QueryError::MalformedReply),
+        }
+    }
+
+    /// Reads the queued transfers of `bank_id`, or with `is_incoming` those to it, from the first key above `after`.
+    /// It must be this client's bank, unless that supervises.
+    pub async fn list_queue(
+        &self,
+        bank_id: BankId,
+        is_incoming: bool,
+        after: Option<PaymentKey>,
+    ) -> Result<ListPage<QueueEntry, PaymentKey>, QueryError> {
+        match self
+            .read_bank_listing(bank_id, ListQuery::Queue { is_incoming, after })
+            .await?
+        {
+            Listing::Queue(entries) => Ok(ListPage::new(&entries, |entry| PaymentKey {
+                debit_bank_id: entry.terms.bank_id,
+                id: entry.terms.hold_id,
+            })),
             _ => Err(QueryError::MalformedReply),
         }
     }

@@ -115,7 +115,7 @@ pub enum Action {
         #[arg(long = "credits", value_name = "BOOL", action = ArgAction::Set, required = true)]
         is_credit_restricted: bool,
     },
-    /// Make all open holds of a bank expire
+    /// Make all open holds and queued transfers of a bank expire
     #[command(
         after_help = "Example:\n  heronfield governance propose p.json release-holds --bank-id 17"
     )]

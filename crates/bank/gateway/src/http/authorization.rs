@@ -20,6 +20,7 @@ fn get_required_roles(path: &str) -> Roles {
         (Some("payments"), None | Some("return" | "recall"))
         | (Some("transfers" | "transfer-batches" | "groups"), None)
         | (Some("scheme"), Some("fundings"))
+        | (Some("queue"), Some("cancel" | "priority"))
         | (Some("holds"), None | Some("post" | "void")) => Role::Pay.into(),
         (Some("accounts"), None | Some("blocks" | "close"))
         | (Some("scheme"), Some("restrictions"))

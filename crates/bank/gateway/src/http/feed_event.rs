@@ -59,7 +59,8 @@ pub struct FeedEvent {
     ///
     /// A bank's actions are `transfer`, `transfer_group`, `create_hold`, `post_hold`, `void_hold`, `open_account`,
     /// `set_account_blocks`, `close_account`, `add_key`, `retire_key`, `cancel_id`, `marker`, `tombstone`,
-    /// `offer_payment`, `answer_payment`, `return_payment`, `send_notice`, `set_encryption_key` and `set_receiving`.
+    /// `offer_payment`, `answer_payment`, `return_payment`, `send_notice`, `set_encryption_key`, `set_receiving`,
+    /// `queue_transfer`, `cancel_queued` and `set_urgent`.
     /// The operators' are `admit_bank`, `suspend_bank`, `reinstate_bank`, `set_quotas`, `revoke_key`, `replace_keys`,
     /// `add_currency`, `set_credit_limit`, `fund`, `defund`, `set_directory_entry`, `delegate`, `set_restriction` and
     /// `release_holds`. A delegate's are `restrict`, `fund` and `defund`, and `restriction_lapsed` has the nil UUID. A view reset that imposes a
@@ -81,7 +82,8 @@ pub struct FeedEvent {
 /// `account_changed` covers blocks and credit limits; `bank_changed` admission, keys, quotas, suspension, restrictions, the
 /// directory and currencies. `action` and `subject` say which.
 /// `write_applied` precedes the effects of the bank's own group, or posting or voiding of a hold.
-/// `payment_offered` is followed by one of `transfer`, `payment_refused` and `payment_expired`.
+/// `payment_offered` is followed by one of `transfer`, `payment_refused` and `payment_expired`, and
+/// `payment_queued` by one of those or `payment_cancelled`.
 /// `write_rejected` occurs in receipts but never in the feed.
 #[derive(Clone, Copy, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -90,6 +92,8 @@ enum FeedEventType {
     PaymentOffered,
     PaymentRefused,
     PaymentExpired,
+    PaymentQueued,
+    PaymentCancelled,
     Recall,
     RecallRefused,
     HoldCreated,
@@ -235,6 +239,7 @@ fn describe_record(record: &Record) -> Option<(FeedEventType, OperationId, Conte
         Event::PaymentEnded(ended) => {
             let event_type = match ended.end {
                 PaymentEnd::Expired => FeedEventType::PaymentExpired,
+                PaymentEnd::Cancelled => FeedEventType::PaymentCancelled,
                 _ => FeedEventType::PaymentRefused,
             };
             Some((event_type, ended.offer.hold_id, Content::None))
@@ -293,6 +298,7 @@ fn describe_write(write: &WriteEvent, timestamp: Timestamp) -> Option<(FeedEvent
         | Command::SetEncryptionKey(_)
         | Command::SetReceiving(_) => (FeedEventType::BankChanged, Content::None),
         Command::OfferPayment(_) => (FeedEventType::PaymentOffered, Content::None),
+        Command::QueueTransfer(_) => (FeedEventType::PaymentQueued, Content::None),
         Command::SendNotice(notice) => match notice.kind {
             NoticeKind::Recall => (FeedEventType::Recall, Content::None),
             NoticeKind::RecallRefused => (FeedEventType::RecallRefused, Content::None),
@@ -305,6 +311,8 @@ fn describe_write(write: &WriteEvent, timestamp: Timestamp) -> Option<(FeedEvent
         | Command::ReturnPayment(_)
         | Command::Fund(_)
         | Command::Defund(_)
+        | Command::CancelQueued(_)
+        | Command::SetUrgent { .. }
         | Command::Marker
         | Command::CancelId
         | Command::Tombstone

@@ -30,6 +30,10 @@ define_subject! {
     /// For `set_directory_entry`, the settlement account.
     account_id: AccountNumber,
     hold_id: Id,
+    /// The queued transfer that the action changes.
+    transfer_id: Id,
+    is_urgent: bool,
+    not_before: Time,
     /// The key that is added or ended, in hexadecimal; for `replace_keys`, the new one.
     public_key: String,
     /// The roles of an added key.
@@ -110,6 +114,14 @@ impl FeedSubject {
             } => {
                 subject.public_key = Some(public_key.to_string());
                 subject.valid_until = Some(Time(Timestamp(timestamp.0.saturating_add(overlap_us))));
+            }
+            Command::QueueTransfer(ref queued) => {
+                (subject.is_urgent, subject.not_before) =
+                    (Some(queued.is_urgent), queued.not_before.map(Time));
+            }
+            Command::CancelQueued(id) => subject.transfer_id = Some(Id(id)),
+            Command::SetUrgent { id, is_urgent } => {
+                (subject.transfer_id, subject.is_urgent) = (Some(Id(id)), Some(is_urgent))
             }
             Command::SetEncryptionKey(key) => subject.public_key = Some(key.to_string()),
             Command::SetReceiving(mode) => subject.receiving_mode = Some(mode.as_str().into()),

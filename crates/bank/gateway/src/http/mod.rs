@@ -31,6 +31,7 @@ mod payment_view;
 mod payments;
 mod permissions;
 mod problem;
+mod queue;
 mod readiness;
 mod scheme;
 mod server;
@@ -57,6 +58,7 @@ pub use event_reader::{EventBatch, EventReader, describe_records};
 pub use feed_event::FeedEvent;
 pub use inbox::InboxMessage;
 pub use payment_view::{PaymentStatus, PaymentView};
+pub use queue::QueuedTransfer;
 pub use scheme::{Delegate, MemberStatus, SchemePositions};
 pub use server::{Server, ServerError, TlsFiles};
 pub use statements::StatementEntry;
@@ -128,6 +130,9 @@ fn list_routes() -> OpenApiRouter<Arc<Gateway>> {
             payments::get_receiving_mode,
             payments::set_receiving_mode
         ))
+        .routes(routes!(queue::list_queue))
+        .routes(routes!(queue::cancel_queued_transfer))
+        .routes(routes!(queue::set_queue_priority))
         .routes(routes!(groups::create_group))
         .routes(routes!(holds::create_hold, lists::list_holds))
         .routes(routes!(holds::get_hold))

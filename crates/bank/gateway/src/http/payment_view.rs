@@ -9,7 +9,7 @@ use utoipa::ToSchema;
 
 use super::values::{AccountNumber, CurrencyCode, Decimal, Id, Time};
 
-/// Where a payment stands. Every state but `pending` is final.
+/// Where a payment stands. Every state but `pending`, `scheduled` and `queued` is final.
 #[derive(Clone, Copy, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 enum PaymentStateName {
@@ -17,6 +17,9 @@ enum PaymentStateName {
     Settled,
     Refused,
     Expired,
+    Scheduled,
+    Queued,
+    Cancelled,
 }
 
 /// A payment's key and state.
@@ -31,6 +34,7 @@ pub struct PaymentStatus {
     #[schema(nullable = false)]
     reason: Option<String>,
     /// Set for `pending`: the credited bank can accept or reject the payment before this time.
+    /// Set for `scheduled` and `queued`: the transfer settles before this time, or never.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     expires_at: Option<Time>,
@@ -50,6 +54,15 @@ impl PaymentStatus {
             PaymentState::Rejected(result) => {
                 (PaymentStateName::Refused, Some(result.to_string()), None)
             }
+            PaymentState::Queued {
+                not_before,
+                expires_at,
+            } => {
+                let name =
+                    not_before.map_or(PaymentStateName::Queued, |_| PaymentStateName::Scheduled);
+                (name, None, Some(Time(expires_at)))
+            }
+            PaymentState::Cancelled => (PaymentStateName::Cancelled, None, None),
             PaymentState::Expired => (PaymentStateName::Expired, None, None),
         };
         Self {

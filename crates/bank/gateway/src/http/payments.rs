@@ -85,6 +85,10 @@ fn describe_end(key: PaymentKey, state: PaymentState) -> Problem {
             format!("the credited bank has refused it with {reason}"),
         ),
         PaymentState::Rejected(result) => (result, format!("the ledger has rejected it: {result}")),
+        PaymentState::Cancelled => (
+            ResultCode::PaymentCancelled,
+            "the paying bank has cancelled it".into(),
+        ),
         PaymentState::Expired => (
             ResultCode::PaymentExpired,
             "it was not answered in time".into(),

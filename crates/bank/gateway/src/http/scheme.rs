@@ -55,6 +55,8 @@ struct MemberPosition {
     /// Its open holds and pending payments.
     held: Decimal,
     credit_limit: Decimal,
+    /// Its queued and scheduled transfers.
+    queued: Decimal,
     status: MemberStatus,
 }
 
@@ -64,10 +66,12 @@ pub struct SchemePositions {
     currency: CurrencyCode,
     /// The position of that write in the ledger's order.
     sequence: u64,
+    /// The positions include exactly the events with a lower `record_index`.
+    record_count: u64,
     /// Minus the sum of all members' balances.
     issuance_balance: Decimal,
     positions: Vec<MemberPosition>,
-    /// Set only if the page has 6,000 members. The next page has its own `sequence`.
+    /// Set only if the page has 5,000 members. The next page has its own `sequence`.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     next_offset: Option<u32>,
@@ -82,11 +86,13 @@ impl SchemePositions {
             balance: format_sum(position.balance),
             held: format_sum(position.held),
             credit_limit: format_sum(position.credit_limit),
+            queued: format_sum(position.queued),
             status: position.status.into(),
         });
         Self {
             currency: CurrencyCode(currency),
             sequence: list.sequence,
+            record_count: list.record_count,
             issuance_balance: format_sum(list.issuance_balance),
             next_offset: (positions.len() == MAX_POSITION_COUNT)
                 .then(|| offset.saturating_add(MAX_POSITION_COUNT as u32)),

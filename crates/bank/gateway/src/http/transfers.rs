@@ -2,15 +2,17 @@
 
 use axum::Json;
 use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
+use futures_util::future::join_all;
 use heronfield_client::WriteId;
-use heronfield_protocol::{Command, Detail, PaymentKey, ResultCode, Transfer};
+use heronfield_protocol::{Command, Detail, QueuedTransfer, Transfer};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::SharedGateway;
 use super::problem::Problem;
 use super::values::{AccountNumber, CurrencyCode, Decimal, FieldError, Id, Time, parse_reference};
-use super::writes::{WriteResponse, WriteResult, execute_write, parse_write_id};
+use super::writes::{WriteResult, build_response, parse_write_id};
 
 const MAX_BATCH_LENGTH: usize = 10_000;
 
@@ -29,13 +31,42 @@ pub(super) struct TransferRequest {
     #[serde(default)]
     #[schema(max_length = 456)]
     reference: String,
+    /// Lets the transfer wait for funds until this time, at most 5 days ahead, instead of being rejected.
+    queue_until: Option<Time>,
+    /// With `queue_until`: the transfer settles at this time at the earliest.
+    not_before: Option<Time>,
+    /// With `queue_until`: the transfer precedes, and blocks, the account's other queued transfers.
+    #[serde(default)]
+    is_urgent: bool,
 }
 
 impl TransferRequest {
-    fn parse_transfer(&self) -> Result<(WriteId, Transfer<'_>), FieldError> {
+    fn parse_command(&self) -> Result<(WriteId, Command<'_>), FieldError> {
         let accounts = [&self.debit_account, &self.credit_account];
         let transfer = build_transfer(accounts, &self.amount, &self.currency, &self.reference)?;
-        Ok((parse_write_id(&self.id, &self.created_at)?, transfer))
+        let (is_urgent, not_before) = (self.is_urgent, self.not_before.as_ref().map(|time| time.0));
+        let command = match self.queue_until {
+            Some(Time(expires_at)) if not_before >= Some(expires_at) => {
+                return Err(FieldError::new(
+                    "not_before",
+                    "expected a time before queue_until",
+                ));
+            }
+            Some(Time(expires_at)) => Command::QueueTransfer(Box::new(QueuedTransfer {
+                transfer,
+                is_urgent,
+                not_before,
+                expires_at,
+            })),
+            None if is_urgent || not_before.is_some() => {
+                return Err(FieldError::new(
+                    "queue_until",
+                    "required with not_before or is_urgent",
+                ));
+            }
+            None => Command::Transfer(transfer),
+        };
+        Ok((parse_write_id(&self.id, &self.created_at)?, command))
     }
 }
 
@@ -56,13 +87,25 @@ pub(super) fn build_transfer<'a>(
 
 /// Transfer money.
 #[utoipa::path(post, path = "/v1/transfers", tag = "transfers",
-    responses((status = OK, description = "The transfer is applied.", body = WriteResult)))]
+    responses((status = OK, description = "The transfer is applied.", body = WriteResult),
+        (status = ACCEPTED, description = "Only with `queue_until`: it is `queued`, and has moved no money yet. A repeat gives its current state.", body = WriteResult)))]
 pub(super) async fn create_transfer(
     State(gateway): SharedGateway,
     Json(request): Json<TransferRequest>,
-) -> WriteResponse {
-    let (write_id, transfer) = request.parse_transfer()?;
-    execute_write(&gateway.client, write_id, Command::Transfer(transfer)).await
+) -> Result<(StatusCode, Json<WriteResult>), Problem> {
+    let (client, (write_id, command)) = (&gateway.client, request.parse_command()?);
+    match client
+        .execute_operation(write_id.build_write(command))
+        .await
+    {
+        // The box keeps the look-up out of the future of every plain transfer.
+        answer @ Ok(_) if request.queue_until.is_some() => {
+            Box::pin(WriteResult::read_after_write(client, write_id.id, &answer))
+                .await
+                .into_response()
+        }
+        answer => Ok((StatusCode::OK, build_response(write_id, answer)?)),
+    }
 }
 
 /// Independent transfers, executed in order.
@@ -96,10 +139,10 @@ pub(super) async fn create_transfer_batch(
     }
     let mut operations = Vec::with_capacity(request.transfers.len());
     for (index, request) in request.transfers.iter().enumerate() {
-        let (write_id, transfer) = request
-            .parse_transfer()
+        let (write_id, command) = request
+            .parse_command()
             .map_err(|error| error.into_element_problem("transfers", index))?;
-        operations.push(write_id.build_write(Command::Transfer(transfer)));
+        operations.push(write_id.build_write(command));
     }
     let answers = gateway.client.execute_in_order(&operations, |_| {}).await;
     let results = request
@@ -107,9 +150,21 @@ pub(super) async fn create_transfer_batch(
         .iter()
         .zip(&answers)
         .map(|(request, answer)| WriteResult::from_answer(request.id.0, answer));
-    Ok(Json(BatchResult {
-        results: results.collect(),
-    }))
+    let (mut results, client) = (
+        Vec::from_iter(results),
+        gateway.client.with_shared_timeout(),
+    );
+    let entries = results.iter_mut().zip(&request.transfers).zip(&answers);
+    let mut updates = Vec::new();
+    for ((result, request), answer) in
+        entries.filter(|((_, request), _)| request.queue_until.is_some())
+    {
+        updates.push(async {
+            *result = WriteResult::read_after_write(&client, request.id.0, answer).await
+        });
+    }
+    join_all(updates).await;
+    Ok(Json(BatchResult { results }))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -201,15 +256,8 @@ pub(super) async fn get_transfer(
         .client
         .execute_operation(write_id.build_lookup())
         .await;
-    let mut write = WriteResult::from_answer(write_id.id, &answer);
+    let write = WriteResult::read_current(&gateway.client, write_id.id, &answer).await?;
     let outcome = answer?;
-    if outcome.result == ResultCode::Offered {
-        let key = PaymentKey {
-            debit_bank_id: gateway.client.get_bank_id(),
-            id: write_id.id,
-        };
-        write.apply_payment_state(gateway.client.get_payment(key).await?.state);
-    }
     let Detail::StoredWrite(stored) = outcome.detail else {
         return Err(Problem::from_failed_read(
             outcome.result,

@@ -2,9 +2,10 @@
 
 use axum::Json;
 use axum::http::StatusCode;
-use heronfield_client::{CallResult, Client, WriteId};
+use heronfield_client::payments::PaymentError;
+use heronfield_client::{CallResult, Client, WriteId, get_result_code};
 use heronfield_formats::time::check_not_in_future;
-use heronfield_protocol::{Command, OperationId, PaymentState, ResultCode, Timestamp};
+use heronfield_protocol::{Command, OperationId, PaymentKey, PaymentState, ResultCode, Timestamp};
 use heronfield_submission::execution::{
     WriteStatus, get_first_created_at, get_result_name, get_sequence,
 };
@@ -44,16 +45,53 @@ impl WriteResult {
         }
     }
 
-    /// Replaces the result `offered` with how the offer has ended, if it has.
-    pub(super) fn apply_payment_state(&mut self, state: PaymentState) {
-        let (status, result) = match state {
-            PaymentState::Pending { .. } => return,
-            PaymentState::Settled => (WriteStatus::Applied, ResultCode::Ok),
-            PaymentState::Refused(_) => (WriteStatus::Rejected, ResultCode::AlreadyRefused),
-            PaymentState::Rejected(result) => (WriteStatus::Rejected, result),
-            PaymentState::Expired => (WriteStatus::Rejected, ResultCode::PaymentExpired),
-        };
-        (self.status, self.result) = (status, result.as_str());
+    /// Like [`Self::from_answer`], but `offered` and `queued` are replaced with how the payment has ended, if it has.
+    pub(super) async fn read_current(
+        client: &Client,
+        id: OperationId,
+        answer: &CallResult,
+    ) -> Result<Self, PaymentError> {
+        let mut write = Self::from_answer(id, answer);
+        if let Some(ResultCode::Offered | ResultCode::Queued) = get_result_code(answer) {
+            let key = PaymentKey {
+                debit_bank_id: client.get_bank_id(),
+                id,
+            };
+            let (status, result) = match client.get_payment_state(key).await? {
+                PaymentState::Pending { .. } | PaymentState::Queued { .. } => return Ok(write),
+                PaymentState::Settled => (WriteStatus::Applied, ResultCode::Ok),
+                PaymentState::Refused(_) => (WriteStatus::Rejected, ResultCode::AlreadyRefused),
+                PaymentState::Rejected(result) => (WriteStatus::Rejected, result),
+                PaymentState::Expired => (WriteStatus::Rejected, ResultCode::PaymentExpired),
+                PaymentState::Cancelled => (WriteStatus::Rejected, ResultCode::PaymentCancelled),
+            };
+            (write.status, write.result) = (status, result.as_str());
+        }
+        Ok(write)
+    }
+
+    /// Like [`Self::read_current`] for a write. If the state cannot be read, it stays `queued`, which is not final.
+    pub(super) async fn read_after_write(
+        client: &Client,
+        id: OperationId,
+        answer: &CallResult,
+    ) -> Self {
+        let current = Self::read_current(client, id, answer).await;
+        current.unwrap_or_else(|_| Self::from_answer(id, answer))
+    }
+
+    /// Returns the HTTP status of a write that the ledger has answered.
+    pub(super) fn into_response(self) -> Result<(StatusCode, Json<Self>), Problem> {
+        match self.status {
+            WriteStatus::Applied => Ok((StatusCode::OK, Json(self))),
+            WriteStatus::Unknown => Ok((StatusCode::ACCEPTED, Json(self))),
+            WriteStatus::Rejected => Err(self.into_rejection()),
+        }
+    }
+
+    fn into_rejection(self) -> Problem {
+        let detail = format!("the ledger rejected write {}: {}", self.id.0, self.result);
+        Problem::new(StatusCode::CONFLICT, self.result, detail).with_write(self)
     }
 }
 
@@ -98,16 +136,9 @@ pub(super) async fn execute_write(
 /// cannot mistake a rejection for a payment.
 pub(super) fn build_response(write_id: WriteId, answer: CallResult) -> WriteResponse {
     let write = WriteResult::from_answer(write_id.id, &answer);
-    let problem = match answer {
-        Ok(_) if write.status == WriteStatus::Applied => return Ok(Json(write)),
-        Ok(_) => {
-            let detail = format!(
-                "the ledger rejected write {}: {}",
-                write_id.id, write.result
-            );
-            Problem::new(StatusCode::CONFLICT, write.result, detail)
-        }
-        Err(error) => error.into(),
-    };
-    Err(problem.with_write(write))
+    match answer {
+        Ok(_) if write.status == WriteStatus::Applied => Ok(Json(write)),
+        Ok(_) => Err(write.into_rejection()),
+        Err(error) => Err(Problem::from(error).with_write(write)),
+    }
 }

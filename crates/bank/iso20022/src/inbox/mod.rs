@@ -199,6 +199,13 @@ struct Source<'a> {
 impl Source<'_> {
     fn select_message(self) -> Option<(MessageType, PaymentKey)> {
         let write = match &self.record.event {
+            // A queued transfer is a plain one, whose only message is the notification of its movement.
+            _ if self.content.payment.as_ref().is_some_and(|recorded| {
+                matches!(recorded.payment.state, PaymentState::Queued { .. })
+            }) =>
+            {
+                return None;
+            }
             Event::PaymentEnded(ended) => {
                 return Some((MessageType::Status, ended.get_payment_ref().key));
             }

@@ -165,6 +165,7 @@ impl ReadBudgets {
         match operation {
             Operation::GetTransfer { .. }
             | Operation::GetPayment(_)
+            | Operation::GetPaymentState(_)
             | Operation::Query(_)
             | Operation::CheckOwner { .. } => true,
             Operation::GetHold(_) => self.rules.reports_hold_ends,

@@ -10,14 +10,16 @@ mod holds;
 mod keys;
 mod limits;
 mod payments;
+mod queue;
 mod scheme;
 mod transfers;
 
 use heronfield_protocol::{
     AccountId, BankId, BankName, ClusterId, Command, Committee, Detail, Event, Operation,
-    Permissions, PublicKey, RequestHeader, ResultCode, RuleSwitches, Timestamp, Write,
+    PaymentEnd, Permissions, PublicKey, RequestHeader, ResultCode, RuleSwitches, Timestamp, Write,
 };
 
+pub(super) use self::transfers::check_reserved_transfer;
 use crate::Tables;
 use crate::tables::rows::{AccountRow, BankRow};
 
@@ -180,6 +182,18 @@ impl<'a> Decider<'a> {
                 self.decide_new_key(&grant.new_key, grant.permissions)?
             }
             Command::RetireKey { public_key, .. } => self.decide_retirement(*public_key)?.into(),
+            Command::QueueTransfer(queued) => {
+                let (credit_bank_id, can_settle) = self.decide_queueing(id, queued)?;
+                if can_settle {
+                    write.command = Command::Transfer(queued.transfer.clone());
+                }
+                credit_bank_id.into()
+            }
+            Command::CancelQueued(id) => {
+                let ended = self.find_own_queued(*id)?.build_end(PaymentEnd::Cancelled);
+                vec![Event::PaymentEnded(ended)].into()
+            }
+            Command::SetUrgent { id, .. } => self.find_own_queued(*id).map(drop)?.into(),
             Command::Restrict(restriction) => self.decide_restriction(*restriction)?.into(),
             Command::Fund(funding) => self.decide_delegated_funding(funding.terms, true)?.into(),
             Command::Defund(funding) => self.decide_delegated_funding(funding.terms, false)?.into(),
@@ -230,6 +244,7 @@ impl<'a> Decider<'a> {
             Operation::Write(_)
             | Operation::GetHold(_)
             | Operation::GetPayment(_)
+            | Operation::GetPaymentState(_)
             | Operation::GetTransfer { .. }
             | Operation::RequireWrite { .. }
             | Operation::RequireIndex { .. }

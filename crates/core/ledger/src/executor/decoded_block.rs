@@ -277,10 +277,15 @@ impl EndKey {
 pub(super) fn get_end_key(sender_id: BankId, operation: &Operation<'_>) -> Option<EndKey> {
     let (bank_id, id, is_offer) = match operation {
         Operation::GetPayment(key)
+        | Operation::GetPaymentState(key)
         | Operation::Write(Write {
             command: Command::AnswerPayment { key, .. },
             ..
         }) => (key.debit_bank_id, key.id, true),
+        Operation::Write(Write {
+            command: Command::CancelQueued(id) | Command::SetUrgent { id, .. },
+            ..
+        }) => (sender_id, *id, true),
         Operation::Write(write) => (sender_id, write.command.get_hold_id()?, false),
         Operation::GetHold(hold_id) => (sender_id, *hold_id, false),
         _ => return None,

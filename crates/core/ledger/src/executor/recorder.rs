@@ -6,8 +6,8 @@ use std::mem::ManuallyDrop;
 use heronfield_protocol::record::MAX_RECORD_BYTES;
 use heronfield_protocol::{
     AccountState, ActivityQuery, ApprovedProposal, BankId, Command, Committee, Compact, Detail,
-    Details, DetailsRef, Event, IdImport, ListQuery, Outcome, Record, ResultCode, Timestamp,
-    WriteEvent,
+    Details, DetailsRef, Event, IdImport, ListQuery, Outcome, PaymentKey, Record, ResultCode,
+    Timestamp, WriteEvent,
 };
 
 use super::epochs::to_replica_change;
@@ -109,6 +109,11 @@ impl<'a> Recorder<'a> {
     #[inline]
     pub fn get_tables(&self) -> &Tables {
         self.tables
+    }
+
+    /// See [`Tables::find_funded_queued`].
+    pub fn find_funded_queued(&mut self) -> Option<PaymentKey> {
+        self.tables.find_funded_queued()
     }
 
     /// Applies and encodes the record of `event`, and returns its index.

@@ -346,6 +346,7 @@ impl Runner<'_, '_> {
                     Err(result) => Err(result),
                 }
             }
+            Operation::GetPaymentState(key) => self.look_up_progress(sender, key, operation_index),
             read => self.build_decider(sender).answer_read(&read),
         };
         Ok(match answer {

@@ -12,7 +12,7 @@ use std::mem::offset_of;
 use heronfield_prefetch::PREFETCH_BURST_SIZE;
 use heronfield_protocol::{
     AccountId, BankId, Command, Compact, Currency, Event, FormatError, OperationId, PaymentEnd,
-    PublicKey, Record, ResultCode, Timestamp, Transfer, WriteEvent,
+    PaymentKey, PublicKey, Record, ResultCode, Timestamp, Transfer, WriteEvent,
 };
 
 use super::rows::{AccountRow, BankRow, IssuanceRow, KeyRow};
@@ -158,7 +158,11 @@ impl Tables {
                 self.remove_hold(hold.bank_id, hold.hold_id, false)
             }
             Event::PaymentEnded(ref ended) => {
-                self.remove_hold(ended.offer.bank_id, ended.offer.hold_id, true)?;
+                let key = ended.get_payment_ref().key;
+                match self.find_queued(key) {
+                    Some(_) => self.update_queued(key, |row| *row = Default::default())?,
+                    None => self.remove_hold(key.debit_bank_id, key.id, true)?,
+                }
                 match ended.end {
                     PaymentEnd::Settled => self.apply_transfer(&ended.offer.build_transfer()),
                     _ => Ok(()),
@@ -167,6 +171,11 @@ impl Tables {
             Event::KeyExpired(public_key) => self.limit_key(public_key, KeyRow::ENDED),
             Event::KeyRevoked(public_key) => self.mark_key_revoked(public_key),
             Event::RestrictionLapsed(restriction) => self.remove_restriction(restriction),
+            Event::PaymentDue(key) => self.update_queued(key, |row| row.not_before = 0),
+            Event::QueueOffset => {
+                self.set_offsetting_time();
+                Ok(())
+            }
             Event::ViewReset(reset_number) => {
                 self.insert_reset(reset_number);
                 Ok(())
@@ -261,6 +270,7 @@ impl Tables {
             | Command::PostHoldInCurrency(_)
             | Command::VoidHold(_)
             | Command::AnswerPayment { .. }
+            | Command::CancelQueued(_)
             | Command::TransferGroup(_) => Ok(()),
             Command::Marker | Command::CancelId | Command::Tombstone | Command::SendNotice(_) => {
                 Ok(())
@@ -279,6 +289,14 @@ impl Tables {
             } => {
                 let expires_at = self.counters.timestamp.0.saturating_add(overlap_us);
                 self.limit_key(public_key, Timestamp(expires_at))
+            }
+            Command::QueueTransfer(ref queued) => self.insert_queued(write, queued),
+            Command::SetUrgent { id, is_urgent } => {
+                let key = PaymentKey {
+                    debit_bank_id: write.bank_id,
+                    id,
+                };
+                self.update_queued(key, |row| row.is_urgent = is_urgent.into())
             }
             Command::Restrict(restriction) => self.add_restriction(restriction, false),
             Command::Fund(ref funding) | Command::Defund(ref funding) => {
@@ -330,6 +348,9 @@ impl Tables {
             return Err(ApplyError::Amount(account_id, amount));
         }
         self.lookups.positions[account.position_index as usize] += i128::from(amount);
+        if amount > 0 {
+            self.lookups.queue.record_credit(row_index, account);
+        }
         self.accounts
             .set_field(row_index, offset_of!(AccountRow, balance), balance);
         Ok(())
@@ -376,7 +397,9 @@ impl Tables {
         account_id: AccountId,
         credit_limit: i64,
     ) -> Result<(), ApplyError> {
-        let account = self.accounts.get_row_mut(self.locate_account(account_id)?);
+        let row_index = self.locate_account(account_id)?;
+        let account = self.accounts.get_row_mut(row_index);
+        self.lookups.queue.record_credit(row_index, account);
         let previous = std::mem::replace(&mut account.credit_limit, credit_limit);
         self.lookups.exposures[account.position_index as usize].credit_limit +=
             i128::from(credit_limit) - i128::from(previous);

@@ -4,7 +4,7 @@
 //! function of the history.
 
 use heronfield_protocol::{
-    AccountId, Amount, BankId, Digest, Event, Hold, HoldState, OperationId, PaymentEnd,
+    AccountId, Amount, BankId, Digest, Event, Hold, HoldState, OperationId, PaymentEnd, PaymentKey,
     ReleaseReason, Timestamp,
 };
 
@@ -17,9 +17,18 @@ impl Tables {
         Some(self.describe_hold(row_index))
     }
 
+    /// With `is_offer`, a queued transfer counts too.
     pub(crate) fn has_hold_row(&self, bank_id: BankId, id: OperationId, is_offer: bool) -> bool {
         match is_offer {
-            true => self.lookups.offer_indexes.contains_key(&(bank_id, id)),
+            true => {
+                self.lookups.offer_indexes.contains_key(&(bank_id, id))
+                    || self
+                        .find_queued(PaymentKey {
+                            debit_bank_id: bank_id,
+                            id,
+                        })
+                        .is_some()
+            }
             false => self.lookups.hold_indexes.contains_key(&(bank_id, id)),
         }
     }
@@ -154,6 +163,9 @@ impl Tables {
         self.lookups.free_hold_indexes.insert(row_index);
         let debit = self.accounts.get_row_mut(row.account_indexes[0]);
         debit.held -= row.amount;
+        self.lookups
+            .queue
+            .record_credit(row.account_indexes[0], debit);
         self.lookups.exposures[debit.position_index as usize].held -= i128::from(row.amount);
         match is_offer {
             true => *self.lookups.offer_counts.entry(bank_id).or_default() -= 1,

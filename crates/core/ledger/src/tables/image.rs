@@ -278,7 +278,7 @@ impl Tables {
             }
             self.lookups.add_hold(row_index, row);
         }
-        Ok(())
+        self.index_queue()
     }
 }
 

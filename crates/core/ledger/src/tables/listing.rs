@@ -50,17 +50,23 @@ impl Tables {
                         balance: self.lookups.get_position(bank_index, currency),
                         held: exposure.held,
                         credit_limit: exposure.credit_limit,
+                        queued: exposure.queued,
                         status: self.get_status(bank_index),
                     }
                 });
                 Listing::Positions(PositionList {
                     sequence: self.get_sequence(),
+                    record_count: self.get_record_count(),
                     issuance_balance: self.get_position(BankId::OPERATORS, currency),
                     positions: ListEntries::collect_page(positions),
                 })
             }
             ListQuery::Delegates => Listing::Delegates(ListEntries::collect_page(
                 self.iterate_delegations(timestamp),
+            )),
+            ListQuery::Queue { is_incoming, after } => Listing::Queue(ListEntries::collect_page(
+                self.iterate_queue(bank_id, is_incoming, after)
+                    .map(super::QueuedRows::to_entry),
             )),
             ListQuery::Keys => Listing::Keys(ListEntries::collect_page(
                 self.iterate_valid_keys(bank_index)

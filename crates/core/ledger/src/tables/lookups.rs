@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use heronfield_protocol::{AccountId, BankId, Bic, Currency, OperationId, PublicKey, Timestamp};
 
 use super::account_index::AccountIndex;
+use super::queue::QueueIndex;
 use super::rows::{AccountRow, BankRow, HoldRow, KeyRow};
 use crate::hash_seed::{HashSeed, SeededMap};
 use crate::tag_table::{KeyHash, SparseTable};
@@ -43,13 +44,15 @@ pub(crate) struct Lookups {
     pub restriction_ends: BTreeSet<(Timestamp, u32, usize)>,
     /// By the index of a delegate's row in the banks table: that of its row in the delegates table.
     pub delegate_indexes: BTreeMap<u32, u32>,
+    pub queue: QueueIndex,
 }
 
-/// The sums of the held amounts and of the credit limits of some accounts.
+/// The sums of the held amounts, the credit limits and the queued transfers of some accounts.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Exposure {
     pub held: i128,
     pub credit_limit: i128,
+    pub queued: i128,
 }
 
 impl From<&AccountRow> for Exposure {
@@ -57,6 +60,7 @@ impl From<&AccountRow> for Exposure {
         Self {
             held: row.held.into(),
             credit_limit: row.credit_limit.into(),
+            queued: 0,
         }
     }
 }
@@ -65,6 +69,7 @@ impl std::ops::AddAssign for Exposure {
     fn add_assign(&mut self, other: Self) {
         self.held += other.held;
         self.credit_limit += other.credit_limit;
+        self.queued += other.queued;
     }
 }
 
@@ -92,6 +97,7 @@ impl Lookups {
             exposures: Vec::new(),
             restriction_ends: BTreeSet::new(),
             delegate_indexes: BTreeMap::new(),
+            queue: QueueIndex::default(),
         }
     }
 

@@ -75,6 +75,8 @@ impl Tables {
             &self.details_position.raw,
             &self.restrictions.raw,
             &self.delegates.raw,
+            &self.queue.raw,
+            &self.offsetting.raw,
         ];
         fold_samples(tables, sample_number)
     }

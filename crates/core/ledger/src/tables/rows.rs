@@ -33,7 +33,9 @@ pub struct AccountRow {
     pub is_closed: u8,
     /// Whether the directory names this account for its bank and currency.
     pub is_settlement: u8,
-    pub reserved: [u8; 13],
+    /// Whether a queued transfer waits for its funds, so that a credit to any other account needs no look-up.
+    pub has_queue: u8,
+    pub reserved: [u8; 12],
 }
 
 impl AccountRow {
@@ -238,4 +240,29 @@ pub(crate) struct DelegateRow {
     /// The day of `daily_total`, from 1970.
     pub day_number: u64,
     pub daily_total: i64,
+}
+
+/// A queued transfer, or all zeros.
+#[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+pub(crate) struct QueueRow {
+    pub id: [u8; 16],
+    pub amount: i64,
+    /// 0 once it is due.
+    pub not_before: u64,
+    pub expires_at: u64,
+    /// The index of the record of its write.
+    pub record_index: u64,
+    /// The indexes of the rows of the debit and the credit account.
+    pub account_indexes: [u32; 2],
+    pub is_urgent: u32,
+    pub reserved: u32,
+}
+
+/// The block time of the last search for queued transfers that settle together.
+#[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+pub(crate) struct OffsettingRow {
+    pub timestamp: u64,
+    pub reserved: [u64; 3],
 }

@@ -93,6 +93,14 @@ fn agree_with_the_model_on_controls_through_expiry_and_restarts() {
                 verdict.unwrap_or_else(|mismatch| panic!("seed={seed}: {mismatch}"));
                 results.extend(outcomes.iter().map(|outcome| outcome.result.as_str()));
             }
+            model.finish_block();
+            assert!(
+                model.iterate_accounts().all(|(id, account)| ledger
+                    .follower
+                    .get_account(account.account_id)
+                    == Some((id, account))),
+                "seed={seed}"
+            );
             let expired_count = ledger.follower.get_first_retained_index() as usize;
             model.expire_records(&ledger.history.records[..expired_count]);
             ledger.now.0 += random.draw_number(0..50_000);
@@ -114,6 +122,10 @@ fn agree_with_the_model_on_controls_through_expiry_and_restarts() {
         "bank_restricted",
         "delegated_funding",
         "restriction_lapsed",
+        "queued",
+        "payment_cancelled",
+        "already_settled",
+        "queue_offset",
     ] {
         assert!(results.contains(expected), "results={results:?}");
     }

@@ -4,6 +4,7 @@ use heronfield_protocol::ResultCode::*;
 use heronfield_protocol::*;
 
 use crate::harness::*;
+use crate::queue::build_queueing;
 use crate::resets::execute_reset;
 use crate::scheme::{DEBITS, build_funding};
 
@@ -150,6 +151,15 @@ pub fn list_commands(ledger: &mut TestLedger) -> Vec<(Command<'static>, &'static
         (build_return(transfer), "pay"),
         (build_notice(NoticeKind::Recall), "pay"),
         (Command::CancelId, "pay"),
+        (build_queueing(build_transfer(1, 2, 5)), "pay"),
+        (Command::CancelQueued(id), "pay"),
+        (
+            Command::SetUrgent {
+                id,
+                is_urgent: true,
+            },
+            "pay",
+        ),
         (Command::AnswerPayment { key, refusal }, "answer"),
         (build_notice(NoticeKind::RecallRefused), "answer"),
         (Command::SetReceiving(ReceivingMode::Answer), "answer"),
@@ -240,7 +250,13 @@ fn limit_every_kind_of_debit_and_leave_the_id_to_another_key() {
     let mut ledger = start_ledger("pay", Some(100));
     let hold = ledger.build_write(build_hold(build_transfer(1, 2, 101)));
     assert_eq!(ledger.submit_write(1, &hold).result, Ok);
-    let builders = [Command::Transfer, build_hold, build_offer, build_return];
+    let builders = [
+        Command::Transfer,
+        build_hold,
+        build_offer,
+        build_return,
+        build_queueing,
+    ];
     // Accounts 10 and 11 are in USD.
     let transfers = [build_transfer(1, 2, 101), build_transfer(10, 11, 1)];
     let commands = transfers

@@ -18,6 +18,7 @@ mod parallel_replay;
 mod payments;
 mod properties;
 mod proposals;
+mod queue;
 mod read_costs;
 mod repeats;
 mod replays;

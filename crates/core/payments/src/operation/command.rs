@@ -8,7 +8,7 @@ use heronfield_primitives::{Digest, PublicKey};
 use super::{AccountId, Governance, KeyGrant, NewKey, OperationId, Reference};
 use crate::{
     Amount, BankRestriction, Currency, EncryptionKey, Funding, Notice, Offer, PaymentKey,
-    PaymentReturn, Permissions, ReasonCode, ReceivingMode,
+    PaymentReturn, Permissions, QueuedTransfer, ReasonCode, ReceivingMode,
 };
 
 /// The largest number of legs in a [`Group`].
@@ -109,6 +109,17 @@ pub enum Command<'a> {
     Fund(Box<Funding<'a>>),
     /// A funder moves money from an account to the issuance account, without using credit.
     Defund(Box<Funding<'a>>),
+    /// Is executed and recorded as a [`Self::Transfer`] if it can settle now. Otherwise it is `queued`.
+    QueueTransfer(Box<QueuedTransfer<'a>>),
+    /// Ends the bank's queued transfer with this id.
+    CancelQueued(OperationId),
+    /// Changes the priority of one of the bank's queued transfers.
+    SetUrgent {
+        /// Its id.
+        id: OperationId,
+        /// Whether it is urgent from now on.
+        is_urgent: bool,
+    },
 }
 
 implement_compact_enum!(<'a> Command<'a> {
@@ -137,15 +148,19 @@ implement_compact_enum!(<'a> Command<'a> {
     81 => Restrict(restriction),
     82 => Fund(funding),
     83 => Defund(funding),
+    95 => QueueTransfer(queued),
+    96 => CancelQueued(id),
+    97 => SetUrgent { id, is_urgent },
 });
 
 impl<'a> Command<'a> {
-    /// Returns the transfer of a payment: a plain transfer, an offer or a return.
+    /// Returns the transfer of a payment: a plain or queued transfer, an offer or a return.
     #[inline]
     pub fn get_payment_transfer(&self) -> Option<&Transfer<'a>> {
         match self {
             Self::Transfer(transfer) => Some(transfer),
             Self::OfferPayment(offer) => Some(&offer.transfer),
+            Self::QueueTransfer(queued) => Some(&queued.transfer),
             Self::ReturnPayment(payment_return) => Some(&payment_return.transfer),
             _ => None,
         }
@@ -153,7 +168,13 @@ impl<'a> Command<'a> {
 
     /// Returns whether a write with this command may have [details](super::Write::details).
     pub fn can_have_details(&self) -> bool {
-        self.get_payment_transfer().is_some() || matches!(self, Self::SendNotice(_))
+        matches!(
+            self,
+            Self::Transfer(_)
+                | Self::OfferPayment(_)
+                | Self::ReturnPayment(_)
+                | Self::SendNotice(_)
+        )
     }
 
     /// Returns the key that this command adds.

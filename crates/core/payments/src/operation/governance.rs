@@ -79,7 +79,7 @@ pub enum GovernanceAction {
     Delegate(Delegation),
     /// Restricts these directions until the operators lift that, and lifts the others.
     SetRestriction(BankRestriction),
-    /// Makes all open holds of a bank expire now. Its offers end within their own timeout.
+    /// Makes all open holds and queued transfers of a bank expire now. Its offers end within their own timeout.
     ReleaseHolds(BankId),
 }
 

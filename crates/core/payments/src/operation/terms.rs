@@ -124,6 +124,7 @@ impl Command<'_> {
     /// Everything is a term, except the expiry and the approvals of a proposal, and a currency that
     /// only one of the commands names. Of an offer, only the transfer is. An offer repeats a transfer,
     /// as which it may have been recorded. A transfer never repeats an offer, which may not have settled.
+    /// The same holds for a queued transfer.
     pub fn has_same_terms(&self, other: &Command<'_>) -> bool {
         self.has_same_core_terms(other)
             && self.get_reference() == other.get_reference()
@@ -139,6 +140,12 @@ impl Command<'_> {
             }
             (Command::Transfer(first), Command::OfferPayment(second)) => {
                 is_same_movement(first, &second.transfer)
+            }
+            (Command::Transfer(first), Command::QueueTransfer(second)) => {
+                is_same_movement(first, &second.transfer)
+            }
+            (Command::QueueTransfer(first), Command::QueueTransfer(second)) => {
+                is_same_movement(&first.transfer, &second.transfer)
             }
             (Command::OfferPayment(first), Command::OfferPayment(second)) => {
                 is_same_movement(&first.transfer, &second.transfer)

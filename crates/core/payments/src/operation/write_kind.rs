@@ -60,4 +60,7 @@ define_write_kinds! {
     Restrict = 81 "restrict",
     Fund = 82 "fund",
     Defund = 83 "defund",
+    QueueTransfer = 95 "queue_transfer",
+    CancelQueued = 96 "cancel_queued",
+    SetUrgent = 97 "set_urgent",
 }

@@ -154,6 +154,10 @@ define_result_codes! {
     LimitExceeded = 111 "limit_exceeded",
     /// The scheme has restricted the debits of the paying bank, or the credits of the receiving one.
     BankRestricted = 112 "bank_restricted",
+    /// The transfer waits for funds or for its date, and has moved no money yet. Look the payment up for its state.
+    Queued = 120 "queued",
+    /// The paying bank has cancelled the queued transfer, which moved no money.
+    PaymentCancelled = 121 "payment_cancelled",
     /// The rules version to activate is not the one after the active one.
     WrongRulesVersion = 109 "wrong_rules_version",
 }

@@ -8,7 +8,7 @@ use heronfield_primitives::{BankId, Timestamp};
 use super::{PaymentKey, PaymentRef, ReasonCode};
 use crate::{Command, DetailsRef, HoldState, RecordedWrite, ResultCode, TermsDigest, Transfer};
 
-/// How an offer has ended.
+/// How an offer or a queued transfer has ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PaymentEnd {
     /// The credited bank accepted it, and the money has moved.
@@ -19,10 +19,12 @@ pub enum PaymentEnd {
     Rejected(ResultCode),
     /// It had no answer within its timeout.
     Expired,
+    /// The paying bank has cancelled the queued transfer.
+    Cancelled,
 }
 
 implement_compact_enum!(<'a> PaymentEnd {
-    0 => Settled, 1 => Refused(reason), 2 => Rejected(result), 3 => Expired,
+    0 => Settled, 1 => Refused(reason), 2 => Rejected(result), 3 => Expired, 95 => Cancelled,
 });
 
 impl PaymentEnd {
@@ -32,11 +34,12 @@ impl PaymentEnd {
             Self::Settled => ResultCode::AlreadySettled,
             Self::Refused(_) | Self::Rejected(_) => ResultCode::AlreadyRefused,
             Self::Expired => ResultCode::PaymentExpired,
+            Self::Cancelled => ResultCode::PaymentCancelled,
         }
     }
 }
 
-/// The one record that ends an offer and releases its funds. If it settles, it is the movement.
+/// The one record that ends a queued transfer, or an offer and its reservation. If it settles, it is the movement.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PaymentEndEvent {
     /// The reservation, whose `hold_id` is the id of the payment.
@@ -77,7 +80,7 @@ impl PaymentEndEvent {
     }
 }
 
-/// Where a payment stands. Every state but `Pending` is final.
+/// Where a payment stands. Every state but `Pending` and `Queued` is final.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PaymentState {
     /// The funds are reserved, and the credited bank may answer.
@@ -91,12 +94,22 @@ pub enum PaymentState {
     Refused(ReasonCode),
     /// The ledger rejected the write, or the transfer once it was accepted.
     Rejected(ResultCode),
-    /// The credited bank did not answer in time.
+    /// The credited bank did not answer in time, or the queued transfer did not settle in time.
     Expired,
+    /// The transfer waits for funds, or for `not_before`.
+    Queued {
+        /// Set until the ledger has reached that time.
+        not_before: Option<Timestamp>,
+        /// The first block time at which it cannot settle.
+        expires_at: Timestamp,
+    },
+    /// The paying bank has cancelled the queued transfer.
+    Cancelled,
 }
 
 implement_compact_enum!(<'a> PaymentState {
     0 => Pending { expires_at }, 1 => Settled, 2 => Refused(reason), 3 => Rejected(result), 4 => Expired,
+    95 => Queued { not_before, expires_at }, 96 => Cancelled,
 });
 
 impl PaymentState {
@@ -107,7 +120,17 @@ impl PaymentState {
             Self::Settled => "settled",
             Self::Refused(_) | Self::Rejected(_) => "refused",
             Self::Expired => "expired",
+            Self::Queued {
+                not_before: None, ..
+            } => "queued",
+            Self::Queued { .. } => "scheduled",
+            Self::Cancelled => "cancelled",
         }
+    }
+
+    /// Returns whether the state can no longer change.
+    pub fn is_final(self) -> bool {
+        !matches!(self, Self::Pending { .. } | Self::Queued { .. })
     }
 }
 
@@ -118,6 +141,7 @@ impl From<PaymentEnd> for PaymentState {
             PaymentEnd::Refused(reason) => Self::Refused(reason),
             PaymentEnd::Rejected(result) => Self::Rejected(result),
             PaymentEnd::Expired => Self::Expired,
+            PaymentEnd::Cancelled => Self::Cancelled,
         }
     }
 }
@@ -178,6 +202,10 @@ impl RecordedWrite<'_> {
             Command::OfferPayment(offer) => PaymentState::Pending {
                 expires_at: Timestamp(self.timestamp.0.saturating_add(offer.timeout_us)),
             },
+            Command::QueueTransfer(queued) => PaymentState::Queued {
+                not_before: queued.not_before,
+                expires_at: queued.expires_at,
+            },
             _ => PaymentState::Settled,
         };
         let link = match &write.command {
@@ -195,8 +223,7 @@ impl RecordedWrite<'_> {
             transfer: write.command.get_payment_transfer()?.clone().into_owned(),
             details: write.details.as_deref().copied(),
             state,
-            end_record_index: (!matches!(state, PaymentState::Pending { .. }))
-                .then_some(self.record_index),
+            end_record_index: state.is_final().then_some(self.record_index),
             original: link.map(|link| link.original),
             return_reason: link.map(|link| link.reason),
         })

@@ -151,6 +151,7 @@ impl OutcomeChecker {
                 .for_each(|outcome| coverage.count_path(outcome.result.as_str()));
             model.check_request(request.get_header(), request.get_payload(), &outcomes)?;
         }
+        model.finish_block();
         let expired_count = self.executor.get_tables().get_first_retained_index() as usize;
         model.expire_records(&self.history.records[..expired_count]);
         Ok(payloads)

@@ -80,7 +80,9 @@ fn build_details(number: u64) -> Vec<u8> {
 
 fn to_end_state(state: PaymentState) -> Result<EndState> {
     Ok(match state {
-        PaymentState::Pending { .. } => bail!("a final state is pending"),
+        PaymentState::Pending { .. } | PaymentState::Queued { .. } | PaymentState::Cancelled => {
+            bail!("an offer has the final state {}", state.as_str())
+        }
         PaymentState::Settled => EndState::Settled,
         PaymentState::Refused(_) | PaymentState::Rejected(_) => EndState::Refused,
         PaymentState::Expired => EndState::Expired,

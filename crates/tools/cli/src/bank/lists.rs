@@ -7,7 +7,7 @@ use heronfield_console::Output;
 use heronfield_console::parsers::parse_bank_id;
 use heronfield_console::progress::start_spinner;
 use heronfield_formats::time::format_time;
-use heronfield_protocol::BankId;
+use heronfield_protocol::{BankId, QueueEntry};
 use serde_json::{Value, json};
 
 use super::ConnectionOptions;
@@ -58,6 +58,25 @@ pub(super) fn print_holds(options: &ListOptions, output: &Output) -> Result<()> 
         "expires_at",
     ];
     print_list("holds", &holds, describe_hold, columns, output)
+}
+
+pub(super) fn print_queue(options: &ListOptions, is_incoming: bool, output: &Output) -> Result<()> {
+    let client = options.connection.open_connection()?.client;
+    let bank_id = options.bank_id.unwrap_or(client.get_bank_id());
+    let entries = read_pages(|after| client.list_queue(bank_id, is_incoming, after))?;
+    let columns = [
+        "id",
+        "debit_account",
+        "credit_account",
+        "amount",
+        "currency",
+        "is_urgent",
+        "not_before",
+        "expires_at",
+    ];
+    let describe_entry =
+        |entry: &QueueEntry| json!(heronfield_gateway::http::QueuedTransfer::from(entry));
+    print_list("transfers", &entries, describe_entry, columns, output)
 }
 
 pub(super) fn print_keys(connection: &ConnectionOptions, output: &Output) -> Result<()> {

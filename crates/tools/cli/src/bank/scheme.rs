@@ -25,7 +25,7 @@ pub enum SchemeCommand {
     Positions {
         /// The ISO 4217 code
         currency: Currency,
-        /// The number of members to skip; one answer has up to 6,000
+        /// The number of members to skip; one answer has up to 5,000
         #[arg(long, value_name = "COUNT", default_value = "0")]
         offset: u32,
         /// The reader's connection.
@@ -159,6 +159,7 @@ fn print_positions(
             format_sum(position.balance),
             format_sum(position.held),
             format_sum(position.credit_limit),
+            format_sum(position.queued),
             format_status(position.status),
         ]
     });
@@ -168,7 +169,17 @@ fn print_positions(
             offset as usize + rows.len()
         );
     }
-    let table = format_table(["BANK", "BALANCE", "HELD", "CREDIT LIMIT", "STATUS"], rows);
+    let table = format_table(
+        [
+            "BANK",
+            "BALANCE",
+            "HELD",
+            "CREDIT LIMIT",
+            "QUEUED",
+            "STATUS",
+        ],
+        rows,
+    );
     let (sequence, issuance) = (list.sequence, format_sum(list.issuance_balance));
     let text = format!(
         "{table}\n\nAt sequence {sequence}, the issuance account has {issuance} {currency}."

@@ -7,6 +7,7 @@ use heronfield_protocol::{AccountId, Amount, Command, Currency, Reference, Resul
 
 use super::BankConnection;
 use super::details::PaymentOptions;
+use super::queue::QueueOptions;
 use super::write::{FailedRead, ReferenceOption, WriteOptions};
 
 /// What `transfer` and `hold create` share.
@@ -37,15 +38,22 @@ pub struct SendArguments {
     transfer: TransferArguments,
     #[command(flatten)]
     payment: PaymentOptions,
+    #[command(flatten)]
+    queue: QueueOptions,
 }
 
 /// Sends one transfer and prints its outcome.
 pub fn run_transfer(
-    SendArguments { transfer, payment }: &SendArguments,
+    SendArguments {
+        transfer,
+        payment,
+        queue,
+    }: &SendArguments,
     output: &Output,
 ) -> Result<()> {
     let Some(name) = payment.to_bank else {
-        return transfer.execute_command(Command::Transfer, output);
+        queue.check_times()?;
+        return transfer.execute_command(|transfer| queue.build_command(transfer), output);
     };
     let (reference, details) = (
         transfer.reference.parse_reference()?,

@@ -169,7 +169,7 @@ impl WriteReport {
     }
 }
 
-/// Executes `command`, prints its result, and fails unless the result is `ok` or `offered`.
+/// Executes `command`, prints its result, and fails unless the result is `ok`, `offered` or `queued`.
 pub fn execute_write(
     connection: &BankConnection,
     write_id: WriteId,
@@ -204,7 +204,10 @@ fn run_write(
         .print_report(output)
         .with_context(|| describe_retry(write_id))?;
     ensure!(
-        matches!(outcome.result, ResultCode::Ok | ResultCode::Offered),
+        matches!(
+            outcome.result,
+            ResultCode::Ok | ResultCode::Offered | ResultCode::Queued
+        ),
         "the ledger rejected id {id}: {}",
         outcome.result
     );

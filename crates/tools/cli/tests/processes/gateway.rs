@@ -8,6 +8,7 @@ mod monitoring;
 mod payments;
 mod postings;
 mod proposals;
+mod queue;
 mod receipts;
 mod roles;
 mod scheme;

@@ -57,9 +57,7 @@ impl Decider<'_> {
         )?;
         let debit_bank_id = self.sender.header.bank_id;
         require_condition(
-            self.tables
-                .find_offer(PaymentKey { debit_bank_id, id })
-                .is_none(),
+            !self.tables.has_hold_row(debit_bank_id, id, true),
             ResultCode::HoldExists,
         )?;
         let (bank_count, total_count) = self.tables.count_offers(debit_bank_id);

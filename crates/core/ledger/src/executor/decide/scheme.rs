@@ -113,7 +113,10 @@ impl<'a> Decider<'a> {
             ListQuery::Delegates => {
                 require_condition(!self.tables.is_member(bank_index), ResultCode::MissingRole)
             }
-            ListQuery::Accounts { .. } | ListQuery::Holds { .. } | ListQuery::Keys => Ok(()),
+            ListQuery::Accounts { .. }
+            | ListQuery::Holds { .. }
+            | ListQuery::Keys
+            | ListQuery::Queue { .. } => Ok(()),
         }
     }
 }

@@ -46,33 +46,52 @@ impl<'a> Decider<'a> {
     pub(super) fn check_parties(
         &self,
         transfer: &Transfer<'_>,
-        [debit, credit]: Parties<'a>,
+        parties: Parties<'a>,
     ) -> Verdict<(&'a AccountRow, &'a AccountRow)> {
-        let debit = debit?;
-        require_condition(transfer.amount.0 > 0, ResultCode::InvalidAmount)?;
-        require_condition(
-            transfer.debit_account != transfer.credit_account,
-            ResultCode::SameAccount,
-        )?;
-        let credit = credit?;
-        let currency = transfer.currency.map(|currency| currency.to_bytes());
-        require_condition(
-            currency == Some(debit.currency) && currency == Some(credit.currency),
-            ResultCode::CurrencyMismatch,
-        )?;
-        require_condition(
-            debit.is_closed | credit.is_closed == 0,
-            ResultCode::AccountClosed,
-        )?;
-        require_condition(
-            debit.is_debit_blocked | credit.is_credit_blocked == 0,
-            ResultCode::AccountBlocked,
-        )?;
-        if self.tables.has_stopped_banks() {
-            check_statuses(self.tables, [debit.bank_index, credit.bank_index])?;
-        }
-        Ok((debit, credit))
+        check_parties(self.tables, transfer, parties)
     }
+}
+
+/// Checks a transfer whose funds are reserved or have been checked.
+pub fn check_reserved_transfer(
+    tables: &Tables,
+    transfer: &Transfer<'_>,
+    accounts: [&AccountRow; 2],
+) -> Verdict<()> {
+    let (debit, credit) = check_parties(tables, transfer, accounts.map(Ok))?;
+    check_overflow(debit, credit, transfer.amount.0)
+}
+
+#[inline(always)]
+fn check_parties<'a>(
+    tables: &Tables,
+    transfer: &Transfer<'_>,
+    [debit, credit]: Parties<'a>,
+) -> Verdict<(&'a AccountRow, &'a AccountRow)> {
+    let debit = debit?;
+    require_condition(transfer.amount.0 > 0, ResultCode::InvalidAmount)?;
+    require_condition(
+        transfer.debit_account != transfer.credit_account,
+        ResultCode::SameAccount,
+    )?;
+    let credit = credit?;
+    let currency = transfer.currency.map(|currency| currency.to_bytes());
+    require_condition(
+        currency == Some(debit.currency) && currency == Some(credit.currency),
+        ResultCode::CurrencyMismatch,
+    )?;
+    require_condition(
+        debit.is_closed | credit.is_closed == 0,
+        ResultCode::AccountClosed,
+    )?;
+    require_condition(
+        debit.is_debit_blocked | credit.is_credit_blocked == 0,
+        ResultCode::AccountBlocked,
+    )?;
+    if tables.has_stopped_banks() {
+        check_statuses(tables, [debit.bank_index, credit.bank_index])?;
+    }
+    Ok((debit, credit))
 }
 
 /// Checks the paying and the receiving bank, given the indexes of their rows.

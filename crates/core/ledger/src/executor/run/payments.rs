@@ -1,7 +1,8 @@
 //! Finds the state of a payment: its write, and then its offer in the tables or its end record.
 
 use heronfield_protocol::{
-    Command, Detail, Event, Outcome, PaymentEndEvent, PaymentKey, PaymentState, Record, ResultCode,
+    BankId, Command, Detail, Event, Outcome, PaymentEndEvent, PaymentKey, PaymentProgress,
+    PaymentState, Record, ResultCode,
 };
 
 use super::Runner;
@@ -36,20 +37,15 @@ impl Runner<'_, '_> {
                 _ => ResultCode::UnknownPayment,
             });
         }
-        if let PaymentState::Pending { expires_at } = payment.state {
-            if self.recorder.get_tables().find_offer(key).is_none() {
-                // A repeat keeps the write in the state for longer than its end, which the archive then has.
-                let Some((record_index, ended)) = self.find_payment_end(key, operation_index)
-                else {
-                    return Ok(Outcome {
-                        detail: Detail::RecordIndex(payment.record_index),
-                        ..self.build_outcome(ResultCode::IdUsed)
-                    });
-                };
-                (payment.state, payment.end_record_index) = (ended.end.into(), Some(record_index));
-            } else if expires_at <= self.recorder.timestamp {
-                payment.state = PaymentState::Expired;
-            }
+        if !payment.state.is_final() {
+            // A repeat keeps the write in the state for longer than its end, which the archive then has.
+            let Some((_, progress)) = self.find_progress(key, operation_index) else {
+                return Ok(Outcome {
+                    detail: Detail::RecordIndex(payment.record_index),
+                    ..self.build_outcome(ResultCode::IdUsed)
+                });
+            };
+            (payment.state, payment.end_record_index) = (progress.state, progress.end_record_index);
         }
         Ok(Outcome {
             detail: Detail::Payment(Box::new(payment)),
@@ -57,22 +53,94 @@ impl Runner<'_, '_> {
         })
     }
 
-    /// Returns how the offer ended if `command` answers one that was made to the sender, and
-    /// otherwise `unknown_payment`.
+    pub(super) fn look_up_progress(
+        &self,
+        sender: Sender<'_>,
+        key: PaymentKey,
+        operation_index: usize,
+    ) -> Result<Detail, ResultCode> {
+        let (_, progress) = self
+            .find_progress(key, operation_index)
+            .filter(|&(payee_id, _)| [key.debit_bank_id, payee_id].contains(&sender.header.bank_id))
+            .ok_or(ResultCode::UnknownPayment)?;
+        Ok(Detail::Progress(Box::new(progress)))
+    }
+
+    /// Returns the credited bank and the state of an offer or a queued transfer, unless its end has left the state.
+    fn find_progress(
+        &self,
+        key: PaymentKey,
+        operation_index: usize,
+    ) -> Option<(BankId, PaymentProgress)> {
+        let tables = self.recorder.get_tables();
+        let (terms, record_index, state, end_record_index) =
+            if let Some(rows) = tables.find_queued(key) {
+                let entry = rows.to_entry();
+                let (not_before, expires_at) = (entry.not_before, entry.terms.expires_at);
+                (
+                    entry.terms,
+                    rows.row.record_index,
+                    PaymentState::Queued {
+                        not_before,
+                        expires_at,
+                    },
+                    None,
+                )
+            } else if let Some(pending) = tables.find_offer(key) {
+                let expires_at = pending.offer.expires_at;
+                (
+                    pending.offer,
+                    pending.offer_record_index,
+                    PaymentState::Pending { expires_at },
+                    None,
+                )
+            } else {
+                let (index, ended) = self.find_payment_end(key, operation_index)?;
+                (
+                    ended.offer,
+                    ended.offer_record_index,
+                    ended.end.into(),
+                    Some(index),
+                )
+            };
+        let has_expired = !state.is_final() && terms.expires_at <= self.recorder.timestamp;
+        let progress = PaymentProgress {
+            record_index,
+            state: if has_expired {
+                PaymentState::Expired
+            } else {
+                state
+            },
+            end_record_index,
+        };
+        Some((terms.credit_bank_id, progress))
+    }
+
+    /// Returns how the payment ended if `command` answers an offer to the sender or changes a queued
+    /// transfer of the sender, and otherwise `unknown_payment`.
     pub(super) fn explain_unknown_payment(
         &self,
         sender: Sender<'_>,
         command: &Command<'_>,
         operation_index: usize,
     ) -> ResultCode {
-        let Command::AnswerPayment { key, .. } = *command else {
-            return ResultCode::UnknownPayment;
+        let bank_id = sender.header.bank_id;
+        let ended = match *command {
+            Command::AnswerPayment { key, .. } => self
+                .find_payment_end(key, operation_index)
+                .filter(|(_, ended)| ended.offer.credit_bank_id == bank_id),
+            Command::CancelQueued(id) | Command::SetUrgent { id, .. } => self.find_payment_end(
+                PaymentKey {
+                    debit_bank_id: bank_id,
+                    id,
+                },
+                operation_index,
+            ),
+            _ => None,
         };
-        self.find_payment_end(key, operation_index)
-            .filter(|(_, ended)| ended.offer.credit_bank_id == sender.header.bank_id)
-            .map_or(ResultCode::UnknownPayment, |(_, ended)| {
-                ended.end.to_result()
-            })
+        ended.map_or(ResultCode::UnknownPayment, |(_, ended)| {
+            ended.end.to_result()
+        })
     }
 
     fn find_payment_end(

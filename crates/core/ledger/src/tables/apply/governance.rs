@@ -55,7 +55,10 @@ impl Tables {
             GovernanceAction::SetRestriction(restriction) => {
                 self.replace_restriction(restriction)?
             }
-            GovernanceAction::ReleaseHolds(bank_id) => self.expire_bank_holds(bank_id),
+            GovernanceAction::ReleaseHolds(bank_id) => {
+                self.expire_bank_holds(bank_id);
+                self.expire_bank_queue(bank_id)?;
+            }
             GovernanceAction::ChangeReplicas(change) => self.replace_operator_keys(&change)?,
         }
         Ok(())

@@ -160,11 +160,13 @@ fn enforce_log_and_reload_named_tokens() {
         &[],
         &["accept", "receiving", "refuse-recall", "reject"],
         &[
+            "cancel",
             "fundings",
             "groups",
             "holds",
             "payments",
             "post",
+            "priority",
             "recall",
             "return",
             "transfer-batches",

@@ -59,7 +59,7 @@ fn read_positions(supervisor: &Client) -> PositionList {
     list
 }
 
-/// Replays the supervisor's feed, and compares the balances with each of `lists` at its sequence.
+/// Replays the supervisor's feed, and compares the balances with each of `lists` at its position.
 /// Returns the sequence of the last debit of bank 1.
 fn verify_feed(supervisor: &Client, lists: &[PositionList]) -> u64 {
     let opening_balance =
@@ -71,8 +71,8 @@ fn verify_feed(supervisor: &Client, lists: &[PositionList]) -> u64 {
             Err(error) if QueryError::is_transient(error) => continue,
             result => result.unwrap(),
         };
-        for (_, record) in page.entries.iterate_records() {
-            while let Some(list) = lists.next_if(|list| list.sequence < record.sequence) {
+        for (record_index, record) in page.entries.iterate_records() {
+            while let Some(list) = lists.next_if(|list| list.record_count <= record_index) {
                 for position in list.positions.iter() {
                     let change = changes.get(&position.bank_id).unwrap_or(&0);
                     assert_eq!(

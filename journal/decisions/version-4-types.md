@@ -6,7 +6,7 @@ Streams, the replicas' id index, epochs, payment details and the scheme's contro
 The reset records and the confirmed time showed what collides: tags, the order of new tables, and fields of `StateSummary`.
 
 Declaring all types in code first was rejected. Every `match` would need arms that do nothing, and a feature that is not finished would leave tags that decode but have no rule.
-So this page fixes the shapes, and each type lands with its first user. The id index, payments, epochs and routes have since been built, and their own entries list what differs from this plan; the controls have not.
+So this page fixes the shapes, and each type lands with its first user. The id index, payments, epochs, routes and controls have since been built, and their own entries list what differs from this plan.
 
 ## What exists
 

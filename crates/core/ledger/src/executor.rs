@@ -182,7 +182,8 @@ impl Executor {
         })
     }
 
-    /// Makes an unknown id that is dated before `genesis_time` `too_old`.
+    /// Makes an unknown id that is dated before `genesis_time` `too_old`. While that is in the future,
+    /// the limit is one request lifetime before the calendar time instead.
     pub fn with_genesis_time(self, genesis_time: Timestamp) -> Self {
         Self {
             genesis_time,

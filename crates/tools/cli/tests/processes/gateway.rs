@@ -470,7 +470,8 @@ fn report_an_unknown_outcome_without_a_quorum() {
 fn find_members_and_change_keys_only_if_allowed() {
     let cluster = TestCluster::start_cluster("");
     let restricted = Gateway::start_gateway(&cluster, 1, "");
-    let expected = json!({ "bank_id": 2, "settlement_account": "2" });
+    let status = json!({ "is_suspended": false, "is_debit_restricted": false, "is_credit_restricted": false });
+    let expected = json!({ "bank_id": 2, "settlement_account": "2", "status": status });
     assert_eq!(restricted.get_json("/v1/banks/2/EUR"), (200, expected));
     assert_eq!(restricted.get_json("/v1/banks/NONEDEFF/EUR").0, 404);
 

@@ -63,14 +63,18 @@ async fn execute_call(client: &Client, feed: &Mutex<Option<Feed>>, call: &Value)
     let values = call["operations"].as_array().into_iter().flatten();
     let operations = Vec::from_iter(values.map(parse_operation));
     let results = match call["method"].as_str().expect("method") {
-        "execute_operation" => vec![client.execute_operation(operations[0].clone()).await],
+        "execute_operation" | "indexed_execute_operation" => {
+            vec![client.execute_operation(operations[0].clone()).await]
+        }
         "execute_batch" => client.execute_batch(&operations).await,
         "submit_operations" => {
             let (sender, receiver) = tokio::sync::oneshot::channel();
             client.submit_operations(&operations, |results| drop(sender.send(results.to_vec())));
             receiver.await.unwrap()
         }
-        "execute_in_order" => client.execute_in_order(&operations, |_| {}).await,
+        "execute_in_order" | "indexed_execute_in_order" => {
+            client.execute_in_order(&operations, |_| {}).await
+        }
         "open_feed" => {
             *feed.lock().await = Some(client.open_feed(call["cursor"].as_u64()));
             Vec::new()

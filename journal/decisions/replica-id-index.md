@@ -75,8 +75,9 @@ An index that each built from its own archive would split the state root. So the
 | Imported runs that precede the others and are never merged | Two kinds of run in every step, and a manifest file that changes without a step |
 | **A governed import, with expiry suspended until then** | The import is the ordinary index, built by the ordinary steps, and the replicas continue from it. Transfer, backup and audit needed no change |
 
-No table records that an import is pending: records have expired and `ids_root` is absent. A new UUIDv7 is exempt from the refusal, so that the commands and most gateways keep paying.
-That relies on an id's time being at most half an hour ahead of its use. The approval checks the operator's own replica, because a root that nobody holds would stop execution.
+No table records that an import is pending: records have expired and `ids_root` is absent. A UUIDv7 with a later time than the expired records was first exempt from the refusal, so that most payments would continue.
+An independent test then paid one twice whose generator had run on local time, hours ahead. Nothing is exempt now. A fixed tag in the SDK's own ids would identify them, but would leave too few random bits.
+The approval checks the operator's own replica, because a root that nobody holds would stop execution.
 
 What the banks' index did and the replicas do not:
 

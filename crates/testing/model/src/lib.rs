@@ -63,8 +63,6 @@ pub struct Model {
     unindexed_count: u32,
     /// Whether the current operation does.
     is_unindexed: bool,
-    /// Whether its actual result is `index_behind`.
-    is_answered_index_behind: bool,
     writes: BTreeMap<(BankId, OperationId), FirstWrite>,
     first_retained_index: u64,
     id_window: IdWindow,
@@ -94,7 +92,6 @@ impl Model {
             skipped_result: ResultCode::Throttled,
             unindexed_count: 0,
             is_unindexed: false,
-            is_answered_index_behind: false,
             writes: BTreeMap::new(),
             first_retained_index: 0,
             id_window: IdWindow::new(parameters),
@@ -219,7 +216,6 @@ impl Model {
         let bank_id = header.bank_id;
         let throttled = Outcome::new(ResultCode::Throttled, self.sequence);
         self.is_unindexed = self.unindexed_count > 0;
-        self.is_answered_index_behind = actual.result == ResultCode::IndexBehind;
         self.unindexed_count = self.unindexed_count.saturating_sub(1);
         if let Some(count) = self.skipped_count.checked_sub(1) {
             self.skipped_count = match self.state.rules >= RulesVersion::V3 {

@@ -88,10 +88,7 @@ impl Model {
             ResultCode::IndexBehind,
         )?;
         if write.is_none() {
-            require_condition(
-                !self.may_be_unimported(bank_id, id),
-                ResultCode::IndexBehind,
-            )?;
+            require_condition(!self.may_be_unimported(bank_id), ResultCode::IndexBehind)?;
             require_condition(
                 self.id_window.find_record_index((bank_id, id)).is_none(),
                 ResultCode::IdUsed,
@@ -104,12 +101,10 @@ impl Model {
         Ok(write)
     }
 
-    /// The model does not know the times of the retained records, so it accepts either answer for a UUIDv7.
-    fn may_be_unimported(&self, bank_id: BankId, id: OperationId) -> bool {
+    fn may_be_unimported(&self, bank_id: BankId) -> bool {
         self.state.import_end_segment.is_some()
             && bank_id != BankId::OPERATORS
             && self.horizons.contains_key(&bank_id)
-            && (id.get_created_at().is_none() || self.is_answered_index_behind)
     }
 
     fn is_above_horizon(&self, bank_id: BankId, created_at: Option<Timestamp>) -> bool {

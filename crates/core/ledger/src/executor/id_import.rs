@@ -1,12 +1,12 @@
 //! The time between an upgrade and the import of the ids that expired under earlier rules.
 //!
 //! Only the archives have those ids, and archives differ between replicas. So the operators build an id index
-//! from theirs, and enact its root. Until then the ledger refuses each id that may be in it, and no segment expires,
-//! so that the imported index ends where the retained history begins.
+//! from theirs, and enact its root. Until then a bank with expired writes can use no new id, and no segment expires,
+//! so that the imported index ends where the retained history begins. Not even a new UUIDv7 is exempt: its generator
+//! may have been ahead of the time of its first use.
 
 use heronfield_protocol::{
-    BankId, BlockContext, Command, GovernanceAction, IdImport, OperationId, ResultCode, Timestamp,
-    WriteEvent,
+    BankId, BlockContext, Command, GovernanceAction, IdImport, ResultCode, Timestamp, WriteEvent,
 };
 
 use super::{Executor, HistoryReader};
@@ -17,8 +17,6 @@ use crate::tables::rows::BankRow;
 pub(super) struct PendingImport {
     /// The oldest retained segment.
     pub end_segment: u64,
-    /// A UUIDv7 with a later time was generated after those records, with a margin for the bank's clock.
-    max_id_time: Timestamp,
 }
 
 impl PendingImport {
@@ -36,32 +34,14 @@ impl PendingImport {
         {
             return None;
         }
-        let oldest = executor.index.get_finished_summaries().get_oldest_segment();
-        let max_timestamp = oldest.map_or(context.timestamp, |segment| segment.last_timestamp);
         Some(Self {
             end_segment: first_retained_index / parameters.segment_record_count,
-            max_id_time: Timestamp(
-                max_timestamp
-                    .0
-                    .saturating_add(parameters.min_retention_us / 2),
-            ),
         })
     }
 
-    /// Returns whether `bank` may have used `id` in one of those records. A UUIDv7 whose time is after
-    /// `request_expires_at` was not generated from a clock.
-    pub fn may_include(
-        self,
-        bank: &BankRow,
-        id: OperationId,
-        request_expires_at: Timestamp,
-    ) -> bool {
-        // A proposal's date is signed, so the horizon stops it.
-        bank.bank_id != BankId::OPERATORS.0
-            && bank.is_within_horizon(Timestamp(0))
-            && id
-                .get_created_at()
-                .is_none_or(|time| time <= self.max_id_time || time > request_expires_at)
+    /// Returns whether those records may have ids of `bank`. A proposal's date is signed, so the horizon stops it.
+    pub fn may_include(bank: &BankRow) -> bool {
+        bank.bank_id != BankId::OPERATORS.0 && bank.is_within_horizon(Timestamp(0))
     }
 }
 

@@ -12,12 +12,13 @@ use bytes::Bytes;
 use heronfield_prefetch::{PREFETCH_BURST_SIZE, prefetch_lines};
 use heronfield_protocol::outcome::OutcomeEncoder;
 use heronfield_protocol::{
-    ActivityQuery, BlockContext, ClusterId, Command, Operation, OperationId, Outcome, ResultCode,
-    Timestamp, WriteEvent,
+    ActivityQuery, BlockContext, ClusterId, Command, Operation, Outcome, ResultCode, Timestamp,
+    WriteEvent,
 };
 
 use super::decide::{Decider, Sender};
 use super::decoded_block::{RequestPlan, Step};
+use super::id_import::PendingImport;
 use super::plan::BlockPlan;
 use super::recorder::Recorder;
 use super::repeats::PendingRepeats;
@@ -153,7 +154,7 @@ impl Runner<'_, '_> {
         let (Some(slot), false) = (
             self.recorder.index.find_free_slot(hash, end),
             self.is_too_old(sender, Some(write.created_at))
-                || self.is_unindexed(sender, write.id, operation_index),
+                || self.is_unindexed(sender, operation_index),
         ) else {
             return Ok(None);
         };
@@ -301,14 +302,14 @@ impl Runner<'_, '_> {
         prefetch_lines(&self.hints[next_indexes]);
     }
 
-    /// Returns whether `id` may have expired although neither the id index nor that of a requirement has it.
+    /// Returns whether the operation's id may have expired although no index has it.
     #[inline(always)]
-    fn is_unindexed(&self, sender: Sender<'_>, id: OperationId, operation_index: usize) -> bool {
+    fn is_unindexed(&self, sender: Sender<'_>, operation_index: usize) -> bool {
         operation_index < self.unindexed_end
-            || self.recorder.pending_import.is_some_and(|import| {
-                let bank = self.recorder.get_tables().get_bank(sender.bank_index);
-                import.may_include(bank, id, sender.header.expires_at)
-            })
+            || self.recorder.pending_import.is_some()
+                && PendingImport::may_include(
+                    self.recorder.get_tables().get_bank(sender.bank_index),
+                )
     }
 
     /// `created_at` is `None` for a look-up that does not know it.

@@ -129,16 +129,12 @@ fn build_dated_id(time: Timestamp) -> OperationId {
 #[test]
 fn refuse_each_id_that_may_have_expired_under_earlier_rules_until_the_import() {
     let (mut ledger, first) = expire_transfer(RulesVersion::V3);
-    let (old_time, import) = (START_TIME, ledger.build_import());
+    let retained_write = ledger.build_write(Command::Marker);
+    ledger.submit_write(1, &retained_write);
+    let import = ledger.build_import();
     (ledger.rules, ledger.now.0) = (RulesVersion::V4, ledger.now.0 + 1_000_000);
     let mut new_write = ledger.build_write(build_transfer_command(1, 2, 1));
-    let (new_id, future_time) = (new_write.id, Timestamp(ledger.now.0 + 2_000_000));
-    for id in [
-        first.id,
-        new_id,
-        build_dated_id(old_time),
-        build_dated_id(future_time),
-    ] {
+    for id in [first.id, new_write.id, build_dated_id(ledger.now)] {
         new_write.id = id;
         let operations = [
             build_lookup(&new_write),
@@ -150,10 +146,14 @@ fn refuse_each_id_that_may_have_expired_under_earlier_rules_until_the_import() {
         );
         ledger.restart_executor(id.0[15]);
     }
-    // No segment expires meanwhile, however many records follow.
+    // A retained id is answered. No segment expires meanwhile, however many records follow.
     for _ in 0..200 {
-        new_write.id = build_dated_id(ledger.now);
-        assert_eq!(ledger.submit_write(1, &new_write).result, Ok);
+        assert_eq!(
+            ledger
+                .submit_write(1, &redate_write(&retained_write, ledger.now))
+                .result,
+            Ok
+        );
     }
     assert_eq!(ledger.build_import(), import);
 
@@ -174,7 +174,7 @@ fn refuse_each_id_that_may_have_expired_under_earlier_rules_until_the_import() {
         ledger.submit_command(1, build_transfer_command(1, 2, 1)),
         Ok
     );
-    assert_eq!(ledger.get_balance(1), 794);
+    assert_eq!(ledger.get_balance(1), 994);
     expire_all_records(&mut ledger);
 }
 

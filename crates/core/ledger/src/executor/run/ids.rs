@@ -43,7 +43,7 @@ impl Runner<'_, '_> {
             }
             Ok(None) => {
                 let created_at = Some(get_earliest_date(rules, self.genesis_time, &write));
-                match self.check_unused(sender, write.id, created_at, operation_index) {
+                match self.check_unused(sender, created_at, operation_index) {
                     Ok(()) => return self.run_new_write(sender, write, operation_index),
                     Err(ResultCode::IdUsed) if !self.is_too_old(sender, Some(write.created_at)) => {
                         let verdict = self.build_decider(sender).check_repeat(&write);
@@ -142,7 +142,7 @@ impl Runner<'_, '_> {
             },
             Ok(None) => {
                 let created_at = Some(created_at).filter(|time| time.0 != 0);
-                let verdict = self.check_unused(sender, id, created_at, operation_index);
+                let verdict = self.check_unused(sender, created_at, operation_index);
                 self.build_refusal(
                     verdict.err().unwrap_or(ResultCode::NotFound),
                     operation_index,
@@ -194,11 +194,10 @@ impl Runner<'_, '_> {
     fn check_unused(
         &self,
         sender: Sender<'_>,
-        id: OperationId,
         created_at: Option<Timestamp>,
         operation_index: usize,
     ) -> Result<(), ResultCode> {
-        if self.is_unindexed(sender, id, operation_index) {
+        if self.is_unindexed(sender, operation_index) {
             Err(ResultCode::IndexBehind)
         } else if self.expired_records.contains_key(&operation_index) {
             Err(ResultCode::IdUsed)

@@ -97,10 +97,9 @@ fn pay_no_redated_id_of_a_release_before_or_after_the_import() {
         cluster.restart_replicas(0..4);
         let refusal = resend_expired_row(&cluster);
         assert_eq!(refusal.expect_failure("import-ids").exit_code, Some(3));
-        for accounts in ["--from 5 --to 1", "--from 1 --to 5"] {
-            let transfer = format!("transfer {accounts} --amount 1 --config bank-1/bank.toml");
-            cluster.run_command(&transfer).expect_success();
-        }
+        // The time in a UUIDv7 does not prove that it is unused.
+        let transfer = "transfer --from 1 --to 5 --amount 1 --config bank-1/bank.toml";
+        cluster.run_command(transfer).expect_failure("index_behind");
         import_ids(&cluster, "");
         cluster.kill_replicas(0..4);
         cluster.restart_replicas(1..4);

@@ -43,7 +43,7 @@ and a quorum signs a checkpoint in one step. It checks the design, not the code.
 | 7 to 10; 10 to 7 | A liar | 2,509,512; 2,798,694 |
 | Two replacements in a row | A liar that stays; one that leaves | 1,443,591; 5,939,019 |
 
-Four searches were stopped at 16 million states without a violation: 4 to 7 with a reset at any later time, and two replacements with a fault or with a reset in two variants.
+Five searches were stopped at 16 million states without a violation: 4 to 7 with a reset at any later time, and two replacements with a fault or with a reset, in two variants each.
 The model finds a violation if a reset ignores fast votes, counts only the old voters or uses their f, if any passed fence or a fresh record is trusted, or if two of four are replaced.
 It finds a deadlock if no fence is trusted. Comparing a fence with only the newest first view was not refuted within the state limit.
 

@@ -189,8 +189,13 @@ impl<Token> Session<Token> {
                 }
             }
             Input::Message(replica, BankMessage::Reply(reply)) => {
+                let action_count = actions.len();
                 self.record_view(replica, reply.view, now.monotonic, actions);
-                self.count_reply(replica, reply, now.monotonic, actions)
+                self.count_reply(replica, reply, now.monotonic, actions);
+                // Most replies complete nothing. What is due has its deadline, and so gets a tick.
+                if actions.len() == action_count {
+                    return;
+                }
             }
             Input::Message(
                 replica,

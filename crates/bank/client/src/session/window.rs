@@ -72,7 +72,9 @@ impl Window {
         self.in_flight_count == 0
             || self.in_flight_count < MAX_WINDOW_BYTES / MAX_OPEN_BYTES
                 && self.deliveries.count_in_flight_bytes() + byte_count <= self.limit_bytes
-                && self.count_free_bytes() >= byte_count
+                // The burst is always free, and is cheaper to test than the deliveries.
+                && (self.deliveries.count_in_flight_bytes() + byte_count <= self.burst_bytes
+                    || self.count_free_bytes() >= byte_count)
     }
 
     fn count_free_bytes(&self) -> usize {

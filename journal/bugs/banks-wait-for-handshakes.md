@@ -20,3 +20,6 @@ A session ranks its connections, starting at a random replica, and states the ra
 f+1 connections of 1,800 banks take 3.1 s at the measured rate, and all seven 7.2 s. The test now passes, with that order in the simulator's model. One run of the command above, on four cores that a load average of 160 shared, still had a bank that waited 5.05 s. A quiet host was not tried.
 
 Dialing only f+1 replicas at first was rejected: it needs failure handling in the SDK, and delays the others when nothing is saturated.
+
+**The limit.** A bank needs f+1 replies, so 1,800 need 5,400 handshakes, and the ranks already put those first. Below about 1,100 a second no order meets 5 s. Resuming TLS sessions would need ticket keys that
+survive a power loss, and was not built. `answer_1800_banks_within_5_s_after_a_power_loss_at_950_handshakes_per_second` is an expected failure.

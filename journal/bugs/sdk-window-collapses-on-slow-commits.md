@@ -53,3 +53,4 @@ Estimating the share from the spacing of answers was rejected: a fair queue serv
 
 A session now keeps the highest rate of its last 7.5 s for 1.5 times the latency of a request without a queue, if that is below half of the timeout. All sessions' earlier rates add up to what the cluster has carried, so this
 builds no queue as a larger burst or target would. Both cases without an announcement pass unchanged. The 20 sessions on one saturated link were not run again; credit now limits them.
+The simulator's test of slow syncs also passes if sessions ignore the announcements. They stay for a session that starts during slow syncs, which has no earlier rate.

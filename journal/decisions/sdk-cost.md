@@ -27,3 +27,21 @@ Fewer threads are rejected: they add over 20 ms to the p99, probably because eac
 
 The gain is 12%, not 50%. What remains is per message: one send, f+2 receives and one signature for each request of 2.3 transfers.
 Only fewer requests or fewer replies would change that, and both cost latency. Skipping the timers for replies that complete no quorum was not built: those functions are 4% of the profile, mostly cache misses that counting the reply would take over.
+
+## The roofline, and a second profile
+
+A request needs one signature (11 µs), one send with its loopback delivery (9 µs) and four receives (about 3 µs each). With 1 µs per operation, 31,000 requests/s are about 1.1 cores, against 4.7 measured.
+
+At 50,000/s on a busy host, the network threads were 83% of the samples and the generator's threads 15%. No function has over 5%, except the context switch:
+
+| Part | Share of the samples |
+|---|---|
+| Context switches; a third is the generator, which sleeps before each arrival | 15% |
+| Other kernel time, spread over TCP, `epoll` and locks | 31% |
+| Ed25519 | 7% |
+| The session's timers, window and queue | About 7% |
+| The event loop, mostly cache misses on its connections | 4% |
+| Allocation | 4% |
+
+A reply that completes nothing now skips the session's timers, and the window tests its burst before its deliveries. Those functions were about 4% of the samples, and the gain was not timed.
+**Half is not reached,** and no local change would reach it. It needs fewer wake-ups or fewer replies, which add latency, or replies as datagrams that one call receives for many sessions.

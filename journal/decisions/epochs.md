@@ -28,7 +28,7 @@ No call was unanswered. The longest commit gap was 25 ms without injected delay,
 
 ## Checked
 
-The simulator's `membership` profile draws resizes, [observers](observers.md) and several epochs in a row, with a liar and power losses. Seeds 0 to 99 found one defect, in the harness.
+The simulator's `membership` profile draws resizes, [observers](observers.md) and several epochs in a row, with a liar and power losses. Seeds 0 to 199 found one defect, in the harness.
 
 Of the 28 mutations added to [`mutations/`](../../mutations), three survived at first and got new tests: `skip-handshake-on-entry`, `rank-without-epoch` and `leave-before-seal-is-stored`.
 Removing the bound on joining voters changes nothing, because the bound on leaving voters implies it for up to three changes.

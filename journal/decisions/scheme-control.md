@@ -17,3 +17,8 @@ Further keys of bank 0 were rejected: all delegates would share its ids and its 
 | The scheme's feed is the ordinary feed of a supervisor | Cursors, standbys and archives need no second implementation |
 
 A transfer checks bank statuses only while some bank is stopped. The ISO 20022 messages camt.050, camt.025 and admi.004 are not built.
+
+## Measurements
+
+With 1,800 banks and 70,000 transfers/s offered for 15 s, on a shared machine, the whole `scheme positions` command took 0.1 to 0.2 s and `scheme restrict` 0.1 to 0.4 s. A supervisor's `feed --follow` was at most 0.4 s behind in samples.
+In a run in which the machine could save only 31,500 transfers/s, both commands took up to 2 s: a restriction has no priority over other requests.

@@ -26,6 +26,13 @@ These were measured together, on a quiet guest with 32 vCPUs, for 3 s on a new c
 | Both, and sessions ask for nothing | 9.2; 9.4; 10.0 | 24; 22; 28 |
 
 The rest is the round trip of the demand itself. The demand also started a bank loop's input interval, so that its request waited a whole one; a demand now starts none.
+That was found by reading, and **its gain is unproven:** a second sitting with it had up to 1.3 cores of steal, which hid any difference.
+
+| First load on a new cluster | p50, ms | p99, ms |
+|---|---|---|
+| d15afceb | 104, 22, 18 | 196, 97, 58 |
+| All changes | 20, 59, 17 | 99, 96, 44 |
+| No demand that only measures the link; immediate TCP acknowledgements; no input interval. One run each | 38; 32; 20 | 88; 106; 72 |
 
 **Why that round trip stays.** A session cannot know whether the other 1,799 start at the same moment. 59 KB from each is 106 MB, which stops commits for 42 s at 20 Mbit/s and for 0.85 s at 1 Gbit/s.
 Only a link that is known to carry over 4 Gbit/s could allow it. Measuring that with padding between the peers was rejected without building: over a real round trip it measures TCP's slow start, so it would help only on loopback.

@@ -51,6 +51,9 @@ At cbb9ac04, on 32 vCPUs (EPYC) that hold seven replicas and the load, with roun
 | 25,000 encrypted offers a second, leader killed | All 500,000 readable and with one end; `held` 0 after 20.08 s; p99 88 ms; no file has the IBAN | `payments 25000 20 32` |
 | 70,000 a second, the goal | **Failed.** A query stayed `throttled`, and the load ended without a report, so nothing was checked. The run averaged 23 busy cores. An untested explanation is that the load retries every batch of details at once, which keeps the read budget empty | `payments 70000 60 32` |
 
+**70,000 a second, again.** By reading, a details query that one replica answers late is repeated at all seven, so 128 of them per bank make each other late, and the load threw away a batch's results after any error.
+A client now has 12 in flight, and the load keeps what it has read. `payments 70000 14 32` then passed on a busy host, with a p99 of 586 ms. The earlier build had not ended after 75 s, but on a host twice as busy. The 60 s were not run again.
+
 ## Not done
 
 Details of an open segment whose records are damaged cannot be verified or refilled until it is sealed and repaired. The simulator found that the details stage kept such damage to itself; it now raises `state_damaged`.

@@ -22,6 +22,9 @@ Saved approvals do not say whether the proposal was enacted, or when. The ledger
 ## What cannot be fixed
 
 - A bank's own retirement of a key that is on no surviving disk: the operators hold the same bytes whether or not it happened. Only the bank knows.
+- A restriction that one disk reports without its outcome. In one history a bank adds a key and retires its old one, and only the block of the retirement survives. In another it only sends the retirement, which is rejected as `last_key`.
+  The surviving bytes are the same. Likewise, a record on the only surviving disk has no signature, so a faulty operator can write the same bytes. Ignoring such reports would revive a stolen key, which moves money;
+  imposing them can lock a bank out until `replace-keys`. We impose them, and the plan lists each with its reporters. What the kept state can refute is not imposed: a request whose key lacks the role.
 - Offline verification of a dropped receipt. Its inputs, the receipt and the genesis file, do not change with the reset. `receipt confirm` asks the ledger instead.
 
 ## Outdated reports

@@ -11,9 +11,11 @@ An entry describes the code of its time; [`docs/`](../docs) describes the presen
 - [One sync and one certificate per block](decisions/cost-per-block.md)
 - [Epochs](decisions/epochs.md)
 - [Fast commit](decisions/fast-commit.md)
+- [Observers](decisions/observers.md)
 - [Ordering protocol](decisions/ordering-protocol.md)
 - [Review of the ordering protocol](decisions/protocol-review.md)
 - [Restrictions across a lossy view reset](decisions/reset-restrictions.md)
+- [Rolling upgrades](decisions/rolling-upgrades.md)
 - [View reset](decisions/view-reset.md)
 - [Voting record](decisions/voting-record.md)
 - [The write-ahead log](decisions/write-ahead-log.md)
@@ -21,6 +23,7 @@ An entry describes the code of its time; [`docs/`](../docs) describes the presen
 ## Dissemination and leader changes
 
 - [Credit is paced by rate, and only the peers' one-way delay slows it](decisions/credit-by-rate.md)
+- [Credit on idle links, and small requests on full ones](decisions/credit-on-idle-and-full-links.md)
 - [One window type, and reports instead of guesses](decisions/delivery-windows.md)
 - [Dialling a name with several addresses](decisions/dialling-several-addresses.md)
 - [Floods, and the cost of suspecting a leader sooner](decisions/floods.md)
@@ -35,15 +38,19 @@ An entry describes the code of its time; [`docs/`](../docs) describes the presen
 - [Saturated links](decisions/saturated-links.md)
 - [Followers judge a slow leader, and lanes carry the steady load](decisions/slow-leaders.md)
 - [Transport and threads](decisions/transport.md)
+- [A short uplink queue instead of an excuse for saturation](decisions/uplink-queue.md)
 
 ## Ledger
 
 - [Confirm a stated owner instead of naming it](decisions/account-owners.md)
 - [`not_found` stays final when the clocks step back](decisions/confirmed-time.md)
 - [End records: how a hold ended](decisions/end-records.md)
+- [Key roles](decisions/key-roles.md)
 - [Ledger execution](decisions/ledger-execution.md)
+- [The liquidity queue](decisions/liquidity-queue.md)
 - [Payment details beside the history](decisions/payment-details.md)
 - [Repeated ids](decisions/repeated-ids.md)
+- [Scheme control](decisions/scheme-control.md)
 - [Fresh transfers were `too_old` with a retention of 1 MB](decisions/too-old-with-small-retention.md)
 
 ## State and history
@@ -77,6 +84,7 @@ An entry describes the code of its time; [`docs/`](../docs) describes the presen
 
 ## Files and gateway
 
+- [The business day](decisions/business-day.md)
 - [A closed contract for CSV files](decisions/csv-contract.md)
 - [What the CSV reader may skip](decisions/csv-input.md)
 - [HTTP/2 requests without a token, and `duplicate_peer` for every index](decisions/gateway-pacing.md)
@@ -91,6 +99,7 @@ An entry describes the code of its time; [`docs/`](../docs) describes the presen
 ## Operations
 
 - [File permissions](decisions/file-permissions.md)
+- [Keys in an HSM](decisions/keys-in-an-hsm.md)
 - [Operator commands and process tests](decisions/operator-commands.md)
 - [What the operator's tools cannot know](decisions/operator-tool-limits.md)
 - [The status page and the alerts around an outage](decisions/truthful-monitoring.md)

@@ -66,6 +66,22 @@ The count is about 1 s + 9.5R + 8.4S, and up to 4S more for syncs in progress. H
 
 Syncs of 300 ms vary by more than the fixed 10 ms of the slow-sync symptom, which replaced an honest leader in seed 35 of `default-limits`. That margin now grows like the one of a round trip.
 
+Four of 1,000 seeds of `default-limits` still need over 5 s after restarts, all with syncs of 200 or 300 ms: 723, 735, 740 and 982 at 14268a59. In 723, with four replicas, two followers had a timeout of 4.9 s. The causes are not established.
+
+## 31 replicas
+
+`simulate --cases steady --replicas 31`. The target is a p99 of 60 ms, which is 0.4 times 151. None of the variants is kept.
+
+| Variant | p50 / p99, ms |
+|---|---|
+| As built | 63 / 69 |
+| Followers relay twice as often | 62 / 68 |
+| Twice as many blocks | 61 / 66 |
+| Both | 60 / 65 |
+| Redirected banks send copies: `MAX_COPY_COUNT` = 31 | 49 / 54 |
+
+So five message delays cannot meet the target, and copies do. But the simulator gives banks unlimited links. The largest would need about 0.3 Gbit/s, and over 2 Gbit/s with details, so the SDK should choose by its own rate times n. That is not built.
+
 ## What stays open, and why
 
 - **A needed replica with S = 1.5 s.** With only q live replicas, the new view needs its timeout, the certificate its prepare, and the commit its vote. Each depends on the last and must be durable, and a disk finishes its sync in progress first. That is 3S to 4S at any timer.

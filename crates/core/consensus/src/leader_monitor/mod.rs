@@ -268,7 +268,7 @@ mod tests {
     fn complain_about_a_leader_that_always_exceeds_the_timeout_by_a_little() {
         let complaints = list_complaints(|monitor, time_ms| {
             monitor.record_commit();
-            time_ms.checked_sub(260)
+            time_ms.checked_sub(250)
         });
         let (time_ms, complaint) = complaints[0];
         assert_eq!(

@@ -48,3 +48,5 @@ pub use status_query::{
 };
 pub use traffic::{Endpoint, TrafficFilter};
 pub use tuning::{StateTuning, WalTuning};
+#[path = "../../../../knobs.rs"]
+mod knobs;

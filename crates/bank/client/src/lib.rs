@@ -65,5 +65,3 @@ pub use query::{
 };
 pub use session::{Limits, Session};
 pub use write_id::{MissingCreatedAt, WriteId, generate_undated_id};
-#[path = "../../../../knobs.rs"]
-mod knobs;

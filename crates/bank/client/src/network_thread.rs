@@ -411,7 +411,7 @@ impl Handler for NetworkThread {
     }
 
     fn get_input_interval(&self) -> Duration {
-        let interval = (self.base_latency / INPUT_INTERVAL_DIVISOR / if crate::knobs::knob(5) { 2 } else { 1 }).min(MAX_INPUT_INTERVAL);
+        let interval = (self.base_latency / INPUT_INTERVAL_DIVISOR).min(MAX_INPUT_INTERVAL);
         match self.clients.len() >= MIN_CLIENTS_FOR_INPUT_INTERVAL && interval >= MIN_INPUT_INTERVAL
         {
             true => interval,

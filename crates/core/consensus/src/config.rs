@@ -28,7 +28,7 @@ pub(crate) fn compute_slow_margin(reference: Duration) -> Duration {
 /// A block costs every replica a sync and signatures, whatever it holds. An eighth of `round_trip` adds 3% to
 /// the mean latency. Beyond 2.5 ms, little of that cost remains to be saved.
 pub(crate) fn compute_block_interval(round_trip: Duration) -> Duration {
-    (round_trip / 8).min(Duration::from_micros(2500)) / if crate::knobs::knob(2) { 2 } else { 1 }
+    (round_trip / 8).min(Duration::from_micros(2500))
 }
 
 /// The limits of the ordering stage.

@@ -40,5 +40,3 @@ pub use log_entry::{FullBlock, LogEntry};
 pub use outbox::Outbox;
 pub use role::Participation;
 pub use verification::{VerificationJob, VerificationResult};
-#[path = "../../../../knobs.rs"]
-mod knobs;

@@ -44,7 +44,7 @@ impl InputInterval {
         if now >= self.next_update_at {
             self.next_update_at = now + UPDATE_INTERVAL;
             let status = get_status();
-            self.duration = compute_interval(status.borrow()).min(self.max_duration * if crate::knobs::knob(13) { 3 } else { 1 });
+            self.duration = compute_interval(status.borrow()).min(self.max_duration);
             self.follows_blocks = status.borrow().is_leader && !self.max_duration.is_zero();
         }
     }

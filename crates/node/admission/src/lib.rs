@@ -76,5 +76,3 @@ pub fn compute_bank_loop_count(core_count: usize) -> usize {
 pub fn get_bank_loop_index(bank_id: BankId, loop_count: usize) -> usize {
     bank_id.0 as usize % loop_count
 }
-#[path = "../../../../knobs.rs"]
-mod knobs;

@@ -48,5 +48,3 @@ pub use status_query::{
 };
 pub use traffic::{Endpoint, TrafficFilter};
 pub use tuning::{StateTuning, WalTuning};
-#[path = "../../../../knobs.rs"]
-mod knobs;

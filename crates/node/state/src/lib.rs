@@ -43,5 +43,3 @@ pub use stage::{
     BankKeys, StageId, StateAction, StateInput, StateStage, route_command, route_peer_message,
 };
 pub use stages::compute_image_interval;
-#[path = "../../../../knobs.rs"]
-mod knobs;

@@ -23,5 +23,3 @@ pub use os_file_system::OsFileSystem;
 pub use timeout_file_system::TimeoutFileSystem;
 pub use volume::VolumeMarker;
 pub use wal::{Wal, WalAppend, WalConfig, WalError, WalLoss, WalRecovery};
-#[path = "../../../../knobs.rs"]
-mod knobs;

@@ -44,7 +44,3 @@ pub use mailbox::ThreadGuard;
 pub use query::{QueryConnection, QueryError, query_each, query_each_filtered};
 pub use queueing_delay::{QueueingDelay, WindowedMinimum};
 pub use tls::{ANY_REMOTE_KEY, Identity, RawPublicKey};
-mod trace;
-pub use trace::trace;
-#[path = "../../../../knobs.rs"]
-mod knobs;

@@ -154,7 +154,6 @@ fn run_schedule(
     ends_with_load: bool,
 ) -> Result<()> {
     let mut origin = load.get_start();
-    eprintln!("ORIGIN {}", (std::time::UNIX_EPOCH.elapsed()? + origin.saturating_duration_since(Instant::now()) - origin.elapsed()).as_micros());
     for fault in faults {
         let delay = (origin + fault.offset).saturating_duration_since(Instant::now());
         if cluster.wait_until(delay, |_| ends_with_load && load.is_finished())? {

@@ -454,7 +454,6 @@ impl<Token> Session<Token> {
             return;
         }
         let batch = self.in_flight.remove(index);
-        { let id = u64::from_le_bytes(reply.request_digest.0[..8].try_into().unwrap()) >> 16; if id % 16 == 0 { heronfield_transport::trace("D", id, 0); } }
         // Only the oldest request is copied while it may be on time, so the next one need not wait for its timer.
         if let Some(oldest) = self
             .in_flight
@@ -484,12 +483,8 @@ impl<Token> Session<Token> {
         self.answered_until = self.answered_until.max(signed_at);
         self.unanswered_since = (!self.in_flight.is_empty()).then_some(now);
         if has_same_leader {
-            if false && self.leaders.has_changed_since(signed_at.saturating_sub(self.pacer.get_base_latency())) && !self.pacer.get_base_latency().is_zero() {
-                self.pacer.discard_queueing_delay();
-            } else {
             self.pacer
                 .record_latency(path.normalize_latency(latency), now);
-            }
             let was_slow = match is_broadcast {
                 true => latency > 2 * self.pacer.get_base_latency() + MAX_PAUSE,
                 false => {

@@ -84,9 +84,7 @@ impl Pacer {
         let base_interval = (self.get_base_latency() / JITTER_DIVISOR).div_f64(batch_factor);
         // Without a queue the cluster has capacity to spare, and waiting would only add latency.
         let base_interval = base_interval.min(self.congestion_interval * STANDING_QUEUE_GAIN);
-        let base_interval = if crate::knobs::knob(0) { base_interval.min(self.get_base_latency() / 40) } else { base_interval };
-        let tolerance = if crate::knobs::knob(1) { MIN_JITTER + self.get_base_latency() / 16 } else { MIN_JITTER };
-        let congestion_interval = self.congestion_interval.saturating_sub(tolerance);
+        let congestion_interval = self.congestion_interval.saturating_sub(MIN_JITTER);
         self.last_sent_at + (base_interval + congestion_interval).min(MAX_INTERVAL)
     }
 

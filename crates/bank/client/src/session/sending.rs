@@ -110,7 +110,7 @@ impl<Token> Session<Token> {
     pub(super) fn send_batches(&mut self, now: Now, actions: &mut Vec<Action<Token>>) {
         let first_action_index = actions.len();
         let grant = self.credit.take_grant(&self.leaders, now.monotonic);
-        let granted_cost = grant.filter(|_| !crate::knobs::knob(16)).map(|_| self.compute_backlog_cost());
+        let granted_cost = grant.map(|_| self.compute_backlog_cost());
         let unused_bytes = grant.map(|byte_count| self.spend_grant(byte_count, now, actions));
         let waiting_batch = loop {
             let mut queue = self.queue.lock();
@@ -205,7 +205,6 @@ impl<Token> Session<Token> {
                 .choose_path(backlog_bytes, &self.leaders, now.monotonic),
         };
         let attempt = self.send_request(payload, count, batch.max_expires_at, path, now, actions);
-        { let id = u64::from_le_bytes(attempt.request.get_digest().0[..8].try_into().unwrap()) >> 16; if id % 16 == 0 { heronfield_transport::trace("S", id, (now.monotonic.saturating_sub(batch.opened_at)).as_micros() as u64); } }
         let oldest_age = self.in_flight.first().map_or(Duration::ZERO, |oldest| {
             oldest
                 .attempt

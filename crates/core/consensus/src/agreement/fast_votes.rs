@@ -52,7 +52,7 @@ impl Agreement {
                 has_steady_times(block, &parent).then(|| block.get_context())
             })?;
         let last_block = chain.get(block_count - 1)?.get_ref();
-        if self.count_fast_chain_bytes(&last_block, context)? > MAX_FAST_CHAIN_BYTES as u64 * if crate::knobs::knob(11) { 4 } else { 1 } {
+        if self.count_fast_chain_bytes(&last_block, context)? > MAX_FAST_CHAIN_BYTES as u64 {
             return None;
         }
         let mut leader_vote = None;
@@ -100,9 +100,6 @@ impl Agreement {
             && self.is_new_commit(&block)
             && !self.precedes_reset(&block)
         {
-            if crate::knobs::knob(9) && self.fast_votes.list_verified(vote.statement).count() < 6 {
-                self.verify_votes(|agreement| &mut agreement.fast_votes, vote.statement, 6);
-            }
             self.fast_votes.update_quorums(vote.statement);
         }
     }

@@ -86,7 +86,7 @@ impl Agreement {
         Verified::new(proof, &self.epoch.committee).ok()
     }
 
-    pub(super) fn verify_votes<S: Statement>(
+    fn verify_votes<S: Statement>(
         &mut self,
         select_log: fn(&mut Self) -> &mut VoteLog<S>,
         statement: S,

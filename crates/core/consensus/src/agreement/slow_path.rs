@@ -121,7 +121,7 @@ impl Agreement {
             || self
                 .get_last_vote_in_view()
                 .and_then(|block| self.count_fast_chain_bytes(&block, context))
-                .is_none_or(|byte_count| byte_count > MAX_FAST_CHAIN_BYTES as u64 / 2 * if crate::knobs::knob(11) { 4 } else { 1 });
+                .is_none_or(|byte_count| byte_count > MAX_FAST_CHAIN_BYTES as u64 / 2);
         let state = &mut self.view.slow_path;
         state
             .quorums

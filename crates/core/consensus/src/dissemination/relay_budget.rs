@@ -50,7 +50,7 @@ impl RelayBudget {
             true => MIN_UPLINK_BYTES,
             false => self
                 .count_allowed_bytes(PERIOD / 4)
-                .clamp(MIN_UPLINK_BYTES, MAX_BLOCK_BYTES) * if crate::knobs::knob(15) { 3 } else { 1 },
+                .clamp(MIN_UPLINK_BYTES, MAX_BLOCK_BYTES),
         }
     }
 

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 /// With a shorter block interval, a batch saves little and the reads would take most of it.
-const MIN_INTERVAL: Duration = Duration::from_micros(1100);
+const MIN_INTERVAL: Duration = Duration::from_micros(1200);
 
 /// The last batch before a block delays its requests by its own duration, so it should be short.
 const READS_PER_BLOCK: u32 = 2;
@@ -28,8 +28,8 @@ impl BlockSchedule {
     /// block by `lead_time`, or `None` if blocks are not paced.
     pub fn find_read_time(&self, last_read_at: Instant, lead_time: Duration) -> Option<Instant> {
         let (proposed_at, block_interval) = (*self.0.lock())?;
-        let interval = block_interval / (if crate::knobs::knob(2) { 1 } else { READS_PER_BLOCK } * if crate::knobs::knob(3) { 2 } else { 1 });
-        let first_read_at = proposed_at + interval - (if crate::knobs::knob(4) { lead_time * 2 / 3 } else { lead_time }).min(interval);
+        let interval = block_interval / READS_PER_BLOCK;
+        let first_read_at = proposed_at + interval - lead_time.min(interval);
         // A small change of the phase or of `lead_time` must not repeat the last read.
         let elapsed = (last_read_at + interval / 4).checked_duration_since(first_read_at);
         let skipped_count = elapsed.map_or(0, |time| time.as_nanos() / interval.as_nanos() + 1);

@@ -51,7 +51,7 @@ impl BusyPolling {
     }
 
     pub fn get_duration(&self, now: Instant) -> Duration {
-        match self.active_until > Some(now) || crate::knobs::knob(10) {
+        match self.active_until > Some(now) {
             true => self.duration,
             false => Duration::ZERO,
         }

@@ -15,7 +15,7 @@ use heronfield_protocol::authenticator::SessionCredential;
 use heronfield_protocol::encoding::encode_into;
 use heronfield_protocol::peer_message::MAX_PEER_MESSAGE_BYTES;
 use heronfield_protocol::{Committee, PeerMessage, ReplicaIndex, VerifiedRequest, decode_value};
-use heronfield_transport::{CloseReason, ConnectionId, Connections, Handler, Peer, trace};
+use heronfield_transport::{CloseReason, ConnectionId, Connections, Handler, Peer};
 
 use super::busy_polling::BusyPolling;
 use super::epochs::EpochFiles;
@@ -96,18 +96,6 @@ impl OrderingLoop {
         peers: impl IntoIterator<Item = ReplicaIndex>,
         message: &PeerMessage,
     ) {
-        match message {
-            PeerMessage::Proposal(p) => {
-                trace("P", p.block.height.0, p.block.request_digests.len() as u64);
-                for digest in &p.block.request_digests { let id = u64::from_le_bytes(digest.0[..8].try_into().unwrap()) >> 16; if id % 16 == 0 { heronfield_transport::trace("b", id, p.block.height.0); } }
-            }
-            PeerMessage::FastVote(v) => trace("F", v.statement.0.height.0, 0),
-            PeerMessage::Prepare(v) => trace("V", v.statement.0.height.0, 0),
-            PeerMessage::Commit(v) => trace("C", v.statement.0.height.0, 0),
-            PeerMessage::Timeout(_) => trace("TO", 0, 0),
-            PeerMessage::Suspect(_) => trace("SU", 0, 0),
-            _ => {}
-        }
         self.frame.clear();
         encode_into(message, &mut self.frame);
         if self.frame.len() > MAX_PEER_MESSAGE_BYTES {
@@ -153,7 +141,6 @@ impl OrderingLoop {
             OrderingAction::Wal(command) => self.router.send_to_wal(*command),
             OrderingAction::State(command) => {
                 if let StateCommand::Execute { block, .. } = &command {
-                    trace("X", block.block.height.0, 0);
                     self.latency_sampler.record_commit(block);
                     self.busy_polling
                         .record_commit(block.block.height, connections.get_time());
@@ -201,9 +188,7 @@ impl Handler for OrderingLoop {
     fn handle_command(&mut self, connections: &mut Connections, command: OrderingCommand) {
         match command {
             OrderingCommand::Requests(requests, _charge, arrived_at) => {
-                trace(if self.was_leader { "R" } else { "RF" }, requests.len() as u64, arrived_at.elapsed().as_micros() as u64);
                 if self.was_leader {
-                    for request in &requests { let id = u64::from_le_bytes(request.get_digest().0[..8].try_into().unwrap()) >> 16; if id % 16 == 0 { heronfield_transport::trace("r", id, 0); } }
                     self.latency_sampler.record_requests(&requests, arrived_at);
                 }
                 self.handle_input(OrderingInput::Requests(requests))
@@ -225,7 +210,6 @@ impl Handler for OrderingLoop {
             }
             OrderingCommand::State(event) => {
                 if let StateEvent::Executed { height, .. } = event {
-                    trace("E", height.0, 0);
                     self.latency_sampler
                         .record_execution(height, connections.get_time());
                 }
@@ -251,12 +235,7 @@ impl Handler for OrderingLoop {
             return;
         }
         match decode_value(frame) {
-            Ok(message) => {
-                if let PeerMessage::Proposal(p) = &message {
-                    trace("p", p.block.height.0, 0);
-                }
-                self.handle_input(OrderingInput::Peer { sender, message })
-            }
+            Ok(message) => self.handle_input(OrderingInput::Peer { sender, message }),
             Err(error) => {
                 tracing::warn!(%sender, %error, "malformed consensus message");
                 connections.close_connection(id);

@@ -98,7 +98,6 @@ pub(super) fn run_wal_stage(
         router
             .ordering_loop
             .send_command(OrderingCommand::Persisted(persisted));
-        heronfield_transport::trace("W", started_at.elapsed().as_micros() as u64, 0);
         sync_seconds.observe(started_at.elapsed().as_secs_f64());
         router
             .metrics
@@ -121,18 +120,11 @@ pub(super) fn run_state_stage(
     let stage_name = stage_id.get_name();
     let step_seconds = router.metrics.get_stage_histogram(stage_name);
     let mut actions = Vec::new();
-    let mut handle_input = |stage: &mut dyn StateStage, input: StateInput| {
+    let mut handle_input = |stage: &mut dyn StateStage, input| {
         let now = router.read_clocks();
-        let height = match &input {
-            StateInput::Command(heronfield_pipeline::StateCommand::Execute { block, .. }) => Some(block.block.height.0),
-            _ => None,
-        };
         stage
             .handle_input(input, now, &mut actions)
             .map_err(|cause| ReplicaError::State { stage_name, cause })?;
-        if let Some(height) = height {
-            heronfield_transport::trace("e", height, (router.origin.elapsed() - now.monotonic).as_micros() as u64);
-        }
         actions
             .drain(..)
             .for_each(|action| perform_state_action(router, action));
@@ -147,10 +139,6 @@ pub(super) fn run_state_stage(
             Some(deadline) => queue.recv_deadline(deadline),
             None => queue.recv().map_err(RecvTimeoutError::from),
         };
-        if stage_id == StageId::Checkpoint && first_message.is_ok() && stage.get_deadline().is_none() && crate::knobs::knob(7) {
-            static INDEX: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::args().find_map(|a| a.split("replica-").nth(1)?[..1].parse().ok()).unwrap_or(0));
-            std::thread::sleep(std::time::Duration::from_millis(7) * *INDEX);
-        }
         for message in first_message
             .into_iter()
             .chain(queue.try_iter().take(queue.len()))

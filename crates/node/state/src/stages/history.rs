@@ -277,7 +277,7 @@ impl StateStage for HistoryStage {
                     .get_sync_time()
                     .is_some_and(|time| time <= now.monotonic)
                 {
-                    self.next_sync_at = now.monotonic + MIN_SYNC_INTERVAL * if crate::knobs::knob(8) { 12 } else { 1 };
+                    self.next_sync_at = now.monotonic + MIN_SYNC_INTERVAL;
                     self.sync_checkpoints(actions)?;
                 }
             }

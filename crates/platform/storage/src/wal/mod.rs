@@ -266,10 +266,7 @@ impl Wal {
             let capacity = (self.manifest.get_segment_size() - offset) as usize;
             let (chunk, rest) = unwritten.split_at(capacity.min(unwritten.len()));
             let file = &self.segment_files[segment_index as usize];
-            let size = if crate::knobs::knob(17) && self.buffer.len() > 1 << 20 { 256 << 10 } else { 1 << 40 };
-            for (index, piece) in chunk.chunks(size).enumerate() {
-                file.write_bulk_at(offset + (index * size) as u64, piece)?;
-            }
+            file.write_bulk_at(offset, chunk)?;
             file.sync_data()?;
             self.end_position += (chunk.len() / SECTOR_SIZE) as u64;
             unwritten = rest;

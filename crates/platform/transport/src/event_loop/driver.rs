@@ -65,20 +65,7 @@ impl<H: Handler> Driver<H> {
         let (mut events, mut messages) = (Events::with_capacity(1024), Vec::new());
         let (mut handler_deadline, mut is_running) = (None, true);
         self.handler.handle_start();
-        let is_tuned = std::thread::current().name().is_some_and(|name| name.starts_with("bank") || name.starts_with("client"));
-        let mut tuning = (false, false);
         while is_running {
-            if is_tuned && tuning != (crate::knobs::knob(6), crate::knobs::knob(12)) {
-                tuning = (crate::knobs::knob(6), crate::knobs::knob(12));
-                unsafe {
-                    use nix::libc;
-                    let mut attributes: libc::sched_attr = std::mem::zeroed();
-                    attributes.size = size_of::<libc::sched_attr>() as u32;
-                    attributes.sched_runtime = if tuning.0 { 300_000 } else { 0 };
-                    libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0);
-                    libc::prctl(libc::PR_SET_TIMERSLACK, if tuning.1 { 1000u64 } else { 50_000 });
-                }
-            }
             let is_input_due = self.wait_for_input_interval();
             if is_input_due {
                 self.wait_for_events(&mut events, handler_deadline)?;

@@ -44,33 +44,15 @@ pub(super) fn restart_replicas(options: &CaseOptions, seed: u64) -> Trial {
     let mut trial = Trial::start_load(options, seed);
     let cluster = &mut trial.cluster;
     let start = cluster.take_snapshot();
-    for range in [1_500_000..2_000_000, 2_000_000..6_000_000u64] {
-        let latencies = Vec::from_iter(cluster.banks.iter().flat_map(|bank| &bank.calls).filter(|call| range.contains(&call.invoke_us)).filter_map(|call| Some(call.answer.as_ref()?.complete_us - call.invoke_us)));
-        println!("{range:?} slow_ms={:.0}", latencies.iter().filter(|&&l| l > 52_000).count() as f64 / 80.5);
-    }
-    for (distance, is_killed) in [(0, true), (0, false)] {
+    for (distance, is_killed) in [(3, true), (0, true), (0, false)] {
         let machine = cluster.get_follower(distance);
-        let origin_us = cluster.now.as_micros() as u64 - 40_000;
         match is_killed {
             true => cluster.crash_replica(machine, Crash::Kill),
             false => cluster.stop_replica(machine),
         }
-        cluster.run_for(SECOND / 2);
-        let mut bins = vec![Vec::new(); 30];
-        for call in cluster.banks.iter().flat_map(|bank| &bank.calls) {
-            if let (Some(answer), Some(offset)) = (&call.answer, call.invoke_us.checked_sub(origin_us)) && offset < 300_000 {
-                bins[offset as usize / 10_000].push(answer.complete_us - call.invoke_us);
-            }
-        }
-        let mut slow_ms = 0.0;
-        for bin in &mut bins {
-            bin.sort();
-            slow_ms += 10.0 * bin.iter().filter(|&&l| l > 50_000).count() as f64 / bin.len() as f64;
-            print!("{}/{} ", bin[bin.len() / 2] / 1000, bin[bin.len() * 9 / 10] / 1000);
-        }
-        println!("\n  slow_ms={slow_ms:.0}");
-        cluster.start_replica(machine);
         cluster.run_for(SECOND);
+        cluster.start_replica(machine);
+        cluster.run_for(5 * SECOND);
     }
     let end = cluster.take_snapshot();
     let (_, report) = trial.measure_period(&(start..end));

@@ -80,10 +80,6 @@ impl LeaderTracker {
             && now >= self.leader_changed_at + SUCCESSOR_TIMEOUT
     }
 
-    pub(super) fn get_change_time(&self) -> Duration {
-        self.leader_changed_at
-    }
-
     pub(super) fn has_changed_since(&self, time: Duration) -> bool {
         self.leader_changed_at > time
     }

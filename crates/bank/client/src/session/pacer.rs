@@ -36,23 +36,11 @@ pub(super) struct Pacer {
     congestion_interval: Duration,
     last_operation_count: usize,
     last_sent_at: Duration,
-    leader_changed_at: Duration,
 }
 
 impl Pacer {
-    /// Records when the leader last changed. The wait for a new leader is no queue, and that leader orders its
-    /// backlog within one further latency, so neither may delay new calls.
-    pub(super) fn follow_leader(&mut self, changed_at: Duration) {
-        if std::mem::replace(&mut self.leader_changed_at, changed_at) != changed_at {
-            self.discard_queueing_delay();
-        }
-    }
-
     /// Records that a request was answered at `now`, `latency` after it was signed.
     pub(super) fn record_latency(&mut self, latency: Duration, now: Duration) {
-        if now.saturating_sub(latency) < self.leader_changed_at + self.get_base_latency() {
-            return;
-        }
         self.smoothed_latency = match latency.checked_sub(self.smoothed_latency) {
             Some(rise) if !self.smoothed_latency.is_zero() => {
                 self.smoothed_latency + rise.mul_f64(SAMPLE_WEIGHT)
@@ -85,9 +73,7 @@ impl Pacer {
         now: Duration,
     ) {
         (self.last_sent_at, self.last_operation_count) = (now, operation_count);
-        let queueing_delay = oldest_age
-            .min(now - self.leader_changed_at)
-            .saturating_sub(self.get_base_latency());
+        let queueing_delay = oldest_age.saturating_sub(self.get_base_latency());
         self.congestion_interval = self.congestion_interval.max(queueing_delay / 2);
     }
 
@@ -115,25 +101,10 @@ mod tests {
     fn compute_interval_ms(latencies_ms: &[u64]) -> u128 {
         let mut pacer = Pacer::default();
         for (index, &latency_ms) in (0..).zip(latencies_ms) {
-            let now = Duration::from_millis(1_000 + 20 * index);
+            let now = Duration::from_millis(20 * index);
             pacer.record_latency(Duration::from_millis(latency_ms), now);
         }
         pacer.get_next_send_time().as_millis()
-    }
-
-    #[test]
-    fn add_no_interval_for_the_wait_for_a_new_leader() {
-        let (mut pacer, to_duration) = (Pacer::default(), Duration::from_millis);
-        pacer.record_latency(to_duration(44), to_duration(1_000));
-        pacer.record_send(1, to_duration(200), to_duration(1_200));
-        assert!(pacer.get_next_send_time() > to_duration(1_270));
-        pacer.follow_leader(to_duration(1_210));
-        assert_eq!(pacer.get_next_send_time(), to_duration(1_200));
-        pacer.record_send(1, to_duration(240), to_duration(1_240));
-        pacer.record_latency(to_duration(70), to_duration(1_290));
-        assert_eq!(pacer.get_next_send_time(), to_duration(1_240));
-        pacer.record_send(1, to_duration(454), to_duration(1_454));
-        assert!(pacer.get_next_send_time() > to_duration(1_550));
     }
 
     #[test]

@@ -108,7 +108,6 @@ impl<Token> Session<Token> {
     }
 
     pub(super) fn send_batches(&mut self, now: Now, actions: &mut Vec<Action<Token>>) {
-        self.pacer.follow_leader(self.leaders.get_change_time());
         let first_action_index = actions.len();
         let grant = self.credit.take_grant(&self.leaders, now.monotonic);
         let granted_cost = grant.map(|_| self.compute_backlog_cost());

@@ -118,7 +118,7 @@ The goal is missed. One run with the changes to redirects and credit had a p50 o
 It was not alternated with the release.
 
 The steady p99 of 50.2 to 51 ms is within 25% of the floor of 43, but already uses the whole goal. The two leader changes make 200 ms of calls slower than 50 ms, and the three catch-ups 1,000 ms.
-With all files in memory the catch-ups nearly vanish from the tail, so most of their cost is that the restarting replica shares the others' disk.
+With all files in memory the p99 of the catch-ups was 51 to 55 ms instead of 55 to 66, so part of their cost is that the restarting replica shares the others' disk.
 
 The CPU goals are missed too. On a busy host, a follower's ordering thread at 5,000/s spent about 25% on signatures, 17% on wake-ups and 18% on other kernel work. No other function had over 3%.
 Bank and SDK threads spent half of their time in the kernel.

@@ -26,3 +26,6 @@ SoftHSM, limited to 100 signatures a second by the key file, one bank at 5,080 t
 ## What went wrong
 
 The first test of a failing device failed in 9 of 24 runs. A handshake that the device had failed made the SDK ask for epoch proofs, and the mock replicas panicked on that question.
+
+The module was at first initialized once per process. After SoftHSM had lost its token directory for 10 s, a gateway never signed again: each login found no token. A login after a failure now finalizes
+the module first, at most once a second. It does not while another key of the process has a session, or if the host program has initialized the module; a restart is then still needed.

@@ -1,6 +1,7 @@
 //! A bank's or an operator's private key. Its key file holds either the secret, or the [`Pkcs11Settings`]
 //! with which an HSM signs.
 
+mod module;
 mod pkcs11;
 mod settings;
 mod worker;

@@ -1,10 +1,7 @@
 //! An Ed25519 key in a PKCS#11 token.
 
-use std::collections::BTreeMap;
 use std::io;
-use std::path::{Path, PathBuf};
 
-use cryptoki::context::{CInitializeArgs, CInitializeFlags, Pkcs11};
 use cryptoki::error::{Error, RvError};
 use cryptoki::mechanism::Mechanism;
 use cryptoki::mechanism::eddsa::{EddsaParams, EddsaSignatureScheme};
@@ -12,21 +9,25 @@ use cryptoki::object::{Attribute, AttributeType, KeyType, ObjectClass, ObjectHan
 use cryptoki::session::{Session, UserType};
 use cryptoki::types::AuthPin;
 use heronfield_primitives::{Digest, PublicKey, Signature};
-use parking_lot::Mutex;
 
+use crate::module::{ModuleGuard, finalize_unused_module, load_module};
 use crate::{Pkcs11Settings, SigningDevice};
 
 /// The DER encoding of the object identifier of Ed25519 (RFC 8410, section 3).
 const CURVE_IDENTIFIER: &[u8] = b"\x06\x03\x2b\x65\x70";
 
-/// A process initializes a module once, and finalizing it would end the sessions of its other keys.
-static MODULES: Mutex<BTreeMap<PathBuf, Pkcs11>> = Mutex::new(BTreeMap::new());
-
 pub(crate) struct Pkcs11Device {
     login: Login,
     public_key: PublicKey,
-    /// With the private key. `None` after an error, so that the next signature logs in again.
-    session: Option<(Session, ObjectHandle)>,
+    /// `None` after an error, so that the next signature logs in again.
+    key: Option<OpenKey>,
+}
+
+struct OpenKey {
+    session: Session,
+    private_key: ObjectHandle,
+    // Drops after `session`.
+    _module: ModuleGuard,
 }
 
 struct Login {
@@ -38,7 +39,9 @@ struct Login {
 impl Pkcs11Settings {
     /// Generates the key in the token, which never reveals it, unless the token has one with that label.
     pub fn generate_missing_key(&self) -> io::Result<()> {
-        let session = Login::new(self).open_session(true)?;
+        let mut login = Login::new(self);
+        let module = login.load_module()?;
+        let session = login.open_session(&module, true)?;
         let label = Attribute::Label(self.key_label.clone().into_bytes());
         let existing = session.find_objects(std::slice::from_ref(&label));
         if !existing.map_err(io::Error::other)?.is_empty() {
@@ -74,16 +77,19 @@ impl Login {
         }
     }
 
-    fn open_session(&mut self, is_writable: bool) -> io::Result<Session> {
+    fn load_module(&self) -> io::Result<ModuleGuard> {
+        let path = &self.settings.module;
+        load_module(path).map_err(|error| {
+            describe_error(&format!("cannot load module={}", path.display()), error)
+        })
+    }
+
+    fn open_session(&mut self, context: &ModuleGuard, is_writable: bool) -> io::Result<Session> {
         let Pkcs11Settings {
-            module,
             token_label,
             pin_file,
             ..
         } = &self.settings;
-        let context = load_module(module).map_err(|error| {
-            describe_error(&format!("cannot load module={}", module.display()), error)
-        })?;
         let mut slots = context
             .get_slots_with_token()
             .map_err(|error| describe_error("cannot list the tokens", error))?;
@@ -134,19 +140,24 @@ impl Login {
         )
     }
 
-    fn open_private_key(&mut self) -> io::Result<(Session, ObjectHandle)> {
-        let session = self.open_session(false)?;
-        let key = self.find_key(&session, ObjectClass::PRIVATE_KEY)?;
-        Ok((session, key))
+    fn open_private_key(&mut self) -> io::Result<OpenKey> {
+        let module = self.load_module()?;
+        let session = self.open_session(&module, false)?;
+        Ok(OpenKey {
+            private_key: self.find_key(&session, ObjectClass::PRIVATE_KEY)?,
+            session,
+            _module: module,
+        })
     }
 }
 
 impl Pkcs11Device {
     pub fn open_key(settings: &Pkcs11Settings) -> io::Result<Self> {
         let mut login = Login::new(settings);
-        let (session, private_key) = login.open_private_key()?;
-        let public_key = login.find_key(&session, ObjectClass::PUBLIC_KEY)?;
-        let attributes = session
+        let key = login.open_private_key()?;
+        let public_key = login.find_key(&key.session, ObjectClass::PUBLIC_KEY)?;
+        let attributes = key
+            .session
             .get_attributes(public_key, &[AttributeType::EcPoint])
             .map_err(|error| describe_error("cannot read the public key", error))?;
         // Tokens differ in whether they wrap the point in a DER octet string.
@@ -161,7 +172,7 @@ impl Pkcs11Device {
         Ok(Self {
             login,
             public_key: PublicKey(public_key),
-            session: Some((session, private_key)),
+            key: Some(key),
         })
     }
 }
@@ -172,40 +183,29 @@ impl SigningDevice for Pkcs11Device {
     }
 
     fn sign_bytes(&mut self, bytes: &[u8]) -> io::Result<Signature> {
-        let was_open = self.session.is_some();
-        let (session, key) = match self.session.take() {
-            Some(open) => open,
-            None => self.login.open_private_key()?,
+        let was_open = self.key.is_some();
+        let key = match self.key.take() {
+            Some(key) => key,
+            None => {
+                finalize_unused_module(&self.login.settings.module);
+                self.login.open_private_key()?
+            }
         };
         let mechanism = Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Pure));
-        match session.sign(&mechanism, key, bytes) {
+        match key.session.sign(&mechanism, key.private_key, bytes) {
             Ok(signature) => {
-                self.session = Some((session, key));
+                self.key = Some(key);
                 let signature = signature.try_into().map(Signature);
                 signature.map_err(|_| io::Error::other("the signature does not have 64 bytes"))
             }
             // An HSM ends its sessions when it restarts or fails over.
             Err(_) if was_open => {
-                drop(session);
+                drop(key);
                 self.sign_bytes(bytes)
             }
             Err(error) => Err(describe_error("cannot sign", error)),
         }
     }
-}
-
-fn load_module(path: &Path) -> Result<Pkcs11, Error> {
-    let mut modules = MODULES.lock();
-    if let Some(context) = modules.get(path) {
-        return Ok(context.clone());
-    }
-    let context = Pkcs11::new(path)?;
-    match context.initialize(CInitializeArgs::new(CInitializeFlags::OS_LOCKING_OK)) {
-        Ok(()) | Err(Error::Pkcs11(RvError::CryptokiAlreadyInitialized, _)) => {}
-        Err(error) => return Err(error),
-    }
-    modules.insert(path.to_owned(), context.clone());
-    Ok(context)
 }
 
 fn require_one<T: Copy>(matches: &[T], description: &str) -> io::Result<T> {

@@ -69,14 +69,58 @@ The three sizes give 64 ns per account and 47 ns per record, where reading takes
 So the records keep up with the disk, and the accounts do not: the look-ups, the first root and the mirror are built while the disk is idle. The sums and lists of the banks were still filled on one thread in these runs, and now are not.
 Retained records and the id index need their memory on top.
 
-## Not measured
-
-`benchmarks/national faults`, `restart` and the modes for separate machines have run only at small sizes and rates. The largest was the refill of one of four replicas with 25 million accounts under 10,000 transfers/s, which took 5.1 s.
-No network of 100 million accounts has committed a transfer yet. The open question for separate machines is the p99 at 200,000/s while every replica writes an image to the disk of its WAL.
-
 ## The question for separate machines
 
 Do 100 million accounts carry `national` at 200,000/s through restarts with a p99 of 100 ms, while every replica writes a 6.4 GB image to the disk of its WAL, and does a restarted replica catch up over 1 Gbit/s?
 Seven replicas need 125 GB of memory and 150 GB of disk, so one machine cannot answer it. The smallest network that can has eight 8-core machines: one per replica, and one for the load, which takes 4.3 cores.
 
 The first run did not answer it: one machine's virtual network carried only half of the load's packets. By its counters, 1,800 banks need nine machines for the load, so the second run has 16.
+
+## Separate machines
+
+**First run, 8 machines.** The load's machine dropped 1.5 million packets, and 96,000 of 219,000 transfers/s were saved. The check of 33 million calls found only banks that had waited over 5 s. Restarts took 18 to 46 s.
+It showed that copying the rows for the mirror took 2 to 3.3 s after every load, in page faults, and a restart under load has two loads. That memory is now filled while the image is read, and kept across a catch-up. The step took 0.3 to 0.4 s in the second run, on other machines.
+
+**Second run, 16 machines, one run.** Each bank had its traffic's share of the accounts. The machines lacked AVX-512, and their virtual network took over one of each replica's 8 cores.
+
+| | Result | Goal |
+|---|---|---|
+| Answers | All 39,449,122 transfers saved, and every balance that was read is right | |
+| p50; p99 in the first 18 s, in the first 120 s, and in all | 75, 80, 90 ms; 125, 185, 4,815 ms, in steps of 5 | p99 100 ms: missed |
+| Killed 2 s before the image was due | Verified in 18 s, ready in 28 s | 15 s: missed |
+| Killed or stopped during the write | Verified in 20 to 23 s, ready in 50, 43, 58 and 72 s | 15 s: missed |
+| Reading 11.5 GB of those files | 5.6 to 5.9 s, on idle machines | |
+| An empty replica without load | 135 s for 14.1 GB, 84% of the link | |
+
+Each load machine checked its own banks' history. That reports the other banks' writes as unexplained, but the saved transfers add up to exactly the range of sequences. Real-time order between machines is not checked.
+The only other finding is a commit gap of 5.1 s: the two replicas were lost while the stopped leader, restarted 38 s before, was still catching up.
+
+A restart has three parts: the load, a transfer of what was missed meanwhile (5 to 11 s), and executing the blocks that queued during that (4 to 39 s).
+The last is slow because execution is 60 to 100% busy once banks look up old ids, against 30 to 50% before. Blocks have since begun to read ahead, which was not measured here.
+
+**The schedule.** The first kill and the image were both at 10 s, so the kill fell on either side by chance. They are now at 3 and 5 s, which makes it the kill just before an image, and the run has 180 s, so that the write of 160 s ends in it.
+That moved the next leader's stop from 80 to 85 s and the loss of two replicas from 115 to 125 s, which leaves 5 s more after each of the last two restarts. The targets now count from the first leader, which was not replica 0.
+
+**Delta images stay unbuilt.** In a profile of a restart, the image took 5 s or more, and verifying and replaying 59 million records 6 s, of which a delta saves only the replay. The larger parts come after the load.
+These runs had an image per 40 million records. The default of 400 million did not fit on the disks.
+
+## 25 million accounts on one machine
+
+The comparison with the release's data path gave no ratio. The host was contended in four of six runs, and three ran into their time limit. Seven replicas took `national` at 200,000/s for 38 s, which include a burst, with the same faults.
+Two runs of this version had a p99 of 582 and 412 ms with every call answered; the one of the release left 115,548 calls unanswered, and its slowest second averaged 370 ms. The generator was 24 to 152 ms late at its p99, so the machine was saturated in the burst.
+A run that kills a replica at the worst moment also ran into its time limit, before that replica was ready; the cause is unknown.
+
+## An operator's steps
+
+One run each with 25 million accounts, four replicas and files in memory, on a busy host.
+
+| Step | Time | Memory |
+|---|---|---|
+| `genesis create`, `replica init`, `bank init` | 18 to 20 s each | 3.2 GB |
+| Opening a million accounts through the gateway, after raising the quota | 14 s | |
+| `backup create`, `backup restore` | 3.1 s, 1.3 s | 33 MB |
+| `audit` from the image, and from genesis | 5 s, 27 s | 2.7 GB, 5 GB |
+| An empty replica | 5 s | |
+
+`bank init` wrote the whole opening state only to compare its root, and no longer does. `account list` had printed nothing for 13 million accounts after 30 s. It read one page per commit and built its table in memory;
+it now reads four pages at a time and prints row by row. That was not timed again, and the bank's budget for queries limits it to 100,000 accounts a second.

@@ -2,9 +2,12 @@
 
 mod markers;
 
+use heronfield_client::payments::PaymentError;
 use heronfield_client::{CallResult, Client, ClientError};
 pub use heronfield_client::{generate_undated_id, get_result_code};
-use heronfield_protocol::{Detail, Operation, OperationId, ResultCode, StoredWrite, Timestamp};
+use heronfield_protocol::{
+    Detail, Operation, OperationId, PaymentKey, PaymentState, ResultCode, StoredWrite, Timestamp,
+};
 use serde::Serialize;
 
 pub use self::markers::{Marker, write_markers};
@@ -34,6 +37,27 @@ impl WriteStatus {
             Ok(_) => Self::Rejected,
         }
     }
+}
+
+/// Returns how the bank's offer or queued transfer `id` has ended: `ok` if it has settled, and `None` if it still may.
+pub async fn read_end_result(
+    client: &Client,
+    id: OperationId,
+) -> Result<Option<ResultCode>, PaymentError> {
+    let debit_bank_id = client.get_bank_id();
+    Ok(
+        match client
+            .get_payment_state(PaymentKey { debit_bank_id, id })
+            .await?
+        {
+            PaymentState::Pending { .. } | PaymentState::Queued { .. } => None,
+            PaymentState::Settled => Some(ResultCode::Ok),
+            PaymentState::Refused(_) => Some(ResultCode::AlreadyRefused),
+            PaymentState::Rejected(result) => Some(result),
+            PaymentState::Expired => Some(ResultCode::PaymentExpired),
+            PaymentState::Cancelled => Some(ResultCode::PaymentCancelled),
+        },
+    )
 }
 
 /// Returns the name of the ledger's result, `clock_ahead` or `no_reply`.

@@ -18,7 +18,7 @@ pub fn describe_record(record_index: u64, record: &Record<'_>) -> Value {
     if let Event::Write(write) = &record.event {
         fields["id"] = json!(write.id);
         fields["bank_id"] = json!(write.bank_id);
-        fields["result"] = json!(write.result);
+        fields["result"] = json!(write.get_outcome_result());
     }
     fields
 }

@@ -5,9 +5,9 @@ use axum::http::StatusCode;
 use heronfield_client::payments::PaymentError;
 use heronfield_client::{CallResult, Client, WriteId, get_result_code};
 use heronfield_formats::time::check_not_in_future;
-use heronfield_protocol::{Command, OperationId, PaymentKey, PaymentState, ResultCode, Timestamp};
+use heronfield_protocol::{Command, OperationId, ResultCode, Timestamp};
 use heronfield_submission::execution::{
-    WriteStatus, get_first_created_at, get_result_name, get_sequence,
+    WriteStatus, get_first_created_at, get_result_name, get_sequence, read_end_result,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -52,20 +52,14 @@ impl WriteResult {
         answer: &CallResult,
     ) -> Result<Self, PaymentError> {
         let mut write = Self::from_answer(id, answer);
-        if let Some(ResultCode::Offered | ResultCode::Queued) = get_result_code(answer) {
-            let key = PaymentKey {
-                debit_bank_id: client.get_bank_id(),
-                id,
+        if let Some(ResultCode::Offered | ResultCode::Queued) = get_result_code(answer)
+            && let Some(result) = read_end_result(client, id).await?
+        {
+            write.result = result.as_str();
+            write.status = match result {
+                ResultCode::Ok => WriteStatus::Applied,
+                _ => WriteStatus::Rejected,
             };
-            let (status, result) = match client.get_payment_state(key).await? {
-                PaymentState::Pending { .. } | PaymentState::Queued { .. } => return Ok(write),
-                PaymentState::Settled => (WriteStatus::Applied, ResultCode::Ok),
-                PaymentState::Refused(_) => (WriteStatus::Rejected, ResultCode::AlreadyRefused),
-                PaymentState::Rejected(result) => (WriteStatus::Rejected, result),
-                PaymentState::Expired => (WriteStatus::Rejected, ResultCode::PaymentExpired),
-                PaymentState::Cancelled => (WriteStatus::Rejected, ResultCode::PaymentCancelled),
-            };
-            (write.status, write.result) = (status, result.as_str());
         }
         Ok(write)
     }

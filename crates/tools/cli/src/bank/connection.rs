@@ -8,7 +8,10 @@ use clap::Args;
 use heronfield_client::{BankConfig, Client, ClientError, Limits};
 use heronfield_console::parsers::parse_seconds;
 use heronfield_console::progress::start_spinner;
-use heronfield_protocol::{AccountId, AccountState, Detail, Operation, Outcome, ResultCode};
+use heronfield_protocol::{
+    AccountId, AccountState, Detail, Operation, OperationId, Outcome, ResultCode,
+};
+use heronfield_submission::execution::read_end_result;
 
 /// How a command reaches the ledger.
 #[derive(Debug, Args)]
@@ -55,6 +58,19 @@ impl BankConnection {
                 Some(result) => Ok(Outcome::new(result, 0)),
                 None => bail!("cannot read from the ledger: {error:#}"),
             })
+    }
+
+    /// Returns `first_result` of the write `id`, but replaces `queued` with how the transfer has ended, if it has.
+    pub fn read_current_result(
+        &self,
+        id: OperationId,
+        first_result: ResultCode,
+    ) -> Result<ResultCode> {
+        if first_result != ResultCode::Queued {
+            return Ok(first_result);
+        }
+        let _spinner = start_spinner("Waiting for matching replies");
+        Ok(pollster::block_on(read_end_result(&self.client, id))?.unwrap_or(first_result))
     }
 
     /// Reads one of the bank's accounts. Returns the ledger's result if it refuses the read.

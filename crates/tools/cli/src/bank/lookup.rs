@@ -47,7 +47,10 @@ pub fn run_lookup(arguments: &LookupArguments, output: &Output) -> Result<()> {
             Err(error)
         })
         .with_context(|| describe_failed_lookup(id))?;
-    let mut fields = json!({ "id": id, "result": outcome.result, "sequence": null });
+    let result = connection
+        .read_current_result(id, outcome.result)
+        .with_context(|| describe_failed_lookup(id))?;
+    let mut fields = json!({ "id": id, "result": result, "sequence": null });
     if let Detail::StoredWrite(write) = &outcome.detail {
         add_stored_fields(&mut fields, write);
     }

@@ -67,7 +67,7 @@ impl WriteOptions {
                 }
                 _ => error,
             })?;
-        run_write(&connection, write_id, write, output)
+        run_write(&connection, write_id, write, self.id.is_some(), output)
     }
 
     /// Adds to the refusal of an input file what the ledger knows about `--id`. An earlier release may
@@ -176,22 +176,35 @@ pub fn execute_write(
     command: Command<'_>,
     output: &Output,
 ) -> Result<()> {
-    run_write(connection, write_id, write_id.build_write(command), output)
+    run_write(
+        connection,
+        write_id,
+        write_id.build_write(command),
+        true,
+        output,
+    )
 }
 
-/// Like [`execute_write`], for a write that has more than a command.
+/// Like [`execute_write`], for a write that has more than a command. If `may_be_repeat`, a queued
+/// transfer may have ended since its first result, so its state is read.
 fn run_write(
     connection: &BankConnection,
     write_id: WriteId,
     write: Operation<'_>,
+    may_be_repeat: bool,
     output: &Output,
 ) -> Result<()> {
     let id = write_id.id;
     // Whoever interrupts the command still has the id with which to retry.
     eprintln!("Sending id {id}");
-    let outcome = connection
+    let mut outcome = connection
         .execute_operation(write)
         .map_err(|error| report_unknown(write_id, find_result_code(&error), error, output))?;
+    if may_be_repeat {
+        outcome.result = connection
+            .read_current_result(id, outcome.result)
+            .map_err(|error| report_unknown(write_id, None, error, output))?;
+    }
     let report = WriteReport {
         sequence: Some(outcome.sequence),
         repeat_of: match outcome.detail {

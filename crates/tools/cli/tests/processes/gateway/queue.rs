@@ -128,3 +128,37 @@ fn settle_a_cycle_and_a_scheduled_transfer_through_a_restart() {
         "{inbox}"
     );
 }
+
+#[test]
+fn report_the_end_of_a_queued_transfer_in_repeats_and_lookups() {
+    let cluster = TestCluster::start_cluster("");
+    let run_command =
+        |arguments: &str| cluster.run_command(&format!("{arguments} --config bank-1/bank.toml"));
+    let expires_at = format_future_time(3600);
+    let [cancelled, settled] = [1, 5].map(|account| {
+        let transfer = format!(
+            "transfer --from {account} --to 2 --amount {UNFUNDED_AMOUNT} --queue-until {expires_at}"
+        );
+        let report = run_command(&transfer).expect_success();
+        let id = report["id"].as_str().unwrap().to_owned();
+        let repeat = format!("{transfer} --id {id}");
+        assert_eq!(run_command(&repeat).expect_success()["result"], "queued");
+        (id, repeat)
+    });
+    let look_up = |id: &str| run_command(&format!("lookup {id}")).expect_success()["result"].take();
+    assert_eq!(look_up(&settled.0), "queued");
+
+    run_command(&format!("queue cancel {}", cancelled.0)).expect_success();
+    run_command(&cancelled.1).expect_failure("payment_cancelled");
+    assert_eq!(look_up(&cancelled.0), "payment_cancelled");
+    let receipt = run_command(&format!(
+        "receipt get {} --output receipt.json",
+        cancelled.0
+    ));
+    assert_eq!(receipt.expect_success()["result"], "queued");
+
+    run_command("transfer --from 9 --to 5 --amount 500000000").expect_success();
+    assert_eq!(run_command(&settled.1).expect_success()["result"], "ok");
+    assert_eq!(look_up(&settled.0), "ok");
+    assert_eq!(cluster.read_balance(5), "0.00");
+}

@@ -146,6 +146,11 @@ impl LedgerState {
         {
             hold.expires_at = self.now;
         }
+        self.expire_bank_queue(bank_id);
+        self.get_member_mut(bank_id).map(drop)
+    }
+
+    pub fn expire_bank_queue(&mut self, bank_id: BankId) {
         for (key, entry) in &mut self.offers {
             if let PaymentState::Queued { expires_at, .. } = &mut entry.state
                 && key.debit_bank_id == bank_id
@@ -153,7 +158,6 @@ impl LedgerState {
                 *expires_at = self.now;
             }
         }
-        self.get_member_mut(bank_id).map(drop)
     }
 
     pub fn execute_funding(

@@ -130,7 +130,8 @@ impl Tables {
             Restriction::RevokeKey { public_key } => {
                 self.revoke_keys(bank_index, vec![public_key])?
             }
-            Restriction::RevokeAllKeys { .. } => {
+            Restriction::RevokeAllKeys { bank_id } => {
+                self.expire_bank_queue(bank_id)?;
                 let keys = self.iterate_valid_keys(bank_index);
                 let public_keys = keys.map(|key| PublicKey(key.public_key)).collect();
                 self.revoke_keys(bank_index, public_keys)?;

@@ -207,3 +207,33 @@ fn release_the_same_transfers_with_and_without_a_restart() {
     });
     assert_eq!(roots[0], roots[1]);
 }
+
+#[test]
+fn settle_nothing_that_a_replaced_key_has_queued() {
+    let mut ledger = TestLedger::default();
+    let not_before = Some(Timestamp(START_TIME.0 + 1_000_000));
+    let scheduled = QueuedTransfer {
+        not_before,
+        ..build_terms(build_transfer(1, 2, 5))
+    };
+    let scheduled = submit_terms(&mut ledger, scheduled);
+    let unfunded = queue_transfer(&mut ledger, 1, 2, 1200);
+    let incoming = queue_transfer(&mut ledger, 2, 1, 5000);
+    let replacement = GovernanceAction::ReplaceKeys {
+        bank_id: BankId(1),
+        public_key: get_bank_key(60),
+    };
+    ledger.expect_governance([(replacement, Ok)]);
+    ledger.now.0 += 1_000_000;
+    ledger.expect_results([(3, build_transfer_command(3, 1, 500), Ok)]);
+    assert_eq!(ledger.get_balance(1), OPENING_BALANCE + 500);
+    let outcomes = ledger.submit_operations(
+        2,
+        &[scheduled, unfunded, incoming].map(Operation::GetPaymentState),
+    );
+    let states = outcomes.into_iter().map(|outcome| match outcome.detail {
+        Detail::Progress(progress) => progress.state,
+        detail => panic!("expected a payment's state, got {detail:?}"),
+    });
+    assert_eq!(Vec::from_iter(states), [Expired, Expired, WAITING]);
+}

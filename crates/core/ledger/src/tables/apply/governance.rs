@@ -42,7 +42,11 @@ impl Tables {
             GovernanceAction::ReplaceKeys {
                 bank_id,
                 public_key,
-            } => self.replace_keys(self.locate_bank(bank_id)?, public_key)?,
+            } => {
+                self.replace_keys(self.locate_bank(bank_id)?, public_key)?;
+                // A stolen key may have queued any of them, and they would settle without another signature.
+                self.expire_bank_queue(bank_id)?;
+            }
             GovernanceAction::AddCurrency(currency) => self.debit_issuance(currency, 0),
             GovernanceAction::SetCreditLimit(limit) => {
                 self.set_credit_limit(limit.account_id, limit.amount.0)?

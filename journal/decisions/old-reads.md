@@ -59,3 +59,15 @@ Profiles of one replica under the full load, on a machine that others shared, so
 
 A checksum per page in place of its 85 hashes would save about another third, but every other read of the history is verified against the certified hashes.
 In the simulator, queueing the hints like other inputs changed every seed's path, and two tests failed. The hints now take no simulated time, like the reads.
+
+Alternating runs on a quiet machine, with the p50 and p99 of the new transfers beside the old ids in ms. Everything was answered. The changes were not measured apart.
+
+| Build | Run 1 | Run 2 | Run 3 | p99 without old ids |
+|---|---|---|---|---|
+| Before (14268a5) | 126, 442 | 98, 547 | 94, 439 | 53, 65, 57 |
+| With these changes | 78, 394 | 85, 388 | 116, 376 | 60, 67, 56 |
+
+The old ids' p99 was 353 to 400 ms for bank 1 and 388 to 399 ms for the others, so their target holds. That of the new transfers is missed fivefold: the guess that waiting for reads was the main cause was wrong, or incomplete.
+Both builds used 22 of the 32 cores over the run, and more during the old ids. Still to be separated: a lack of cores, the step in the load at 10 s, and the first reads of pages that were written past the page cache. Percentiles per second would show it.
+
+One run of `flood:lookups` gave the other banks a p50 of 532 ms and a p99 of 1,574 ms. The earlier build was not run, so the cause may be the lower price of old pages, the second plan of each block, or neither.

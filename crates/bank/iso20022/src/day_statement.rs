@@ -108,7 +108,13 @@ impl DayStatementWriter {
         let id = compute_statement_id(account_id, period, balances);
         writer.writer.write_value("Id", id.simple())?;
         writer.writer.write_value("ElctrncSeqNb", self.day.number)?;
-        writer.write_period(account_id, period, balances, closing_code)?;
+        writer.write_period(
+            account_id,
+            period,
+            balances,
+            closing_code,
+            Some(self.day.date),
+        )?;
         let (writer, Turnover { credits, debits }) = (&mut writer.writer, turnover);
         let net_sum = turnover.get_net_sum();
         let all = EntryTotal {

@@ -57,7 +57,7 @@ impl StatementWriter {
         let id = compute_statement_id(statement.account_id, [from, to], &balances);
         writer.write_value("Id", id.simple())?;
         let mut writer = AccountWriter { writer };
-        writer.write_period(statement.account_id, [from, to], &balances, "CLBD")?;
+        writer.write_period(statement.account_id, [from, to], &balances, "CLBD", None)?;
         Ok(Self {
             writer,
             currency: statement.currency,
@@ -119,13 +119,15 @@ pub(super) fn format_magnitude(minor_units: i128, currency: Currency) -> io::Res
 }
 
 impl AccountWriter {
-    /// Writes the period, the account and its balances.
+    /// Writes the period, the account and its balances. Those of a day have its `business_date`, because the
+    /// day ends at the first instant of the next date.
     pub fn write_period(
         &mut self,
         account_id: AccountId,
         [from, to]: [Timestamp; 2],
         balances: &Balances,
         closing_code: &str,
+        business_date: Option<Date>,
     ) -> io::Result<()> {
         self.writer.open_path("FrToDt")?;
         self.writer.write_value("FrDtTm", format_time(from))?;
@@ -139,7 +141,10 @@ impl AccountWriter {
             self.writer.open_path("Bal")?;
             self.writer.write_value("Tp/CdOrPrtry/Cd", type_code)?;
             self.write_signed_amount(balance, balances.currency)?;
-            self.writer.write_value("Dt/DtTm", format_time(time))?;
+            match business_date {
+                Some(date) => self.writer.write_value("Dt/Dt", date)?,
+                None => self.writer.write_value("Dt/DtTm", format_time(time))?,
+            }
             self.writer.close_path("Bal")?;
         }
         Ok(())

@@ -68,6 +68,12 @@ fn reconcile_consecutive_days_of_all_banks_through_a_restart() {
                 );
                 let value_date = format!("<ValDt><Dt>{}</Dt>", day.date);
                 assert_eq!(statement.matches(&value_date).count(), amounts.len());
+                assert_eq!(
+                    statement
+                        .matches(&format!(" <Dt>{}</Dt>", day.date))
+                        .count(),
+                    2
+                );
                 assert!(statement.contains(&format!("<ElctrncSeqNb>{number}<")));
                 assert!(statement.contains(&format!("<NbOfNtries>{}<", amounts.len())));
             }

@@ -385,9 +385,9 @@ fn accept_no_receipt_of_a_record_that_a_reset_has_dropped() {
 /// A request that has expired by the bank's clock can execute for as long as that clock is ahead.
 #[test]
 fn name_the_clock_when_it_is_ahead_by_more_than_the_timeout_of_a_lookup() {
-    let cluster = MockCluster::start_replicas([LagsBy(Duration::from_secs(200)); 7]);
+    let cluster = MockCluster::start_replicas([LagsBy(Duration::from_secs(20)); 7]);
     let limits = Limits {
-        timeout: Duration::from_secs(3),
+        timeout: Duration::from_secs(1),
         ..Limits::default()
     };
     let client = Client::connect_with_limits(&cluster.config, limits).unwrap();

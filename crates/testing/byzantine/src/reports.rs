@@ -71,6 +71,7 @@ impl Signer {
 /// The state of [`super::ByzantineBehavior::SelectReports`].
 #[derive(Debug, Default)]
 pub(super) struct ReportSelection {
+    has_sent_invalid_start: bool,
     latest_reports: BTreeMap<ReplicaIndex, ReportMessage>,
     /// What all peers get instead of the latest honest start.
     start: Option<ViewStart>,
@@ -81,8 +82,8 @@ impl ReportSelection {
         self.latest_reports.insert(sender, message.clone());
     }
 
-    /// Returns a start from the q lowest reports. Half of the results, and each that follows a valid one, are also
-    /// made invalid.
+    /// Returns a start from the q lowest reports. Half of the results are also made invalid, and at least one
+    /// of the first two.
     fn select_reports(
         &mut self,
         honest: &ViewStart,
@@ -116,8 +117,9 @@ impl ReportSelection {
         }
         reports.sort_by_key(|report| report.report.signer);
         let previous = self.start.as_ref();
-        let was_valid = previous.is_some_and(|start| start.verify_signatures(committee).is_ok());
-        if random.random_bool(0.2) || was_valid {
+        self.has_sent_invalid_start |=
+            previous.is_some_and(|start| start.verify_signatures(committee).is_err());
+        if random.random_bool(0.2) || previous.is_some() && !self.has_sent_invalid_start {
             reports.reverse();
         }
         ViewStart {

@@ -19,9 +19,9 @@ use heronfield_protocol::{
     Reply, Request, ResetList, ResultCode, SigningKey, Timestamp, WriteEvent, encode_value,
 };
 use heronfield_transport::{
-    Admission, Authorizer, CloseReason, ConnectionId, ConnectionLimits, Connections, Dialer,
-    EventLoop, Handler, Identity, Listener, ListenerOptions, LoopAddress, Peer, RawPublicKey,
-    Refusal, ThreadGuard,
+    Admission, Authorizer, CloseReason, ConnectionId, ConnectionKind, ConnectionLimits,
+    Connections, Dialer, EventLoop, Handler, Identity, Listener, ListenerOptions, LoopAddress,
+    Peer, RawPublicKey, Refusal, ThreadGuard,
 };
 use tempfile::TempDir;
 
@@ -89,6 +89,7 @@ struct MockReplica {
     behavior: Behavior,
     genesis: Genesis,
     seen_accounts: HashSet<AccountId>,
+    status_connections: HashSet<ConnectionId>,
     refused_digests: HashSet<Digest>,
     first_subscription_at: Option<Instant>,
     first_request_at: Option<Instant>,
@@ -298,7 +299,10 @@ impl Handler for MockReplica {
 
     fn handle_disconnected(&mut self, _: &mut Connections, _: ConnectionId, _: &CloseReason) {}
 
-    fn handle_connected(&mut self, connections: &mut Connections, id: ConnectionId, _: &Peer) {
+    fn handle_connected(&mut self, connections: &mut Connections, id: ConnectionId, peer: &Peer) {
+        if peer.hello.kind == ConnectionKind::Status {
+            self.status_connections.insert(id);
+        }
         connections.set_paused(id, self.behavior == Behavior::NeverReads);
     }
 
@@ -311,6 +315,10 @@ impl Handler for MockReplica {
     }
 
     fn handle_frame(&mut self, connections: &mut Connections, id: ConnectionId, frame: &[u8]) {
+        // After a failed handshake the SDK asks for epoch proofs, of which the mock has none.
+        if self.status_connections.remove(&id) {
+            return connections.close_connection(id);
+        }
         if let Some(demand) = Demand::parse_frame(frame) {
             connections.send_frame(
                 id,
@@ -318,10 +326,7 @@ impl Handler for MockReplica {
             );
             return;
         }
-        // After a failed handshake the SDK asks for epoch proofs, of which the mock has none.
-        let Ok(request) = Request::parse_bytes(frame) else {
-            return connections.close_connection(id);
-        };
+        let request = Request::parse_bytes(frame).unwrap();
         let mut operations = Vec::new();
         decode_operations(
             request.get_payload(),
@@ -509,6 +514,7 @@ fn start_replica(
         behavior,
         genesis: genesis.clone(),
         seen_accounts: HashSet::new(),
+        status_connections: HashSet::new(),
         refused_digests: HashSet::new(),
         first_subscription_at: None,
         first_request_at: None,

@@ -28,6 +28,8 @@ pub struct PaymentTraffic {
     time_scale: Duration,
     /// The index of the paying party, and the write.
     payments: Vec<(usize, PaymentRef, Timestamp, Transfer<'static>)>,
+    /// Drawn once. Those brief blocks also end the random ones, which must last in other runs.
+    has_brief_blocks: Option<bool>,
 }
 
 impl PaymentTraffic {
@@ -37,6 +39,7 @@ impl PaymentTraffic {
             parties,
             time_scale,
             payments: Vec::new(),
+            has_brief_blocks: None,
         }
     }
 
@@ -52,7 +55,10 @@ impl PaymentTraffic {
             .map(|_| self.draw_operation(sender, now, record_count, random));
         let mut operations = Vec::from_iter(operations);
         // An accepted offer is rejected only if its account was blocked after the offer, which chance rarely does.
-        if random.draw_bool(0.4) {
+        let has_brief_blocks = *self
+            .has_brief_blocks
+            .get_or_insert_with(|| random.draw_bool(0.5));
+        if has_brief_blocks && random.draw_bool(0.4) {
             let [block, unblock] = [true, false].map(|is_credit_blocked| {
                 let command = Command::SetAccountBlocks {
                     account_id: self.parties[sender].account_ids[1],

@@ -93,7 +93,6 @@ impl<'a> Bank<'a> {
     pub fn new(plan: &'a Plan, clients: &[Client; 2]) -> Self {
         Self {
             plan,
-            // The load never changes the date of an id.
             clients: clients.clone(),
             bank_id: clients[0].get_bank_id(),
             log: RefCell::default(),
@@ -243,17 +242,14 @@ impl<'a> Bank<'a> {
             Some((self.observe_record(index, &record)?, index, record))
         }));
         let records = Vec::from_iter(received.iter().map(|(_, index, record)| (*index, record)));
-        // Each attempt keeps what it has read, or a long batch could fail forever.
-        let details = RefCell::new(Vec::new());
-        retry_call(async || {
-            let unread_records = &records[details.borrow().len()..];
-            let results = self.clients[0].read_details(unread_records).await;
-            results
+        let details = retry_call(async || {
+            self.clients[0]
+                .read_details(&records)
+                .await
                 .into_iter()
-                .try_for_each(|result| result.map(|bytes| details.borrow_mut().push(bytes)))
+                .collect::<Result<Vec<_>, _>>()
         })
         .await?;
-        let details = details.into_inner();
         let is_equal = |(entry, details): &(&(u64, _, _), Option<Vec<u8>>)| {
             *details == Some(build_details(entry.0))
         };

@@ -52,16 +52,24 @@ fn answer_every_bank_within_5_s_under_two_censors_with_syncs_of_250_and_300_ms()
 /// the phase of the syncs.
 #[test]
 #[should_panic(expected = "a call has waited for over 5 s")]
-fn answer_every_call_within_5_s_under_two_censors_with_syncs_of_200_to_300_ms() {
-    for (round_trip_ms, sync_time_ms) in [(100, 280), (20, 300), (100, 300), (200, 200)] {
-        let report = measure_two_censors(
-            round_trip_ms,
-            Duration::from_millis(sync_time_ms),
-            12 * SECOND,
-        );
-        assert!(
-            report.max_ms < 5_000.0,
-            "a call has waited for over 5 s: {report}"
-        );
-    }
+fn answer_every_call_within_5_s_under_two_censors_at_100_ms_with_syncs_of_280_ms() {
+    assert_calls_within_5_s(100, 280);
+}
+
+#[test]
+#[should_panic(expected = "a call has waited for over 5 s")]
+fn answer_every_call_within_5_s_under_two_censors_at_20_ms_with_syncs_of_300_ms() {
+    assert_calls_within_5_s(20, 300);
+}
+
+fn assert_calls_within_5_s(round_trip_ms: u64, sync_time_ms: u64) {
+    let report = measure_two_censors(
+        round_trip_ms,
+        Duration::from_millis(sync_time_ms),
+        12 * SECOND,
+    );
+    assert!(
+        report.max_ms < 5_000.0,
+        "a call has waited for over 5 s: {report}"
+    );
 }

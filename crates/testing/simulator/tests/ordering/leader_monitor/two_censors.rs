@@ -48,14 +48,13 @@ fn answer_every_bank_within_5_s_under_two_censors_with_syncs_of_250_and_300_ms()
     }
 }
 
-/// An open bug: the retry, two timeouts, two view changes and the commit add up to over 5 s, depending on
-/// the phase of the syncs.
 #[test]
-#[should_panic(expected = "a call has waited for over 5 s")]
 fn answer_every_call_within_5_s_under_two_censors_at_100_ms_with_syncs_of_280_ms() {
     assert_calls_within_5_s(100, 280);
 }
 
+/// An open bug: the retry, two timeouts, two view changes and the commit add up to over 5 s, depending on
+/// the phase of the syncs.
 #[test]
 #[should_panic(expected = "a call has waited for over 5 s")]
 fn answer_every_call_within_5_s_under_two_censors_at_20_ms_with_syncs_of_300_ms() {

@@ -117,6 +117,7 @@ An entry describes the code of its time; [`docs/`](../docs) describes the presen
 - [Measuring other systems](decisions/peers.md)
 - [First measurements of recovery](decisions/recovery-measurements.md)
 - [Separate machines, more replicas and more banks](decisions/separate-machines.md)
+- [Which calls make the p99 through restarts](decisions/slowest-calls.md)
 - [Latency and CPU time without faults](decisions/steady-state-cost.md)
 
 ## Testing

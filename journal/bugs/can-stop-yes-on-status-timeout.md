@@ -13,7 +13,7 @@ from a refused connection would have left the same wrong answer during a restart
 **Cost.** While a replica is down, the answer is no for the holder of a segment that fewer than f+1 others plus `--spare` have
 verified, even if the replica that is down had no gap. The error names that replica.
 
-**A replica that is already stopped** gets no as well while a peer lacks a segment that too few others hold. A lead in session 4 questioned that, and it stays: the replica may be
+**A replica that is already stopped** gets no as well while a peer lacks a segment that too few others hold. A later review questioned that, and it stays: the replica may be
 restarting, and its disk may have the needed copy, which a yes would release for replacement.
 
 **Tests.** The cases with `Unreachable` in `assume_the_worst_of_an_archive_that_is_not_listed_or_not_ready`.

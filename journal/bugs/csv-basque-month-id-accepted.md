@@ -1,6 +1,6 @@
 # An id that a Basque or Galician spreadsheet made a month was accepted
 
-**Found by** an independent model tester of the file formats, as a lead.
+**Found by** an independent model tester of the file formats, as a suspicion.
 
 **Symptom.** `urt.27` and `xan.27` passed as ids, so a paid `2027-01` could be paid again.
 
@@ -16,7 +16,7 @@
 
 **Later.** The rule for any word before `.-` [refused `inv.-27`](csv-ordinary-file-now-refused.md) and was removed. `refuse_id_that_is_a_month_of_an_unlisted_language` is the expected failure for the limit.
 
-**Fix without a list (session 4).** An id of a word and a year has few originals. `submit` looks up the 126 numeric spellings of that year's months, such as `2027-03` and `3/2027`,
+**Fix without a list.** An id of a word and a year has few originals. `submit` looks up the 126 numeric spellings of that year's months, such as `2027-03` and `3/2027`,
 and refuses a new row whose accounts and amount one of them has. `pay_no_numeric_month_again_under_its_name_in_any_language` fails without it.
 
 It costs at most 630 look-ups for a file with such ids. `inv.27` is refused after `2027-03` with equal accounts and amount.

@@ -25,7 +25,7 @@ successors. It refuses the row if every later column then still has a valid valu
 **Tests.** `refuse_text_whose_separator_may_shift_later_columns` fails without the fix. `accept_ordinary_text_before_amount` passes before and after.
 `refuse_text_whose_separator_shifts_a_whole_amount` was an expected failure.
 
-## Session 4
+## Later attempts
 
 **Cause of the remainder.** A comma between digits counted only if an *earlier* row omitted fields. So the same rows were refused in one order and paid in the other,
 and a file without such a row had no sign at all.

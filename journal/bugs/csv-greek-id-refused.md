@@ -1,6 +1,6 @@
 # An ordinary Greek or Cyrillic id was refused
 
-**Found by** an independent model tester of the file formats, as a lead.
+**Found by** an independent model tester of the file formats, as a suspicion.
 
 **Symptom.** `ΤΙΜ-1001`, the usual Greek invoice number, and the Russian `РКО-12` refused the file. Format version 2 pays them.
 

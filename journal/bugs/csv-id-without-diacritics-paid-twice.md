@@ -20,12 +20,12 @@ remaining rows were `too_old` in `keep_row_order_in_concurrent_submissions_with_
 `Müller-N` 5.7 s instead of 3.6 s. These are single runs of the dev profile against the earlier release build on a loaded machine, so they overstate the cost.
 
 **Open.** Earlier releases left no markers (`pay_no_id_again_whose_diacritics_left_no_marker`). No general fix is possible: the ledger has only a hash, and a conversion may have dropped
-any letters anywhere, so the originals cannot be listed. Refusing equal terms under any other id would refuse every recurring payment. ISO 20022 messages [leave markers since session 4](iso-id-without-diacritics-paid-twice.md).
+any letters anywhere, so the originals cannot be listed. Refusing equal terms under any other id would refuse every recurring payment. ISO 20022 messages [leave markers](iso-id-without-diacritics-paid-twice.md).
 By reading, two spellings that are submitted at the same moment can both pass the look-up.
 
 **Tests.** `pay_no_id_again_that_was_saved_without_its_diacritics`, `distinguish_payments_whose_ids_differ_in_diacritics`, `pay_no_expired_id_again_without_its_diacritics`.
 
-**A lead without a bug (session 4, by reading).** The checks take a look-up's `too_old` for no match. That answer has three causes, and none pays twice within the seven days of the id index:
+**A suspicion without a bug (by reading).** The checks take a look-up's `too_old` for no match. That answer has three causes, and none pays twice within the seven days of the id index:
 
 - The date is at or below the horizon. The look-up has its row's date and the horizon only rises, so the row is `too_old` too, unless its own id is known.
 - The id has a tombstone but no entry in the index. Then its first use is older than the index's period.

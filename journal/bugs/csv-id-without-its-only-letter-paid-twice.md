@@ -1,6 +1,6 @@
 # `Č1001` was paid again as `1001`
 
-**Found** as a lead, and reproduced in session 4.
+**Found** as a suspicion, and reproduced.
 
 **Showed as.** Both ids were paid with equal accounts and amount, although `A1001` is refused after `ČA1001`.
 

@@ -1,6 +1,6 @@
 # A title that forbids distribution and payment was paid
 
-**Found by** an independent model tester of the file formats, as a lead.
+**Found by** an independent model tester of the file formats, as a suspicion.
 
 **Symptom.** A file with the title `Payroll not for distribution or payment` was accepted.
 

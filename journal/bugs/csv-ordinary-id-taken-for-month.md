@@ -1,6 +1,6 @@
 # Ordinary CSV ids were refused as month names
 
-**Found by** an independent model tester of the clients' fixes in session 4.
+**Found by** an independent model tester of the clients' fixes.
 
 **Showed as.** After the ids `2027/1` and `2026/12`, each of `invoice-26`, `acme-order-27` and `Rent February 2027` refused its file if it had the same accounts and amount.
 

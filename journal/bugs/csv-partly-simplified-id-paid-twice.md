@@ -18,6 +18,6 @@ With equal accounts and amount, `fee-1` is now refused after `fee-€1`.
 
 **Tests.** `pay_no_id_again_that_was_simplified_partly`, `pay_equal_amounts_whose_ids_differ_in_non_ascii_letters`.
 
-**No general fix is possible** for two conversions (session 4, by reasoning). The ledger never sees the original, so it would have to refuse any two ids that *some* original gives.
+**No general fix is possible** for two conversions (by reasoning). The ledger never sees the original, so it would have to refuse any two ids that *some* original gives.
 One conversion keeps a letter's base and another drops the letter, so `Anná-1` gives `Anna-1` and `Ann-1`. Every id would then refuse each id that is a subsequence of it, as `rent-1` is of `rent-garage-1`.
 Those are ordinary, distinct ids, and their number is exponential in the length, since the ledger can only look up hashes.

@@ -22,7 +22,7 @@ A verb such as `postponed` or `moved` cancels both exemptions anywhere in the te
 
 **Test.** `distinguish_rescheduled_date_from_end_of_period`. `refuse_title_that_reschedules_with_an_unknown_verb` is an expected failure.
 
-## Failed attempts in session 4
+## Failed attempts
 
 A dash between two dates makes them a period under any label. Three narrower rules were built and run on 56 model-written, model-labelled titles, each followed by `2027-01-05 - 2027-02-28`, on 9 January.
 

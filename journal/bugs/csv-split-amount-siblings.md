@@ -19,4 +19,4 @@ and a file of one row has no rest. `refuse_split_amount_with_arbitrary_excess_de
 
 **Test.** `refuse_split_number_with_any_suffix`.
 
-**Failed in session 4.** A build that takes any digits for decimals refuses `33,1415`. It also refuses the ordinary rows `12,1001`, `500,4711` and `100,20270115` of the existing tests, and was dropped.
+**Failed attempt.** A build that takes any digits for decimals refuses `33,1415`. It also refuses the ordinary rows `12,1001`, `500,4711` and `100,20270115` of the existing tests, and was dropped.

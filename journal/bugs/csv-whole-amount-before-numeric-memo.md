@@ -1,6 +1,6 @@
 # One numeric memo refused a complete export
 
-**Found by** an independent model tester of the clients' fixes in session 4.
+**Found by** an independent model tester of the clients' fixes.
 
 **Showed as.** `2026-12-15,2500,4711` under `Invoice date,amount,Memo` refused the file, as after `Employee ID` and `Invoice`.
 

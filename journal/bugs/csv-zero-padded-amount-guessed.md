@@ -1,6 +1,6 @@
 # A zero-padded amount with one mark was guessed
 
-**Found by** an independent model tester, as a lead.
+**Found by** an independent model tester, as a suspicion.
 
 **Symptom.** `001,250` was read as 1.25, although `1,250` is refused as ambiguous.
 

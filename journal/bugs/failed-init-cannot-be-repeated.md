@@ -1,6 +1,6 @@
 # A failed `replica init` could not be repeated
 
-Session 4. **Found by** an independent model tester of [the fix that caused it](refused-init-replaces-genesis.md).
+**Found by** an independent model tester of [the fix that caused it](refused-init-replaces-genesis.md).
 
 **Cause.** That fix created the data directory first, so a failed write of `genesis.json` left a directory that the next attempt refused.
 

@@ -1,6 +1,6 @@
 # An open feed skipped transfers after a lossy view reset
 
-**Found by** an independent model tester of the operator's tools, as a lead. Reproduced and fixed in session 4.
+**Found by** an independent model tester of the operator's tools, as a suspicion. It was then reproduced.
 
 **Showed as.** Two `feed --follow` processes stayed open across a reset that dropped ten transfers. The new history had four transfers in their place. One feed printed a later transfer
 before it failed, and had by then advanced its cursor. The other had printed no event before the reset. It skipped the four transfers and never failed.

@@ -1,6 +1,6 @@
 # `archive fetch` filled the volume of a running replica
 
-**Found by** an independent model tester of the operator's tools, as a lead. Reproduced and fixed in session 4.
+**Found by** an independent model tester of the operator's tools, as a suspicion. It was then reproduced.
 
 **Showed as.** With 4 MB free and 5.5 MB of pruned segments, the fetch wrote until `No space left on device`, and the replica exited at its next write.
 

@@ -1,6 +1,6 @@
 # `archive fetch` after a restore succeeded and left a gap
 
-**Found by** an independent model tester of the operator's tools, in session 4.
+**Found by** an independent model tester of the operator's tools.
 
 **Showed as.** After a long outage, a restore and a fetch from a complete store, one segment was missing once the replica had started.
 

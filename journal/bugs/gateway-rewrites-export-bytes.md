@@ -1,6 +1,6 @@
 # The gateway corrupted an export whose references resembled an HTTP error
 
-**Found by** an independent model tester, as a lead from reading.
+**Found by** an independent model tester, as a suspicion from reading.
 
 **Showed as.** A statement had 30,000 references with `HTTP/1.1 400`, `content-length: 0` and empty lines. Over a slow connection, 13 of 24 downloads failed with HTTP/1.1, and 20 of 24 differed with HTTP/2. Any payer can write such a reference.
 

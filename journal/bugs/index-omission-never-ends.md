@@ -1,6 +1,6 @@
 # One omission in the id index refused unused ids for good
 
-**Found by** an independent model tester of the clients, as a lead from reading.
+**Found by** an independent model tester of the clients, as a suspicion from reading.
 
 **Showed as.** Once an index had skipped records, the SDK answered `too_old` to every unused UUIDv7 that was generated before the horizon and dated later, however long ago the skip was.
 Indexes skip on networks without archives, and where a file of the previous release bridges a gap. Nothing was paid twice.

@@ -1,6 +1,6 @@
 # The `EndToEndId` `№ 1001` was paid again as `1001`
 
-**Found by** an independent model tester of the clients' fixes in session 4.
+**Found by** an independent model tester of the clients' fixes.
 
 **Showed as.** A pacs.008 without `TxId` and `UETR` settled again after its non-ASCII bytes were dropped.
 

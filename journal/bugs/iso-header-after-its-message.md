@@ -1,6 +1,6 @@
 # A copy was paid if its header followed it and another message came next
 
-**Found by** an independent model tester, as a lead from reading.
+**Found by** an independent model tester, as a suspicion from reading.
 
 **Showed as.** With `<E>message, AppHdr COPY</E><E>message</E>`, `submit` paid the copy and refused the other message. A header under another name did the same.
 

@@ -1,6 +1,6 @@
 # An ISO 20022 payment was paid again without the diacritics of its id
 
-**Found by** the author of the [same fix for CSV](csv-id-without-diacritics-paid-twice.md), who left it open. Fixed in session 4.
+**Found by** the author of the [same fix for CSV](csv-id-without-diacritics-paid-twice.md), who left it open.
 
 **Showed as.** A pacs.008 with the `TxId` `Łódź-1` settled, and so did its conversion with `Lodz-1`.
 

@@ -1,6 +1,6 @@
 # A late payment stopped the later parts of its document
 
-Session 4. **Found by** an independent model tester of the fix that sends documents in parts, which caused it.
+**Found by** an independent model tester of the fix that sends documents in parts, which caused it.
 
 **Showed as.** With a bank's clock 5 s slow, one payment that only the ledger found late made 100 later ones miss their deadlines. At 15 s, 952 were never sent.
 

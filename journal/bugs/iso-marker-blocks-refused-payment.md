@@ -1,6 +1,6 @@
 # A marker blocked a payment that had been refused as too early
 
-**Found by** an independent model tester of the clients' fixes in session 4.
+**Found by** an independent model tester of the clients' fixes.
 
 **Showed as.** `Müller-2` with a mistyped date was `DT01`, and its correction `Mueller-2` was `PDNG AM05`. So was `A-1`, resent alone after it was `DT01` beside the settled `Å-1`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A peer's clock was compared with the time at which its heartbeat arrived, so a queue of over 5 s looked like an offset.
 
-**Fix (session 4).** The connection is FIFO, so a heartbeat was built after the receiver sent the last one that the peer has echoed. That bounds its time in transit.
+**Fix.** The connection is FIFO, so a heartbeat was built after the receiver sent the last one that the peer has echoed. That bounds its time in transit.
 The alarm uses the offset that remains after subtracting each bound. Votes, proposals and timers do not use it.
 
 **On real processes.** `chaos` raised `delay_sends` on all replicas to 6.5 s in steps of 250 ms. The three replicas that were sampled raised the alarm from 5 s before the fix, and never with it.

@@ -6,7 +6,7 @@
 
 **Cause.** A follower complains if over a third of the banks are delayed, and counts every bank that has connected since its start.
 
-**A fix that was undone (session 4).** While the leader reports under two thirds as many connected banks as the follower has, the follower counts only the banks that are connected or delayed.
+**A fix that was undone.** While the leader reports under two thirds as many connected banks as the follower has, the follower counts only the banks that are connected or delayed.
 A delayed bank that has disconnected counts on both sides of the comparison. On real processes, view 1 stayed with a p50 of 0.84 s before the fix. With it, two of two runs reached view 3, with 0.35 and 0.33 s.
 
 **Failed attempt.** Using that count whatever the leader reports. One bank that withholds its requests then replaced an honest leader while the others were disconnected, and so did nine disconnected banks of 30.

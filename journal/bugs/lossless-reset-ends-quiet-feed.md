@@ -1,6 +1,6 @@
 # A lossless reset ended a feed without entries
 
-Session 4. **Found by** an independent model tester of [the fix that caused it](feed-passes-reset-unchecked.md).
+**Found by** an independent model tester of [the fix that caused it](feed-passes-reset-unchecked.md).
 
 **Showed as** a false `InvalidCursor`, if the earlier leader's clock was 3 s fast and the bank had a transfer just before the feed's start.
 

@@ -24,7 +24,7 @@ a block that was proposed before it keeps its time. On replica processes, three 
 after a pause of 2 s it had it (one run each). The replies do not tell when a block was committed, so a start that includes this transfer would also repeat transfers of any age on a quiet ledger. A fix needs
 the commit time in the protocol, or a call that can fail.
 
-**Second fix, in session 4.** The 20 s now count from the ledger's last record before the call, whose time a doubling and then binary search finds. The blocks that an outage delays are the last ones before it.
+**Second fix.** The 20 s now count from the ledger's last record before the call, whose time a doubling and then binary search finds. The blocks that an outage delays are the last ones before it.
 The cost applies only if the first query takes over a second: about 20 queries after an outage of ten minutes, and on a quiet ledger the feed repeats the last 20 s of activity, of any age. A repeated transfer shows its id and time, and a missed one shows nothing.
 On replica processes, the run above missed the transfer before and had it afterwards, together with one from 24 s before the outage.
 The test is `start_a_feed_before_writes_that_were_proposed_before_a_long_outage`.

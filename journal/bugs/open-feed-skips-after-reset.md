@@ -1,6 +1,6 @@
 # A feed that stayed open across a lossy view reset skipped transfers
 
-**Found by** an independent model tester of the clients, as a lead from reading.
+**Found by** an independent model tester of the clients, as a suspicion from reading.
 
 **Showed as.** The feed went on from its cursor without an error, and so skipped the records that reused the indexes before it.
 

@@ -1,6 +1,6 @@
 # A dependent of an unmet requirement was paid
 
-**Found by** an independent model tester of the core, in session 4.
+**Found by** an independent model tester of the core.
 
 **Showed as.** Of `[RequireWrite{A, 3}, RequireWrite{B, 3}, pay, pay, pay]`, the third payment was made, although neither A nor B had been sent.
 

@@ -19,4 +19,4 @@ The second fix compared all words, although each decoding of a long reference is
 **Cost.** One look-up per conflicting CSV row with a non-ASCII reference. A true conflict that meets these conditions is unknown too.
 
 **Test.** `reject_no_paid_transfer_under_a_corrected_encoding`, `give_no_final_status_to_a_conflict_with_a_character_reference`, `reject_no_payment_whose_reference_another_encoding_has_truncated`.
-`answer_copies_with_non_ascii_text_without_blocking_the_thread` (session 4) covers the blocked gateway by the CPU time of the thread.
+`answer_copies_with_non_ascii_text_without_blocking_the_thread` covers the blocked gateway by the CPU time of the thread.

@@ -1,6 +1,6 @@
 # A refused `replica init` replaced `genesis.json`
 
-**Found by** an independent model tester of the operator's tools, in session 4.
+**Found by** an independent model tester of the operator's tools.
 
 **Showed as.** With `replica.toml` removed and `data` kept, the command failed after it had written the genesis file of another cluster.
 

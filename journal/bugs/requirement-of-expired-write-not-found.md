@@ -1,6 +1,6 @@
 # `RequireWrite` answered `not_found` for an expired write
 
-**Found by** an independent model tester of the core, in session 4.
+**Found by** an independent model tester of the core.
 
 **Shows as.** Once a saved transfer has left the retention, a requirement of it is `not_found`, and its dependents stay `throttled`. No money moves.
 

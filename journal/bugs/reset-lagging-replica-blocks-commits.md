@@ -1,6 +1,6 @@
 # After a reset, a lagging replica that had not approved never caught up
 
-**Found by** an independent model tester of the operator's tools, in session 4.
+**Found by** an independent model tester of the operator's tools.
 
 **How it showed.** One replica was stopped 5 s before three disks were lost. After a lossless reset, it and four approvers were all `ready`, but nothing committed until a fifth approver started.
 

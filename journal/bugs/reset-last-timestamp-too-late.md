@@ -1,6 +1,6 @@
 # A lossy reset dropped transfers from before its `last_timestamp`
 
-**Found by** an independent model tester of the operator's tools, in session 4.
+**Found by** an independent model tester of the operator's tools.
 
 **Showed as.** The leader and one follower were cut off, and the other five committed on and then lost their disks. 25 of the 29 dropped transfers were dated before `last_timestamp`, so the runbook's reconciliation did not cover them.
 

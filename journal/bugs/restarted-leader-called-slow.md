@@ -1,6 +1,6 @@
 # A leader that has just restarted is called slow
 
-Session 4. **Found by** seed 120009694, the only failure among the 10,000 from 120000000. It fails with the same trace before this session's changes.
+**Found by** seed 120009694, the only failure among the 10,000 from 120000000. It fails with the same trace before the changes of that time.
 
 **Showed as.** Of four replicas, one restarts at 10.02 s and leads view 2 from 10.12 s. At 10.25 s two followers suspect it as slow, and view 3 follows. No other check fails.
 

@@ -1,6 +1,6 @@
 # A reused MsgId confirmed a payment that was not paid
 
-**Found by** an independent model tester, as a lead from reading the fix for repeats whose `TxId` has only letters.
+**Found by** an independent model tester, as a suspicion from reading the fix for repeats whose `TxId` has only letters.
 
 **Symptom.** A second payment with the `TxId` `KEINE`, equal terms, the first one's `MsgId` and its own `InstrId` was `ACSC` as a duplicate.
 

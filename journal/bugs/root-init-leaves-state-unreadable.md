@@ -1,6 +1,6 @@
 # `replica init` as root left the opening state to root
 
-Session 4. **Found by** an independent model tester of the set-up. The owner's replica exited with `Permission denied`.
+**Found by** an independent model tester of the set-up. The owner's replica exited with `Permission denied`.
 
 **Cause.** The state is written in a temporary directory and linked from there. Unlike other directories, a temporary one did not take its parent's owner, so neither did its files.
 

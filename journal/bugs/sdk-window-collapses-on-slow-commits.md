@@ -1,6 +1,6 @@
 # The SDK's window collapses while commits are slow
 
-Session 4. Found by an independent model tester of the core.
+Found by an independent model tester of the core.
 
 **Symptom.** With two followers down and syncs of 1 to 1.5 s on a third, commits went on, but 40 to 60% of the transfers of banks at 600 to 1,250/s
 timed out, nearly all unsent.

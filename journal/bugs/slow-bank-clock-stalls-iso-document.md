@@ -1,6 +1,6 @@
 # One near deadline left a whole document pending if the bank's clock was behind
 
-**Found by** an independent model tester, as a lead from reading.
+**Found by** an independent model tester, as a suspicion from reading.
 
 **Showed as.** With the bank's clock 5 s behind and one `RjctTm` 2 s in the past, all three payments of a document were `PDNG` after 0.7 s, also the two without a deadline.
 

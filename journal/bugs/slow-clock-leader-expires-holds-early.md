@@ -1,6 +1,6 @@
 # A leader that had started with a slow clock made holds expire early
 
-**Found by** an independent model tester of the core, in session 4.
+**Found by** an independent model tester of the core.
 
 **How it showed.** A replica restarted with its clock an hour slow, and became the leader. Block time ran at half speed for 20 s, and jumped 10 s when the followers replaced it. A 10 s hold was gone after 2.5 s.
 

@@ -1,6 +1,6 @@
 # The spelling look-ups stalled a document on a slow link
 
-**Found by** an independent model tester of the clients' fixes in session 4.
+**Found by** an independent model tester of the clients' fixes.
 
 **Showed as.** 40,000 payments with a `TxId` at 500 kbit/s paid nothing in 60 to 86 s. With 80,000 at 4 Mbit/s, the first missed a deadline of 14 s, or all ended `PDNG`.
 It is a regression of [the markers for ISO 20022](iso-id-without-diacritics-paid-twice.md); CSV text ids stalled before.

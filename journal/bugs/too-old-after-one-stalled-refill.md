@@ -10,6 +10,6 @@
   another peer fills is never excluded, and costs a stall timeout in every second turn until the others are filled.
 - **Open.** Two adjacent damaged segments on the only holder still give `too_old` during its exclusion, as the expected failure
   `answer_no_too_old_for_the_intact_segments_of_a_holder_with_two_adjacent_damaged_ones` shows. By reading, so does a pause of two stall timeouts.
-- **Rejected in session 4, by reading.** Not counting a stall after verified pages: a liar that keeps one page of each segment would then delay `too_old` by a stall timeout per segment.
+- **Rejected, by reading.** Not counting a stall after verified pages: a liar that keeps one page of each segment would then delay `too_old` by a stall timeout per segment.
   The fix of the cause is to fetch the segment that a query needs first, and to answer `too_old` only when that download stalls. It needs a new path from queries to the refill, and was not built.
 - **Test.** `answer_no_too_old_for_the_intact_segments_of_a_holder_with_a_damaged_one`.

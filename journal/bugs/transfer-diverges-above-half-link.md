@@ -24,7 +24,7 @@ A usable one needs a signal of readiness and a bound of f skipped replicas, and 
 
 **Not tried.** Pausing the banks' connections: with many banks, their socket buffers would absorb the load. Keeping discarded segments for a receiver: that is what the archive does.
 
-**The alarm.** A peer's clock is compared with the time at which its heartbeat arrives, so a queue of over 5 s looks like an offset. Hiding the alarm during a transfer would also hide a wrong clock. Session 4 [fixed the alarm](late-heartbeats-raise-clock-alarm.md).
+**The alarm.** A peer's clock is compared with the time at which its heartbeat arrives, so a queue of over 5 s looks like an offset. Hiding the alarm during a transfer would also hide a wrong clock. A later change [fixed the alarm](late-heartbeats-raise-clock-alarm.md).
 
 **Tests.** An expected failure: `refill_without_archives_while_broadcasts_take_half_of_the_link`, which models the broadcasts as a slower link.
 The control is `refill_without_archives_over_a_link_without_broadcasts`.

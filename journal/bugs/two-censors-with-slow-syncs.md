@@ -7,7 +7,7 @@ Other banks were served. Format version 2 takes 9.7 s at 250 ms.
 
 **Cause.** By reading, `compute_max_due_time` allows five syncs per view, and the announcement, the view change and the first commit take more. The total is about 1.6 s plus 25 syncs.
 
-**Tried and undone (session 4).** A proposal waits for no sync, so a follower complained about a due request that no proposal named while proposals kept arriving. In a new view that time ran from the first proposal.
+**Tried and undone.** A proposal waits for no sync, so a follower complained about a due request that no proposal named while proposals kept arriving. In a new view that time ran from the first proposal.
 
 - A: the limit is `compute_max_due_time` without syncs.
 - B: it is at most 550 ms plus five round trips, as with fast disks.

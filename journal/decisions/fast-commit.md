@@ -38,6 +38,6 @@ commit comes sooner while the next view's first block has no fast votes.
 
 ## Model
 
-A reviewer adapted an abstract model to these rules. It found no violation in exhaustive searches with four replicas: 3 views of 2 heights (1.4 million states), and one view change with 3 heights
+A model reviewer adapted an abstract model to these rules. It found no violation in exhaustive searches with four replicas: 3 views of 2 heights (1.4 million states), and one view change with 3 heights
 and fast anchors (2.5 million), with unsynced proposals, with forged blocks, and two view changes of 1 height with a lost record. Two larger searches timed out. Neither did 160,067 random executions with
 seven replicas, of which 14,877 had fast anchors and none of those a lost record. Four weakened variants failed. Times, the leader's choice of reports and the view reset were not modelled.

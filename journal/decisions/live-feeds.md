@@ -2,7 +2,7 @@
 
 ## Problem
 
-With `bench --feeds`, T1 had a p50 of 112 ms and a p99 of 265 ms on 32 vCPUs of a Zen 5 with a contended host. Credits in
+With `bench --feeds`, the `month-end` load had a p50 of 112 ms and a p99 of 265 ms on 32 vCPUs of a Zen 5 with a contended host. Credits in
 `month-end` are spread widely, so even the smallest bank gets about 20 a second. By calculation that is 45,000 pages a second.
 Seven replicas sent each one: over 300,000 TLS messages, more than twice as many as the transfers need.
 

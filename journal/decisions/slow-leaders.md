@@ -25,7 +25,7 @@ A profile of the killed process explained its gap. Linux freed its memory for 14
 - **The highest load at which a leader was ever fast** as the limit between a slow leader and overload. Every step from idle to 400,000/s then changed the view, probably because the load
   generator's first reads had raised the limit. The recent steady load replaced it.
 - **Proposing in any view above the record's, without waiting for the sync.** Proposals are unsigned, so I thought it harmless. Five of 1,000 seeds had an honest leader propose twice for a slot.
-- **That the rule for slow leaders would also bound faulty ones.** An independent reviewer's liars kept the lead in three ways: as the second slow leader in a row, by
+- **That the rule for slow leaders would also bound faulty ones.** An independent model reviewer's Byzantine leaders kept the lead in three ways: as the second slow leader in a row, by
   padding the load, and by delaying only the largest banks. Two in a row left 17,600 of 81,000 calls/s on real processes, and the largest bank waited 7.9 s.
   All followers announce the same requests, so the lanes guaranteed one window per 600 ms, not six.
 

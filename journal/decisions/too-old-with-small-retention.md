@@ -2,7 +2,7 @@
 
 **How it showed.** One run of `chaos --seed 8123` with 1,800 banks, 200 ms round trips and `--retention 1MB` on a saturated host had stalls of 8.8 s, and 392 fresh transfers were `too_old`.
 
-**Diagnosis (session 4, by reading).** The `too_old` needs the option `--retention`, which sets `min_retention_us` to 0. That run was not repeated.
+**Diagnosis (by reading).** The `too_old` needs the option `--retention`, which sets `min_retention_us` to 0. That run was not repeated.
 
 - An unknown id is `too_old` if its `created_at` is at or below its bank's horizon: the latest `created_at` among the bank's expired writes.
 - `bench` dates a transfer when it is scheduled. 1 MB holds seconds of load, so a later transfer of the same bank can execute and expire while an earlier one waits for a resend.

@@ -67,6 +67,6 @@ asserts that no executed block is replaced and that no key signs twice. `crates/
 runs the commands on real processes: four disks lost under load, and all seven with one backup. Without
 the filter on old certificates, `ignore_certificates_of_dropped_blocks` fails. The seeded simulator does not run resets.
 
-One run by hand at 70,000 transfers/s (200 banks, a busy 32-core machine) killed all seven and deleted four data
+One manual run at 70,000 transfers/s (200 banks, a busy 32-core machine) killed all seven and deleted four data
 directories. A surviving report was 2.2 MB, each step took about 0.2 s, all seven were ready 1.1 s after their start, and
 `bench`, which ran throughout, had no unanswered transfer and verified all 200,000 balances.

@@ -1,6 +1,6 @@
 //! The SDK of a member bank.
 //!
-//! A [`Client`] batches and signs operations, sends them to every replica and reports an outcome
+//! A [`Client`] batches and signs operations, sends them to the replicas and reports an outcome
 //! once f+1 replicas agree on it. An outcome is final. An error is never a rejection: submit the
 //! same operation again, with the same [`WriteId`], and it takes effect at most once.
 //!

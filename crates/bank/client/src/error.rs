@@ -152,6 +152,7 @@ fn describe_result(result: ResultCode) -> &'static str {
         ResultCode::LimitExceeded => {
             "; the amount is above the signing key's limit, or what is left of its daily limit, or in another currency"
         }
+        ResultCode::Skipped => "; an earlier write was refused and must execute first",
         _ => "",
     }
 }

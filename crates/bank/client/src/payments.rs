@@ -31,15 +31,17 @@ use std::time::Duration;
 pub(crate) use encryption::Encryption;
 pub use encryption::MAX_PLAINTEXT_BYTES;
 pub use error::PaymentError;
+use futures_util::future::join;
 use heronfield_protocol::payment::DEFAULT_OFFER_TIMEOUT_US;
 use heronfield_protocol::{
-    BankId, Command, Digest, Offer, Operation, Outcome, PaymentKey, PaymentState, ReasonCode,
-    ReceivingMode, ResultCode, TermsDigest, Timestamp, Transfer,
+    BankId, Command, Detail, Digest, Offer, Operation, Outcome, PaymentKey, PaymentState,
+    ReasonCode, ReceivingMode, ResultCode, TermsDigest, Timestamp, Transfer,
 };
 pub use keyring::Keyring;
 pub use returns::{ReturnOptions, ReturnOutcome};
 
 use self::encryption::Binding;
+use self::lookup::get_end_result;
 use crate::{Client, WriteId};
 
 /// A payment to send.
@@ -114,12 +116,35 @@ impl Client {
         Ok(write.with_terms_digest(terms_digest).with_details(details))
     }
 
-    /// Sends `payment`. The result is `ok` if it has settled at once, `offered` if the credited bank
-    /// answers, in which case [`Self::get_payment`] has its state, or else a rejection.
+    /// Sends `payment`, and returns its [present result](Self::read_current_result): `ok` if it has settled,
+    /// `offered` while the credited bank may answer, or else why it has moved no money.
     pub async fn send_payment(&self, payment: NewPayment<'_>) -> Result<Outcome, PaymentError> {
         let client = self.with_shared_timeout();
+        let key = PaymentKey {
+            debit_bank_id: self.get_bank_id(),
+            id: payment.write_id.id,
+        };
         let write = client.prepare_payment(payment).await?;
-        Ok(client.execute_operation(write).await?)
+        // A repeat cannot be told from a first attempt. A read that is queued behind the write costs no round trip.
+        let read = async {
+            let read = [Operation::GetPaymentState(key)];
+            client.execute_submission(&read, None).await.remove(0)
+        };
+        let (answer, read) = join(client.execute_operation(write), read).await;
+        let mut outcome = answer?;
+        outcome.result = match read.map(|read| read.detail) {
+            Ok(Detail::Progress(progress)) if outcome.result.is_pending() => {
+                get_end_result(progress.state).unwrap_or(outcome.result)
+            }
+            _ => client
+                .read_current_result(key.id, outcome.result)
+                .await
+                .map_err(|error| match error {
+                    PaymentError::Call(error) => error.mark_as_sent().into(),
+                    error => error,
+                })?,
+        };
+        Ok(outcome)
     }
 
     /// Accepts an offer to this bank, and returns its final state. That is not `Settled` if the offer

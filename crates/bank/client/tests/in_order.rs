@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures_executor::block_on;
 use heronfield_client::{Client, ClientError, Limits, OutcomeUnknown, WriteId};
 use heronfield_mock_cluster::{Behavior, MockCluster};
-use heronfield_protocol::{AccountId, Command, Operation};
+use heronfield_protocol::{AccountId, Command, Operation, ResultCode};
 
 const TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -52,6 +52,19 @@ fn read_accounts(behavior: Behavior, account_count: u64, has_write: bool) -> Vec
 fn resend_a_request_that_timed_out_behind_another() {
     let accounts = read_accounts(Behavior::IgnoresPipelinedRequests, 4200, true);
     assert!(accounts.into_iter().eq((0..4200).map(Ok)));
+}
+
+#[test]
+fn omit_require_order_under_rules_that_lack_it() {
+    let accounts = read_accounts(Behavior::HasRules3, 4200, true);
+    assert!(accounts.into_iter().eq((0..4200).map(Ok)));
+}
+
+#[test]
+fn end_the_call_when_a_request_with_writes_is_refused_as_a_whole() {
+    let refusal = OutcomeUnknown::Indeterminate(ResultCode::Unauthorized);
+    let answers = read_accounts(Behavior::RefusesRequestOfAccount1, 4200, true);
+    assert!(answers == vec![Err(refusal.into()); 4200]);
 }
 
 #[test]

@@ -7,7 +7,9 @@ use std::fmt;
 
 use heronfield_client::{CallResult, Client, ClientError};
 use heronfield_protocol::ResultCode;
-use heronfield_submission::execution::{get_result_code, get_stored_write, look_up_ids};
+use heronfield_submission::execution::{
+    get_result_code, get_stored_write, look_up_ids, update_pending_answers,
+};
 
 use super::submission::submit_rows;
 use super::{RowId, RowResult, TransferFile};
@@ -29,15 +31,18 @@ pub struct UsedIds {
     applied_row_numbers: BTreeSet<u64>,
     /// These have the id of a payment, but are not known to have its terms.
     unconfirmed_row_numbers: BTreeSet<u64>,
+    /// These have the id of an offer or a queued transfer that may still settle.
+    pending_row_numbers: BTreeSet<u64>,
     /// The ledger no longer knows whether it has executed these.
     expired_count: usize,
 }
 
 impl UsedIds {
-    /// Returns whether no row has been paid.
+    /// Returns whether no row has been paid, or may still be.
     pub fn is_empty(&self) -> bool {
         self.applied_row_numbers.is_empty()
             && self.unconfirmed_row_numbers.is_empty()
+            && self.pending_row_numbers.is_empty()
             && self.expired_count == 0
     }
 }
@@ -60,6 +65,13 @@ impl fmt::Display for UsedIds {
                  look up that payment before changing the id",
                 unconfirmed.len(),
                 format_row_numbers(unconfirmed),
+            ));
+        }
+        if !self.pending_row_numbers.is_empty() {
+            sentences.push(format!(
+                "{} of its rows (row {}) have the id of an offered or queued payment that may still settle",
+                self.pending_row_numbers.len(),
+                format_row_numbers(&self.pending_row_numbers),
             ));
         }
         if self.expired_count > 0 {
@@ -90,7 +102,7 @@ impl TransferFile {
             created_at: row.created_at,
         });
         let row_ids = Vec::from_iter(row_ids.chain(self.unreadable_rows.iter().copied()));
-        let answers =
+        let mut answers =
             look_up_ids(client, row_ids.iter().map(|row| (row.id, row.created_at))).await?;
         let is_executed = |(row, answer): (&RowId, &CallResult)| {
             get_stored_write(answer).is_some_and(|write| write.created_at == row.created_at)
@@ -105,6 +117,7 @@ impl TransferFile {
                 ));
             }
         }
+        update_pending_answers(client, &mut answers, |index| row_ids[index].id).await;
         let mut used_ids = UsedIds::default();
         for (index, (row, answer)) in row_ids.iter().zip(&answers).enumerate() {
             match get_result_code(answer) {
@@ -121,6 +134,9 @@ impl TransferFile {
                         _ => &mut used_ids.unconfirmed_row_numbers,
                     };
                     row_numbers.insert(row.row_number);
+                }
+                Some(result) if result.is_pending() => {
+                    used_ids.pending_row_numbers.insert(row.row_number);
                 }
                 Some(ResultCode::TooOld | ResultCode::IdUsed) => used_ids.expired_count += 1,
                 _ => {}

@@ -10,7 +10,7 @@ use heronfield_protocol::{OperationId, ResultCode, StoredWrite, Timestamp, Trans
 use heronfield_submission::duplicates::is_same_time;
 use heronfield_submission::execution::{
     WriteStatus, get_first_created_at, get_result_code, get_result_name, get_sequence,
-    get_stored_write, look_up_ids,
+    get_stored_write, look_up_ids, update_pending_answers,
 };
 use serde::Serialize;
 
@@ -127,9 +127,10 @@ pub(super) async fn resolve_answers(
     let ids = indexes
         .iter()
         .map(|&index| (rows[index].id, rows[index].created_at));
-    let lookups = look_up_ids(client, Vec::from_iter(ids))
+    let mut lookups = look_up_ids(client, Vec::from_iter(ids))
         .await
         .unwrap_or_else(|error| vec![Err(error); indexes.len()]);
+    update_pending_answers(client, &mut lookups, |index| rows[indexes[index]].id).await;
     for (index, lookup) in indexes.into_iter().zip(lookups) {
         results[index] = rows[index].resolve_conflict(results[index], &lookup);
     }

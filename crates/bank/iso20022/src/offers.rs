@@ -122,13 +122,13 @@ pub(super) async fn prepare_writes<'a>(
     writes
 }
 
-/// Makes `answer` look like that of a settled transfer if it is `offered`, and returns whether it was. The checks
+/// Makes `answer` look like that of a settled transfer if it is `offered` or `queued`, and returns whether it was. The checks
 /// that it is about the right payment are the same for both; [`read_offer_states`] corrects what passes them.
 pub(super) fn treat_as_settled(answer: &mut CallResult) -> bool {
     let offered = answer
         .as_mut()
         .ok()
-        .filter(|outcome| outcome.result == ResultCode::Offered);
+        .filter(|outcome| outcome.result.is_pending());
     offered
         .map(|outcome| outcome.result = ResultCode::Ok)
         .is_some()
@@ -158,7 +158,7 @@ pub(super) async fn read_offer_states(client: &Client, statuses: &mut [Transacti
             let state = match result {
                 Ok(payment) => TransactionStatus::from_state(payment.state, status.sequence),
                 Err(error) => TransactionStatus::from_unknown(format!(
-                    "offered, but its state was not read: {error}"
+                    "offered or queued, but its state was not read: {error}"
                 )),
             };
             **status = TransactionStatus {

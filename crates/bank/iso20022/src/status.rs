@@ -331,7 +331,8 @@ pub(super) fn build_status(answer: &CallResult, payment: Option<&Payment>) -> Tr
             is_conflict: false,
             ..conflict
         },
-        (None, WriteKind::Transfer | WriteKind::OfferPayment) | (_, WriteKind::CancelId) => status,
+        (None, WriteKind::Transfer | WriteKind::OfferPayment | WriteKind::QueueTransfer)
+        | (_, WriteKind::CancelId) => status,
         _ => conflict,
     }
 }

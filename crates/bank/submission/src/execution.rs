@@ -2,15 +2,16 @@
 
 mod markers;
 
-use heronfield_client::payments::PaymentError;
+use futures_util::future::join_all;
 use heronfield_client::{CallResult, Client, ClientError};
 pub use heronfield_client::{generate_undated_id, get_result_code};
-use heronfield_protocol::{
-    Detail, Operation, OperationId, PaymentKey, PaymentState, ResultCode, StoredWrite, Timestamp,
-};
+use heronfield_protocol::{Detail, Operation, OperationId, ResultCode, StoredWrite, Timestamp};
 use serde::Serialize;
 
 pub use self::markers::{Marker, write_markers};
+
+/// How many states of payments are read at once.
+const STATE_READ_COUNT: usize = 4096;
 
 /// What the bank knows about a write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, utoipa::ToSchema)]
@@ -33,31 +34,40 @@ impl WriteStatus {
             // An attempt that is still in flight may be ordered after the look-up.
             Ok(ResultCode::NotFound) | Err(_) => Self::Unknown,
             // Only the payment's state shows how it ends.
-            Ok(ResultCode::Offered | ResultCode::Queued) => Self::Unknown,
+            Ok(result) if result.is_pending() => Self::Unknown,
             Ok(_) => Self::Rejected,
         }
     }
 }
 
-/// Returns how the bank's offer or queued transfer `id` has ended: `ok` if it has settled, and `None` if it still may.
-pub async fn read_end_result(
+/// Gives each of `answers` its [present result](Client::read_current_result). `get_id` returns the id of the write at an
+/// index. A payment whose state cannot be read stays `offered` or `queued`, which is [`WriteStatus::Unknown`].
+pub async fn update_pending_answers(
     client: &Client,
-    id: OperationId,
-) -> Result<Option<ResultCode>, PaymentError> {
-    let debit_bank_id = client.get_bank_id();
-    Ok(
-        match client
-            .get_payment_state(PaymentKey { debit_bank_id, id })
-            .await?
+    answers: &mut [CallResult],
+    get_id: impl Fn(usize) -> OperationId,
+) {
+    let mut pending = Vec::new();
+    for (index, answer) in answers.iter_mut().enumerate() {
+        if let Ok(outcome) = answer
+            && outcome.result.is_pending()
         {
-            PaymentState::Pending { .. } | PaymentState::Queued { .. } => None,
-            PaymentState::Settled => Some(ResultCode::Ok),
-            PaymentState::Refused(_) => Some(ResultCode::AlreadyRefused),
-            PaymentState::Rejected(result) => Some(result),
-            PaymentState::Expired => Some(ResultCode::PaymentExpired),
-            PaymentState::Cancelled => Some(ResultCode::PaymentCancelled),
-        },
-    )
+            pending.push((get_id(index), &mut outcome.result));
+        }
+    }
+    for chunk in pending.chunks_mut(STATE_READ_COUNT) {
+        let mut reads = Vec::new();
+        for (id, result) in chunk {
+            reads.push(async move {
+                let current = client.read_current_result(*id, **result).await;
+                current.map(|current| **result = current).is_ok()
+            });
+        }
+        // Without a quorum, each further chunk would take another timeout.
+        if !join_all(reads).await.contains(&true) {
+            return;
+        }
+    }
 }
 
 /// Returns the name of the ledger's result, `clock_ahead` or `no_reply`.
@@ -94,7 +104,7 @@ pub fn get_first_created_at(answer: &CallResult) -> Option<Timestamp> {
     }
 }
 
-/// Looks up `ids`. Fails unless each answer is an outcome, `not_found`, `too_old` or `id_used`.
+/// Looks up the first outcomes of `ids`. Fails unless each answer is an outcome, `not_found`, `too_old` or `id_used`.
 pub async fn look_up_ids(
     client: &Client,
     ids: impl IntoIterator<Item = (OperationId, Timestamp)>,

@@ -109,6 +109,14 @@ pub enum Operation<'a> {
     /// Reads the [state](crate::PaymentProgress) of an offer or a queued transfer of which the bank is a party,
     /// without its write, which may have left the state. It is `unknown_payment` once its end has left too.
     GetPaymentState(PaymentKey),
+    /// Answers `ok`, and keeps the next writes from overtaking each other: after one of them has a result that
+    /// [defers it](crate::ResultCode::is_deferral), each later one with an unused id is `skipped`.
+    RequireOrder {
+        /// Whether a write of an earlier request was deferred, so that every unused id is `skipped`.
+        follows_deferral: bool,
+        /// How many of the next operations it covers.
+        dependent_count: u32,
+    },
 }
 
 implement_compact_enum!(<'a> Operation<'a> {
@@ -123,6 +131,7 @@ implement_compact_enum!(<'a> Operation<'a> {
     8 => RequireIndex { end_index, dependent_count },
     9 => CheckTime(time),
     10 => CheckOwner { account_id, owner },
+    11 => RequireOrder { follows_deferral, dependent_count },
     40 => GetPayment(key),
     41 => GetReceiver(name),
     80 => GetStatus(bank_id),
@@ -137,6 +146,9 @@ impl<'a> Operation<'a> {
                 dependent_count, ..
             }
             | Self::RequireIndex {
+                dependent_count, ..
+            }
+            | Self::RequireOrder {
                 dependent_count, ..
             } => dependent_count as usize,
             _ => 0,
@@ -185,6 +197,7 @@ impl<'a> Operation<'a> {
             | Self::GetReceiver(_)
             | Self::GetStatus(_)
             | Self::GetPaymentState(_)
+            | Self::RequireOrder { .. }
             | Self::Query(ActivityQuery::ListOfBank { .. })
             | Self::Query(ActivityQuery::ReadDetails { .. }) => RulesVersion::V4,
             Self::Write(write) if write.command.get_reference().is_some_and(is_long) => {

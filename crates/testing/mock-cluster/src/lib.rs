@@ -32,6 +32,10 @@ pub enum Behavior {
     Honest,
     /// Answers `throttled` to the first read of each odd account.
     ThrottlesOnce,
+    /// Answers `malformed` to a request with an operation that rules 3 lack.
+    HasRules3,
+    /// Answers `unauthorized` to a request that reads account 1, as if the key became valid after it.
+    RefusesRequestOfAccount1,
     /// Sends a wrong reply three times.
     Lies,
     /// Sends frames that are not messages.
@@ -334,11 +338,23 @@ impl Handler for MockReplica {
             &mut operations,
         )
         .unwrap();
-        let outcomes = Vec::from_iter(
-            operations
-                .iter()
-                .map(|operation| self.decide_outcome(operation)),
-        );
+        let refusal = operations.iter().find_map(|operation| match self.behavior {
+            Behavior::HasRules3
+                if operation.get_min_rules() > heronfield_protocol::RulesVersion::V3 =>
+            {
+                Some(ResultCode::Malformed)
+            }
+            Behavior::RefusesRequestOfAccount1
+                if *operation == Operation::GetAccount(AccountId(1)) =>
+            {
+                Some(ResultCode::Unauthorized)
+            }
+            _ => None,
+        });
+        let outcomes = Vec::from_iter(operations.iter().map(|operation| match refusal {
+            Some(result) => Outcome::new(result, 0),
+            None => self.decide_outcome(operation),
+        }));
         let has_reset = matches!(
             self.behavior,
             Behavior::SendsReceiptOfReset(_) | Behavior::HasResetWithFrozenTime { .. }

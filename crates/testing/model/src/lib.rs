@@ -20,6 +20,7 @@ mod replicas;
 mod resets;
 mod scheme;
 mod terms;
+mod write_order;
 mod writes;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -34,6 +35,7 @@ use heronfield_protocol::{
 pub use self::id_window::IdWindow;
 use self::ledger_state::{LedgerState, Verdict, require_condition};
 use self::reads::Movements;
+use self::write_order::WriteOrder;
 use self::writes::FirstWrite;
 
 /// An outcome that the rules do not allow.
@@ -63,6 +65,8 @@ pub struct Model {
     unindexed_count: u32,
     /// Whether the current operation does.
     is_unindexed: bool,
+    /// The operations of the request that a `RequireOrder` covers.
+    order: WriteOrder,
     writes: BTreeMap<(BankId, OperationId), FirstWrite>,
     first_retained_index: u64,
     id_window: IdWindow,
@@ -92,6 +96,7 @@ impl Model {
             skipped_result: ResultCode::Throttled,
             unindexed_count: 0,
             is_unindexed: false,
+            order: WriteOrder::default(),
             writes: BTreeMap::new(),
             first_retained_index: 0,
             id_window: IdWindow::new(parameters),
@@ -155,6 +160,7 @@ impl Model {
             self.genesis_time = self.get_min_created_at();
         }
         (self.skipped_count, self.unindexed_count) = (0, 0);
+        self.order = WriteOrder::default();
         let step_count = self.confirmed_times.len() as u32 - 1;
         let may_have_expired = header.get_step_count() != step_count
             && self
@@ -175,7 +181,13 @@ impl Model {
             let verdict = match (operation, actual) {
                 (_, None) => Err("an outcome".to_owned()),
                 (Ok(_), Some(actual)) if may_have_expired => require_equal(actual, &step_refusal),
-                (Ok(operation), Some(actual)) => self.check_operation(header, operation, actual),
+                (Ok(operation), Some(actual)) => {
+                    let is_executed = self.skipped_count == 0;
+                    let verdict = self.check_operation(header, operation, actual);
+                    self.order
+                        .finish_operation(is_executed.then_some((operation, actual.result)));
+                    verdict
+                }
                 (Err(&result), Some(actual)) => require_equal(actual, &Outcome::new(result, 0)),
             };
             verdict.map_err(|expected| Mismatch {
@@ -279,6 +291,7 @@ impl Model {
                     Ok(Detail::None)
                 }
             }
+            Operation::RequireOrder { .. } => Ok(Detail::None),
             Operation::Query(query) => return self.check_query(bank_id, query, actual),
             Operation::GetAccount(id) => self
                 .state

@@ -147,6 +147,7 @@ impl Model {
         }
         let verdict = match self.find_write(header.bank_id, write.id, Some(created_at)) {
             Ok(Some(_)) => self.answer_repeat(header, write),
+            Ok(None) if self.order.is_skipping() => Err(ResultCode::Skipped),
             Ok(None) => Ok(self.execute_first_write(header, write)),
             // The horizon does not yet cover the date, so a tombstone records it, without a sequence number.
             Err(ResultCode::IdUsed)

@@ -12,7 +12,7 @@ use crate::retry::THROTTLE_DELAY;
 use crate::session::discard_reordered_reads;
 use crate::{CallResult, ClientError, NotSent, OutcomeUnknown, get_result_code};
 
-const THROTTLED: ClientError =
+pub(super) const THROTTLED: ClientError =
     ClientError::OutcomeUnknown(OutcomeUnknown::Indeterminate(ResultCode::Throttled));
 /// How long `throttled` may prevent all progress before it is reported.
 const THROTTLE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -37,6 +37,8 @@ pub(super) struct RequestPlan {
     pub max_bytes: usize,
     /// The marker of the request in flight that must execute before it.
     pub required_id: Option<OperationId>,
+    /// Whether an earlier write was deferred, so that no unused id may execute.
+    pub follows_deferral: bool,
 }
 
 /// What the driver has sent for a [`RequestPlan`].
@@ -70,6 +72,8 @@ pub(super) struct OrderedCall<'a> {
     /// The start of [`THROTTLE_TIMEOUT`].
     progressed_at: Duration,
     has_deadline_passed: bool,
+    /// Whether one of `answers` defers a write.
+    has_deferral: bool,
     /// The error that has ended the call early.
     final_error: Option<ClientError>,
 }
@@ -86,6 +90,7 @@ impl<'a> OrderedCall<'a> {
             pending_action: None,
             progressed_at: Duration::ZERO,
             has_deadline_passed: false,
+            has_deferral: false,
             final_error: None,
         }
     }
@@ -108,6 +113,7 @@ impl<'a> OrderedCall<'a> {
                 start_index,
                 max_bytes: self.window.request_bytes,
                 required_id,
+                follows_deferral: self.has_deferral,
             }),
             false => Action::Receive,
         }
@@ -131,6 +137,12 @@ impl<'a> OrderedCall<'a> {
         self.has_deadline_passed = true;
     }
 
+    /// Ends the call because the ledger has refused the oldest request as a whole. The cause, such as a key that
+    /// is not yet valid, could end before the next request, which would then overtake it.
+    pub fn handle_refused_request(&mut self, error: ClientError) {
+        self.final_error = Some(error);
+    }
+
     /// Takes the `answers` of the oldest request, and may abandon all later requests. `has_overtaken`
     /// tells whether the marker that the request required had no outcome.
     pub fn handle_answers(
@@ -148,6 +160,11 @@ impl<'a> OrderedCall<'a> {
         if answered_count > 0 {
             self.progressed_at = now;
         }
+        let operations = &self.operations[self.answers.len()..][..answered_count];
+        self.has_deferral |= operations.iter().zip(&answers).any(|(operation, answer)| {
+            matches!(operation, Operation::Write(_))
+                && get_result_code(answer).is_some_and(ResultCode::is_deferral)
+        });
         self.answers.extend(answers.drain(..answered_count));
         let Some(interruption) = answers.first() else {
             self.window

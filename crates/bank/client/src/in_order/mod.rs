@@ -14,8 +14,8 @@ use futures_timer::Delay;
 use futures_util::future::{Either, select};
 use heronfield_protocol::{AccountId, Operation, Timestamp};
 
-use self::batch::PendingBatch;
-use self::call::{Action, OrderedCall, is_timeout};
+use self::batch::{BatchReply, PendingBatch};
+use self::call::{Action, OrderedCall, THROTTLED, is_timeout};
 use crate::session::Batchable;
 use crate::{CallResult, Client, NotSent};
 
@@ -29,11 +29,14 @@ impl Client {
     /// the remaining operations share its error, unless the ledger has answered them. A request that times out
     /// behind another, or with 8 operations or more, is first sent again in parts, so an outage can take three timeouts.
     ///
+    /// After a write that is refused but [may execute later](heronfield_protocol::ResultCode::is_deferral), such as
+    /// one that is `limit_exceeded`, each write with an unused id is `skipped`. Repeats and reads are still answered.
+    ///
     /// A request without a write has no marker, and is answered before the next one is sent.
     /// A call with both reads and writes starts with one more read.
     ///
-    /// A `RequireWrite` is repeated like a throttled operation while its write has no outcome. A query or
-    /// a `RequireIndex` beside other operations fails the call with `NotSent`.
+    /// A `RequireWrite` is repeated like a throttled operation while its write has no outcome. A query, a
+    /// `RequireIndex` or a `RequireOrder` beside other operations fails the call with `NotSent`.
     pub async fn execute_in_order(
         &self,
         operations: &[Operation<'_>],
@@ -53,7 +56,9 @@ impl Client {
         let is_unsupported = |operation: &Operation| {
             matches!(
                 operation,
-                Operation::Query(_) | Operation::RequireIndex { .. }
+                Operation::Query(_)
+                    | Operation::RequireIndex { .. }
+                    | Operation::RequireOrder { .. }
             )
         };
         if let Some(index) = operations.iter().position(is_unsupported) {
@@ -72,13 +77,18 @@ impl Client {
         }
         let mut call = OrderedCall::new(operations, self.get_limits().timeout);
         let (started_at, mut batches) = (Instant::now(), VecDeque::new());
-        let mut link_bytes = 0;
+        let (mut link_bytes, mut can_require_order) = (0, true);
         loop {
             match call.take_action() {
                 Action::Send(plan) => {
                     let unsent = &operations[plan.start_index..];
-                    let (batch, request) =
-                        PendingBatch::submit_prefix(self, unsent, plan, deadline);
+                    let (batch, request) = PendingBatch::submit_prefix(
+                        self,
+                        unsent,
+                        plan,
+                        deadline,
+                        can_require_order,
+                    );
                     link_bytes = self.get_link_bytes();
                     batches.push_back(Box::pin(batch.receive_answers(self)));
                     call.handle_sent_request(request, started_at.elapsed());
@@ -86,14 +96,27 @@ impl Client {
                 Action::Receive => {
                     let batch = batches.front_mut().expect("a request is in flight");
                     let faster_link = pin!(self.wait_for_link_bytes(2 * link_bytes));
-                    let Either::Left(((answers, has_overtaken), _)) =
-                        select(batch, faster_link).await
-                    else {
+                    let Either::Left((reply, _)) = select(batch, faster_link).await else {
                         link_bytes = self.get_link_bytes();
                         call.handle_faster_link();
                         continue;
                     };
                     batches.pop_front();
+                    let (answers, has_overtaken) = match reply {
+                        BatchReply::Answered {
+                            answers,
+                            has_overtaken,
+                        } => (answers, has_overtaken),
+                        BatchReply::Refused(error) => {
+                            call.handle_refused_request(error);
+                            continue;
+                        }
+                        // Like an overtaking request, it has executed nothing and is sent again at once.
+                        BatchReply::OrderRefused { length } => {
+                            can_require_order = false;
+                            (vec![Err(THROTTLED); length], true)
+                        }
+                    };
                     if deadline.is_some_and(|deadline| deadline <= Timestamp::read_clock()) {
                         call.handle_deadline();
                     }

@@ -2,7 +2,8 @@
 
 use heronfield_protocol::activity::MAX_PAGE_ENTRIES;
 use heronfield_protocol::{
-    Detail, Event, Operation, Outcome, Payment, PaymentKey, PaymentState, Record, ResultCode,
+    Detail, Event, Operation, OperationId, Outcome, Payment, PaymentKey, PaymentState, Record,
+    ResultCode,
 };
 
 use super::PaymentError;
@@ -16,7 +17,38 @@ pub(super) enum Lookup {
     Absent,
 }
 
+/// Returns the result of the end of a payment in `state`, or `None` if it has not ended.
+pub(super) fn get_end_result(state: PaymentState) -> Option<ResultCode> {
+    match state {
+        PaymentState::Pending { .. } | PaymentState::Queued { .. } => None,
+        PaymentState::Settled => Some(ResultCode::Ok),
+        PaymentState::Refused(_) => Some(ResultCode::AlreadyRefused),
+        PaymentState::Rejected(result) => Some(result),
+        PaymentState::Expired => Some(ResultCode::PaymentExpired),
+        PaymentState::Cancelled => Some(ResultCode::PaymentCancelled),
+    }
+}
+
 impl Client {
+    /// Returns the present result of the bank's write `id`, to which the ledger has answered `first_result`.
+    ///
+    /// The ledger repeats `offered` and `queued` after the payment has ended. This replaces them with `ok` if it
+    /// has settled, or with the cause of any other end. Any other result is returned without a read.
+    pub async fn read_current_result(
+        &self,
+        id: OperationId,
+        first_result: ResultCode,
+    ) -> Result<ResultCode, PaymentError> {
+        if !first_result.is_pending() {
+            return Ok(first_result);
+        }
+        let debit_bank_id = self.get_bank_id();
+        let state = self
+            .get_payment_state(PaymentKey { debit_bank_id, id })
+            .await?;
+        Ok(get_end_result(state).unwrap_or(first_result))
+    }
+
     /// Returns a payment that this bank has sent or received within the id window, with its current state.
     pub async fn get_payment(&self, key: PaymentKey) -> Result<Payment, PaymentError> {
         match self.look_up_payment(key).await? {

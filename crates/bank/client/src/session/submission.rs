@@ -21,8 +21,11 @@ pub trait Batchable<'a>: Compact<'a> {
 impl<'a> Batchable<'a> for Operation<'a> {
     fn can_share_request(submission: &[Self]) -> bool {
         let is_contained = |(index, operation): (usize, &Self)| {
-            !matches!(operation, Operation::Query(_))
-                && operation.get_dependent_count() < submission.len() - index
+            // Before rules 4, a `RequireOrder` makes its whole request `malformed`.
+            !matches!(
+                operation,
+                Operation::Query(_) | Operation::RequireOrder { .. }
+            ) && operation.get_dependent_count() < submission.len() - index
         };
         submission.iter().enumerate().all(is_contained) && submission.iter().all(is_decodable)
     }
@@ -49,6 +52,9 @@ fn is_decodable(operation: &Operation<'_>) -> bool {
 pub(super) fn is_read(operation: &Operation<'_>) -> bool {
     !matches!(
         operation,
-        Operation::Write(_) | Operation::RequireWrite { .. } | Operation::RequireIndex { .. }
+        Operation::Write(_)
+            | Operation::RequireWrite { .. }
+            | Operation::RequireIndex { .. }
+            | Operation::RequireOrder { .. }
     )
 }

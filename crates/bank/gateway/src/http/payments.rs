@@ -173,10 +173,14 @@ pub(super) async fn send_payment(
         debit_bank_id: client.get_bank_id(),
         id: write_id.id,
     };
-    let state = match client.send_payment(payment).await {
-        Ok(outcome) if outcome.result == ResultCode::Offered => {
-            client.get_payment(key).await?.state
-        }
+    // The response has the whole state, with the reason of a refusal, which `send_payment` reduces to a result.
+    let send_write = async {
+        let client = client.with_shared_timeout();
+        let write = client.prepare_payment(payment).await?;
+        Ok(client.execute_operation(write).await?)
+    };
+    let state = match send_write.await {
+        Ok(outcome) if outcome.result.is_pending() => client.get_payment(key).await?.state,
         Ok(outcome) => build_response(write_id, Ok(outcome)).map(|_| PaymentState::Settled)?,
         Err(PaymentError::Call(error)) => {
             return Err(

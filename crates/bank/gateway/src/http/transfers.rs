@@ -3,9 +3,9 @@
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
-use futures_util::future::join_all;
 use heronfield_client::WriteId;
 use heronfield_protocol::{Command, Detail, QueuedTransfer, Transfer};
+use heronfield_submission::execution::update_pending_answers;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -99,16 +99,19 @@ pub(super) async fn create_transfer(
         .await
     {
         // The box keeps the look-up out of the future of every plain transfer.
-        answer @ Ok(_) if request.queue_until.is_some() => {
-            Box::pin(WriteResult::read_after_write(client, write_id.id, &answer))
-                .await
-                .into_response()
+        Ok(outcome) if outcome.result.is_pending() => {
+            let mut answers = [Ok(outcome)];
+            Box::pin(update_pending_answers(client, &mut answers, |_| {
+                write_id.id
+            }))
+            .await;
+            WriteResult::from_answer(write_id.id, &answers[0]).into_response()
         }
         answer => Ok((StatusCode::OK, build_response(write_id, answer)?)),
     }
 }
 
-/// Independent transfers, executed in order.
+/// Transfers that are executed in order.
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub(super) struct BatchRequest {
@@ -124,7 +127,8 @@ pub(super) struct BatchResult {
 
 /// Execute many transfers.
 ///
-/// If one transfer is invalid, none is sent. Otherwise each has its own result.
+/// If one transfer is invalid, none is sent. Otherwise each has its own result. After one that is refused
+/// but may be sent again, such as `limit_exceeded`, the new ones are `skipped`.
 #[utoipa::path(post, path = "/v1/transfer-batches", tag = "transfers",
     responses((status = OK, description = "The batch was valid. Check each status.", body = BatchResult)))]
 pub(super) async fn create_transfer_batch(
@@ -144,26 +148,15 @@ pub(super) async fn create_transfer_batch(
             .map_err(|error| error.into_element_problem("transfers", index))?;
         operations.push(write_id.build_write(command));
     }
-    let answers = gateway.client.execute_in_order(&operations, |_| {}).await;
+    let mut answers = gateway.client.execute_in_order(&operations, |_| {}).await;
+    let client = gateway.client.with_shared_timeout();
+    update_pending_answers(&client, &mut answers, |index| request.transfers[index].id.0).await;
     let results = request
         .transfers
         .iter()
         .zip(&answers)
         .map(|(request, answer)| WriteResult::from_answer(request.id.0, answer));
-    let (mut results, client) = (
-        Vec::from_iter(results),
-        gateway.client.with_shared_timeout(),
-    );
-    let entries = results.iter_mut().zip(&request.transfers).zip(&answers);
-    let mut updates = Vec::new();
-    for ((result, request), answer) in
-        entries.filter(|((_, request), _)| request.queue_until.is_some())
-    {
-        updates.push(async {
-            *result = WriteResult::read_after_write(&client, request.id.0, answer).await
-        });
-    }
-    join_all(updates).await;
+    let results = Vec::from_iter(results);
     Ok(Json(BatchResult { results }))
 }
 
@@ -252,12 +245,12 @@ pub(super) async fn get_transfer(
     Query(query): Query<LookupQuery>,
 ) -> Result<Json<RecordedWrite>, Problem> {
     let write_id = query.build_write_id(id);
-    let answer = gateway
-        .client
-        .execute_operation(write_id.build_lookup())
-        .await;
-    let write = WriteResult::read_current(&gateway.client, write_id.id, &answer).await?;
-    let outcome = answer?;
+    let client = &gateway.client;
+    let mut outcome = client.execute_operation(write_id.build_lookup()).await?;
+    outcome.result = client
+        .read_current_result(write_id.id, outcome.result)
+        .await?;
+    let write = WriteResult::from_answer(write_id.id, &Ok(outcome.clone()));
     let Detail::StoredWrite(stored) = outcome.detail else {
         return Err(Problem::from_failed_read(
             outcome.result,

@@ -2,12 +2,11 @@
 
 use axum::Json;
 use axum::http::StatusCode;
-use heronfield_client::payments::PaymentError;
-use heronfield_client::{CallResult, Client, WriteId, get_result_code};
+use heronfield_client::{CallResult, Client, WriteId};
 use heronfield_formats::time::check_not_in_future;
-use heronfield_protocol::{Command, OperationId, ResultCode, Timestamp};
+use heronfield_protocol::{Command, OperationId, Timestamp};
 use heronfield_submission::execution::{
-    WriteStatus, get_first_created_at, get_result_name, get_sequence, read_end_result,
+    WriteStatus, get_first_created_at, get_result_name, get_sequence,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -43,35 +42,6 @@ impl WriteResult {
             sequence: get_sequence(answer),
             repeat_of: get_first_created_at(answer).map(Time),
         }
-    }
-
-    /// Like [`Self::from_answer`], but `offered` and `queued` are replaced with how the payment has ended, if it has.
-    pub(super) async fn read_current(
-        client: &Client,
-        id: OperationId,
-        answer: &CallResult,
-    ) -> Result<Self, PaymentError> {
-        let mut write = Self::from_answer(id, answer);
-        if let Some(ResultCode::Offered | ResultCode::Queued) = get_result_code(answer)
-            && let Some(result) = read_end_result(client, id).await?
-        {
-            write.result = result.as_str();
-            write.status = match result {
-                ResultCode::Ok => WriteStatus::Applied,
-                _ => WriteStatus::Rejected,
-            };
-        }
-        Ok(write)
-    }
-
-    /// Like [`Self::read_current`] for a write. If the state cannot be read, it stays `queued`, which is not final.
-    pub(super) async fn read_after_write(
-        client: &Client,
-        id: OperationId,
-        answer: &CallResult,
-    ) -> Self {
-        let current = Self::read_current(client, id, answer).await;
-        current.unwrap_or_else(|_| Self::from_answer(id, answer))
     }
 
     /// Returns the HTTP status of a write that the ledger has answered.

@@ -248,6 +248,7 @@ impl<'a> Decider<'a> {
             | Operation::GetTransfer { .. }
             | Operation::RequireWrite { .. }
             | Operation::RequireIndex { .. }
+            | Operation::RequireOrder { .. }
             | Operation::Query(_) => {
                 unreachable!("these need the history")
             }

@@ -48,6 +48,8 @@ pub(super) fn run_requests(
         expired_records: &plan.expired_records,
         repeats: PendingRepeats::default(),
         unindexed_end: 0,
+        ordered_end: 0,
+        skipped_end: 0,
     };
     runner.record_backward_step()?;
     let mut payload = Vec::new();
@@ -81,6 +83,10 @@ struct Runner<'a, 'state> {
     repeats: PendingRepeats,
     /// The index after the last operation that depends on a failed [`Operation::RequireIndex`].
     unindexed_end: usize,
+    /// The index after the last operation that an [`Operation::RequireOrder`] covers.
+    ordered_end: usize,
+    /// The index after the last of those that follows a deferred write.
+    skipped_end: usize,
 }
 
 impl Runner<'_, '_> {
@@ -154,7 +160,8 @@ impl Runner<'_, '_> {
         let (Some(slot), false) = (
             self.recorder.index.find_free_slot(hash, end),
             self.is_too_old(sender, Some(write.created_at))
-                || self.is_unindexed(sender, operation_index),
+                || self.is_unindexed(sender, operation_index)
+                || operation_index < self.skipped_end,
         ) else {
             return Ok(None);
         };
@@ -242,6 +249,17 @@ impl Runner<'_, '_> {
                     ResultCode::IndexBehind
                 };
                 encoder.push_outcome(&self.build_outcome(result));
+            }
+            Operation::RequireOrder {
+                follows_deferral,
+                dependent_count,
+            } => {
+                let end = operation_index + 1 + later_count.min(dependent_count as usize);
+                self.ordered_end = self.ordered_end.max(end);
+                if follows_deferral {
+                    self.skipped_end = self.skipped_end.max(end);
+                }
+                encoder.push_outcome(&self.build_outcome(ResultCode::Ok));
             }
             Operation::Query(query) => {
                 let step = self.steps[operation_index];
@@ -331,7 +349,13 @@ impl Runner<'_, '_> {
             self.record_confirmation(time)?;
         }
         let answer = match operation {
-            Operation::Write(write) => return self.run_write(sender, write, operation_index),
+            Operation::Write(write) => {
+                let outcome = self.run_write(sender, write, operation_index)?;
+                if outcome.result.is_deferral() {
+                    self.skipped_end = self.ordered_end;
+                }
+                return Ok(outcome);
+            }
             Operation::GetTransfer { id, created_at } => {
                 return Ok(self.look_up_write(sender, id, created_at, operation_index));
             }

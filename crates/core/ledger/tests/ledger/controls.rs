@@ -27,10 +27,12 @@ struct Traffic {
     controls: ControlTraffic,
     settlement: SettlementTraffic,
     payments: PaymentTraffic,
+    /// Whether each request has a `RequireOrder`.
+    is_ordered: bool,
 }
 
 impl Traffic {
-    fn new() -> Self {
+    fn new(is_ordered: bool) -> Self {
         let operator_keys = OperatorKeys {
             cluster_id: CLUSTER_ID,
             keys: OPERATOR_KEYS.to_vec(),
@@ -43,11 +45,12 @@ impl Traffic {
             controls: ControlTraffic::new(BankId(1), 1, 4 * DAY_US, operator_keys.clone()),
             settlement: SettlementTraffic::new(BankId(1), 1, 4, START_TIME, operator_keys),
             payments: PaymentTraffic::new(parties, Duration::from_millis(100)),
+            is_ordered,
         }
     }
 
     fn draw_request(&mut self, ledger: &TestLedger, random: &mut Random) -> TestRequest {
-        let (sender, operations) = match random.draw_index(5) {
+        let (sender, mut operations) = match random.draw_index(5) {
             0 | 2 => self.controls.draw_request(ledger.now, random),
             1 => match self.payments.draw_request(ledger.now, 1 << 40, random) {
                 (0, operations) => (Sender::Bank, operations),
@@ -55,6 +58,13 @@ impl Traffic {
             },
             _ => self.settlement.draw_request(ledger.now, random),
         };
+        if self.is_ordered && !matches!(operations[..], [Operation::Query(_)]) {
+            let order = Operation::RequireOrder {
+                follows_deferral: random.draw_bool(0.05),
+                dependent_count: random.draw_number(0..12) as u32,
+            };
+            operations.insert(random.draw_index(2).min(operations.len()), order);
+        }
         let sender = match sender {
             Sender::Bank => self.controls.draw_bank_sender(random),
             sender => sender,
@@ -71,10 +81,10 @@ impl Traffic {
     }
 }
 
-#[test]
-fn agree_with_the_model_on_controls_through_expiry_and_restarts() {
+/// Returns the names of the results and events that occurred.
+fn compare_with_model(seed_count: u64, is_ordered: bool) -> BTreeSet<&'static str> {
     let ((operator_keys, banks), mut results) = (list_genesis_members(), BTreeSet::new());
-    for seed in 0..40 {
+    for seed in 0..seed_count {
         let parameters = Parameters {
             retention_bytes: 4000 << (seed % 6),
             min_retention_us: 0,
@@ -82,7 +92,7 @@ fn agree_with_the_model_on_controls_through_expiry_and_restarts() {
             ..Parameters::default()
         };
         let mut ledger = TestLedger::with_accounts(parameters, list_accounts());
-        let (mut traffic, mut random) = (Traffic::new(), Random::new(seed));
+        let (mut traffic, mut random) = (Traffic::new(is_ordered), Random::new(seed));
         let accounts = ledger.follower.iterate_accounts();
         let mut model = Model::new(CLUSTER_ID, parameters, &operator_keys, &banks, accounts);
         for _ in 0..250 {
@@ -116,6 +126,20 @@ fn agree_with_the_model_on_controls_through_expiry_and_restarts() {
             records.filter_map(|bytes| classify_event(&Record::decode_exact(bytes).unwrap().event)),
         );
     }
+    results
+}
+
+#[test]
+fn agree_with_the_model_on_ordered_writes() {
+    let results = compare_with_model(10, true);
+    for expected in ["skipped", "limit_exceeded", "missing_role"] {
+        assert!(results.contains(expected), "results={results:?}");
+    }
+}
+
+#[test]
+fn agree_with_the_model_on_controls_through_expiry_and_restarts() {
+    let results = compare_with_model(40, false);
     for expected in [
         "missing_role",
         "limit_exceeded",

@@ -154,6 +154,8 @@ define_result_codes! {
     LimitExceeded = 111 "limit_exceeded",
     /// The scheme has restricted the debits of the paying bank, or the credits of the receiving one.
     BankRestricted = 112 "bank_restricted",
+    /// An earlier write under the same `RequireOrder` was deferred, so this one was not executed.
+    Skipped = 113 "skipped",
     /// The transfer waits for funds or for its date, and has moved no money yet. Look the payment up for its state.
     Queued = 120 "queued",
     /// The paying bank has cancelled the queued transfer, which moved no money.
@@ -182,7 +184,19 @@ impl ResultCode {
                 | Self::IdUsed
                 | Self::MissingRole
                 | Self::LimitExceeded
+                | Self::Skipped
         )
+    }
+
+    /// Returns whether a write with this result may still execute when it is sent again. It never will after
+    /// `too_old` or `id_used`, nor if it is `unauthorized` by itself, which means that its account is another bank's.
+    pub fn is_deferral(self) -> bool {
+        self.is_indeterminate() && !matches!(self, Self::TooOld | Self::IdUsed | Self::Unauthorized)
+    }
+
+    /// Returns whether the result is that of a payment which ends later: `offered` or `queued`.
+    pub fn is_pending(self) -> bool {
+        matches!(self, Self::Offered | Self::Queued)
     }
 
     /// Returns whether a write with this result has a record, which makes the result final.

@@ -181,6 +181,7 @@ impl<'a> Bank<'a> {
         {
             ResultCode::Ok => Some(EndState::Settled),
             ResultCode::Offered => None,
+            ResultCode::PaymentExpired => Some(EndState::Expired),
             _ => Some(EndState::Refused),
         };
         self.add_observation(number, Observation::Sent(state));

@@ -11,7 +11,6 @@ use heronfield_console::progress::start_spinner;
 use heronfield_protocol::{
     AccountId, AccountState, Detail, Operation, OperationId, Outcome, ResultCode,
 };
-use heronfield_submission::execution::read_end_result;
 
 /// How a command reaches the ledger.
 #[derive(Debug, Args)]
@@ -60,17 +59,16 @@ impl BankConnection {
             })
     }
 
-    /// Returns `first_result` of the write `id`, but replaces `queued` with how the transfer has ended, if it has.
+    /// Returns `first_result` of the write `id`, but replaces `offered` and `queued` with how the payment has ended, if it has.
     pub fn read_current_result(
         &self,
         id: OperationId,
         first_result: ResultCode,
     ) -> Result<ResultCode> {
-        if first_result != ResultCode::Queued {
-            return Ok(first_result);
-        }
         let _spinner = start_spinner("Waiting for matching replies");
-        Ok(pollster::block_on(read_end_result(&self.client, id))?.unwrap_or(first_result))
+        Ok(pollster::block_on(
+            self.client.read_current_result(id, first_result),
+        )?)
     }
 
     /// Reads one of the bank's accounts. Returns the ledger's result if it refuses the read.

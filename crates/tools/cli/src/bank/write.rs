@@ -76,11 +76,11 @@ impl WriteOptions {
         let Some(Ok(write_id)) = self.id.map(|id| WriteId::from_parts(id, self.created_at)) else {
             return error;
         };
-        let WriteId { id, created_at } = write_id;
         let answer = self.connection.open_connection().and_then(|connection| {
-            connection.execute_operation(Operation::GetTransfer { id, created_at })
+            let outcome = connection.execute_operation(write_id.build_lookup())?;
+            connection.read_current_result(write_id.id, outcome.result)
         });
-        match answer.map(|outcome| outcome.result) {
+        match answer {
             Ok(ResultCode::NotFound) => error,
             Ok(result) => error.context(format!(
                 "nothing was sent, but an earlier write with this id has the result {result}"
@@ -185,8 +185,8 @@ pub fn execute_write(
     )
 }
 
-/// Like [`execute_write`], for a write that has more than a command. If `may_be_repeat`, a queued
-/// transfer may have ended since its first result, so its state is read.
+/// Like [`execute_write`], for a write that has more than a command. If `may_be_repeat`, an offer or
+/// a queued transfer may have ended since its first result, so its state is read.
 fn run_write(
     connection: &BankConnection,
     write_id: WriteId,

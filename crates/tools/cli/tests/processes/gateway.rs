@@ -6,6 +6,7 @@ mod large_integers;
 mod lists;
 mod monitoring;
 mod payments;
+mod pending;
 mod postings;
 mod proposals;
 mod queue;

@@ -44,6 +44,7 @@ impl Runner<'_, '_> {
             Ok(None) => {
                 let created_at = Some(get_earliest_date(rules, self.genesis_time, &write));
                 match self.check_unused(sender, created_at, operation_index) {
+                    Ok(()) if operation_index < self.skipped_end => Err(ResultCode::Skipped),
                     Ok(()) => return self.run_new_write(sender, write, operation_index),
                     Err(ResultCode::IdUsed) if !self.is_too_old(sender, Some(write.created_at)) => {
                         let verdict = self.build_decider(sender).check_repeat(&write);

@@ -10,13 +10,13 @@ use super::{Gateway, build_terms, generate_id, set_field};
 use crate::support::{TestCluster, wait_until};
 
 /// One and a half times the balance of an account.
-const UNFUNDED_AMOUNT: &str = "1500000000";
+pub(super) const UNFUNDED_AMOUNT: &str = "1500000000";
 
 fn format_future_time(seconds: u64) -> String {
     format_time(Timestamp::read_clock().saturating_add(Duration::from_secs(seconds))).to_string()
 }
 
-fn build_queued(debit_account: u64, credit_account: u64, amount: &str) -> Value {
+pub(super) fn build_queued(debit_account: u64, credit_account: u64, amount: &str) -> Value {
     let transfer = set_field(
         build_terms(debit_account, credit_account, amount),
         "id",

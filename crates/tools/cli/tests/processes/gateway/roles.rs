@@ -122,6 +122,50 @@ fn enforce_the_permissions_of_keys_through_a_restart() {
     assert_eq!(gateway.get_json("/v1/keys").1["keys"][3], expected);
 }
 
+#[test]
+fn pay_nothing_ahead_of_a_row_above_the_limit_of_the_key() {
+    /// Several requests follow the one with the refused row.
+    const ROW_COUNT: usize = 9000;
+    let cluster = TestCluster::start_cluster("");
+    add_key(
+        &cluster,
+        "payer",
+        "--roles pay --max-amount 100 --currency EUR",
+    );
+    let ids = Vec::from_iter((0..ROW_COUNT).map(|_| generate_id()));
+    let submit_rows = |indexes: std::ops::Range<usize>, key_name: &str| {
+        let rows = indexes.map(|index| {
+            let amount = if index == 1 { "100.01" } else { "1.00" };
+            format!("{},1,2,{amount}\n", ids[index].as_str().unwrap())
+        });
+        let text = "id,debit_account,credit_account,amount\n".to_owned() + &String::from_iter(rows);
+        fs::write(cluster.directory.get_root().join("rows.csv"), text).unwrap();
+        cluster.run_command(&format!("submit rows.csv --config {key_name}/bank.toml"))
+    };
+    // A row that was paid before keeps its outcome behind the refused one.
+    submit_rows(ROW_COUNT - 1..ROW_COUNT, "payer").expect_success();
+    let result = submit_rows(0..ROW_COUNT, "payer");
+    assert_eq!(
+        result.expect_failure("is unknown").parse_json()["results"],
+        json!({ "ok": 2, "limit_exceeded": 1, "skipped": ROW_COUNT - 3 })
+    );
+    assert_eq!(cluster.read_balance(2), "1000000002.00");
+
+    let gateway = Gateway::start_with_config(&cluster, "payer/bank.toml", "");
+    let batch = json!({ "transfers": (["1", "100.01", "1"].map(build_transfer)) });
+    let results = gateway.post_json("/v1/transfer-batches", &batch).1["results"].take();
+    assert_eq!(
+        [0, 1, 2].map(|index| results[index]["result"].clone()),
+        ["ok", "limit_exceeded", "skipped"]
+    );
+
+    let summary = submit_rows(0..ROW_COUNT, "bank-1").expect_success();
+    let text = cluster.read_file(summary["result_file"].as_str().unwrap());
+    let lines = text.lines().skip(1).take(ROW_COUNT - 1);
+    let parse_sequence = |line: &str| line.rsplit(',').next().unwrap().parse::<u64>().unwrap();
+    assert!(lines.map(parse_sequence).is_sorted());
+}
+
 /// Returns each POST of the OpenAPI document, with example parameters.
 fn list_write_paths(gateway: &Gateway) -> Vec<String> {
     let document = gateway.get_json("/openapi.json").1;

@@ -8,6 +8,7 @@ mod backup;
 mod details;
 mod id_import;
 mod ids;
+mod installation;
 mod inventory;
 mod restore_space;
 mod segment_stream;
@@ -31,7 +32,8 @@ use heronfield_state_files::history::{Geometry, Segment, SegmentIndex, SegmentTa
 use heronfield_state_files::ids::IdManifest;
 use heronfield_storage::{FileSystem, IoError, OpenMode};
 pub use id_import::ImportOptions;
-pub use inventory::{MissingFiles, SplitState, StateInventory};
+pub use installation::MissingFiles;
+pub use inventory::{SplitState, StateInventory};
 
 /// Why a stored state cannot be copied or audited.
 #[derive(Debug, thiserror::Error)]

@@ -1,4 +1,6 @@
-//! Which files of a stopped replica are intact, and the states that several replicas hold together.
+//! Which files of a stopped replica are intact, by their hashes.
+
+mod split_state;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -10,23 +12,22 @@ use heronfield_protocol::merkle::{compute_root, compute_subtree_root, hash_leave
 use heronfield_protocol::record::{split_records, take_record};
 use heronfield_protocol::{
     Checkpoint, Committee, Compact, Digest, Genesis, ImageRef, Record, StableCertificate,
-    StateSummary, Statement,
+    StateSummary,
 };
 use heronfield_state_files::certified::{
-    CheckpointWriter, ClaimedState, get_withdrawn_checkpoint_path, read_certificate_file,
-    read_certified_state, read_segment_roots, read_unverified_roots,
+    ClaimedState, get_withdrawn_checkpoint_path, read_certificate_file, read_certified_state,
+    read_segment_roots, read_unverified_roots,
 };
 use heronfield_state_files::directory::{Directory, StateFile};
-use heronfield_state_files::epochs::store_committee;
-use heronfield_state_files::history::{Geometry, Segment, SegmentTarget, complete_seal};
-use heronfield_state_files::ids::IdManifest;
+use heronfield_state_files::history::{Geometry, Segment, SegmentTarget};
 use heronfield_state_files::image::ImageLayout;
 use heronfield_storage::{FileSystem, IoError};
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
-use super::ids::{IdInventory, list_damaged_partitions};
+pub use self::split_state::SplitState;
+use super::OfflineError;
+use super::ids::IdInventory;
 use super::verification::has_intact_image;
-use super::{OfflineError, StoredState, withdraw_checkpoint};
 
 /// Bounds the hashes of single records in an inventory: nine segments of the default size, 75 MB.
 const MAX_HASHED_RECORD_COUNT: u64 = 9 << 18;
@@ -51,25 +52,6 @@ pub struct StateInventory {
     /// The images whose chunks all match their manifest.
     images: BTreeSet<ImageRef>,
     ids: IdInventory,
-}
-
-/// A certified state of which several replicas each hold a part.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct SplitState {
-    claim: ClaimedState,
-    sealed_roots: Vec<Digest>,
-    id_manifest: Option<IdManifest>,
-}
-
-/// The files that a directory lacks in order to load a state.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct MissingFiles {
-    /// Whether neither image is intact.
-    pub lacks_image: bool,
-    /// The numbers of the missing or damaged segments.
-    pub segments: BTreeSet<u64>,
-    /// The names of the missing or damaged partitions of the id index.
-    pub id_partitions: BTreeSet<String>,
 }
 
 impl StateInventory {
@@ -257,155 +239,6 @@ impl StateInventory {
     }
 }
 
-impl SplitState {
-    /// Returns the newest state of `inventories` of which each file is intact in one of them.
-    pub fn find_newest_state(
-        genesis: &Genesis,
-        committee: &Committee,
-        inventories: &[&StateInventory],
-    ) -> Option<Self> {
-        let geometry = Geometry::new(&genesis.parameters);
-        let opening = genesis.build_checkpoint(committee);
-        let assemble_state = |holder: &&StateInventory| {
-            let claim = holder.claim.clone()?;
-            let state = claim.clone().verify_certificate(committee, &opening)?;
-            state
-                .certificate
-                .as_ref()
-                .filter(|_| state.checkpoint.get_epoch() == committee.get_epoch())?;
-            let sealed_roots = assemble_roots(geometry, &state.summary, holder, inventories)?;
-            let id_inventories = Vec::from_iter(inventories.iter().map(|inventory| &inventory.ids));
-            let id_manifest =
-                IdInventory::assemble_index(geometry, &state.summary, &id_inventories).ok()?;
-            find_missing_file(geometry, &state.summary, &sealed_roots, inventories)
-                .is_none()
-                .then_some(Self {
-                    claim,
-                    sealed_roots,
-                    id_manifest,
-                })
-        };
-        inventories
-            .iter()
-            .filter_map(assemble_state)
-            .max_by_key(|state| {
-                state
-                    .get_checkpoint()
-                    .map(|checkpoint| checkpoint.get_position())
-            })
-    }
-
-    /// Returns the checkpoint, or `None` for the opening state.
-    pub fn get_checkpoint(&self) -> Option<Checkpoint> {
-        Some(self.claim.certificate.as_ref()?.statement)
-    }
-
-    /// Returns whether `inventory` has an image or a sealed segment of this state, or its checkpoint.
-    pub fn has_part_in(&self, inventory: &StateInventory) -> bool {
-        let has_root =
-            |(&number, root): (&u64, &Digest)| self.sealed_roots.get(number as usize) == Some(root);
-        inventory.get_certificate().map(|stored| stored.statement) == self.get_checkpoint()
-            || inventory.file_roots.iter().any(has_root)
-            || self
-                .claim
-                .summary
-                .images
-                .iter()
-                .any(|image| inventory.images.contains(image))
-    }
-
-    /// Verifies the certificate and the roots, and returns this state with the files in `state_path`.
-    pub fn open_directory(
-        &self,
-        file_system: &Arc<dyn FileSystem>,
-        genesis: &Genesis,
-        committee: &Committee,
-        state_path: &Path,
-    ) -> Option<StoredState> {
-        let geometry = Geometry::new(&genesis.parameters);
-        let opening = genesis.build_checkpoint(committee);
-        let certified = self.claim.clone().verify_certificate(committee, &opening)?;
-        let has_ids_root =
-            self.id_manifest.as_ref().map(IdManifest::compute_root) == certified.summary.ids_root;
-        (has_ids_root && are_sealed_roots(geometry, &certified.summary, &self.sealed_roots)).then(
-            || StoredState {
-                committee: committee.clone(),
-                opening,
-                geometry,
-                directory: Directory::new(Arc::clone(file_system), state_path),
-                archives: Vec::new(),
-                certified,
-                sealed_roots: self.sealed_roots.clone(),
-                reported_id_manifest: self.id_manifest.clone(),
-                is_removed: false,
-            },
-        )
-    }
-}
-
-impl StoredState {
-    /// Verifies the files of this state, syncs the intact sealed segments, and returns what is missing.
-    pub fn sync_intact_files(&self) -> Result<MissingFiles, OfflineError> {
-        let sync_segment = |number| {
-            let target = self.get_segment_target(number);
-            let segment = Segment::read_file(&self.directory, self.geometry, target)?;
-            let is_intact = segment.matches_target(target);
-            if is_intact && segment.index.is_sealed() {
-                complete_seal(&self.directory, number, &segment)?;
-            }
-            Ok::<_, IoError>((!is_intact).then_some(number))
-        };
-        self.directory.prepare_directory()?;
-        let numbers = list_stored_segments(self.geometry, self.get_summary()).into_par_iter();
-        let segments = numbers
-            .filter_map(|number| sync_segment(number).transpose())
-            .collect::<Result<_, _>>()?;
-        self.directory.sync_entries()?;
-        let manifest = self.read_id_manifest()?;
-        let partitions = manifest.iter().flat_map(IdManifest::iterate_partitions);
-        let id_partitions = list_damaged_partitions(&self.directory, partitions)?.into_iter();
-        Ok(MissingFiles {
-            id_partitions: id_partitions
-                .map(|partition| partition.get_file().get_name())
-                .collect(),
-            lacks_image: !self.has_loadable_image()?,
-            segments,
-        })
-    }
-
-    /// Makes this state the target of the replica's next load, unless its checkpoint file is newer.
-    /// Call [`Self::sync_intact_files`] first.
-    pub fn install_checkpoint(&self) -> Result<(), OfflineError> {
-        let directory = &self.directory;
-        let stored = read_certified_state(directory, &self.committee, &self.opening)?;
-        let position = self.get_checkpoint().get_position();
-        if stored.is_some_and(|stored| stored.checkpoint.get_position() > position) {
-            return Ok(());
-        }
-        directory.prepare_directory()?;
-        if let Some(manifest) = &self.reported_id_manifest {
-            manifest.write_file(directory)?;
-        }
-        withdraw_checkpoint(&*directory.file_system, &directory.path)?;
-        self.write_checkpoint(directory)
-    }
-
-    /// Writes `epochs`, `segment-roots` and the checkpoint file to `destination`.
-    pub(super) fn write_checkpoint(&self, destination: &Directory) -> Result<(), OfflineError> {
-        store_committee(
-            &*destination.file_system,
-            &destination.path,
-            &self.committee,
-        )?;
-        let get_roots = |start| self.sealed_roots[start..].to_vec();
-        Ok(CheckpointWriter::default().write_state(
-            destination,
-            &self.certified.to_claim(),
-            get_roots,
-        )?)
-    }
-}
-
 /// Returns the records that parse in the file of segment `number`.
 fn read_unverified_segment(
     directory: &Directory,
@@ -437,31 +270,6 @@ pub(super) fn list_stored_segments(geometry: Geometry, summary: &StateSummary) -
 fn are_sealed_roots(geometry: Geometry, summary: &StateSummary, roots: &[Digest]) -> bool {
     roots.len() as u64 == geometry.get_segment_number(summary.record_count)
         && compute_root(roots) == summary.sealed_root
-}
-
-/// Returns the sealed roots of `summary`: those that one of `inventories` has stored, continued by
-/// those of the files of `holder`.
-fn assemble_roots(
-    geometry: Geometry,
-    summary: &StateSummary,
-    holder: &StateInventory,
-    inventories: &[&StateInventory],
-) -> Option<Vec<Digest>> {
-    let mut prefixes = inventories.iter().flat_map(|source| {
-        let stored_roots = [&source.certified_roots[..], &source.unverified_roots].concat();
-        [source.certified_roots.clone(), stored_roots]
-    });
-    prefixes.find_map(|prefix| {
-        let get_root = |number| {
-            prefix
-                .get(number as usize)
-                .or_else(|| holder.file_roots.get(&number))
-                .copied()
-        };
-        let numbers = 0..geometry.get_segment_number(summary.record_count);
-        let roots = numbers.map(get_root).collect::<Option<Vec<_>>>()?;
-        are_sealed_roots(geometry, summary, &roots).then_some(roots)
-    })
 }
 
 /// Returns a file that the state with `summary` needs and that none of `inventories` has.

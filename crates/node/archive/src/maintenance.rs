@@ -336,16 +336,15 @@ impl ArchiveMaintenance {
         missing
     }
 
+    fn list_inaccessible_segments(&self) -> impl Iterator<Item = Range<u64>> {
+        let numbers = self.access_check.failures.keys();
+        numbers.copied().map(build_unit_range)
+    }
+
     /// Returns the missing segments and those that cannot be opened.
     fn find_unusable_segments(&self, inventory: &ArchiveInventory) -> RangeSet<u64> {
         let mut segments = self.find_missing_segments(inventory);
-        segments.extend(
-            self.access_check
-                .failures
-                .keys()
-                .copied()
-                .map(build_unit_range),
-        );
+        segments.extend(self.list_inaccessible_segments());
         segments
     }
 
@@ -357,13 +356,7 @@ impl ArchiveMaintenance {
         let mut segments = self.find_missing_segments(inventory);
         self.refill.remove_expected_segments(&mut segments, now);
         segments.extend(inventory.find_pruned_segments());
-        segments.extend(
-            self.access_check
-                .failures
-                .keys()
-                .copied()
-                .map(build_unit_range),
-        );
+        segments.extend(self.list_inaccessible_segments());
         segments
     }
 

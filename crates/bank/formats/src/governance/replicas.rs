@@ -27,6 +27,14 @@ impl ReplicaKeys {
             address,
         }
     }
+
+    /// Returns the change that gives only the replica `index` these keys and `address`.
+    fn to_change(self, index: u16, address: HostAddress) -> ReplicaChange {
+        ReplicaChange {
+            members: [Some(self.to_member(index, address)), None, None],
+            ..ReplicaChange::default()
+        }
+    }
 }
 
 fn read_descriptor(path: &str) -> Result<ReplicaKeys, String> {
@@ -64,12 +72,7 @@ impl Replacement {
     pub(super) fn to_change(&self) -> ReplicaChange {
         ReplicaChange {
             epoch: self.epoch.map(Epoch),
-            members: [
-                Some(self.keys.to_member(self.index, self.address)),
-                None,
-                None,
-            ],
-            ..ReplicaChange::default()
+            ..self.keys.to_change(self.index, self.address)
         }
     }
 }
@@ -156,14 +159,7 @@ pub struct ObserverAdmission {
 impl ObserverAdmission {
     pub(super) fn to_change(&self) -> Result<ReplicaChange, ProposalError> {
         check_observer_index(self.index)?;
-        Ok(ReplicaChange {
-            members: [
-                Some(self.keys.to_member(self.index, self.address)),
-                None,
-                None,
-            ],
-            ..ReplicaChange::default()
-        })
+        Ok(self.keys.to_change(self.index, self.address))
     }
 }
 

@@ -12,4 +12,4 @@ waits for the later of the two, and only the later makes a rejection final.
 
 **Rejected.** Using only the occurrence within the day would pay a New York bank's `22:00-05:00` a day early in a UTC network.
 
-**Test.** `place_a_time_with_an_offset_on_the_business_day`.
+**Test.** `assign_a_time_with_an_offset_to_the_business_day`.

@@ -181,7 +181,7 @@ fn refuse_configuration_with_a_missing_replica() {
 }
 
 #[test]
-fn ignore_pages_and_receipt_replies_of_two_liars() {
+fn ignore_pages_and_receipt_replies_of_two_byzantine_replicas() {
     let cluster = MockCluster::start_replicas([
         Lies,
         Lies,

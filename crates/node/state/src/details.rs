@@ -171,7 +171,7 @@ impl DetailsStage {
             return Ok(());
         };
         let numbers = check.number..check.number + 1;
-        if self.pacer.is_due(now) && self.fetcher.has_room() && check.has_unread_records() {
+        if self.pacer.is_due(now) && self.fetcher.has_capacity() && check.has_unread_records() {
             let byte_count =
                 check.verify_next_records(&self.context, &self.archive, &mut self.fetcher)?;
             // The history's scrubber does not read the open segment.
@@ -318,7 +318,7 @@ impl StateStage for DetailsStage {
         let check_deadline = match &self.check {
             _ if !self.expired_numbers.is_empty() => Some(Duration::ZERO),
             Some(check) if check.has_unread_records() => {
-                self.fetcher.has_room().then_some(next_start)
+                self.fetcher.has_capacity().then_some(next_start)
             }
             Some(_) => self.fetcher.is_idle().then_some(Duration::ZERO),
             None => self

@@ -147,7 +147,7 @@ impl Dissemination {
         context: &Context<'_>,
     ) -> Option<Duration> {
         let (tail, now) = (context.store.get_tail(), context.now.monotonic);
-        let has_room_after = |height: Height, announced_at: Duration| {
+        let has_capacity_after = |height: Height, announced_at: Duration| {
             let offset = tail.get_offset_after(height);
             let idle_count = (now - announced_at).div_duration_f64(IDLE_BLOCK_INTERVAL);
             let height = Height(height.0 + idle_count as u64).min(tail.get_tip().height);
@@ -161,7 +161,7 @@ impl Dissemination {
         let is_certified = |request: &Request| digests.contains(&request.get_digest());
         self.lane.start_deadlines(
             peer_count,
-            has_room_after,
+            has_capacity_after,
             is_resolved,
             is_certified,
             monitor_time,

@@ -26,12 +26,12 @@ impl JoiningWindow {
         target_delay: Duration,
         now: Duration,
     ) -> bool {
-        let has_room = self.window.count_free_bytes(MAX_BLOCK_BYTES, target_delay) > 0;
-        if has_room && byte_count > 0 {
+        let has_capacity = self.window.count_free_bytes(MAX_BLOCK_BYTES, target_delay) > 0;
+        if has_capacity && byte_count > 0 {
             self.window.record_send(byte_count);
             self.in_flight.push_back((now, byte_count));
         }
-        has_room
+        has_capacity
     }
 
     /// Releases the messages that precede the heartbeat of `sent_at`.

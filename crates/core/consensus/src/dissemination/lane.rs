@@ -259,7 +259,7 @@ impl Lane {
     pub(crate) fn start_deadlines(
         &mut self,
         peer_count: usize,
-        has_room_after: impl Fn(Height, Duration) -> bool,
+        has_capacity_after: impl Fn(Height, Duration) -> bool,
         is_resolved: impl Fn(&Request, Duration) -> bool,
         is_certified: impl Fn(&Request) -> bool,
         now: Duration,
@@ -267,7 +267,7 @@ impl Lane {
         let start_deadline = |announcement: &mut Announcement| {
             if announcement.due_since.is_none()
                 && announcement.acknowledging_peers.count_replicas() >= peer_count
-                && has_room_after(announcement.height, announcement.announced_at)
+                && has_capacity_after(announcement.height, announcement.announced_at)
             {
                 announcement.due_since = Some(now);
             }

@@ -38,7 +38,7 @@ impl LaneWindow {
 
     /// Returns whether an announcement of `request_count` requests in `byte_count` bytes may take another.
     /// All of its requests must fit in one message.
-    pub(crate) fn has_room(&self, request_count: usize, byte_count: usize) -> bool {
+    pub(crate) fn has_capacity(&self, request_count: usize, byte_count: usize) -> bool {
         request_count < self.get_max_request_count()
             && byte_count < MAX_BLOCK_BYTES
             && !self.is_full()
@@ -66,6 +66,6 @@ mod tests {
         let window = LaneWindow::with_size(TOTAL_LANE_WEIGHT);
         let max_bytes =
             MAX_PEER_MESSAGE_BYTES - MAX_REQUEST_BYTES - 4 * window.get_max_request_count();
-        assert!(window.has_room(1, MAX_REQUEST_BYTES) && !window.has_room(1, max_bytes));
+        assert!(window.has_capacity(1, MAX_REQUEST_BYTES) && !window.has_capacity(1, max_bytes));
     }
 }

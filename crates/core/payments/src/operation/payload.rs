@@ -35,12 +35,12 @@ impl PayloadEncoder {
         operations
             .iter()
             .for_each(|operation| operation.encode_into(self));
-        let has_room = self.bytes.len() <= max_bytes;
-        if !has_room {
+        let has_capacity = self.bytes.len() <= max_bytes;
+        if !has_capacity {
             self.bytes.truncate(length);
             self.previous_created_at = previous_created_at;
         }
-        has_room
+        has_capacity
     }
 
     /// Removes all operations and keeps the allocation.

@@ -72,7 +72,7 @@ impl Fetcher {
         self.tasks.is_empty() && self.requests.is_empty()
     }
 
-    pub fn has_room(&self) -> bool {
+    pub fn has_capacity(&self) -> bool {
         self.tasks.len() + self.requests.len() < MAX_REQUESTS_IN_FLIGHT
     }
 

@@ -38,7 +38,7 @@ struct Peer {
     /// Whether `round_trip` predates that. The route may have changed, so the next sample replaces it.
     is_round_trip_stale: bool,
     excluded_until: Duration,
-    has_lied: bool,
+    has_sent_invalid_data: bool,
     /// Whether a request has expired since the peer's last response.
     is_silent: bool,
 }
@@ -114,7 +114,7 @@ impl Fetcher {
             round_trip: None,
             is_round_trip_stale: false,
             excluded_until: Duration::ZERO,
-            has_lied: false,
+            has_sent_invalid_data: false,
             is_silent: false,
         };
         Self {
@@ -205,7 +205,7 @@ impl Fetcher {
                 need.lacking_peers.contains(index)
                     || need.silent_peers.contains(index)
                     || peer.is_silent
-                    || peer.has_lied
+                    || peer.has_sent_invalid_data
             };
             let is_unavailable =
                 need.lacking_peers.len() > self.fault_limit && self.peers.iter().all(has_failed);
@@ -302,7 +302,8 @@ impl Fetcher {
         }
         let (window, excluded_until) = (self.min_window, now + self.timeout * EXCLUSION_FACTOR);
         let peer = self.get_peer(peer);
-        (peer.window, peer.excluded_until, peer.has_lied) = (window, excluded_until, true);
+        (peer.window, peer.excluded_until, peer.has_sent_invalid_data) =
+            (window, excluded_until, true);
     }
 
     /// Handles timeouts and sends as many queued requests as the windows allow.
@@ -403,11 +404,12 @@ impl Fetcher {
             .peers
             .iter()
             .filter(|(index, peer)| peer.is_usable(now) && !asked_peers.contains(index));
-        let has_only_liars = sources.clone().all(|(_, peer)| peer.has_lied);
+        let are_all_faulty = sources.clone().all(|(_, peer)| peer.has_sent_invalid_data);
         sources
             .filter(|(index, _)| may_repeat || !lacking_peers.contains(index))
             .filter(|(_, peer)| {
-                peer.in_flight_count < peer.window && (has_only_liars || !peer.has_lied)
+                peer.in_flight_count < peer.window
+                    && (are_all_faulty || !peer.has_sent_invalid_data)
             })
             .min_by_key(|(_, peer)| peer.response_time * (peer.in_flight_count as u32 + 1))
             .map(|(&index, _)| index)
@@ -461,7 +463,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn ask_a_former_liar_only_after_the_other_peers_have_refused() {
+    fn ask_a_sender_of_invalid_data_only_after_the_other_peers_have_refused() {
         let (peers, timeout) = ([0, 1].map(ReplicaIndex), Duration::from_millis(500));
         let [earlier_request, request] = [0, 1].map(|number| TransferRequest::PageHashes {
             number,

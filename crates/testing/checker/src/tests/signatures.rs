@@ -98,7 +98,7 @@ fn accept_resends_other_slots_and_other_kinds() {
 }
 
 #[test]
-fn neither_blame_nor_excuse_signer_for_forgery() {
+fn ignore_forged_signatures_when_judging_a_signer() {
     let (genuine, forged) = (create_prepare(5, 1, 1), create_prepare(5, 2, 9));
     assert!(!has_conflict(&[genuine.clone(), forged.clone()], &[]));
     assert!(has_conflict(

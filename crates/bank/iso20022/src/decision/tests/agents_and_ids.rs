@@ -86,7 +86,7 @@ fn debit_no_ledger_account_for_another_bank() {
 
 /// [`NOW`] is 01:00 on 2 December in Auckland, and 01:00 on 1 December in Pago Pago.
 #[test]
-fn place_a_time_with_an_offset_on_the_business_day() {
+fn assign_a_time_with_an_offset_to_the_business_day() {
     for (zone_name, date, request, expected) in [
         (
             "Pacific/Auckland",

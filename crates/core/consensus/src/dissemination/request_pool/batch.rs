@@ -81,7 +81,7 @@ impl Batch {
     }
 
     /// The lanes may fill half of a block.
-    fn has_room_for(&self, request: &Request, class: Class) -> bool {
+    fn has_capacity_for(&self, request: &Request, class: Class) -> bool {
         let divisor = match class {
             Class::Lanes => 2,
             Class::Banks => 1,
@@ -164,7 +164,7 @@ impl RequestPool {
                 Some(relay) if !relay.is_required => Relay::default(),
                 _ => return Selection::Defer,
             };
-            if !batch.has_room_for(request, class) {
+            if !batch.has_capacity_for(request, class) {
                 batch.is_full = true;
                 return Selection::Stop;
             }
@@ -184,7 +184,7 @@ impl RequestPool {
     ) -> Vec<Request> {
         let (mut requests, mut byte_count) = (Vec::new(), 0);
         self.serve_queues(Class::Banks, is_valid, |entry, _, arrived_at| {
-            if !window.has_room(requests.len(), byte_count) {
+            if !window.has_capacity(requests.len(), byte_count) {
                 Selection::Stop
             } else if !is_overdue(&entry.request, arrived_at.max(entry.inserted_at)) {
                 Selection::Defer
@@ -198,7 +198,7 @@ impl RequestPool {
                 Selection::Take(0)
             }
         });
-        if window.has_room(requests.len(), byte_count) {
+        if window.has_capacity(requests.len(), byte_count) {
             self.schedules[Class::Banks as usize].end_busy_period();
         }
         requests

@@ -1,4 +1,4 @@
-//! A faulty leader and an accomplice report fast votes for blocks that no honest replica has seen.
+//! A faulty leader and an faulty_follower report fast votes for blocks that no honest replica has seen.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -210,11 +210,11 @@ fn run_false_reports(kind: ReportedChain, is_new_leader_faulty: bool) -> bool {
     let (chain, request) = build_chain(&mut cluster, &parent, kind);
     let replicas = ALL.map(|distance| get_follower(&cluster, distance));
     let (old_leader, new_leader) = (replicas[0], replicas[1]);
-    let (accomplice, honest_leader, limit_ms) = match is_new_leader_faulty {
+    let (faulty_follower, honest_leader, limit_ms) = match is_new_leader_faulty {
         true => (new_leader, replicas[2], 1300),
         false => (replicas[2], new_leader, 250),
     };
-    let faulty = [old_leader, accomplice];
+    let faulty = [old_leader, faulty_follower];
     let messages = Rc::new(RefCell::new(Vec::new()));
     let captured = Rc::clone(&messages);
     let (served_chain, served_request) = (chain.clone(), request.clone());

@@ -267,18 +267,23 @@ fn keep_fast_commit_after_an_equivocation() {
     let mut scenario = FastCommit::commit_at_witness(0);
     let conflicting_chain = scenario.propose_conflicting_chain();
     scenario.understate_reports(&[OLD_LEADER]);
-    let (accomplice, new_leader) = (scenario.replicas[2], scenario.replicas[NON_VOTER]);
+    let (faulty_follower, new_leader) = (scenario.replicas[2], scenario.replicas[NON_VOTER]);
     let cluster = &mut scenario.cluster;
-    let report = forge_report(cluster, accomplice, &scenario.parent, &conflicting_chain);
+    let report = forge_report(
+        cluster,
+        faulty_follower,
+        &scenario.parent,
+        &conflicting_chain,
+    );
     deliver_message(
         cluster,
-        accomplice,
+        faulty_follower,
         new_leader,
         PeerMessage::Report(Box::new(report)),
     );
     let mut get_delay = cluster.simulation.hooks.message_delay.take().unwrap();
     cluster.set_link_filter(move |sender, receiver, message| match message {
-        PeerMessage::Report(_) if sender == accomplice => None,
+        PeerMessage::Report(_) if sender == faulty_follower => None,
         _ => get_delay(sender, receiver, message),
     });
     scenario.assert_block_is_kept(&[3, 4, LATE_REPORTER]);

@@ -123,13 +123,14 @@ fn bound_wal_without_truncation_while_checkpoints_lack_quorum() {
 fn rejoin_view_while_two_replicas_withhold_votes() {
     let mut cluster = Cluster::start_replicas();
     let view = cluster.get_view();
-    let [laggard, first, second] = [2, 3, 4].map(|distance| get_follower(&cluster, distance));
+    let [lagging_follower, first, second] =
+        [2, 3, 4].map(|distance| get_follower(&cluster, distance));
     for drops_proposals in [true, false] {
         cluster.set_link_filter(move |sender, receiver, message| {
             let is_dropped = sender == first
                 || sender == second
                 || drops_proposals && matches!(message, PeerMessage::Proposal(_));
-            (receiver != laggard || !is_dropped).then_some(Duration::ZERO)
+            (receiver != lagging_follower || !is_dropped).then_some(Duration::ZERO)
         });
         cluster.run_for(SECOND);
     }

@@ -85,18 +85,18 @@ fn settle_only_between_the_requested_times() {
     let boundary = Timestamp::read_clock().saturating_add(Duration::from_secs(8));
     let boundary_text = format_time(boundary).to_string();
     let (date, time) = boundary_text.split_once('T').unwrap();
-    let [early, punctual, late] = [("T-1", "FrTm"), ("T-2", "RjctTm"), ("T-3", "RjctTm")].map(|(id, name)| {
+    let [early, on_time, late] = [("T-1", "FrTm"), ("T-2", "RjctTm"), ("T-3", "RjctTm")].map(|(id, name)| {
         let request = format!("<IntrBkSttlmDt>{date}</IntrBkSttlmDt><SttlmTmReq><{name}>{time}</{name}></SttlmTmReq><ChrgBr>");
         build_message().replace("T-1", id).replace("<ChrgBr>", &request)
     });
     assert_status(&cluster, &early, "PDNG", "FrTm");
-    assert_status(&cluster, &punctual, "ACSC", "");
+    assert_status(&cluster, &on_time, "ACSC", "");
     assert_payment_count(&cluster, 2, 1);
     wait_until("the requested time has passed", || {
         Timestamp::read_clock() > boundary
     });
     assert_status(&cluster, &early, "ACSC", "");
-    assert_status(&cluster, &punctual, "ACSC", "");
+    assert_status(&cluster, &on_time, "ACSC", "");
     for _ in 0..2 {
         assert_status(&cluster, &late, "RJCT", "TM01");
     }

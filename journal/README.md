@@ -128,6 +128,7 @@ An entry describes the code of its time; [`docs/`](../docs) describes the presen
 - [Independent check of the promises](decisions/independent-check.md)
 - [Load, bandwidth and processor time in the simulator](decisions/simulated-load.md)
 - [The simulator](decisions/simulator.md)
+- [The quick test tier](decisions/quick-tests.md)
 
 ## Structure
 

@@ -89,6 +89,9 @@ pub enum Event<'a> {
     /// This key can never be added again. The next write revokes it, or it may have been revoked under
     /// earlier rules.
     KeyRevoked(PublicKey),
+    /// The preceding write has revoked keys of this bank. Everything that could debit the bank without another
+    /// of its signatures expires: its queued transfers, its offers and its holds that consent to a group.
+    AuthorizationsExpired(BankId),
     /// A `CheckTime` has confirmed a later time, or calendar time has stepped back before a confirmed one.
     ConfirmedTimeChanged(ConfirmedTime),
     /// Like [`Self::ReadsCharged`], for the bank's look-ups and queries. Earlier rules include them in that.
@@ -126,6 +129,7 @@ implement_compact_enum!(<'a> Event<'a> {
     11 => KeyRevoked(public_key),
     12 => LookupsCharged { bank_id, refilled_at },
     13 => ConfirmedTimeChanged(confirmed),
+    14 => AuthorizationsExpired(bank_id),
     20 => ViewReset(reset_number),
     21 => Restricted(restriction),
     40 => PaymentEnded(ended),

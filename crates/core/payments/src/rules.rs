@@ -107,6 +107,8 @@ pub struct RuleSwitches {
     pub discounts_old_pages: bool,
     /// A bank may have 16 valid keys instead of 4.
     pub allows_more_keys: bool,
+    /// The revocation of a key also ends the debits that the key may have authorized in advance.
+    pub expires_authorizations: bool,
 }
 
 impl RulesVersion {
@@ -184,6 +186,7 @@ impl RulesVersion {
             indexes_expired_ids: self >= Self::V4,
             discounts_old_pages: self >= Self::V4,
             allows_more_keys: self >= Self::V4,
+            expires_authorizations: self >= Self::V4,
         }
     }
 }

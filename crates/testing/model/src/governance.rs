@@ -94,7 +94,7 @@ impl LedgerState {
                     self.revoke_key(key.public_key)?;
                 }
                 self.add_key(bank_id, public_key)?;
-                self.expire_bank_queue(bank_id);
+                self.expire_authorizations(bank_id);
             }
             GovernanceAction::AddCurrency(currency) => self.currencies.extend([currency]),
             GovernanceAction::SetCreditLimit(terms) => {

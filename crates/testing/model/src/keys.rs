@@ -4,7 +4,7 @@ use heronfield_protocol::ResultCode::{
     InvalidAmount, InvalidProof, KeyInUse, LastKey, QuotaExceeded, UnknownKey, WeakKey,
 };
 use heronfield_protocol::{
-    BankId, ClusterId, NewKey, Permissions, PublicKey, RulesVersion, Timestamp,
+    BankId, ClusterId, NewKey, PaymentState, Permissions, PublicKey, RulesVersion, Timestamp,
 };
 
 use crate::ledger_state::{Bank, LedgerState, Verdict, require_condition};
@@ -122,6 +122,7 @@ impl LedgerState {
             .find(|(id, bank)| **id != BankId::OPERATORS && has_key(bank))
             .ok_or(UnknownKey)?;
         self.revoke_first_ended_keys(bank_id);
+        self.expire_authorizations(bank_id);
         let is_permanent = self.rules >= RulesVersion::V3;
         let bank = self.get_bank_mut(bank_id);
         find_key(bank.keys.iter_mut(), public_key)?.is_ended = true;
@@ -131,6 +132,26 @@ impl LedgerState {
             self.revoked_keys.insert(public_key);
         }
         Ok(())
+    }
+
+    /// Ends every debit of `bank_id` that needs no further signature of the bank.
+    pub fn expire_authorizations(&mut self, bank_id: BankId) {
+        if self.rules < RulesVersion::V4 {
+            return;
+        }
+        for hold in self.holds.values_mut() {
+            if hold.bank_id == bank_id && hold.group_digest.is_some() {
+                hold.expires_at = self.now;
+            }
+        }
+        for (key, offer) in &mut self.offers {
+            if let PaymentState::Pending { expires_at } = &mut offer.state
+                && key.debit_bank_id == bank_id
+            {
+                *expires_at = self.now;
+            }
+        }
+        self.expire_bank_queue(bank_id);
     }
 
     /// Earlier rules did not tell revoked keys from retired ones, so a bank's first ended keys count as revoked.

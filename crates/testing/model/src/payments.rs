@@ -32,10 +32,14 @@ impl OfferState {
         matches!(self.state, PaymentState::Pending { .. })
     }
 
-    /// A transfer that the operators have released in this block has expired, although it has no end yet.
+    /// One that the operators have made expire in this block is expired, although it has no end yet.
     pub fn get_state(&self, now: Timestamp) -> PaymentState {
         match self.state {
-            PaymentState::Queued { expires_at, .. } if expires_at <= now => PaymentState::Expired,
+            PaymentState::Queued { expires_at, .. } | PaymentState::Pending { expires_at }
+                if expires_at <= now =>
+            {
+                PaymentState::Expired
+            }
             state => state,
         }
     }
@@ -140,10 +144,10 @@ impl LedgerState {
         let OfferState {
             transfer, state, ..
         } = offer.cloned().ok_or(UnknownPayment)?;
-        require_condition(
-            matches!(state, PaymentState::Pending { .. }),
-            explain_state(state),
-        )?;
+        let PaymentState::Pending { expires_at } = state else {
+            return Err(explain_state(state));
+        };
+        require_condition(self.now < expires_at, PaymentExpired)?;
         if let Some(reason) = refusal {
             self.end_offer(key, PaymentState::Refused(reason));
             return Ok(());

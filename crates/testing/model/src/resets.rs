@@ -41,7 +41,7 @@ impl LedgerState {
                     _ = self.revoke_key(key.public_key);
                 }
                 self.revoke_first_ended_keys(bank_id);
-                self.expire_bank_queue(bank_id);
+                self.expire_authorizations(bank_id);
             }
             Restriction::SuspendBank { bank_id } => {
                 self.get_member_mut(bank_id).ok()?.is_suspended = true

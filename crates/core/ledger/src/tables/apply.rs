@@ -170,6 +170,7 @@ impl Tables {
             }
             Event::KeyExpired(public_key) => self.limit_key(public_key, KeyRow::ENDED),
             Event::KeyRevoked(public_key) => self.mark_key_revoked(public_key),
+            Event::AuthorizationsExpired(bank_id) => self.expire_authorizations(bank_id),
             Event::RestrictionLapsed(restriction) => self.remove_restriction(restriction),
             Event::PaymentDue(key) => self.update_queued(key, |row| row.not_before = 0),
             Event::QueueOffset => {

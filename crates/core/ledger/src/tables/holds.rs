@@ -128,10 +128,31 @@ impl Tables {
         Ok(())
     }
 
-    /// Makes every open hold of `bank_id` expire now. Later blocks record the releases at their usual pace.
-    pub(super) fn expire_bank_holds(&mut self, bank_id: BankId) {
+    /// Makes everything expire now that another bank or the ledger could settle against `bank_id`. No row names its
+    /// signer, so a stolen key may have authorized any of it. Other holds stay, because only their bank can post them.
+    pub(super) fn expire_authorizations(&mut self, bank_id: BankId) -> Result<(), ApplyError> {
+        self.expire_bank_holds(bank_id, true, |_| true);
+        self.expire_bank_holds(bank_id, false, |row| row.has_group_digest != 0);
+        self.expire_bank_queue(bank_id)
+    }
+
+    /// Makes the selected holds of `bank_id`, or with `is_offer` its offers, expire now. Later blocks record
+    /// their ends at the usual pace.
+    pub(super) fn expire_bank_holds(
+        &mut self,
+        bank_id: BankId,
+        is_offer: bool,
+        is_selected: impl Fn(&HoldRow) -> bool,
+    ) {
         let keys = (bank_id, OperationId([0; 16]))..=(bank_id, OperationId([u8::MAX; 16]));
-        for (_, &row_index) in self.lookups.hold_indexes.range(keys) {
+        let indexes = match is_offer {
+            true => &self.lookups.offer_indexes,
+            false => &self.lookups.hold_indexes,
+        };
+        for (_, &row_index) in indexes.range(keys) {
+            if !is_selected(self.holds.get_row(row_index)) {
+                continue;
+            }
             let (row, expiries) = (
                 self.holds.get_row_mut(row_index),
                 &mut self.lookups.hold_expiries,

@@ -130,8 +130,7 @@ impl Tables {
             Restriction::RevokeKey { public_key } => {
                 self.revoke_keys(bank_index, vec![public_key])?
             }
-            Restriction::RevokeAllKeys { bank_id } => {
-                self.expire_bank_queue(bank_id)?;
+            Restriction::RevokeAllKeys { .. } => {
                 let keys = self.iterate_valid_keys(bank_index);
                 let public_keys = keys.map(|key| PublicKey(key.public_key)).collect();
                 self.revoke_keys(bank_index, public_keys)?;
@@ -220,6 +219,6 @@ impl Tables {
             self.mark_key_revoked(public_key)?;
             self.limit_key(public_key, KeyRow::ENDED)?;
         }
-        Ok(())
+        self.expire_authorizations(BankId(self.get_bank(bank_index).bank_id))
     }
 }

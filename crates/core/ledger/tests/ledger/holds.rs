@@ -19,7 +19,7 @@ fn build_hold(
     }))
 }
 
-fn create_hold(ledger: &mut TestLedger, amount: i64) -> OperationId {
+pub fn create_hold(ledger: &mut TestLedger, amount: i64) -> OperationId {
     let write = ledger.build_write(build_hold(build_transfer(1, 2, amount), TIMEOUT_US, None));
     assert_eq!(ledger.submit_write(1, &write).result, Ok);
     write.id
@@ -33,7 +33,7 @@ fn build_post(hold_id: OperationId, amount: Option<i64>) -> Command<'static> {
     }
 }
 
-fn build_leg(
+pub fn build_leg(
     debit_account: u64,
     credit_account: u64,
     amount: i64,
@@ -48,14 +48,19 @@ fn build_leg(
     }
 }
 
-fn build_group(legs: &[GroupLeg]) -> Group<'static> {
+pub fn build_group(legs: &[GroupLeg]) -> Group<'static> {
     Group {
         legs: legs.to_vec().try_into().unwrap(),
         reference: Reference::default(),
     }
 }
 
-fn create_consent_hold(ledger: &mut TestLedger, bank_id: u32, leg: GroupLeg, group: &Group<'_>) {
+pub fn create_consent_hold(
+    ledger: &mut TestLedger,
+    bank_id: u32,
+    leg: GroupLeg,
+    group: &Group<'_>,
+) {
     let command = build_hold(
         leg.build_transfer(Reference::default()),
         TIMEOUT_US,

@@ -24,6 +24,7 @@ mod repeats;
 mod replays;
 mod replica_changes;
 mod resets;
+mod revocations;
 mod scheme;
 mod transfers;
 mod version_1;

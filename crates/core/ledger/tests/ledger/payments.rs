@@ -22,14 +22,14 @@ fn build_offer(amount: i64) -> Command<'static> {
     }))
 }
 
-fn start_answering_ledger() -> TestLedger {
+pub fn start_answering_ledger() -> TestLedger {
     let mut ledger = TestLedger::default();
     ledger.submit_command(2, Command::SetReceiving(ReceivingMode::Answer));
     ledger
 }
 
 /// Offers `amount` from bank 1 to bank 2.
-fn submit_offer(ledger: &mut TestLedger, amount: i64) -> PaymentKey {
+pub fn submit_offer(ledger: &mut TestLedger, amount: i64) -> PaymentKey {
     let write = ledger.build_write(build_offer(amount));
     assert_eq!(ledger.submit_write(1, &write).result, ResultCode::Offered);
     PaymentKey {

@@ -52,7 +52,8 @@ pub enum GovernanceAction {
         /// The largest number of its open holds.
         hold_quota: u32,
     },
-    /// Ends the key of a bank or a delegate at once.
+    /// Ends the key of a bank or a delegate at once. Like the next action, it has the effect
+    /// [`AuthorizationsExpired`](crate::Event::AuthorizationsExpired).
     RevokeKey(PublicKey),
     /// Ends all keys of a bank at once, those that an attacker added included, and gives it a new one.
     ReplaceKeys {

@@ -1,8 +1,9 @@
 //! Actions approved by a quorum of operators.
 
 use heronfield_protocol::{
-    AccountAmount, BankId, BankName, BankRestriction, DirectoryEntry, Governance, GovernanceAction,
-    Member, NewMember, OperationId, Proposal, PublicKey, ReplicaChange, ResultCode, Timestamp,
+    AccountAmount, BankId, BankName, BankRestriction, DirectoryEntry, Event, Governance,
+    GovernanceAction, Member, NewMember, OperationId, Proposal, PublicKey, ReplicaChange,
+    ResultCode, Timestamp,
 };
 
 use super::{Acceptance, Decider, Verdict, require_condition};
@@ -91,8 +92,15 @@ impl<'a> Decider<'a> {
             }
             _ => Vec::new(),
         };
+        let is_revocation = matches!(
+            proposal.action,
+            GovernanceAction::RevokeKey(_) | GovernanceAction::ReplaceKeys { .. }
+        );
+        let expiry = (is_revocation && self.rules.expires_authorizations)
+            .then_some(Event::AuthorizationsExpired(bank_id));
         Ok(Acceptance {
             revoked_keys,
+            effects: Vec::from_iter(expiry),
             ..bank_id.into()
         })
     }

@@ -42,11 +42,7 @@ impl Tables {
             GovernanceAction::ReplaceKeys {
                 bank_id,
                 public_key,
-            } => {
-                self.replace_keys(self.locate_bank(bank_id)?, public_key)?;
-                // A stolen key may have queued any of them, and they would settle without another signature.
-                self.expire_bank_queue(bank_id)?;
-            }
+            } => self.replace_keys(self.locate_bank(bank_id)?, public_key)?,
             GovernanceAction::AddCurrency(currency) => self.debit_issuance(currency, 0),
             GovernanceAction::SetCreditLimit(limit) => {
                 self.set_credit_limit(limit.account_id, limit.amount.0)?
@@ -60,7 +56,7 @@ impl Tables {
                 self.replace_restriction(restriction)?
             }
             GovernanceAction::ReleaseHolds(bank_id) => {
-                self.expire_bank_holds(bank_id);
+                self.expire_bank_holds(bank_id, false, |_| true);
                 self.expire_bank_queue(bank_id)?;
             }
             GovernanceAction::ChangeReplicas(change) => self.replace_operator_keys(&change)?,

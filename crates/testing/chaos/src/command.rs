@@ -19,6 +19,7 @@ use super::run::{ChaosReport, ChaosSetup, LoadHandle, run_scenario};
 use super::schedule::{Fault, read_schedule};
 use super::{Action, Change, ChaosCluster};
 use crate::redating::RedatingLoad;
+use crate::settlement::{MAX_BANK_COUNT, SettlementLoad};
 
 /// The length of a random schedule for a trace of unknown length. It ends with the load.
 const TRACE_SCHEDULE_DURATION: Duration = Duration::from_secs(3600);
@@ -36,6 +37,9 @@ pub struct ChaosOptions {
     /// The schedule of faults [default: a random one from --seed]
     #[arg(long, value_name = "FILE")]
     faults: Option<PathBuf>,
+    /// Also send payments, queued transfers, the scheme's controls and every other operation, and replay them on the model
+    #[arg(long, requires = "faults")]
+    settlement: bool,
     /// Run the `heronfield` binary beside this one, which cannot be Byzantine, be cut off or lose power
     #[arg(long)]
     shipped_binary: bool,
@@ -73,7 +77,24 @@ fn run_in_directory(options: &ChaosOptions, root: &Path) -> Result<ChaosReport> 
         (options.network.replica_count, options.shipped_binary);
     let read_faults = |path: &Path| read_schedule(path, replica_count, is_shipped_binary);
     let given_faults = options.faults.as_deref().map(read_faults).transpose()?;
+    ensure!(
+        !options.settlement
+            || options
+                .network
+                .bank_count
+                .is_some_and(|count| count <= MAX_BANK_COUNT),
+        "--settlement needs --banks {MAX_BANK_COUNT} or fewer"
+    );
     for fault in given_faults.iter().flatten() {
+        let is_modelled = !matches!(
+            fault.action,
+            Action::SetClockOffset(_) | Action::ResetView | Action::Change(_)
+        );
+        ensure!(
+            is_modelled || !options.settlement,
+            "--settlement cannot check a run with the action {:?}",
+            fault.action
+        );
         if let Action::Change(Change::Upgrade(path)) = &fault.action {
             ensure!(
                 path.is_file(),
@@ -99,7 +120,15 @@ fn run_in_directory(options: &ChaosOptions, root: &Path) -> Result<ChaosReport> 
     init_cluster(root, &network)?;
     if let Some(faults) = given_faults {
         return run_scenario(&setup, |cluster, load| {
-            run_schedule(cluster, load, &faults, false)
+            if !options.settlement {
+                return run_schedule(cluster, load, &faults, false);
+            }
+            let settlement_load = SettlementLoad::start_load(cluster, setup.load.seed)?;
+            run_schedule(cluster, load, &faults, false)?;
+            cluster.restore_replicas()?;
+            let report = settlement_load.verify_load(cluster, load)?;
+            tracing::info!("{report:?}");
+            Ok(())
         });
     }
     let duration = options

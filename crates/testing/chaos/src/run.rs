@@ -157,6 +157,8 @@ pub fn run_scenario(
 
 /// The running load generator. Dropping it ends the load.
 pub struct LoadHandle {
+    /// The file in which it records its calls.
+    pub(super) history_path: PathBuf,
     control: RunControl,
     thread: Option<thread::JoinHandle<Result<BenchReport>>>,
 }
@@ -198,6 +200,7 @@ fn apply_load(
     scenario: impl FnOnce(&mut ChaosCluster, &LoadHandle) -> Result<()>,
 ) -> Result<(BenchReport, Instant)> {
     let root = cluster.get_directory().get_root().to_owned();
+    let history_path = options.history.clone().expect("run_scenario sets it");
     let (sender, controls) = mpsc::channel();
     let thread = thread::spawn(move || {
         run_bench(&root, &options, move |control| drop(sender.send(control)))
@@ -206,6 +209,7 @@ fn apply_load(
         return Err(join_load(thread).expect_err("a load that never started has failed"));
     };
     let mut load = LoadHandle {
+        history_path,
         control,
         thread: Some(thread),
     };

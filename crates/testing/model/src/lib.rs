@@ -20,6 +20,7 @@ mod replicas;
 mod resets;
 mod scheme;
 mod terms;
+mod timeline;
 mod write_order;
 mod writes;
 

@@ -239,12 +239,24 @@ impl LedgerState {
 }
 
 impl Model {
+    /// Settles the queued transfers that have their funds, as the end of each block does first.
+    pub fn settle_funded_transfers(&mut self) {
+        while let Some(key) = self.state.find_funded() {
+            self.state.settle_queued(key);
+        }
+        self.movements
+            .append_changes(self.state.now, self.state.changes.drain(..));
+    }
+
+    /// Returns the queued transfers that offsetting would settle now.
+    pub fn select_offsetting_set(&self) -> Vec<PaymentKey> {
+        self.state.select_offsetting_set()
+    }
+
     /// Ends a block, which settles queued transfers. A caller whose requests queue none may omit it.
     pub fn finish_block(&mut self) {
+        self.settle_funded_transfers();
         let state = &mut self.state;
-        while let Some(key) = state.find_funded() {
-            state.settle_queued(key);
-        }
         if state.list_due().count() > 1 && state.now >= state.next_offsetting_time {
             state.next_offsetting_time = Timestamp(state.now.0 + 1_000_000);
             for key in state.select_offsetting_set() {

@@ -1,45 +1,79 @@
-//! What the members send: their admission, their traffic and the final reads.
+//! The members of the load: their keys, their admission and the final reads.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
-use heronfield_client::{BankConfig, WriteId};
+use heronfield_client::{BankConfig, Client, WriteId};
 use heronfield_protocol::{
-    AccountAmount, AccountId, ActivityQuery, Amount, BankId, Command, Currency, GovernanceAction,
-    Operation, SigningKey, Timestamp,
+    AccountAmount, AccountId, ActivityQuery, Amount, AmountLimit, BankId, Command, Currency,
+    DelegateRole, Delegation, GovernanceAction, KeyGrant, ListQuery, NewKey, Operation,
+    Permissions, Role, SigningKey, Timestamp,
 };
 use heronfield_setup::cluster::ClusterDirectory;
-use heronfield_workload::Random;
-use heronfield_workload::settlement::{OperatorKeys, Sender, SettlementTraffic};
+use heronfield_workload::settlement::OperatorKeys;
 
-use super::feed::FeedProgress;
+use super::coverage::Coverage;
+use super::day::ReceivedDay;
 use super::member::{AnsweredCall, Member};
 use super::statement::ReceivedStatement;
 
 /// Each is the partner of the one before it.
 pub const BANK_IDS: [BankId; 3] = [BankId(91), BankId(92), BankId(93)];
-const REQUESTS_PER_NEW_ACCOUNT: u64 = 16;
+pub const SUPERVISOR_ID: BankId = BankId(9011);
+pub const CONTROLLER_ID: BankId = BankId(9012);
+/// These keep their roles and keys, because a replica accepts no connection with an ended key.
+pub const DELEGATES: [(BankId, DelegateRole); 3] = [
+    (SUPERVISOR_ID, DelegateRole::Supervisor),
+    (CONTROLLER_ID, DelegateRole::Controller),
+    (BankId(9013), DelegateRole::Funder(build_limit(150))),
+];
+/// The currencies in which every bank has an account.
+pub const CURRENCIES: [Currency; 2] = [Currency::EUR, Currency::USD];
+
+const fn build_limit(amount: i64) -> AmountLimit {
+    AmountLimit {
+        amount: Amount(amount),
+        currency: Currency::EUR,
+    }
+}
+
+/// Returns whether this load sends the writes of `bank_id`.
+pub fn is_member(bank_id: BankId) -> bool {
+    bank_id == BankId::OPERATORS
+        || BANK_IDS.contains(&bank_id)
+        || DELEGATES.iter().any(|delegate| delegate.0 == bank_id)
+}
 
 /// What the members received, apart from their feeds.
 #[derive(Default)]
 pub struct Answers {
     pub calls: Vec<AnsweredCall>,
     pub statements: Vec<ReceivedStatement>,
+    pub days: Vec<ReceivedDay>,
 }
 
 /// What the threads share.
 pub struct Driver {
-    /// The banks, and one operator.
+    /// The banks, the delegates and one operator.
     pub members: BTreeMap<BankId, Member>,
-    operator_keys: OperatorKeys,
+    /// Each bank's further keys, one for each of [`Role::ALL`].
+    pub role_keys: BTreeMap<BankId, Vec<Member>>,
+    /// One for each bank, with the default timeout.
+    pub export_clients: Vec<Client>,
+    pub operator_keys: OperatorKeys,
+    /// Counts only the requests of [`Self::run_bank`].
     pub request_count: AtomicU64,
     pub is_stopping: AtomicBool,
-    pub feed_progress: FeedProgress,
+    /// The record index at which the feeds stop.
+    pub feed_end_index: AtomicU64,
+    pub coverage: Coverage,
 }
 
 impl Driver {
-    pub fn connect_members(directory: &ClusterDirectory) -> Result<Self> {
+    /// Admits the banks and the delegates, and connects each of their keys.
+    pub fn admit_members(directory: &ClusterDirectory, answers: &mut Answers) -> Result<Self> {
         let load_config = |index| {
             BankConfig::load_file(directory.get_replica_directory(index).join("operator.toml"))
         };
@@ -50,38 +84,89 @@ impl Driver {
             cluster_id: operator.client.get_genesis().compute_cluster_id(),
             keys: keys.collect::<Result<_>>()?,
         };
-        let mut members = BTreeMap::from([(BankId::OPERATORS, operator)]);
-        for bank_id in BANK_IDS {
-            let key_file = directory.get_root().join(format!("bank-{bank_id}.key"));
-            SigningKey::generate_random().write_file(&key_file)?;
+        let mut driver = Self {
+            members: BTreeMap::from([(BankId::OPERATORS, operator)]),
+            role_keys: BTreeMap::new(),
+            export_clients: Vec::new(),
+            operator_keys,
+            request_count: AtomicU64::new(0),
+            is_stopping: AtomicBool::new(false),
+            feed_end_index: AtomicU64::new(u64::MAX),
+            coverage: Coverage::default(),
+        };
+        let generate_key = |bank_id, name: &str| -> Result<_> {
+            let key_file = directory.get_root().join(format!("{name}-{bank_id}.key"));
+            let key = SigningKey::generate_random();
+            key.write_file(&key_file)?;
             let config = BankConfig {
                 bank_id,
                 key_file,
                 ..load_config(0)?
             };
-            members.insert(bank_id, Member::connect_client(&config)?);
+            Ok((key, config))
+        };
+        driver.enact_action(GovernanceAction::AddCurrency(Currency::USD), answers)?;
+        for (delegate_id, role) in DELEGATES {
+            let (key, config) = generate_key(delegate_id, "delegate")?;
+            let delegation = Delegation {
+                delegate_id,
+                public_key: key.get_public_key(),
+                role,
+                expires_at: Timestamp::read_clock().saturating_add(Duration::from_secs(86_400)),
+            };
+            driver.enact_action(GovernanceAction::Delegate(delegation), answers)?;
+            driver
+                .members
+                .insert(delegate_id, Member::connect_client(&config)?);
         }
-        Ok(Self {
-            members,
-            operator_keys,
-            request_count: AtomicU64::new(0),
-            is_stopping: AtomicBool::new(false),
-            feed_progress: FeedProgress {
-                end_index: AtomicU64::new(u64::MAX),
-                event_kinds: Default::default(),
-            },
-        })
+        for bank_id in BANK_IDS {
+            let (key, config) = generate_key(bank_id, "bank")?;
+            let admission = GovernanceAction::AdmitBank {
+                bank_id,
+                public_key: key.get_public_key(),
+            };
+            driver.enact_action(admission, answers)?;
+            driver
+                .members
+                .insert(bank_id, Member::connect_client(&config)?);
+            driver.export_clients.push(Client::connect_bank(&config)?);
+            driver.open_accounts(bank_id, answers)?;
+            for role in Role::ALL {
+                let (key, config) = generate_key(bank_id, role.as_str())?;
+                driver.grant_role(bank_id, &key, role, answers)?;
+                let member = Member::connect_client(&config)?;
+                driver.role_keys.entry(bank_id).or_default().push(member);
+            }
+        }
+        Ok(driver)
     }
 
-    fn execute_request(
+    pub fn execute_request(
         &self,
         bank_id: BankId,
         operations: Vec<Operation<'static>>,
         answers: &mut Answers,
     ) -> Result<()> {
-        answers
-            .calls
-            .extend(self.members[&bank_id].execute_with_lookups(operations)?);
+        self.execute_with_key(&self.members[&bank_id], operations, answers)
+    }
+
+    /// Omits the operations that the model cannot check from an answer of the SDK's `execute_batch`.
+    pub fn execute_with_key(
+        &self,
+        member: &Member,
+        mut operations: Vec<Operation<'static>>,
+        answers: &mut Answers,
+    ) -> Result<()> {
+        operations.retain(|operation| match operation {
+            Operation::Query(ActivityQuery::List(_) | ActivityQuery::ListOfBank { .. }) => true,
+            _ => !matches!(
+                operation,
+                Operation::Query(_) | Operation::RequireWrite { .. }
+            ),
+        });
+        let calls = member.execute_with_lookups(operations)?;
+        self.coverage.add_calls(&calls);
+        answers.calls.extend(calls);
         Ok(())
     }
 
@@ -93,17 +178,31 @@ impl Driver {
         self.execute_request(BankId::OPERATORS, vec![operation], answers)
     }
 
-    /// Admits the bank, and opens and funds the accounts with which its traffic starts.
-    fn admit_bank(&self, bank_id: BankId, answers: &mut Answers) -> Result<()> {
-        let public_key = self.members[&bank_id].public_key;
-        self.enact_action(
-            GovernanceAction::AdmitBank {
-                bank_id,
-                public_key,
+    fn grant_role(
+        &self,
+        bank_id: BankId,
+        key: &SigningKey,
+        role: Role,
+        answers: &mut Answers,
+    ) -> Result<()> {
+        let grant = KeyGrant {
+            new_key: NewKey::sign_proof(self.operator_keys.cluster_id, bank_id, key),
+            permissions: Permissions {
+                roles: role.into(),
+                max_amount: (role == Role::Pay).then_some(build_limit(40)),
             },
-            answers,
-        )?;
-        self.enact_action(GovernanceAction::AddCurrency(Currency::USD), answers)?;
+        };
+        let write = WriteId::generate_unique().build_write(grant.into());
+        self.execute_request(bank_id, vec![write], answers)
+    }
+
+    /// Opens and funds the accounts with which the bank's traffic starts, and opens its unfunded one.
+    fn open_accounts(&self, bank_id: BankId, answers: &mut Answers) -> Result<()> {
+        let opening = WriteId::generate_unique().build_write(Command::OpenAccount {
+            account_id: get_unfunded_account(bank_id),
+            currency: Currency::EUR,
+        });
+        self.execute_request(bank_id, vec![opening], answers)?;
         let account_ids = (compute_first_account_id(bank_id)..).map(AccountId);
         for (account_id, currency) in account_ids.zip([Currency::EUR, Currency::EUR, Currency::USD])
         {
@@ -122,63 +221,7 @@ impl Driver {
         Ok(())
     }
 
-    /// Sends one request at a time until the load stops.
-    pub fn run_bank(
-        &self,
-        bank_id: BankId,
-        partner_id: BankId,
-        mut random: Random,
-    ) -> Result<Answers> {
-        let mut answers = Answers::default();
-        let mut traffic = SettlementTraffic::new(
-            bank_id,
-            compute_first_account_id(bank_id),
-            compute_first_account_id(partner_id),
-            Timestamp::read_clock(),
-            self.operator_keys.clone(),
-        );
-        self.admit_bank(bank_id, &mut answers)?;
-        while !self.is_stopping.load(Ordering::Relaxed) {
-            let (sender, mut operations) =
-                traffic.draw_request(Timestamp::read_clock(), &mut random);
-            if let [
-                Operation::Query(ActivityQuery::OpenStatement {
-                    account_id,
-                    from,
-                    to,
-                    ..
-                }),
-            ] = operations[..]
-            {
-                let client = &self.members[&bank_id].client;
-                answers.statements.extend(ReceivedStatement::read_statement(
-                    client,
-                    account_id,
-                    [from, to],
-                )?);
-            }
-            // `execute_batch` takes independent operations that may share a request.
-            operations.retain(|operation| {
-                !matches!(
-                    operation,
-                    Operation::Query(_) | Operation::RequireWrite { .. }
-                )
-            });
-            let sender_id = match sender {
-                Sender::Bank => bank_id,
-                Sender::Partner => partner_id,
-                Sender::Operator(_) => BankId::OPERATORS,
-                Sender::Key(..) => unreachable!("only ControlTraffic has further keys"),
-            };
-            self.execute_request(sender_id, operations, &mut answers)?;
-            // The banks compete for the same new account ids, and so pay each other.
-            let request_count = self.request_count.fetch_add(1, Ordering::Relaxed);
-            traffic.set_new_account_offset(request_count / REQUESTS_PER_NEW_ACCOUNT);
-        }
-        Ok(answers)
-    }
-
-    /// Reads every position, account and statement once all holds have expired, and returns the
+    /// Reads every position, account and statement once all holds and payments have ended, and returns the
     /// length of the history. The model's positions sum to zero in each currency.
     pub fn read_final_state(&self, answers: &mut Answers) -> Result<u64> {
         let accounts = Vec::from_iter(
@@ -188,7 +231,7 @@ impl Driver {
                 .filter_map(AnsweredCall::get_opened_account),
         );
         let currencies = BTreeSet::from_iter(accounts.iter().map(|&(_, _, currency)| currency));
-        for &bank_id in self.members.keys() {
+        for bank_id in [BankId::OPERATORS].into_iter().chain(BANK_IDS) {
             // The marker's block time makes the model expire the holds before the reads.
             let marker = WriteId::generate_unique().build_write(Command::Marker);
             let reads = currencies.iter().copied().map(Operation::GetPosition);
@@ -197,6 +240,13 @@ impl Driver {
                 [marker].into_iter().chain(reads).collect(),
                 answers,
             )?;
+        }
+        for &currency in &currencies {
+            let query = ActivityQuery::List(ListQuery::Positions {
+                currency,
+                offset: 0,
+            });
+            self.execute_request(SUPERVISOR_ID, vec![Operation::Query(query)], answers)?;
         }
         let mut record_count = 0;
         for (bank_id, account_id, _) in accounts {
@@ -216,6 +266,11 @@ impl Driver {
     }
 }
 
-fn compute_first_account_id(bank_id: BankId) -> u64 {
+pub fn compute_first_account_id(bank_id: BankId) -> u64 {
     u64::from(bank_id.0) << 32
+}
+
+/// Returns the account whose balance stays 0, so that only offsetting settles its transfers.
+pub fn get_unfunded_account(bank_id: BankId) -> AccountId {
+    AccountId(compute_first_account_id(bank_id) + 3)
 }

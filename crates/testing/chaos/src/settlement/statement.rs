@@ -80,7 +80,9 @@ impl ReceivedStatement {
     }
 }
 
-fn retry_query<T>(mut run_query: impl FnMut() -> Result<T, QueryError>) -> Result<T, QueryError> {
+pub fn retry_query<T>(
+    mut run_query: impl FnMut() -> Result<T, QueryError>,
+) -> Result<T, QueryError> {
     let deadline = Instant::now() + CALL_TIMEOUT;
     loop {
         match run_query() {

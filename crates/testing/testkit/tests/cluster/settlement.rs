@@ -1,4 +1,4 @@
-//! Holds, groups, accounts, keys, governance, statements and feeds, checked against the model.
+//! Every command, the statements, the positions and the feeds, checked against the model.
 
 use heronfield_chaos::Target;
 use heronfield_chaos::settlement::SettlementLoad;
@@ -7,19 +7,33 @@ use crate::harness::{FOLLOWERS, ScenarioSteps, check_scenario};
 
 const SEED: u64 = 1;
 const REQUESTS_PER_FAULT: u64 = 200;
-const EXPECTED_EVENTS: [&str; 6] = [
+const EXPECTED_EVENTS: [&str; 20] = [
     "account_closure",
     "consented_group",
     "hold_expired",
     "hold_posted",
     "hold_voided",
     "proposal_enacted",
+    "offer_accepted",
+    "offer_refused",
+    "offer_expired",
+    "late_answer",
+    "payment_returned",
+    "payment_recalled",
+    "missing_role",
+    "key_limit_exceeded",
+    "delegated_restriction",
+    "bank_restricted",
+    "delegated_funding",
+    "daily_limit_exceeded",
+    "queued_transfer_cancelled",
+    "cycle_settled",
 ];
 
 #[test]
 fn match_model_for_every_command_despite_faults() {
     check_scenario("", |cluster, transfer_load| {
-        let mut load = SettlementLoad::start_load(cluster.get_directory(), SEED)?;
+        let mut load = SettlementLoad::start_load(cluster, SEED)?;
         load.wait_for_requests(cluster, 10)?;
         for fault in ["kill", "pause", "lie wrong_reply", "lie equivocate"] {
             cluster.inject_at(fault, Target::Follower)?;

@@ -21,6 +21,7 @@ pub mod flood;
 mod monitor;
 mod operators;
 pub mod payment_command;
+pub mod queue_command;
 mod random_schedule;
 pub mod redating;
 mod run;

@@ -6,6 +6,7 @@ use clap::{Parser, Subcommand};
 use heronfield_chaos::faulty_replica::{ReplicaCommand, run_faulty_replica};
 use heronfield_chaos::flood::{FloodOptions, run_flood};
 use heronfield_chaos::payment_command::{PaymentsOptions, run_payments};
+use heronfield_chaos::queue_command::{QueueOptions, run_queue};
 use heronfield_chaos::{ChaosOptions, run_chaos};
 use heronfield_checker::report::{ReportOptions, run_report};
 use heronfield_checker::{CheckOptions, run_check};
@@ -49,6 +50,11 @@ enum Command {
         after_help = "Example:\n  heronfield-testkit payments --cluster network --rate 70000 --duration 60 --answer"
     )]
     Payments(PaymentsOptions),
+    /// Queue the transfers of a file on a running test network, and report what has settled
+    #[command(
+        after_help = "Example:\n  heronfield-testkit queue --cluster network --transfers transfers.csv"
+    )]
+    Queue(QueueOptions),
     Simulate(SimulateOptions),
     /// The replica that `chaos` starts
     #[command(subcommand, hide = true)]
@@ -64,6 +70,7 @@ fn main() -> ExitCode {
         Command::Report(options) => run_report(&options, output),
         Command::Flood(options) => run_flood(&options, output),
         Command::Payments(options) => run_payments(&options, output),
+        Command::Queue(options) => run_queue(&options, output),
         Command::Simulate(options) => options.run_command(output),
     })
 }

@@ -1,4 +1,4 @@
-//! Request payloads, history records and replies. Whatever a bank sends executes without an error,
+//! Request payloads, history records and replies. Whatever two banks send executes without an error,
 //! conserves money, and gives records that reproduce the tables.
 
 #![no_main]
@@ -14,7 +14,10 @@ use heronfield_protocol::{
 };
 
 const SEED: HashSeed = HashSeed([0; 16]);
-const BANK_KEY: PublicKey = PublicKey([1; 32]);
+const BANKS: [(BankId, PublicKey); 2] = [
+    (BankId(1), PublicKey([1; 32])),
+    (BankId(2), PublicKey([6; 32])),
+];
 
 struct History(Vec<Vec<u8>>);
 
@@ -28,16 +31,10 @@ impl HistoryReader for History {
 }
 
 fn build_tables() -> Tables {
-    let banks = [GenesisBank {
-        encryption_key: None,
-        bank_id: BankId(1),
-        public_key: BANK_KEY,
-        bic: None,
-        settlement_accounts: Default::default(),
-    }];
+    let banks = BANKS.map(|(bank_id, public_key)| GenesisBank::new(bank_id, public_key));
     let accounts = (0..4).map(|number| OpeningAccount {
         account_id: AccountId(number),
-        bank_id: BankId(1),
+        bank_id: BANKS[number as usize / 2].0,
         currency: Currency::from_bytes(*b"EUR").unwrap(),
         balance: Amount(1000),
         credit_limit: Amount(if number == 0 { i64::MAX } else { 0 }),
@@ -59,15 +56,16 @@ libfuzzer_sys::fuzz_target!(|payloads: Vec<(u8, &[u8])>| {
     let mut executor =
         Executor::new(build_tables(), index, parameters, ClusterId::default()).unwrap();
     let (mut replayed, mut history) = (build_tables(), History(Vec::new()));
-    for (nonce, (operation_count, payload)) in (1..).zip(payloads) {
+    for (nonce, (selector, payload)) in (1..).zip(payloads) {
+        let (bank_id, public_key) = BANKS[usize::from(selector >> 7)];
         let header = RequestHeader {
-            bank_id: BankId(1),
-            public_key: BANK_KEY,
+            bank_id,
+            public_key,
             session_id: SessionId(0),
             route: Route::BROADCAST,
             nonce,
             expires_at: Timestamp(1 << 30),
-            operation_count: u16::from(operation_count % 4) + 1,
+            operation_count: u16::from(selector % 4) + 1,
         };
         let request = RequestContent {
             header: &header,

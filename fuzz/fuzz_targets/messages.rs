@@ -11,11 +11,13 @@ use heronfield_ledger::ImageManifest;
 use heronfield_protocol::credit::Demand;
 use heronfield_protocol::receipt::Receipt;
 use heronfield_protocol::{
-    BankMessage, ClusterId, Committee, InlineRequests, PeerMessage, PublicKey, Request,
-    VerifiedRequest, decode_value, encode_value,
+    BankMessage, ClusterId, Committee, EpochProof, InlineRequests, PeerMessage, PublicKey,
+    ReplicaStatus, Request, VerifiedRequest, decode_value, encode_value,
 };
 use heronfield_safety::VotingRecord;
 use heronfield_state::TransferMessage;
+use heronfield_state_files::certified::ClaimedState;
+use heronfield_state_files::ids::IdManifest;
 
 static COMMITTEE: LazyLock<Committee> =
     LazyLock::new(|| Committee::new(ClusterId::default(), vec![PublicKey([0; 32]); 4]));
@@ -52,7 +54,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Some((selector, bytes)) = input.split_first() else {
         return;
     };
-    match selector % 7 {
+    match selector % 11 {
         0 => drop(check_round_trip(bytes).map(check_peer_message)),
         1 => drop((
             check_round_trip::<BankMessage>(bytes),
@@ -62,6 +64,14 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         3 => drop(check_round_trip::<(VotingRecord, LogEntry)>(bytes)),
         4 => drop(check_round_trip::<Receipt>(bytes)),
         5 => drop(check_round_trip::<ImageManifest>(bytes)),
+        6 => drop(check_round_trip::<ClaimedState>(bytes)),
+        7 => drop(check_round_trip::<IdManifest>(bytes)),
+        // A status is never hashed or signed, and its map decodes from any order of the keys.
+        8 => drop(ReplicaStatus::deserialize(&mut &*bytes)),
+        9 => drop(
+            check_round_trip::<Vec<EpochProof>>(bytes)
+                .map(|proofs| COMMITTEE.follow_proofs(&proofs)),
+        ),
         _ => {
             if let Ok(request) = Request::parse_bytes(bytes) {
                 assert!(request.get_payload().len() < bytes.len());

@@ -1,5 +1,7 @@
 //! Arbitrary damage to a WAL: it opens as lost, or with the synced appends unchanged. Only the newest
 //! append may be dropped, as a torn tail.
+//!
+//! Run it with `-- -use_cmp=0`. Otherwise the fuzzer copies the expected checksum into its damage.
 
 #![no_main]
 

@@ -16,6 +16,7 @@ An entry describes the code of its time; [`docs/`](../docs) describes the presen
 - [Review of the ordering protocol](decisions/protocol-review.md)
 - [Restrictions across a lossy view reset](decisions/reset-restrictions.md)
 - [Rolling upgrades](decisions/rolling-upgrades.md)
+- [Refusing a change that would stop commits](decisions/safe-changes.md)
 - [View reset](decisions/view-reset.md)
 - [Voting record](decisions/voting-record.md)
 - [The write-ahead log](decisions/write-ahead-log.md)

@@ -48,9 +48,9 @@ The model finds a violation if a reset ignores fast votes, counts only the old v
 It finds a deadlock if no fence is trusted. Comparing a fence with only the newest first view was not refuted within the state limit.
 
 It also found a limit. After two replacements, one voter and the two retired replicas lose their disks and `epochs.json`, and reset the first epoch while the other three voters commit in the third.
-Nothing on those machines shows the later epochs, so the reset procedure tells operators to check the epoch. Erasing retired keys also prevents it.
+Nothing on those machines shows the later epochs, so `view-reset approve` now asks the configured addresses for a later proof, and refuses if it gets one. It saves none, because a lossy reset may have to drop a proof whose state is lost.
+A quorum that reaches nobody cannot be told from a true loss; that case is an expected failure, and erasing retired keys prevents it.
 
 ## Not built
 
-- A check that enough of the next voters are running before a change is accepted.
-- View resets during a change in the simulator's random profiles. Directed tests cover the lossless cases; a lossy reset after a seal has none.
+- View resets during a change in the simulator's random profiles. Directed tests cover the lossless cases, and one process test a lossy reset after a seal.

@@ -16,7 +16,7 @@ Every release so far stopped all replicas, and its first start ruled out a rollb
 | The next release of the tests is `heronfield-next`, which calls `RulesVersion::define_next` and `offer_next_wire_version` | It costs one more link | A Cargo feature, which a workspace build unifies into the shipped binary. A `cfg`, which compiles the workspace twice |
 | Each new replica key signs the three public keys, and approvers check that | A proof of one key alone can be copied from a published descriptor | Proofs in the ledger: 192 bytes per member in every epoch proof, for what 2f+1 approvals already attest |
 
-The check before an activation is not a rule of the ledger. 2f+1 operators who build the write with the SDK and skip `Client::check_proposal` can activate rules that no program has, which stops the network until one exists.
+At first only the submitter ran that check. [Each approver now does too](safe-changes.md).
 
 ## `chaos`
 

@@ -180,28 +180,25 @@ impl EpochFollower {
 
     /// Adopts the verified `committee` if it follows the present one.
     pub fn adopt_committee(&self, committee: Committee) {
-        {
-            let mut current = self.committee.write();
-            if committee.get_epoch() <= current.get_epoch() || !committee.descends_from(&current) {
-                return;
-            }
-            *current = committee.clone();
+        // This lock also orders concurrent adoptions.
+        let key_files = self.key_files.lock();
+        let current = self.get_committee();
+        if committee.get_epoch() <= current.get_epoch() || !committee.descends_from(&current) {
+            return;
         }
-        self.add_confirmation(Confirmation::from_start(&committee, self.genesis_time));
-        for thread in self.threads.get().into_iter().flatten() {
-            thread.send_command(Command::FollowCommittee);
-        }
-        let key_files = self.key_files.lock().clone();
-        let is_shared = key_files.len() > 1;
-        let save_files = move || {
-            key_files
-                .iter()
-                .for_each(|key_file| save_committee(key_file, &committee))
-        };
-        // A command may exit before a thread has saved its one file.
-        match is_shared {
+        let (paths, saved) = (key_files.clone(), committee.clone());
+        let save_files = move || paths.iter().for_each(|path| save_committee(path, &saved));
+        // A command may exit as soon as it has an answer, so its one file is saved before any thread uses the committee.
+        match key_files.len() > 1 {
             true => drop(std::thread::Builder::new().spawn(save_files)),
             false => save_files(),
+        }
+        let confirmation = Confirmation::from_start(&committee, self.genesis_time);
+        *self.committee.write() = committee;
+        self.add_confirmation(confirmation);
+        drop(key_files);
+        for thread in self.threads.get().into_iter().flatten() {
+            thread.send_command(Command::FollowCommittee);
         }
     }
 }

@@ -57,6 +57,7 @@ pub use client::Client;
 pub use config::{BankConfig, ConfigError, CsvSettings, ReplicaEndpoint};
 pub use error::{CallResult, ClientError, NotSent, OutcomeUnknown, get_result_code};
 pub use governance::ProposalRefusal;
+pub use heronfield_membership::{ChangeRefusal, OutageAllowance};
 pub use heronfield_signer::{Pkcs11Settings, Signer, SigningDevice};
 pub use pool::ClientPool;
 pub use query::{

@@ -3,6 +3,7 @@
 //! Epoch proofs verify themselves, so they may come from any listener. Each party saves those that it has verified
 //! beside its key, and so never again trusts the keys that they retire.
 
+mod readiness;
 mod trust;
 
 use std::collections::BTreeSet;
@@ -13,14 +14,14 @@ use std::time::Duration;
 use heronfield_files::{Access, replace_file};
 use heronfield_protocol::status::{ArchiveStatus, DetailsStatus};
 use heronfield_protocol::{
-    Committee, Epoch, EpochProof, ReplicaIndex, ReplicaStatus, RulesVersion, decode_value,
-    encode_value,
+    Committee, Epoch, EpochProof, Member, ReplicaIndex, ReplicaStatus, decode_value, encode_value,
 };
 use heronfield_signer::TlsKey;
 use heronfield_transport::{
     ANY_REMOTE_KEY, ConnectionKind, ConnectionLimits, DialOptions, Hello, RawPublicKey, query_each,
 };
 
+pub use self::readiness::{ChangeRefusal, OutageAllowance, check_next_voters};
 pub use self::trust::{Confirmation, confirm_committee, search_conflict};
 
 const SAVED_FILE_NAME: &str = "epochs.json";
@@ -28,8 +29,8 @@ const SAVED_FILE_NAME: &str = "epochs.json";
 const PROOFS_TAG: u8 = 1;
 /// This byte and an epoch ask whether the replica is ready in that epoch and has its whole archive, with payment details.
 const COMPLETENESS_TAG: u8 = 2;
-/// This byte and any epoch ask for the newest rules that the replica's program has.
-const RULES_TAG: u8 = 10;
+/// This byte and an epoch ask whether the replica is ready in that epoch, and for the newest rules that its program has.
+const READINESS_TAG: u8 = 10;
 /// This many proofs of the largest committee fit in a frame.
 const MAX_ANSWER_PROOF_COUNT: usize = 64;
 const LIMITS: ConnectionLimits = ConnectionLimits {
@@ -50,23 +51,21 @@ pub struct Location {
 /// Returns the location of each replica of `committee`. An address that governance has set replaces the `configured`
 /// one, of which there is one for each replica of the genesis file.
 pub fn resolve_locations(committee: &Committee, configured: &[Location]) -> Vec<Location> {
-    Vec::from_iter(
-        committee
-            .get_members()
-            .iter()
-            .enumerate()
-            .map(|(index, member)| {
-                let mut location = configured
-                    .get(index)
-                    .or(configured.last())
-                    .cloned()
-                    .unwrap_or_default();
-                if let Some(address) = member.address {
-                    location.address = address.into();
-                }
-                location
-            }),
-    )
+    resolve_member_locations(committee.get_members(), configured)
+}
+
+fn resolve_member_locations(members: &[Member], configured: &[Location]) -> Vec<Location> {
+    Vec::from_iter(members.iter().enumerate().map(|(index, member)| {
+        let mut location = configured
+            .get(index)
+            .or(configured.last())
+            .cloned()
+            .unwrap_or_default();
+        if let Some(address) = member.address {
+            location.address = address.into();
+        }
+        location
+    }))
 }
 
 /// Returns the file in which the holder of `key_file` saves the proofs.
@@ -168,16 +167,6 @@ pub fn list_complete_replicas(
         .collect()
 }
 
-/// Returns the newest rules that each replica of `committee` states that its program has, if it answers.
-pub fn list_max_rules_versions(
-    committee: &Committee,
-    configured: &[Location],
-    key: &impl TlsKey,
-) -> Vec<Option<RulesVersion>> {
-    let answers = ask_members(committee, configured, key, RULES_TAG).into_iter();
-    answers.map(|answer| decode_value(&answer?).ok()).collect()
-}
-
 /// Returns the answer of each replica of `committee`, which must prove its key.
 fn ask_members(
     committee: &Committee,
@@ -245,6 +234,7 @@ pub fn answer_question(
     committee: &Committee,
     status: &ReplicaStatus,
 ) -> Option<Vec<u8>> {
+    let is_ready_in = |epoch| status.is_ready && status.height.get_epoch() == epoch;
     match decode_value(frame).ok()? {
         (PROOFS_TAG, epoch) => {
             let mut proofs = committee.list_proofs_since(epoch);
@@ -261,10 +251,14 @@ pub fn answer_question(
                 .details
                 .as_ref()
                 .is_some_and(DetailsStatus::is_complete);
-            let is_ready = status.is_ready && status.height.get_epoch() == epoch;
-            Some(encode_value(&(is_ready && has_archive && has_details)))
+            Some(encode_value(
+                &(is_ready_in(epoch) && has_archive && has_details),
+            ))
         }
-        (RULES_TAG, _) => Some(encode_value(&status.max_rules_version)),
+        (READINESS_TAG, epoch) => Some(encode_value(&(
+            is_ready_in(epoch),
+            status.max_rules_version,
+        ))),
         _ => None,
     }
 }

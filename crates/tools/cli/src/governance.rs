@@ -1,10 +1,10 @@
-//! `governance`: one operator proposes, 2f+1 approve offline, and any of them submits.
+//! `governance`: one operator proposes, 2f+1 approve, and any of them submits.
 
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
-use clap::Subcommand;
+use anyhow::{Context, Result, ensure};
+use clap::{Args, Subcommand};
 use heronfield_client::{BankConfig, Client, WriteId};
 use heronfield_console::Output;
 use heronfield_console::json_file::{create_json_file, read_json_file};
@@ -12,7 +12,9 @@ use heronfield_console::parsers::parse_seconds;
 use heronfield_files::Access;
 use heronfield_formats::governance::{Action, ProposalFile, build_approved_write, is_operator};
 use heronfield_formats::time::format_time;
-use heronfield_membership::{read_saved_committee, update_committee};
+use heronfield_membership::{
+    OutageAllowance, check_next_voters, read_saved_committee, update_committee,
+};
 use heronfield_protocol::{Approval, BankId, Genesis, GovernanceAction, Proposal};
 use heronfield_signer::Signer;
 use serde_json::json;
@@ -22,6 +24,26 @@ use crate::replica::locate_replica_files;
 use crate::view_reset::saved_approvals::save_approval;
 
 const EPOCH_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// What an operator accepts from a change of the replicas or the rules.
+#[derive(Clone, Copy, Debug, Args)]
+pub struct OutageOptions {
+    /// Activate rules although this many replicas, at most f, lack them or do not answer
+    #[arg(long = "max-stopped", value_name = "COUNT", default_value_t = 0)]
+    max_stopped_count: usize,
+    /// Change the replicas although commits stop until 2f+1 of the next voters are ready
+    #[arg(long)]
+    accept_outage: bool,
+}
+
+impl From<OutageOptions> for OutageAllowance {
+    fn from(options: OutageOptions) -> Self {
+        Self {
+            max_stopped_count: options.max_stopped_count,
+            accepts_outage: options.accept_outage,
+        }
+    }
+}
 
 /// The subcommands of `governance`.
 #[derive(Debug, Subcommand)]
@@ -41,7 +63,7 @@ pub enum GovernanceCommand {
         #[command(subcommand)]
         action: Action,
     },
-    /// Sign a proposal with the operator key; needs no network
+    /// Sign a proposal with the operator key; only a change of the replicas or the rules needs the network
     #[command(
         after_help = "Example:\n  heronfield governance approve fund.json --config operator.toml --output approval-2.json"
     )]
@@ -58,6 +80,12 @@ pub enum GovernanceCommand {
         /// For import-ids: the replica that must hold the index [default: replica.toml beside --config]
         #[arg(long, value_name = "FILE")]
         replica_config: Option<PathBuf>,
+        /// Approve a change of the replicas or the rules without asking the voters; check `status` elsewhere first
+        #[arg(long, conflicts_with = "OutageOptions")]
+        offline: bool,
+        /// The harm that the approval accepts.
+        #[command(flatten)]
+        outage: OutageOptions,
     },
     /// Enact a proposal that 2f+1 operators have approved; safe to repeat
     #[command(
@@ -70,9 +98,9 @@ pub enum GovernanceCommand {
         /// The approvals
         #[arg(value_name = "APPROVAL", required = true)]
         approval_files: Vec<PathBuf>,
-        /// Activate rules although this many replicas, at most f, lack them or do not answer
-        #[arg(long = "max-stopped", value_name = "COUNT", default_value_t = 0)]
-        max_stopped_count: usize,
+        /// The harm that the submission accepts.
+        #[command(flatten)]
+        outage: OutageOptions,
         /// An operator's connection.
         #[command(flatten)]
         connection: ConnectionOptions,
@@ -106,6 +134,8 @@ impl GovernanceCommand {
                 config,
                 approval_file,
                 replica_config,
+                offline,
+                outage,
             } => {
                 let file: ProposalFile = read_json_file(&proposal_file)?;
                 let proposal = file.parse_proposal()?;
@@ -116,7 +146,7 @@ impl GovernanceCommand {
                         .read_archive_state()?
                         .check_import(import)?;
                 }
-                let approval = sign_approval(&file, &config)?;
+                let approval = sign_approval(&file, &config, (!offline).then_some(outage.into()))?;
                 create_json_file(&approval_file, Access::Private, &approval)?;
                 save_approval(&config, &file, &approval);
                 output.print_fields(&json!(file))
@@ -124,7 +154,7 @@ impl GovernanceCommand {
             Self::Submit {
                 proposal_file,
                 approval_files,
-                max_stopped_count,
+                outage,
                 connection,
             } => {
                 let file: ProposalFile = read_json_file(&proposal_file)?;
@@ -138,9 +168,7 @@ impl GovernanceCommand {
                 let committee = connection.client.fetch_current_committee();
                 file.verify_possession(&committee)?;
                 let write = build_approved_write(&proposal, approvals.clone(), &committee)?;
-                connection
-                    .client
-                    .check_proposal(&proposal, max_stopped_count)?;
+                connection.client.check_proposal(&proposal, outage.into())?;
                 for (_, approval) in &approvals {
                     save_approval(&config_path, &file, approval);
                 }
@@ -185,7 +213,12 @@ fn wait_for_epoch(client: &Client, proposal: &Proposal) -> Result<()> {
     Ok(())
 }
 
-fn sign_approval(file: &ProposalFile, config_path: &Path) -> Result<Approval> {
+/// The approval of a change attests that its voters could commit, unless `allowance` is `None`.
+fn sign_approval(
+    file: &ProposalFile,
+    config_path: &Path,
+    allowance: Option<OutageAllowance>,
+) -> Result<Approval> {
     let proposal = file.parse_proposal()?;
     let config = BankConfig::load_file(config_path)?;
     let (genesis, key) = (
@@ -193,7 +226,11 @@ fn sign_approval(file: &ProposalFile, config_path: &Path) -> Result<Approval> {
         Signer::open_file(&config.key_file)?,
     );
     let mut committee = read_saved_committee(&config.key_file, &genesis.build_committee());
-    if !is_operator(&committee, key.get_public_key()) || file.verify_possession(&committee).is_err()
+    let allowance =
+        allowance.filter(|_| matches!(proposal.action, GovernanceAction::ChangeReplicas(_)));
+    if allowance.is_some()
+        || !is_operator(&committee, key.get_public_key())
+        || file.verify_possession(&committee).is_err()
     {
         committee = update_committee(&committee, &config.list_locations(), &key, &config.key_file);
     }
@@ -203,6 +240,16 @@ fn sign_approval(file: &ProposalFile, config_path: &Path) -> Result<Approval> {
         config.key_file.display()
     );
     file.verify_possession(&committee)?;
+    if let Some(allowance) = allowance {
+        check_next_voters(
+            &proposal,
+            &committee,
+            &config.list_locations(),
+            &key,
+            allowance,
+        )
+        .context("nothing was approved")?;
+    }
     Ok(Approval {
         public_key: key.get_public_key(),
         signature: key.sign_message(&proposal.build_message(committee.get_cluster_id()))?,

@@ -21,6 +21,7 @@ use heronfield_console::json_file::{create_json_file, read_json_file};
 use heronfield_console::progress::start_spinner;
 use heronfield_files::{Access, create_file};
 use heronfield_formats::time::format_time;
+use heronfield_membership::fetch_committee;
 use heronfield_protocol::{Checkpoint, Committee, Genesis, ReplicaIndex, SigningKey, Timestamp};
 use heronfield_replica::{ReplicaConfig, open_data_directory};
 use heronfield_storage::{DataDirectory, FileSystem, OsFileSystem};
@@ -314,6 +315,7 @@ fn approve_plan(arguments: &PlanArguments, accepts_loss: bool, path: &Path) -> R
     );
     let locked = LockedReplica::open_replica(&arguments.config)?;
     let files = locate_replica_files(&arguments.config)?;
+    require_newest_epoch(&arguments.config, &files.committee, &locked.tls_key)?;
     let complete_count = reports
         .iter()
         .filter(|report| report.has_saved_approvals)
@@ -357,6 +359,24 @@ fn approve_plan(arguments: &PlanArguments, accepts_loss: bool, path: &Path) -> R
     };
     create_json_file(path, Access::Private, &content)?;
     Ok(describe_plan(&plan, &reports))
+}
+
+/// Fails if a running replica proves that the epoch of `committee` has ended, as this one cannot know after losing its
+/// proofs. The proof is not saved: a lossy reset may have to drop it, and then the operators stop that replica.
+fn require_newest_epoch(
+    config_path: &Path,
+    committee: &Committee,
+    tls_key: &SigningKey,
+) -> Result<()> {
+    let locations = ReplicaConfig::read_file(config_path)?.list_locations();
+    let newest = fetch_committee(committee, &locations, tls_key);
+    let (epoch, newest_epoch) = (committee.get_epoch(), newest.get_epoch());
+    ensure!(
+        newest_epoch == epoch,
+        "a running replica proves that epoch {epoch} has ended, so resetting it could fork the ledger; \
+         if epoch {newest_epoch} needs a reset, copy that replica's epochs.json beside the keys and report again"
+    );
+    Ok(())
 }
 
 fn apply_approvals(paths: &[PathBuf], accepts_loss: bool, config_path: &Path) -> Result<Value> {

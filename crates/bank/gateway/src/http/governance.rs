@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
-use heronfield_client::WriteId;
+use heronfield_client::{OutageAllowance, WriteId};
 use heronfield_formats::governance::{ProposalFile, build_approved_write};
 use heronfield_formats::versioned_file::VersionedFile;
 use heronfield_protocol::genesis::MAX_REPLICA_COUNT;
@@ -84,16 +84,18 @@ pub(super) async fn submit_proposal(
         Problem::new(StatusCode::UNPROCESSABLE_ENTITY, "not_approved", error)
     })?;
     let checking_client = client.clone();
-    tokio::task::spawn_blocking(move || checking_client.check_proposal(&proposal, 0))
-        .await
-        .expect("the check does not panic")
-        .map_err(|refusal| {
-            Problem::new(
-                StatusCode::UNPROCESSABLE_ENTITY,
-                "proposal_refused",
-                refusal,
-            )
-        })?;
+    tokio::task::spawn_blocking(move || {
+        checking_client.check_proposal(&proposal, OutageAllowance::default())
+    })
+    .await
+    .expect("the check does not panic")
+    .map_err(|refusal| {
+        Problem::new(
+            StatusCode::UNPROCESSABLE_ENTITY,
+            "proposal_refused",
+            refusal,
+        )
+    })?;
     // The check has fetched the newest committee.
     let possession = request
         .proposal

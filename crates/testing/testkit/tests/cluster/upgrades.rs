@@ -86,6 +86,21 @@ fn install_program(cluster: &mut ChaosCluster, index: usize, program: &str) -> R
     Ok(())
 }
 
+/// Has five operators run `approve_line` on the proposal of operator 0, and send it their approvals.
+fn collect_approvals(cluster: &mut ChaosCluster, approve_line: &str) -> Result<()> {
+    expect_success(cluster, 0, approve_line)?;
+    for index in 1..5 {
+        for line in [
+            "cp ../replica-0/activate.json .",
+            approve_line,
+            "mv approval-*.json ../replica-0",
+        ] {
+            expect_success(cluster, index, line)?;
+        }
+    }
+    Ok(())
+}
+
 /// Returns the result of bank 1's look-up of another bank's account, in which the two versions of the rules differ.
 fn find_other_owner(client: &Client) -> Result<ResultCode> {
     let lookup = Operation::FindBank {
@@ -114,15 +129,13 @@ fn upgrade_a_loaded_cluster_roll_one_replica_back_and_activate_the_new_rules() {
             bail!("expected three commands");
         };
         expect_success(cluster, 0, propose)?;
-        for index in 0..5 {
-            if index > 0 {
-                expect_success(cluster, index, "cp ../replica-0/activate.json .")?;
-            }
-            expect_success(cluster, index, approve)?;
-            if index > 0 {
-                expect_success(cluster, index, "mv approval-*.json ../replica-0")?;
-            }
-        }
+        let expected =
+            "nothing was approved: 0 replicas are known to have rules version 5, and 7 must";
+        expect_failure(cluster, 0, approve, expected)?;
+        collect_approvals(
+            cluster,
+            &approve.replacen("approve", "approve --offline", 1),
+        )?;
         let forced_submit = submit.replacen("submit", "submit --json --max-stopped 7", 1);
         for index in 0..7 {
             if index == 4 {
@@ -131,6 +144,8 @@ fn upgrade_a_loaded_cluster_roll_one_replica_back_and_activate_the_new_rules() {
             }
             install_program(cluster, index, NEXT_PROGRAM)?;
         }
+        expect_success(cluster, 0, "rm approval-*.json")?;
+        collect_approvals(cluster, approve)?;
         for index in 0..6 {
             cluster.wait_for_log(6, 0, &format!("{NEXT_MESSAGE_LOG_PREFIX}{index}"))?;
         }

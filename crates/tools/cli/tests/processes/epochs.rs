@@ -1,6 +1,7 @@
 //! The procedures of `docs/epochs.md`, and those of the runbook for observers, run as written.
 
 mod observers;
+mod resets;
 mod trust;
 
 use std::path::Path;
@@ -28,9 +29,9 @@ const PAGES: &str = concat!(
 /// It prints the outcome to `outcome.json`.
 const ENACT_PROPOSAL: &str = r#"enact_proposal() {
   for index in $APPROVERS; do
-    heronfield governance approve "$1.json" --config "replica-$index/operator.toml" --output "$1-$index.json"
+    heronfield governance approve "$1.json" --config "replica-$index/operator.toml" --output "$1-$index.json" ${APPROVE_OPTIONS-}
   done
-  heronfield --json governance submit "$1.json" "$1"-?.json --config "replica-$index/operator.toml" > outcome.json
+  heronfield --json governance submit "$1.json" "$1"-?.json --config "replica-$index/operator.toml" ${SUBMIT_OPTIONS-} > outcome.json
   mv "$1.json" last-proposal.json && rm -rf approvals && mkdir approvals && mv "$1"-?.json approvals
 }
 "#;
@@ -78,6 +79,10 @@ impl Network {
             .split_once("```")
             .unwrap()
             .0;
+        self.run_script(script, approvers, variables)
+    }
+
+    fn run_script(&self, script: &str, approvers: &str, variables: &str) -> CommandResult {
         let genesis = Genesis::read_file(&self.cluster.directory.get_genesis_path()).unwrap();
         let program_directory = Path::new(PROGRAM).parent().unwrap().display();
         let mut command = Command::new("sh");
@@ -106,6 +111,29 @@ impl Network {
         self.record_outcome("ok");
     }
 
+    /// Asserts that the script fails with `expected_messages`, and removes the proposal, approvals and keys that it leaves.
+    #[track_caller]
+    fn expect_section_failure(&self, title: &str, variables: &str, expected_messages: &[&str]) {
+        let root = self.cluster.directory.get_root();
+        let list_paths = || {
+            Vec::from_iter(
+                fs::read_dir(root)
+                    .unwrap()
+                    .map(|entry| entry.unwrap().path()),
+            )
+        };
+        let old_paths = list_paths();
+        let result = self.run_section(title, "0 1 2 3 4", variables);
+        for message in expected_messages {
+            result.expect_failure(message);
+        }
+        for path in list_paths().iter().filter(|path| !old_paths.contains(path)) {
+            fs::remove_dir_all(path)
+                .or_else(|_| fs::remove_file(path))
+                .unwrap();
+        }
+    }
+
     #[track_caller]
     fn record_outcome(&mut self, expected_result: &str) {
         let outcome: Value = serde_json::from_str(&self.cluster.read_file("outcome.json")).unwrap();
@@ -131,7 +159,7 @@ impl Network {
     /// Gives the joined replica in `directory` the small sizes of the test cluster.
     fn copy_settings(&self, directory: &str) {
         let template =
-            ReplicaConfig::read_file(&self.cluster.directory.get_replica_config_path(5)).unwrap();
+            ReplicaConfig::read_file(&self.cluster.directory.get_replica_config_path(0)).unwrap();
         let path = self
             .cluster
             .directory
@@ -180,6 +208,16 @@ fn start_network() -> (Network, Load) {
         },
         load,
     )
+}
+
+/// Returns four ready replicas without load.
+fn start_small_network() -> Network {
+    let mut cluster = TestCluster::init_cluster("--replicas 4");
+    cluster.restart_replicas(0..4);
+    Network {
+        cluster,
+        sequences: Vec::new(),
+    }
 }
 
 /// Posts `own.json`, which retires the key of operator 2, as that operator. Then offers it without a proof of possession.
@@ -306,11 +344,15 @@ fn replace_replicas_and_rotate_keys_under_load_while_one_replica_sleeps() {
     );
     network.write_descriptor("old-1", 1);
     let variables = format!("OLD=old-1 INDEX=1 ADDRESS={}", network.format_address(51));
-    assert_ne!(
-        network
-            .run_section("Move a replica", "0 1 2 3 4", &variables)
-            .exit_code,
-        Some(0)
+    network.expect_section_failure(
+        "Move a replica",
+        &variables,
+        &["would reject this change as key_in_use"],
+    );
+    network.expect_section_failure(
+        "Move a replica",
+        &format!("{variables} APPROVE_OPTIONS=--offline"),
+        &["key_in_use"],
     );
     network.record_outcome("key_in_use");
 
@@ -442,7 +484,10 @@ fn grow_to_ten_replicas_shrink_to_seven_and_move_one_under_load() {
 fn reset_the_view_in_an_epoch_that_has_never_committed() {
     let (mut network, load) = start_network();
     network.cluster.kill_replicas([5, 6]);
-    let variables = format!("NEW=new INDEX=4 ADDRESS={}", network.format_address(4));
+    let variables = format!(
+        "NEW=new INDEX=4 ADDRESS={} APPROVE_OPTIONS=--accept-outage SUBMIT_OPTIONS=--accept-outage",
+        network.format_address(4)
+    );
     network.enact_section("Replace a replica", "4 3 2 1 0", &variables);
     network
         .cluster

@@ -25,12 +25,12 @@ fn list_names(template: &str, indexes: impl IntoIterator<Item = usize>) -> Strin
 }
 
 #[track_caller]
-fn run_step(cluster: &TestCluster, index: usize, step: &str) -> CommandResult {
+pub fn run_step(cluster: &TestCluster, index: usize, step: &str) -> CommandResult {
     let config = format!("--config replica-{index}/replica.toml");
     cluster.run_command(&format!("view-reset {step} {config}"))
 }
 
-fn remove_data(cluster: &TestCluster, indexes: impl IntoIterator<Item = usize>) {
+pub fn remove_data(cluster: &TestCluster, indexes: impl IntoIterator<Item = usize>) {
     for index in indexes {
         fs::remove_dir_all(cluster.directory.get_data_directory(index)).unwrap();
     }
@@ -44,7 +44,7 @@ fn remove_reset_files(cluster: &TestCluster) {
     }
 }
 
-fn write_reports(cluster: &TestCluster) -> String {
+pub fn write_reports(cluster: &TestCluster) -> String {
     for index in 0..7 {
         run_step(cluster, index, &format!("report --output report-{index}")).expect_success();
     }

@@ -175,3 +175,54 @@ fn promote_a_standby_without_a_restart_and_remove_a_regulators_copy_under_load()
     network.expect_refusal("regulator", ConnectionKind::StateTransfer);
     load.verify_ledger_with(&network.sequences);
 }
+
+#[test]
+fn refuse_changes_that_leave_no_ready_quorum_until_a_joiner_is_a_current_observer() {
+    let (mut network, load) = start_network();
+    let [h, i, j] = [57, 58, 59].map(|offset| network.format_address(offset));
+    network.cluster.kill_replicas([6]);
+    let variables = format!("EPOCH=0 ADDRESS_H={h} ADDRESS_I={i} ADDRESS_J={j}");
+    let reasons = "replica 6 has not answered, replica 7 has new keys";
+    for (options, prefix) in [
+        ("", "nothing was approved"),
+        ("APPROVE_OPTIONS=--offline", "nothing was sent"),
+    ] {
+        let summary = format!("{prefix}: commits would stop");
+        let expected = [summary.as_str(), "and 7 must be", reasons];
+        network.expect_section_failure(
+            "Add three replicas",
+            &format!("{variables} {options}"),
+            &expected,
+        );
+    }
+
+    // A replica that has yet to move does not answer at its next address.
+    network.cluster.kill_replicas([5]);
+    network.write_descriptor("replica-3", 3);
+    let variables = format!("OLD=replica-3 INDEX=3 ADDRESS={h}");
+    let expected = ["and 5 must be", "replica 3 has not answered"];
+    network.expect_section_failure("Move a replica", &variables, &expected);
+    load.wait_for_transfers(500);
+    network.cluster.restart_replicas([5]);
+
+    let variables = format!("NEW=standby INDEX=100 ADDRESS={h}");
+    network.enact_section("Admit an observer", "0 1 2 3 4", &variables);
+    let propose = format!(
+        "governance propose grow.json resize --epoch 1 --replica-count 10 --descriptor standby/descriptor.json --address {h} \
+         --descriptor i/descriptor.json --address {i} --descriptor j/descriptor.json --address {j}"
+    );
+    for command in ["keys replica i", "keys replica j", &propose] {
+        network.cluster.run_command(command).expect_success();
+    }
+    network
+        .run_script("enact_proposal grow", "0 1 2 3 4", "")
+        .expect_failure("replica 6 has not answered, replica 7 has not answered");
+    let _standby = network.start_joined_replica("standby");
+    network.wait_until_current(100, "observer");
+    let result = network.run_script("enact_proposal grow", "0 1 2 3 4", "");
+    assert_eq!(result.exit_code, Some(0), "{result:#?}");
+    network.record_outcome("ok");
+    network.wait_for_epoch(2, [0, 1, 2, 3, 4, 5, 7]);
+    load.wait_for_transfers(500);
+    load.verify_ledger_with(&network.sequences);
+}

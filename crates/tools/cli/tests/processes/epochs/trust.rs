@@ -4,6 +4,7 @@ use heronfield_membership::read_saved_committee;
 use heronfield_protocol::{
     ApprovedProposal, Committee, Compact, EpochProof, OperationId, ReplicaIndex, SigningKey,
 };
+use rustix::fs::{Mode, OFlags, open};
 
 use super::*;
 
@@ -160,4 +161,46 @@ fn use_no_connection_after_the_trusting_period_until_a_quorum_confirms_the_epoch
     wait_until("the saved confirmation suffices", || {
         next_client.get_connected_count() == 4
     });
+}
+
+/// A command exits as soon as it has an answer, and would otherwise trust the retired keys again in its next run.
+#[test]
+fn save_the_proof_of_an_epoch_before_using_its_replicas() {
+    let mut network = start_small_network();
+    let client = network.cluster.connect_bank(1);
+    // Saving first reads the old file, and a FIFO suspends that until its writer closes it.
+    let path = network
+        .cluster
+        .directory
+        .get_bank_directory(1)
+        .join("epochs.json");
+    assert!(
+        Command::new("mkfifo")
+            .arg(&path)
+            .status()
+            .unwrap()
+            .success()
+    );
+    let variables = format!(
+        "NEW=observer INDEX=100 ADDRESS={}",
+        network.format_address(57)
+    );
+    network.enact_section("Admit an observer", "0 1 2", &variables);
+    let mut writer = None;
+    wait_until("the client opens the file", || {
+        writer = open(
+            &path,
+            OFlags::WRONLY | OFlags::NONBLOCK | OFlags::CLOEXEC,
+            Mode::empty(),
+        )
+        .ok();
+        writer.is_some()
+    });
+    fs::remove_file(&path).unwrap();
+    assert_eq!(client.get_current_committee().get_epoch(), Epoch(0));
+    drop(writer);
+    wait_until("the client uses epoch 1", || {
+        client.get_current_committee().get_epoch() == Epoch(1)
+    });
+    assert!(path.is_file());
 }

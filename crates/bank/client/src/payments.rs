@@ -34,14 +34,13 @@ pub use error::PaymentError;
 use futures_util::future::join;
 use heronfield_protocol::payment::DEFAULT_OFFER_TIMEOUT_US;
 use heronfield_protocol::{
-    BankId, Command, Detail, Digest, Offer, Operation, Outcome, PaymentKey, PaymentState,
-    ReasonCode, ReceivingMode, ResultCode, TermsDigest, Timestamp, Transfer,
+    BankId, Command, Digest, Offer, Operation, Outcome, PaymentKey, PaymentState, ReasonCode,
+    ReceivingMode, ResultCode, TermsDigest, Timestamp, Transfer,
 };
 pub use keyring::Keyring;
 pub use returns::{ReturnOptions, ReturnOutcome};
 
 use self::encryption::Binding;
-use self::lookup::get_end_result;
 use crate::{Client, WriteId};
 
 /// A payment to send.
@@ -120,30 +119,20 @@ impl Client {
     /// `offered` while the credited bank may answer, or else why it has moved no money.
     pub async fn send_payment(&self, payment: NewPayment<'_>) -> Result<Outcome, PaymentError> {
         let client = self.with_shared_timeout();
-        let key = PaymentKey {
-            debit_bank_id: self.get_bank_id(),
-            id: payment.write_id.id,
-        };
+        let id = payment.write_id.id;
         let write = client.prepare_payment(payment).await?;
-        // A repeat cannot be told from a first attempt. A read that is queued behind the write costs no round trip.
-        let read = async {
-            let read = [Operation::GetPaymentState(key)];
-            client.execute_submission(&read, None).await.remove(0)
-        };
-        let (answer, read) = join(client.execute_operation(write), read).await;
+        // This read is queued ahead of the write and draws on no budget. A write with a later sequence has executed
+        // during this call, so only a repeat needs another round trip.
+        let position = client.execute_submission(&[Operation::CheckTime(Timestamp(0))], None);
+        let (positions, answer) = join(position, client.execute_operation(write)).await;
         let mut outcome = answer?;
-        outcome.result = match read.map(|read| read.detail) {
-            Ok(Detail::Progress(progress)) if outcome.result.is_pending() => {
-                get_end_result(progress.state).unwrap_or(outcome.result)
-            }
-            _ => client
-                .read_current_result(key.id, outcome.result)
-                .await
-                .map_err(|error| match error {
-                    PaymentError::Call(error) => error.mark_as_sent().into(),
-                    error => error,
-                })?,
-        };
+        if !matches!(&positions[0], Ok(position) if position.sequence < outcome.sequence) {
+            let result = client.read_current_result(id, outcome.result).await;
+            outcome.result = result.map_err(|error| match error {
+                PaymentError::Call(error) => error.mark_as_sent().into(),
+                error => error,
+            })?;
+        }
         Ok(outcome)
     }
 

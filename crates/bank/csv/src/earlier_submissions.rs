@@ -31,7 +31,7 @@ pub struct UsedIds {
     applied_row_numbers: BTreeSet<u64>,
     /// These have the id of a payment, but are not known to have its terms.
     unconfirmed_row_numbers: BTreeSet<u64>,
-    /// These have the id of an offer or a queued transfer that may still settle.
+    /// These have the id of an offer or a queued transfer that may have settled, or still may.
     pending_row_numbers: BTreeSet<u64>,
     /// The ledger no longer knows whether it has executed these.
     expired_count: usize,
@@ -69,7 +69,7 @@ impl fmt::Display for UsedIds {
         }
         if !self.pending_row_numbers.is_empty() {
             sentences.push(format!(
-                "{} of its rows (row {}) have the id of an offered or queued payment that may still settle",
+                "{} of its rows (row {}) have the id of an offered or queued payment that may have settled, or may still settle",
                 self.pending_row_numbers.len(),
                 format_row_numbers(&self.pending_row_numbers),
             ));
@@ -135,10 +135,11 @@ impl TransferFile {
                     };
                     row_numbers.insert(row.row_number);
                 }
-                Some(result) if result.is_pending() => {
+                Some(ResultCode::TooOld | ResultCode::IdUsed) => used_ids.expired_count += 1,
+                // Every other error is that of the read of a payment's state.
+                result if answer.is_err() || result.is_some_and(ResultCode::is_pending) => {
                     used_ids.pending_row_numbers.insert(row.row_number);
                 }
-                Some(ResultCode::TooOld | ResultCode::IdUsed) => used_ids.expired_count += 1,
                 _ => {}
             }
         }

@@ -2,9 +2,11 @@
 
 use std::time::{Duration, Instant};
 
-use heronfield_client::{Client, ClientError, Limits, OutcomeUnknown};
+use heronfield_client::{Client, ClientError, Limits, OutcomeUnknown, WriteId, get_result_code};
 use heronfield_csv::{SubmissionError, TransferFile};
 use heronfield_mock_cluster::{Behavior, MockCluster};
+use heronfield_protocol::{Command, ResultCode};
+use heronfield_submission::execution::update_pending_answers;
 
 /// An abandoned request still occupies the link, so only one may precede each retry.
 #[tokio::test]
@@ -42,4 +44,19 @@ async fn look_up_the_ids_of_a_file_in_one_request_window() {
         (1..=3).contains(&request_count),
         "request_count={request_count}"
     );
+}
+
+/// The transfer may have settled since the ledger first answered `queued`.
+#[tokio::test]
+async fn report_no_first_result_of_a_payment_whose_state_cannot_be_read() {
+    let cluster = MockCluster::start_replicas([Behavior::QueuesWritesAndRefusesReads; 7]);
+    let client = Client::connect_bank(&cluster.config).unwrap();
+    let write_id = WriteId::generate_unique();
+    let mut answers = client
+        .execute_batch(&[write_id.build_write(Command::Marker)])
+        .await;
+    assert_eq!(get_result_code(&answers[0]), Some(ResultCode::Queued));
+    update_pending_answers(&client, &mut answers, |_| write_id.id).await;
+    let refusal = OutcomeUnknown::Indeterminate(ResultCode::Unauthorized);
+    assert_eq!(answers, [Err(refusal.into())]);
 }

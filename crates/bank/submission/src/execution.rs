@@ -3,9 +3,12 @@
 mod markers;
 
 use futures_util::future::join_all;
-use heronfield_client::{CallResult, Client, ClientError};
+use heronfield_client::payments::PaymentError;
+use heronfield_client::{CallResult, Client, ClientError, OutcomeUnknown, QueryError};
 pub use heronfield_client::{generate_undated_id, get_result_code};
-use heronfield_protocol::{Detail, Operation, OperationId, ResultCode, StoredWrite, Timestamp};
+use heronfield_protocol::{
+    Detail, Operation, OperationId, Outcome, ResultCode, StoredWrite, Timestamp,
+};
 use serde::Serialize;
 
 pub use self::markers::{Marker, write_markers};
@@ -41,7 +44,7 @@ impl WriteStatus {
 }
 
 /// Gives each of `answers` its [present result](Client::read_current_result). `get_id` returns the id of the write at an
-/// index. A payment whose state cannot be read stays `offered` or `queued`, which is [`WriteStatus::Unknown`].
+/// index. If the state of a payment cannot be read, its answer becomes an error, because it may have ended.
 pub async fn update_pending_answers(
     client: &Client,
     answers: &mut [CallResult],
@@ -49,24 +52,51 @@ pub async fn update_pending_answers(
 ) {
     let mut pending = Vec::new();
     for (index, answer) in answers.iter_mut().enumerate() {
-        if let Ok(outcome) = answer
-            && outcome.result.is_pending()
-        {
-            pending.push((get_id(index), &mut outcome.result));
+        if let Some(first_result) = get_result_code(answer).filter(|result| result.is_pending()) {
+            pending.push((get_id(index), first_result, answer));
         }
     }
+    let mut failure = None;
     for chunk in pending.chunks_mut(STATE_READ_COUNT) {
         let mut reads = Vec::new();
-        for (id, result) in chunk {
+        for &mut (id, first_result, _) in &mut *chunk {
             reads.push(async move {
-                let current = client.read_current_result(*id, **result).await;
-                current.map(|current| **result = current).is_ok()
+                failure.map_or(Ok(()), Err)?;
+                let result = client.read_current_result(id, first_result).await;
+                result.map_err(|error| convert_read_error(client, error))
             });
         }
+        let results: Vec<Result<_, ClientError>> = join_all(reads).await;
         // Without a quorum, each further chunk would take another timeout.
-        if !join_all(reads).await.contains(&true) {
-            return;
+        if results.iter().all(Result::is_err) {
+            failure = results[0].err();
         }
+        for ((_, _, answer), result) in chunk.iter_mut().zip(results) {
+            **answer = result.and_then(|result| {
+                Ok(Outcome {
+                    result,
+                    ..answer.clone()?
+                })
+            });
+        }
+    }
+}
+
+/// Converts the failure to read the state of a payment to the answer to its write.
+fn convert_read_error(client: &Client, error: PaymentError) -> ClientError {
+    match error {
+        PaymentError::Call(error) => error.mark_as_sent(),
+        PaymentError::Query(QueryError::Refused(result)) => {
+            OutcomeUnknown::Indeterminate(result).into()
+        }
+        PaymentError::Query(_) => OutcomeUnknown::Timeout {
+            timeout: client.get_limits().timeout,
+            connected_count: client.get_connected_count(),
+            last_refusal: None,
+        }
+        .into(),
+        // The id has left the id window since the ledger answered it.
+        _ => OutcomeUnknown::Indeterminate(ResultCode::TooOld).into(),
     }
 }
 

@@ -36,6 +36,8 @@ pub enum Behavior {
     HasRules3,
     /// Answers `unauthorized` to a request that reads account 1, as if the key became valid after it.
     RefusesRequestOfAccount1,
+    /// Answers `queued` to each write, and `unauthorized` to each read.
+    QueuesWritesAndRefusesReads,
     /// Sends a wrong reply three times.
     Lies,
     /// Sends frames that are not messages.
@@ -177,6 +179,12 @@ impl MockReplica {
                     page.entries = Default::default();
                 }
                 return outcome;
+            }
+            (Behavior::QueuesWritesAndRefusesReads, Operation::Write(_)) => {
+                return Outcome::new(ResultCode::Queued, 1);
+            }
+            (Behavior::QueuesWritesAndRefusesReads, _) => {
+                return Outcome::new(ResultCode::Unauthorized, 0);
             }
             (Behavior::LagsBy(_), Operation::GetTransfer { .. }) => {
                 return Outcome::new(ResultCode::NotFound, 0);

@@ -18,7 +18,7 @@ pub(super) enum Lookup {
 }
 
 /// Returns the result of the end of a payment in `state`, or `None` if it has not ended.
-pub(super) fn get_end_result(state: PaymentState) -> Option<ResultCode> {
+fn get_end_result(state: PaymentState) -> Option<ResultCode> {
     match state {
         PaymentState::Pending { .. } | PaymentState::Queued { .. } => None,
         PaymentState::Settled => Some(ResultCode::Ok),

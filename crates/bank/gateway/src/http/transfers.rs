@@ -105,7 +105,10 @@ pub(super) async fn create_transfer(
                 write_id.id
             }))
             .await;
-            WriteResult::from_answer(write_id.id, &answers[0]).into_response()
+            match answers {
+                [answer @ Ok(_)] => WriteResult::from_answer(write_id.id, &answer).into_response(),
+                [failure] => Ok((StatusCode::OK, build_response(write_id, failure)?)),
+            }
         }
         answer => Ok((StatusCode::OK, build_response(write_id, answer)?)),
     }

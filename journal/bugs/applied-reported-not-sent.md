@@ -12,3 +12,5 @@ after `throttled` or `index_behind` that was not sent did the same.
 that was in a request gets `OutcomeUnknown::Interrupted`. No cost.
 
 **Test.** `keep_the_answer_of_an_applied_write_if_a_tombstone_is_not_sent` in `crates/cli/tests/processes/sdk_calls.rs`.
+It went with the banks' id index: the ledger now writes the tombstone itself, and the SDK reads the first outcome with a query, which bypasses the send queue.
+Only the resend after `throttled` remains, and `keep_the_answer_of_an_applied_write_if_a_resend_is_not_sent` asserts the same two answers for it.

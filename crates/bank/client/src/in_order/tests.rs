@@ -177,3 +177,21 @@ fn report_not_sent_only_for_operations_that_no_request_has_carried() {
     );
     assert_eq!(answers[128..], vec![Err(refusal.into()); 72]);
 }
+
+#[test]
+fn keep_the_answer_of_an_applied_write_if_a_resend_is_not_sent() {
+    let refusal = NotSent::QueueFull {
+        max_queued_bytes: 1,
+    };
+    let mut first_answers = [build_refusal(ResultCode::Throttled), build_outcome(1)].into_iter();
+    let answers = Simulation::default().run_call(&build_writes(2), |_, _| {
+        first_answers.next().unwrap_or(Err(refusal.into()))
+    });
+    assert_eq!(
+        answers,
+        [
+            Err(OutcomeUnknown::Interrupted(refusal).into()),
+            build_outcome(1)
+        ]
+    );
+}

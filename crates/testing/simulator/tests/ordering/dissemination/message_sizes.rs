@@ -39,7 +39,66 @@ fn refuse_a_request_with_neither_zero_nor_n_authenticators() {
     }
 }
 
+fn record_max_message_size(cluster: &mut Cluster) -> Rc<Cell<usize>> {
+    let max_size = Rc::new(Cell::new(0));
+    let recorder = Rc::clone(&max_size);
+    cluster.set_link_filter(move |_, _, message| {
+        recorder.set(recorder.get().max(encode_value(message).len()));
+        Some(Duration::ZERO)
+    });
+    max_size
+}
+
 /// Requests that declare many operations fill the lane. Those behind them weigh little against its credit.
+fn send_burst(
+    cluster: &mut Cluster,
+    follower: usize,
+    authenticator_count: usize,
+    payload_bytes: usize,
+) {
+    let route = Route::build_direct([], authenticator_count);
+    let mut requests =
+        Vec::from_iter((0..200).map(|_| cluster.build_request(2, 4096, 2, Route::BROADCAST)));
+    for _ in 0..2_600.min(8_000_000 / payload_bytes) {
+        requests.push(cluster.build_request(2, 1, payload_bytes, route));
+    }
+    cluster.schedule_input(Duration::ZERO, follower, OrderingInput::Requests(requests));
+}
+
+/// Every running follower is needed for a quorum, so one that its peers disconnect would stop commits.
+#[test]
+fn serve_other_banks_during_bursts_to_every_follower_of_a_bare_quorum() {
+    for authenticator_count in [255, REPLICA_COUNT] {
+        let mut cluster = Cluster::start_with_settings(Settings {
+            consensus: ConsensusConfig::default(),
+            has_exhaustive_checks: false,
+            ..build_settings(64)
+        });
+        cluster.run_for(2 * SECOND);
+        for distance in [5, 6] {
+            cluster.cut_power(get_follower(&cluster, distance));
+        }
+        let (max_size, receivers) = (
+            record_max_message_size(&mut cluster),
+            cluster.list_running(),
+        );
+        let mut submissions = Vec::new();
+        for follower in [1, 2, 3, 4, 1, 2, 3, 4].map(|distance| get_follower(&cluster, distance)) {
+            send_burst(&mut cluster, follower, authenticator_count, 2);
+            for _ in 0..3 {
+                submissions.push((cluster.submit_request(1, &receivers), cluster.time));
+                cluster.run_for(SECOND / 2);
+            }
+        }
+        assert_max_latency(&cluster.run_load(2 * SECOND, &receivers), 5000);
+        assert_max_latency(&cluster.list_latencies(&submissions), 5000);
+        assert!(
+            max_size.get() <= MAX_PEER_MESSAGE_BYTES,
+            "max_size={max_size:?}"
+        );
+    }
+}
+
 #[test]
 fn keep_lane_messages_within_the_frame_limit() {
     for (replica_count, authenticator_count, payload_bytes) in
@@ -52,20 +111,9 @@ fn keep_lane_messages_within_the_frame_limit() {
             ..build_settings(64)
         });
         cluster.run_for(2 * SECOND);
-        let max_size = Rc::new(Cell::new(0));
-        let recorder = Rc::clone(&max_size);
-        cluster.set_link_filter(move |_, _, message| {
-            recorder.set(recorder.get().max(encode_value(message).len()));
-            Some(Duration::ZERO)
-        });
+        let max_size = record_max_message_size(&mut cluster);
         let follower = (cluster.get_leader() + 1) % replica_count;
-        let route = Route::build_direct([], authenticator_count);
-        let mut requests =
-            Vec::from_iter((0..200).map(|_| cluster.build_request(2, 4096, 2, Route::BROADCAST)));
-        for _ in 0..2_600.min(8_000_000 / payload_bytes) {
-            requests.push(cluster.build_request(2, 1, payload_bytes, route));
-        }
-        cluster.schedule_input(Duration::ZERO, follower, OrderingInput::Requests(requests));
+        send_burst(&mut cluster, follower, authenticator_count, payload_bytes);
         let latencies = cluster.run_load(4 * SECOND, &ALL[..replica_count]);
         assert!(
             max_size.get() <= MAX_PEER_MESSAGE_BYTES,

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use futures_channel::oneshot;
 use heronfield_protocol::{
-    BankId, Committee, Genesis, Operation, OperationId, ReplicaIndex, ResultCode, Timestamp,
+    BankId, Committee, Genesis, Operation, OperationId, RefusalReason, ReplicaIndex, ResultCode,
+    Timestamp,
 };
 
 use parking_lot::Mutex;
@@ -133,7 +134,22 @@ impl Client {
             drop(sender.send(results.to_vec()))
         });
         let build_errors = move |_| vec![Err(OutcomeUnknown::Closed.into()); operation_count];
-        async move { receiver.await.unwrap_or_else(build_errors) }
+        let shared = self.state.shared.clone();
+        async move {
+            let mut results: Vec<CallResult> = receiver.await.unwrap_or_else(build_errors);
+            for result in &mut results {
+                if let Err(ClientError::OutcomeUnknown(OutcomeUnknown::Timeout {
+                    last_refusal: last_refusal @ None,
+                    ..
+                })) = result
+                {
+                    *last_refusal = shared
+                        .is_key_unknown()
+                        .then_some(RefusalReason::Unauthorized);
+                }
+            }
+            results
+        }
     }
 
     /// Queues `operations`, which execute consecutively and in order within one request, and
@@ -235,7 +251,15 @@ impl Client {
             Ok((Err(ClientError::NotSent(_)), _)) => {
                 Err(QueryError::Refused(ResultCode::Throttled))
             }
-            _ => Err(QueryError::Timeout(self.get_limits().timeout)),
+            _ => Err(self.explain_timeout(QueryError::Timeout(self.get_limits().timeout))),
+        }
+    }
+
+    /// Replaces a timeout with [`QueryError::UnknownKey`] if that is its cause.
+    pub(crate) fn explain_timeout(&self, error: QueryError) -> QueryError {
+        match error {
+            QueryError::Timeout(_) if self.state.shared.is_key_unknown() => QueryError::UnknownKey,
+            error => error,
         }
     }
 
@@ -327,7 +351,9 @@ impl Client {
         let errors = self.state.shared.connection_errors.lock();
         (0..)
             .zip(errors.iter())
-            .filter_map(|(index, error)| Some((ReplicaIndex(index), error.clone()?)))
+            .filter_map(|(index, error)| {
+                Some((ReplicaIndex(index), error.as_ref()?.description.to_string()))
+            })
             .collect()
     }
 

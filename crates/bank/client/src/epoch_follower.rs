@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use heronfield_membership::{
@@ -10,8 +11,8 @@ use heronfield_membership::{
     save_committee, search_conflict,
 };
 use heronfield_protocol::{Committee, EpochConflict, EpochProof, Timestamp};
-use heronfield_signer::Signer;
-use heronfield_transport::LoopHandle;
+use heronfield_signer::{Signer, TlsKey};
+use heronfield_transport::{Cancellation, Identity, LoopHandle, TransportError};
 use parking_lot::{Mutex, RwLock};
 
 use crate::network_thread::Command;
@@ -21,6 +22,22 @@ use crate::targets::ReplicaTargets;
 const FETCH_INTERVAL: Duration = Duration::from_secs(1);
 /// The shortest time between two searches for a conflicting proof, each of which reads every replica's whole chain.
 const SEARCH_INTERVAL: Duration = Duration::from_secs(60);
+
+/// The key of a fetch in the background, whose queries end when the pool is dropped.
+struct FetchKey<'a> {
+    signer: Signer,
+    cancellation: &'a Cancellation,
+}
+
+impl TlsKey for FetchKey<'_> {
+    fn build_identity(&self) -> Result<Identity, TransportError> {
+        self.signer.build_identity()
+    }
+
+    fn get_cancellation(&self) -> Option<&Cancellation> {
+        Some(self.cancellation)
+    }
+}
 
 /// See the module documentation.
 pub(crate) struct EpochFollower {
@@ -34,6 +51,9 @@ pub(crate) struct EpochFollower {
     key_files: Mutex<BTreeSet<PathBuf>>,
     /// When the next fetch may start. `None` while one is running.
     next_fetch_at: Mutex<Option<Instant>>,
+    /// A search for a conflict may outlast the start of the next fetch.
+    fetch_threads: Mutex<Vec<JoinHandle<()>>>,
+    cancellation: Cancellation,
     pub threads: OnceLock<Vec<LoopHandle<Command>>>,
 }
 
@@ -47,6 +67,8 @@ impl EpochFollower {
             committee: committee.into(),
             key_files: Mutex::default(),
             next_fetch_at: Some(Instant::now()).into(),
+            fetch_threads: Mutex::default(),
+            cancellation: Cancellation::default(),
             threads: OnceLock::new(),
         }
     }
@@ -85,7 +107,7 @@ impl EpochFollower {
     }
 
     /// Blocks while it asks the voters, if that is due. Returns whether they have confirmed the committee now.
-    fn renew_confirmation(&self, locations: &[Location], key: &Signer) -> bool {
+    fn renew_confirmation(&self, locations: &[Location], key: &impl TlsKey) -> bool {
         let (committee, time) = (self.get_committee(), Timestamp::read_clock());
         if !self.needs_confirmation() || !confirm_committee(&committee, locations, key) {
             return false;
@@ -105,7 +127,7 @@ impl EpochFollower {
     }
 
     /// Blocks while it compares the replicas' proofs with its own, unless that has just been done.
-    fn search_conflict(&self, locations: &[Location], key: &Signer) {
+    fn search_conflict(&self, locations: &[Location], key: &impl TlsKey) {
         let now = Instant::now();
         match self.next_search_at.lock() {
             mut due_at if *due_at <= now => *due_at = now + SEARCH_INTERVAL,
@@ -144,10 +166,15 @@ impl EpochFollower {
         let Some(due_at) = self.next_fetch_at.lock().take() else {
             return;
         };
-        let (follower, locations, key) =
+        let (follower, locations, signer) =
             (self.clone(), targets.locations.clone(), targets.key.clone());
         let fetch = move || {
-            std::thread::sleep(due_at.saturating_duration_since(Instant::now()));
+            let cancellation = &follower.cancellation;
+            cancellation.sleep_until(due_at);
+            let key = FetchKey {
+                signer,
+                cancellation,
+            };
             let next_fetch_at = Instant::now() + FETCH_INTERVAL;
             if !follower.renew_confirmation(&locations, &key) {
                 follower.adopt_committee(fetch_committee(
@@ -160,13 +187,26 @@ impl EpochFollower {
             *follower.next_fetch_at.lock() = Some(next_fetch_at);
             follower.search_conflict(&locations, &key);
         };
-        if std::thread::Builder::new()
+        let mut threads = self.fetch_threads.lock();
+        if self.cancellation.is_cancelled() {
+            return;
+        }
+        threads.retain(|thread| !thread.is_finished());
+        match std::thread::Builder::new()
             .name("epochs".into())
             .spawn(fetch)
-            .is_err()
         {
-            *self.next_fetch_at.lock() = Some(due_at);
+            Ok(thread) => threads.push(thread),
+            Err(_) => *self.next_fetch_at.lock() = Some(due_at),
         }
+    }
+
+    /// Cancels the fetches in the background and waits for their threads. No further one starts.
+    pub fn stop_fetches(&self) {
+        self.cancellation.cancel_waits();
+        let threads = std::mem::take(&mut *self.fetch_threads.lock());
+        // The panic hook has already reported a panic of a thread.
+        threads.into_iter().for_each(|thread| _ = thread.join());
     }
 
     /// Blocks while it asks the replicas for later proofs.

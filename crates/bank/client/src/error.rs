@@ -166,7 +166,7 @@ fn describe_refusal(reason: Option<RefusalReason>) -> &'static str {
             "; the last refusal was invalid_expiry (check this machine's clock)"
         }
         Some(RefusalReason::Unauthorized) => {
-            "; the last refusal was unauthorized (check bank_id and key_file)"
+            "; the last refusal was unauthorized (check bank_id and key_file, and that the key is not revoked or retired)"
         }
     }
 }

@@ -7,6 +7,7 @@
 mod epochs;
 mod signing_queue;
 
+use std::borrow::Cow;
 use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -36,9 +37,6 @@ const INPUT_INTERVAL_DIVISOR: u32 = 96;
 const MIN_INPUT_INTERVAL: Duration = Duration::from_micros(200);
 const MAX_INPUT_INTERVAL: Duration = Duration::from_millis(1);
 
-/// The connection error of a replica before the first attempt has ended.
-pub(crate) const NOT_CONNECTED: &str = "not connected yet";
-
 /// Receives the results of one submission.
 pub(crate) type Callback = Box<dyn FnOnce(&[CallResult]) + Send>;
 
@@ -52,8 +50,31 @@ pub(crate) struct SharedSession {
     /// The highest reset number of any answer to a query that a caller has received.
     pub query_reset_number: AtomicU64,
     /// Why each replica is not connected.
-    pub connection_errors: Mutex<Vec<Option<String>>>,
+    pub connection_errors: Mutex<Vec<Option<ConnectionError>>>,
     pub targets: ReplicaTargets,
+}
+
+impl SharedSession {
+    /// Returns whether so many replicas do not know the client's key that the others cannot answer a call.
+    pub fn is_key_unknown(&self) -> bool {
+        let errors = self.connection_errors.lock();
+        let refusals = errors.iter().flatten().filter(|error| error.is_key_unknown);
+        3 * refusals.count() > 2 * errors.len()
+    }
+}
+
+/// Why a replica is not connected.
+#[derive(Clone)]
+pub(crate) struct ConnectionError {
+    pub description: Cow<'static, str>,
+    is_key_unknown: bool,
+}
+
+impl ConnectionError {
+    pub const NOT_CONNECTED: Self = Self {
+        description: Cow::Borrowed("not connected yet"),
+        is_key_unknown: false,
+    };
 }
 
 /// What a client asks of its network thread. A client is named by its index within the pool.
@@ -263,7 +284,10 @@ impl NetworkThread {
         let (client_index, replica) = split_tag(id);
         if let Some(client) = self.clients.get(&client_index) {
             client.shared.connection_errors.lock()[usize::from(replica)] =
-                reason.map(|reason| self.describe_closure(reason));
+                reason.map(|reason| ConnectionError {
+                    description: self.describe_closure(reason).into(),
+                    is_key_unknown: matches!(reason, CloseReason::UnknownLocalKey),
+                });
         }
     }
 

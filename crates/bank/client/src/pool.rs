@@ -10,7 +10,7 @@ use heronfield_transport::{Dialer, EventLoop, LoopHandle, ThreadGuard};
 use parking_lot::Mutex;
 
 use crate::epoch_follower::EpochFollower;
-use crate::network_thread::{Command, NOT_CONNECTED, NetworkThread, SharedSession, SigningQueue};
+use crate::network_thread::{Command, ConnectionError, NetworkThread, SharedSession, SigningQueue};
 use crate::payments::Keyring;
 use crate::query::QueryTable;
 use crate::session::ClusterParameters;
@@ -39,6 +39,12 @@ struct PoolState {
     origin: Instant,
     threads: Vec<(LoopHandle<Command>, ThreadGuard)>,
     client_count: AtomicU32,
+}
+
+impl Drop for PoolState {
+    fn drop(&mut self) {
+        self.follower.stop_fetches();
+    }
 }
 
 impl ClientPool {
@@ -120,7 +126,7 @@ impl ClientPool {
             reset_number: 0.into(),
             query_reset_number: 0.into(),
             connection_errors: Mutex::new(vec![
-                Some(NOT_CONNECTED.to_owned());
+                Some(ConnectionError::NOT_CONNECTED);
                 committee.get_replica_count()
             ]),
             targets,

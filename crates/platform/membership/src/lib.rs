@@ -18,7 +18,8 @@ use heronfield_protocol::{
 };
 use heronfield_signer::TlsKey;
 use heronfield_transport::{
-    ANY_REMOTE_KEY, ConnectionKind, ConnectionLimits, DialOptions, Hello, RawPublicKey, query_each,
+    ANY_REMOTE_KEY, Cancellation, ConnectionKind, ConnectionLimits, DialOptions, Hello,
+    RawPublicKey, query_each_cancellable,
 };
 
 pub use self::readiness::{ChangeRefusal, OutageAllowance, check_next_voters};
@@ -223,7 +224,15 @@ fn send_question(
         rank: 0,
         gate: None,
     });
-    let answers = query_each(targets.collect(), &encode_value(&question), FETCH_TIMEOUT).ok()?;
+    let unused = Cancellation::default();
+    let cancellation = key.get_cancellation().unwrap_or(&unused);
+    let answers = query_each_cancellable(
+        targets.collect(),
+        &encode_value(&question),
+        FETCH_TIMEOUT,
+        cancellation,
+    )
+    .ok()?;
     Some(answers.into_iter().map(Result::ok).collect())
 }
 

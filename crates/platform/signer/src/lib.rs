@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use heronfield_primitives::keys::Message;
 use heronfield_primitives::{ClusterId, Digest, PublicKey, Signature, SigningKey};
-use heronfield_transport::{Identity, TransportError};
+use heronfield_transport::{Cancellation, Identity, TransportError};
 use parking_lot::Mutex;
 
 use self::pkcs11::Pkcs11Device;
@@ -118,6 +118,11 @@ impl Signer {
 pub trait TlsKey {
     /// Returns the identity that proves possession of the key.
     fn build_identity(&self) -> Result<Identity, TransportError>;
+
+    /// Returns what ends the queries under this key early, if its owner may withdraw it while they run.
+    fn get_cancellation(&self) -> Option<&Cancellation> {
+        None
+    }
 }
 
 impl TlsKey for SigningKey {

@@ -14,6 +14,7 @@
 //! Frames of one connection arrive in order. Frames that are queued or in flight when it closes
 //! are lost, so the application resends what matters in [`Handler::handle_connected`].
 
+mod cancellation;
 mod error;
 mod event_loop;
 mod file_limit;
@@ -27,6 +28,7 @@ mod queueing_delay;
 pub mod timeouts;
 mod tls;
 
+pub use cancellation::Cancellation;
 pub use error::{CloseReason, TransportError};
 pub use event_loop::{
     ConnectionId, Connections, EventLoop, Handler, LoopAddress, LoopHandle, MAX_CLIENT_READ_SIZE,
@@ -41,6 +43,8 @@ pub use hello::{
 };
 pub use link::{ConnectionLimits, LinkGate, Peer};
 pub use mailbox::ThreadGuard;
-pub use query::{QueryConnection, QueryError, query_each, query_each_filtered};
+pub use query::{
+    QueryConnection, QueryError, query_each, query_each_cancellable, query_each_filtered,
+};
 pub use queueing_delay::{QueueingDelay, WindowedMinimum};
 pub use tls::{ANY_REMOTE_KEY, Identity, RawPublicKey};

@@ -5,8 +5,8 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use crate::{
-    CloseReason, ConnectionId, Connections, DialOptions, Dialer, EventLoop, Handler, LoopHandle,
-    Peer, ThreadGuard, TransportError,
+    Cancellation, CloseReason, ConnectionId, Connections, DialOptions, Dialer, EventLoop, Handler,
+    LoopHandle, Peer, ThreadGuard, TransportError,
 };
 
 /// The one-way trips of TCP, TLS and the hello. An injected delay does not apply to a handshake, which
@@ -36,6 +36,16 @@ pub fn query_each(
     query_each_filtered(targets, question, timeout, |_| true)
 }
 
+/// Like [`query_each`], but `cancellation` ends the timeout early.
+pub fn query_each_cancellable(
+    targets: Vec<DialOptions>,
+    question: &[u8],
+    timeout: Duration,
+    cancellation: &Cancellation,
+) -> Result<Vec<Answer>, TransportError> {
+    collect_answers(targets, question, timeout, |_| true, cancellation)
+}
+
 /// Like [`query_each`], but skips the frames for which `is_answer` is false.
 pub fn query_each_filtered(
     targets: Vec<DialOptions>,
@@ -43,17 +53,40 @@ pub fn query_each_filtered(
     timeout: Duration,
     is_answer: fn(&[u8]) -> bool,
 ) -> Result<Vec<Answer>, TransportError> {
+    collect_answers(
+        targets,
+        question,
+        timeout,
+        is_answer,
+        &Cancellation::default(),
+    )
+}
+
+fn collect_answers(
+    targets: Vec<DialOptions>,
+    question: &[u8],
+    timeout: Duration,
+    is_answer: fn(&[u8]) -> bool,
+    cancellation: &Cancellation,
+) -> Result<Vec<Answer>, TransportError> {
     let (deadline, target_count) = (Instant::now() + timeout, targets.len());
     let query_loop = QueryLoop::start_loop(targets, is_answer)?;
-    query_loop.handle.send_command(question.to_vec());
     let mut answers = BTreeMap::new();
-    while answers.len() < target_count
-        && let Ok((index, answer)) = query_loop
-            .answers
-            .recv_timeout(deadline.saturating_duration_since(Instant::now()))
-    {
-        answers.entry(index).or_insert(answer);
-    }
+    let sender = query_loop.answer_sender.clone();
+    let report_timeouts = move || {
+        (0..target_count as u64)
+            .for_each(|index| _ = sender.send((index, Err(QueryError::Timeout(timeout)))))
+    };
+    cancellation.run_wait(Box::new(report_timeouts), || {
+        query_loop.handle.send_command(question.to_vec());
+        while answers.len() < target_count
+            && let Ok((index, answer)) = query_loop
+                .answers
+                .recv_timeout(deadline.saturating_duration_since(Instant::now()))
+        {
+            answers.entry(index).or_insert(answer);
+        }
+    });
     let take_answer = |index| {
         answers
             .remove(&index)
@@ -85,6 +118,7 @@ impl QueryConnection {
 struct QueryLoop {
     handle: LoopHandle<Vec<u8>>,
     answers: mpsc::Receiver<(u64, Answer)>,
+    answer_sender: mpsc::Sender<(u64, Answer)>,
     _thread: ThreadGuard,
 }
 
@@ -106,11 +140,12 @@ impl QueryLoop {
             is_answer_due: BTreeMap::new(),
             question: Vec::new(),
             is_answer,
-            answer_sender,
+            answer_sender: answer_sender.clone(),
         };
         Ok(Self {
             handle: event_loop.get_handle(),
             answers,
+            answer_sender,
             _thread: event_loop.spawn_thread("query", handler)?,
         })
     }

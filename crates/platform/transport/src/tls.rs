@@ -1,6 +1,7 @@
 //! TLS 1.3 configuration with Ed25519 raw public keys (RFC 7250) and no session resumption.
 
 mod callback_key;
+mod exit_guard;
 
 use std::io;
 use std::sync::{Arc, LazyLock};
@@ -34,12 +35,14 @@ const PRIVATE_KEY_PREFIX: &[u8] =
     b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
 static PROVIDER: LazyLock<Arc<CryptoProvider>> =
-    LazyLock::new(|| Arc::new(aws_lc_rs::default_provider()));
+    LazyLock::new(|| Arc::new(exit_guard::guard_provider(aws_lc_rs::default_provider())));
 
 /// The key pair with which the local end authenticates. Clones share the key.
 #[derive(Clone)]
 pub struct Identity {
     key: Arc<CertifiedKey>,
+    /// The thread that creates the identity initializes it, because a handshake thread could do that too late for `atexit`.
+    provider: Arc<CryptoProvider>,
     public_key: RawPublicKey,
 }
 
@@ -53,7 +56,11 @@ impl Identity {
             .map_or_else(Vec::new, |key| key.to_vec());
         let public_key = decode_public_key(&encoded_key)?;
         let key = Arc::new(CertifiedKey::new(vec![encoded_key.into()], signing_key));
-        Ok(Self { key, public_key })
+        Ok(Self {
+            key,
+            provider: PROVIDER.clone(),
+            public_key,
+        })
     }
 
     /// Creates the identity of a private key that is elsewhere. `sign_bytes` runs on a handshake thread, and may block.
@@ -64,7 +71,11 @@ impl Identity {
         let encoded_key = [PUBLIC_KEY_PREFIX, &public_key].concat();
         let signing_key = Arc::new(CallbackKey(Arc::new(sign_bytes)));
         let key = Arc::new(CertifiedKey::new(vec![encoded_key.into()], signing_key));
-        Self { key, public_key }
+        Self {
+            key,
+            provider: PROVIDER.clone(),
+            public_key,
+        }
     }
 
     /// Returns the public key that remote ends see.
@@ -77,7 +88,7 @@ impl Identity {
         &self,
         remote_key: RawPublicKey,
     ) -> Result<ClientConfig, Error> {
-        let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
+        let mut config = ClientConfig::builder_with_provider(self.provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .dangerous()
             .with_custom_certificate_verifier(Arc::new(PinnedKeyVerifier { remote_key }))
@@ -91,7 +102,7 @@ impl Identity {
     /// Returns a configuration that requires the dialer to prove possession of some Ed25519 key.
     /// The listener's `Authorizer` decides afterwards whether that key is known.
     pub(crate) fn build_server_config(&self) -> Result<ServerConfig, Error> {
-        let mut config = ServerConfig::builder_with_provider(PROVIDER.clone())
+        let mut config = ServerConfig::builder_with_provider(self.provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .with_client_cert_verifier(Arc::new(PossessionVerifier))
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(

@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::io::{self, IsTerminal};
+use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Args, Parser, ValueEnum};
@@ -11,7 +12,7 @@ use tracing_subscriber::EnvFilter;
 use crate::Output;
 
 /// Tells a script that a write may have been applied. 1 is any other failure and 2 a usage error.
-const EXIT_CODE_OUTCOME_UNKNOWN: i32 = 3;
+const EXIT_CODE_OUTCOME_UNKNOWN: u8 = 3;
 
 /// As an error or the context of one, selects the exit code for an unknown outcome.
 #[derive(Debug)]
@@ -55,25 +56,20 @@ pub fn parse_command_line<T: Parser>() -> T {
 }
 
 impl GlobalOptions {
-    /// Starts logging, runs `command` and ends the process with the exit code of its result.
-    pub fn run_main(&self, command: impl FnOnce(&Output) -> Result<()>) -> ! {
+    /// Starts logging, runs `command` and converts its result to the exit code of the process.
+    pub fn run_main(&self, command: impl FnOnce(&Output) -> Result<()>) -> ExitCode {
         self.start_logging();
         let output = Output::new(self.json);
-        let exit_code = match command(&output) {
-            Ok(()) => 0,
+        match command(&output) {
+            Ok(()) => ExitCode::SUCCESS,
             Err(error) => {
                 output.print_error(&error);
                 match error.is::<UnknownOutcome>() {
-                    true => EXIT_CODE_OUTCOME_UNKNOWN,
-                    false => 1,
+                    true => EXIT_CODE_OUTCOME_UNKNOWN.into(),
+                    false => ExitCode::FAILURE,
                 }
             }
-        };
-        _ = io::Write::flush(&mut io::stdout());
-        // `exit` would run the destructors of AWS-LC, which then aborts the process if a background thread of
-        // the SDK starts a TLS handshake. The exit code would contradict the printed result.
-        // SAFETY: `_exit` has no preconditions.
-        unsafe { libc::_exit(exit_code) }
+        }
     }
 
     fn start_logging(&self) {

@@ -3,7 +3,7 @@
 use heronfield_protocol::{Epoch, EpochProof, Now};
 use heronfield_transport::{CloseReason, ConnectionId, Connections, DialOptions};
 
-use super::{NOT_CONNECTED, NetworkThread, build_tag, split_tag};
+use super::{ConnectionError, NetworkThread, build_tag, split_tag};
 use crate::session::Input;
 
 impl NetworkThread {
@@ -86,7 +86,7 @@ impl NetworkThread {
             let id = if committee.get_member(replica) == previous.get_member(replica) {
                 old_ids[index]
             } else {
-                errors[index] = Some(NOT_CONNECTED.to_owned());
+                errors[index] = Some(ConnectionError::NOT_CONNECTED);
                 connections.dial_destination(DialOptions {
                     tag: build_tag(client_index, index),
                     ..options

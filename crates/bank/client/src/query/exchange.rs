@@ -43,7 +43,7 @@ impl Client {
             true => THROTTLED,
             false => QueryError::Timeout(self.get_limits().timeout),
         };
-        let _permit = permit.ok_or(timeout_error)?;
+        let _permit = permit.ok_or_else(|| self.explain_timeout(timeout_error))?;
         let result = client.exchange_query(query, verify, timeout_error).await;
         let count_throttled = |result: &QueryResult| usize::from(matches!(result, Err(THROTTLED)));
         let retry = |_| client.exchange_query(query, verify, THROTTLED);
@@ -122,7 +122,7 @@ impl Client {
                 send_at = Instant::now();
             }
         }
-        Err(error)
+        Err(self.explain_timeout(error))
     }
 
     /// Returns a form of `query` that one connected replica answers, if its answer can be verified.

@@ -249,7 +249,10 @@ impl Feed {
                 Err(error) => return Err(error),
             }
         }
-        Err(QueryError::Timeout(timeout))
+        Err(self
+            .receiver
+            .get_client()
+            .explain_timeout(QueryError::Timeout(timeout)))
     }
 }
 

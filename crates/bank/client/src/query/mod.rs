@@ -55,6 +55,12 @@ pub enum QueryError {
     /// No f+1 replicas sent matching replies in time.
     #[error("no matching replies within {0:?}")]
     Timeout(Duration),
+    /// The query timed out because 2f+1 replicas refuse connections under the client's key. Replicas that are still
+    /// loading their state may not know a valid key either, so the error is transient.
+    #[error(
+        "the replicas do not know this key: it is revoked, retired or not yet added, or bank_id or key_file is wrong"
+    )]
+    UnknownKey,
     /// More than f replicas have not kept the records, and too few of the others answered in time.
     #[error(
         "{lacking_count} replicas lack the records in their archives, and too \
@@ -107,6 +113,7 @@ impl QueryError {
         matches!(
             self,
             Self::Timeout(_)
+                | Self::UnknownKey
                 | Self::HistoryUnavailable { .. }
                 | Self::Refused(ResultCode::Throttled | ResultCode::HistoryUnavailable)
         )

@@ -41,7 +41,7 @@ pub(super) async fn refresh_known_cursor(client: Client) {
     const REFRESH_INTERVAL: Duration = Duration::from_secs(15);
     loop {
         let interval = match client.find_feed_range(None).await {
-            Err(QueryError::Timeout(_)) => Duration::from_millis(250),
+            Err(QueryError::Timeout(_) | QueryError::UnknownKey) => Duration::from_millis(250),
             _ => REFRESH_INTERVAL,
         };
         tokio::time::sleep(interval).await;

@@ -120,6 +120,7 @@ impl From<QueryError> for Problem {
         match error {
             QueryError::Refused(result) => Self::from_result(result, error),
             QueryError::Timeout(_)
+            | QueryError::UnknownKey
             | QueryError::FeedNotStarted(_)
             | QueryError::HistoryUnavailable { .. } => {
                 Self::new(StatusCode::GATEWAY_TIMEOUT, "no_reply", error)

@@ -136,3 +136,37 @@ fn report_unreachable_file_limit_with_both_values() {
     let error = raise_file_limit(1 << 40).unwrap_err();
     assert!(matches!(error, TransportError::FileLimit { limit: actual, .. } if actual == limit));
 }
+
+#[test]
+fn end_a_query_when_it_is_cancelled() {
+    let (server, silent_listener) = (
+        Server::start_listener(),
+        std::net::TcpListener::bind("127.0.0.1:0").unwrap(),
+    );
+    let options = DialOptions {
+        address: silent_listener.local_addr().unwrap().to_string(),
+        ..server.build_dial_options(BANK)
+    };
+    let (cancellation, timeout) = (heronfield_transport::Cancellation::default(), 100 * TIMEOUT);
+    // Without the cancellation, the handshake would fail with its own timeout.
+    let expect_query_timeout = || {
+        let answers = heronfield_transport::query_each_cancellable(
+            vec![options.clone()],
+            b"question",
+            timeout,
+            &cancellation,
+        );
+        let answers = answers.unwrap();
+        assert!(
+            matches!(answers[..], [Err(QueryError::Timeout(_))]),
+            "{answers:?}"
+        );
+    };
+    std::thread::scope(|scope| {
+        let query = scope.spawn(expect_query_timeout);
+        let _connection = silent_listener.accept().unwrap();
+        cancellation.cancel_waits();
+        query.join().unwrap();
+    });
+    expect_query_timeout();
+}

@@ -27,7 +27,11 @@ impl ReceivedFeed {
         let (mut feed, mut pages) = (client.open_feed(Some(0)), Vec::new());
         while feed.get_cursor() < Some(driver.feed_end_index.load(Ordering::Relaxed)) {
             let page = match block_on(feed.read_page()) {
-                Err(QueryError::Timeout(_) | QueryError::Refused(ResultCode::Throttled)) => {
+                Err(
+                    QueryError::Timeout(_)
+                    | QueryError::UnknownKey
+                    | QueryError::Refused(ResultCode::Throttled),
+                ) => {
                     continue;
                 }
                 page => page?,

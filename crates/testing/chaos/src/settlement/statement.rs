@@ -86,8 +86,11 @@ pub fn retry_query<T>(
     let deadline = Instant::now() + CALL_TIMEOUT;
     loop {
         match run_query() {
-            Err(QueryError::Timeout(_) | QueryError::Refused(ResultCode::Throttled))
-                if Instant::now() < deadline => {}
+            Err(
+                QueryError::Timeout(_)
+                | QueryError::UnknownKey
+                | QueryError::Refused(ResultCode::Throttled),
+            ) if Instant::now() < deadline => {}
             result => return result,
         }
     }

@@ -15,7 +15,8 @@ use heronfield_protocol::{
 use heronfield_replica::list_dial_options;
 use heronfield_transport::{ConnectionKind, ConnectionLimits, Hello, query_each};
 
-use crate::support::{TIMEOUT, TestCluster};
+use crate::membership::enact_action;
+use crate::support::{BackgroundCommand, TIMEOUT, TestCluster};
 
 const SESSION_ID: SessionId = SessionId(77);
 const UNTOUCHED_BALANCE: &str = "1000000000.00";
@@ -239,4 +240,31 @@ fn answer_nothing_to_unknown_key() {
 
     assert_eq!(cluster.read_balance(1), UNTOUCHED_BALANCE);
     cluster.wait_for_new_checkpoint();
+}
+
+#[test]
+fn name_a_revoked_key_as_the_cause_of_a_timeout() {
+    let cluster = TestCluster::start_cluster("");
+    let bank = "--config bank-1/bank.toml";
+    let mut feed = BackgroundCommand::start_program(
+        cluster.directory.get_root(),
+        &format!("feed --follow --timeout 2 {bank}"),
+    );
+    feed.wait_for_message("Starting at cursor");
+    let public_key = read_bank_key(&cluster, 1).get_public_key();
+    enact_action(
+        &cluster,
+        "revocation",
+        &format!("revoke-key --public-key {public_key}"),
+    );
+    feed.wait_for_message("it is revoked");
+    let payment = format!(
+        "payment get {} --from-bank 2",
+        WriteId::generate_unique().id
+    );
+    for arguments in ["scheme positions EUR", &payment] {
+        cluster
+            .run_command(&format!("{arguments} --timeout 5 {bank}"))
+            .expect_failure("revoked");
+    }
 }

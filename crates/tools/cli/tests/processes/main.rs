@@ -23,7 +23,6 @@ mod membership;
 mod monitoring;
 mod payments;
 mod permissions;
-mod process_exit;
 mod reachability;
 mod runtime;
 mod sdk_calls;

@@ -228,6 +228,12 @@ impl BlockClock {
         }
     }
 
+    /// Returns the clocks by which the followers judge the proposals of this leader.
+    pub(crate) fn estimate_voter_clocks(&self, now: Now) -> Now {
+        let wall = self.get_calendar_time(now);
+        Now { wall, ..now }
+    }
+
     /// Returns the wall clock minus the replicas' median.
     pub(crate) fn get_offset_us(&self, now: Now) -> i64 {
         subtract_times(now.wall, self.median_wall.read_time(now.monotonic))

@@ -151,6 +151,8 @@ struct ViewState {
     timeout_high_certificate: Option<Verified<Certificate<Prepare>>>,
     /// The last proposal of this replica, as leader.
     last_proposal: Option<PeerMessage>,
+    /// Whether this leader has found that followers must refuse its proposals for their times.
+    has_unacceptable_proposal: bool,
 }
 
 /// One replica's votes, and those that it has received.

@@ -9,6 +9,7 @@ use heronfield_safety::Anchor;
 use super::voting::Acceptance;
 use super::{Agreement, Context};
 use crate::block_store::{ChainPosition, get_key, get_parent_key};
+use crate::validation::InvalidBlock;
 use crate::{FullBlock, Participation};
 
 /// The position at which the leader may propose its next block.
@@ -96,6 +97,26 @@ impl Agreement {
         context
             .store
             .mark_accepted(&key, slot.parent.offset, context.wal_queue);
+    }
+
+    /// Checks this leader's uncertified proposals as a follower would now. After a clock step or a long outage they
+    /// can get no votes, and it cannot withdraw them. Faulty followers could make the timeout for that 5 s long.
+    pub(super) fn check_own_proposals(&self, context: &Context<'_>) -> Result<(), InvalidBlock> {
+        let (store, clock) = (&*context.store, context.clock);
+        let now = clock.estimate_voter_clocks(context.now);
+        let certified_height = self.get_certified_block(store).height;
+        let find_block = |key| {
+            let block = &store.get_node(&key)?.block;
+            (block.view == self.get_view() && block.height > certified_height).then_some(block)
+        };
+        let last_proposal = self.get_last_vote_in_view();
+        let last_block = last_proposal.and_then(|block| find_block(get_key(&block)));
+        for block in std::iter::successors(last_block, |child| find_block(get_parent_key(child))) {
+            if let Some(parent) = store.find_accepted_position(&get_parent_key(block)) {
+                clock.check_uncertified(block, &parent.context, now)?;
+            }
+        }
+        last_block.map_or(Ok(()), |block| clock.check_fresh(block, now))
     }
 
     /// Collects the chain that the first block of the view extends, and marks its requests as

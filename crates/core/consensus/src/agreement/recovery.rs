@@ -115,12 +115,15 @@ impl Agreement {
         is_loss
     }
 
-    /// Broadcasts [`Self::list_repeated_messages`] once per [`RESEND_INTERVAL`] without a commit.
+    /// Broadcasts [`Self::list_repeated_messages`] once per [`RESEND_INTERVAL`] without a commit. A leader then
+    /// also checks whether its proposals are the cause.
     pub(crate) fn resend_messages(&mut self, context: &mut Context<'_>) {
         let now = context.now.monotonic;
         let is_stalled = now >= self.view.last_commit_at.unwrap_or_default() + RESEND_INTERVAL;
         if is_stalled && now >= self.next_resend_at {
             self.next_resend_at = now + RESEND_INTERVAL;
+            self.view.has_unacceptable_proposal =
+                self.is_leader() && self.check_own_proposals(context).is_err();
             for message in self.list_repeated_messages() {
                 context.outbox.broadcast_message(message);
             }

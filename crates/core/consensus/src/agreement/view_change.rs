@@ -257,6 +257,9 @@ impl Agreement {
         let is_stopping = self.participation == Participation::Stopping
             && self.get_last_vote_in_view() == last_block;
         match self.signer.can_propose() {
+            true if self.view.has_unacceptable_proposal => {
+                Some("the times of this replica's proposals no longer match the clocks")
+            }
             true => is_stopping.then_some("this replica is stopping"),
             false => Some("this replica has restarted in its own view"),
         }

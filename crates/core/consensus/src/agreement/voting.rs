@@ -52,12 +52,16 @@ impl Agreement {
         let last_vote = self
             .get_last_vote_in_view()
             .unwrap_or(context.store.get_tip());
+        let key = get_key(&block.get_ref());
+        // A leader whose window is full repeats its last proposal, which a corrected clock may now accept.
+        let is_repeated =
+            block.height == self.view.processed_height && context.store.get_node(&key).is_some();
         if block.height.0 > max_height
-            || block.height <= last_vote.height.max(self.view.processed_height)
+            || block.height <= last_vote.height
+            || block.height <= self.view.processed_height && !is_repeated
         {
             return;
         }
-        let key = get_key(&block.get_ref());
         if *self.view.proposals.entry(key.0).or_insert(key.1) == key.1 {
             context.store.get_tree_mut().insert_header(block);
             if self.get_role().accepts_requests_from(sender) {

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
+use heronfield_byzantine::ByzantineBehavior;
 use heronfield_consensus_stage::OrderingInput;
 use heronfield_protocol::status::Phase;
 use heronfield_protocol::{Block, BlockHeader, PeerMessage, ReplicaIndex};
@@ -50,6 +51,37 @@ fn keep_block_time_and_resume_after_a_short_step_of_any_number_of_clocks() {
             (-1..=10).contains(&actual_offset_s),
             "{machine_count} clocks stepped by {offset_s} s, block time by {actual_offset_s} s"
         );
+    }
+}
+
+/// Steps the clocks of `machines` for 300 ms, while follower 3 of four makes the timeout 5 s long. Leader 1 then has
+/// its window full. Returns the time from the correction to the first answer.
+fn measure_resume_time(machines: Range<usize>, offset_s: i64) -> Duration {
+    let mut cluster = start_cluster_with(Settings::new(4), 1);
+    assert_eq!(cluster.get_leader(), 1);
+    cluster.set_behavior(3, Some(ByzantineBehavior::OverstateDelays));
+    cluster.run_for(2 * SECOND);
+    set_clocks(&mut cluster, machines.clone(), offset_s);
+    cluster.run_for(3 * SECOND / 10);
+    set_clocks(&mut cluster, machines, 0);
+    let resume_time = cluster.check_commits_resume();
+    cluster.verify_promises();
+    resume_time
+}
+
+#[test]
+fn hand_over_after_proposing_with_a_stepped_clock() {
+    for offset_s in [20, 45, DAY_S, -DAY_S] {
+        let resume_time = measure_resume_time(0..2, offset_s);
+        assert!(resume_time < SECOND, "offset_s={offset_s}: {resume_time:?}");
+    }
+}
+
+#[test]
+fn vote_for_a_refused_proposal_after_the_clock_is_corrected() {
+    for offset_s in [DAY_S, -DAY_S] {
+        let resume_time = measure_resume_time(2..4, offset_s);
+        assert!(resume_time < SECOND, "offset_s={offset_s}: {resume_time:?}");
     }
 }
 

@@ -80,6 +80,8 @@ pub(crate) struct Inventories<'a> {
     pub(crate) followers: Vec<(ReplicaIndex, &'a Inventory)>,
     /// 2f, the followers in a quorum.
     pub(crate) required_count: usize,
+    /// Whether the leader's timeout leaves time for a follower to fetch a body that it was presumed to have.
+    pub(crate) can_afford_fetch: bool,
     pub(crate) now: Duration,
 }
 
@@ -105,7 +107,7 @@ impl Inventories<'_> {
         let report_deadline = arrival.time + report_timeout;
         let short_id = get_short_id(&request.get_digest());
         let is_report_pending = self.now < report_deadline;
-        let may_have_arrived = is_report_pending && arrival.is_sent_to_all;
+        let may_have_arrived = is_report_pending && arrival.is_sent_to_all && self.can_afford_fetch;
         let mut relay = Relay::default();
         for &(index, follower) in &self.followers {
             if !follower.short_ids.iter().any(|ids| ids.contains(&short_id)) {
@@ -155,6 +157,7 @@ mod tests {
             let inventories = Inventories {
                 followers: (0..).map(ReplicaIndex).zip(&followers).collect(),
                 required_count: 4,
+                can_afford_fetch: true,
                 now: Duration::ZERO,
             };
             assert_eq!(

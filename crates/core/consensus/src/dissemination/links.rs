@@ -7,8 +7,8 @@ use heronfield_protocol::{Committee, ReplicaIndex, TokenBucket};
 use super::Dissemination;
 use super::inventory::{Inventories, Inventory};
 use super::joining_window::JoiningWindow;
-use crate::peers::Peers;
-use crate::peers::SILENCE_TIMEOUT;
+use crate::config::TIMEOUT_MARGIN;
+use crate::peers::{Peers, SILENCE_TIMEOUT};
 
 /// The cost of one announced digest or request. An honest follower limits itself to half of that rate.
 const LANE_ITEM_COST: Duration = Duration::from_micros(10);
@@ -63,6 +63,8 @@ impl Links {
         Inventories {
             followers: followers.collect(),
             required_count: committee.get_quorum_peer_count(),
+            // A follower waits half a round trip for the bank's copy, and then fetches the body.
+            can_afford_fetch: peers.get_round_trip() * 3 / 2 <= TIMEOUT_MARGIN,
             now,
         }
     }

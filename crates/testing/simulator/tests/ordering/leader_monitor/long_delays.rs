@@ -25,6 +25,18 @@ pub fn start_cluster(round_trip_ms: u64) -> Cluster {
     cluster
 }
 
+/// Followers cannot vote on the announced request until they have the one that is proposed just before it.
+#[test]
+fn keep_a_distant_leader_that_alone_has_received_a_broadcast() {
+    let mut cluster = start_cluster(380);
+    let (view, leader) = (cluster.get_view(), cluster.get_leader());
+    cluster.submit_request(1, &crate::list_all_except(leader));
+    cluster.run_for(SECOND);
+    cluster.submit_request(2, &[leader]);
+    cluster.run_for(3 * SECOND);
+    assert_eq!(cluster.get_view(), view);
+}
+
 fn set_sync_time(cluster: &mut Cluster, replica: usize, sync_time_ms: u64) {
     cluster.simulation.change_hardware(replica, |hardware| {
         hardware.sync_time = Duration::from_millis(sync_time_ms)

@@ -1,4 +1,4 @@
-# Commits take over 5 s to resume after restarts with slow syncs (open)
+# Commits take over 5 s to resume after restarts with slow syncs
 
 **Found by** random seeds with the product's limits.
 
@@ -13,3 +13,8 @@ One or two view changes follow. Each takes a sync for the suspects, the timeouts
 `resume_within_5_s_after_a_power_loss_and_two_faulty_leaders_with_syncs_of_300_ms` is expected to fail.
 
 **Later,** with [one timeout](../decisions/relay-budget-and-one-timeout.md): The test passes in 4.3 s. 2 of 500 random seeds still take just over 5 s.
+
+**Fix.** A load keeps the checkpoint file and the segment roots if they are those of its target, and syncs the directory once instead of twice. In seed 735 of `default-limits`, replicas are ready after 0.6 s instead of 2.1 s.
+The page cache cannot mislead here: the checkpoint file gets its name only after its own sync and that of its roots have succeeded. The open segment, whose last sync can have failed, is still rewritten.
+
+The limit of 15 s is gone, with the simulator's setting for it. `resume_within_ten_syncs_after_a_power_loss` counts the syncs. Seed 723 had [another cause](stepped-clock-blocks-an-honest-leader.md).

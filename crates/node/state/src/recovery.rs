@@ -32,7 +32,8 @@ pub use checkpoint_poll::POLL_REQUEST_ID;
 pub use downloads::Downloads;
 use heronfield_protocol::{BlockRef, Digest, StateSummary};
 use heronfield_state_files::certified::{
-    CertifiedState, CheckpointWriter, get_expired_checkpoint_path,
+    CertifiedState, CheckpointWriter, get_expired_checkpoint_path, read_certified_state,
+    read_segment_roots,
 };
 use heronfield_state_files::directory::StateFile;
 use heronfield_storage::IoError;
@@ -40,6 +41,7 @@ pub use loader::Loader;
 pub use maintenance::Maintenance;
 
 use self::fetched_marker::FetchedMarker;
+use crate::StateError;
 use crate::context::RecoveryContext;
 
 /// What the loader and the maintenance pass back and forth.
@@ -80,6 +82,28 @@ impl Resources {
 
     /// Makes `state` the one that the next start loads. Its segments and an image must be synced.
     fn store_state(&mut self, state: &CertifiedState) -> Result<(), IoError> {
+        self.store_id_index(state)?;
+        self.store_checkpoint(state)
+    }
+
+    /// Like [`Self::store_state`], at the end of a load that has synced the directory. A restart has usually loaded
+    /// the stored state, and would be ready four syncs later if it rewrote that.
+    fn store_loaded_state(&mut self, state: &CertifiedState) -> Result<(), StateError> {
+        self.store_id_index(state)?;
+        let (context, summary) = (&self.context, &state.summary);
+        let directory = &context.store.directory;
+        let sealed_count = context.geometry.get_segment_number(summary.record_count);
+        let is_stored = self.stored_summary == Some(*summary)
+            && read_certified_state(directory, &context.get_committee(), &context.opening)?
+                .is_some_and(|stored| stored.checkpoint == state.checkpoint)
+            && read_segment_roots(directory, sealed_count, summary.sealed_root)?.is_some();
+        if !is_stored {
+            self.store_checkpoint(state)?;
+        }
+        Ok(())
+    }
+
+    fn store_id_index(&mut self, state: &CertifiedState) -> Result<(), IoError> {
         let context = &self.context;
         if self.written_ids_root != state.summary.ids_root
             && let Some(index) = context.store.ids.find_certified_index(&state.summary)
@@ -87,6 +111,11 @@ impl Resources {
             index.write_files(&context.store.directory)?;
             self.written_ids_root = state.summary.ids_root;
         }
+        Ok(())
+    }
+
+    fn store_checkpoint(&mut self, state: &CertifiedState) -> Result<(), IoError> {
+        let context = &self.context;
         let sealed_count = context
             .geometry
             .get_segment_number(state.summary.record_count);

@@ -30,7 +30,7 @@ pub struct SeedReport {
 }
 
 /// Runs the simulation that `profile` and `seed` determine, up to the end of its faults.
-pub fn run_faults_of_seed(profile: Profile, seed: u64) -> Simulation {
+fn run_faults_of_seed(profile: Profile, seed: u64) -> Simulation {
     let mut random = Random::new(seed);
     let mut settings = Settings::draw_settings(profile, &mut random);
     settings.has_details = seed % 5 < 2;
@@ -64,7 +64,7 @@ pub fn run_seed(profile: Profile, seed: u64) -> SeedReport {
 }
 
 /// Checks the recovery and the history of a `simulation` whose faults have ended.
-pub fn run_final_checks(mut simulation: Simulation) -> SeedReport {
+fn run_final_checks(mut simulation: Simulation) -> SeedReport {
     let resume_time = simulation.check_commits_resume();
     simulation.check_replicas_recover();
     simulation.check_leader_keeps_view();

@@ -67,7 +67,7 @@ use heronfield_workload::Random;
 use self::bank::Bank;
 use self::bank_traffic::count_extra_bank_nodes;
 use self::byzantine_bank::ByzantineBank;
-pub use self::campaign::{SeedReport, run_faults_of_seed, run_final_checks, run_seed};
+pub use self::campaign::{SeedReport, run_seed};
 use self::cluster_keys::ClusterKeys;
 pub use self::coverage::Coverage;
 pub use self::disk_faults::DiskArea;
@@ -136,8 +136,6 @@ pub struct Simulation {
     message_filter: Option<MessageFilter>,
     /// The functions through which a scenario observes and delays events.
     pub hooks: Hooks,
-    /// The limit of [`Self::check_commits_resume`]. It starts as the 5 s of P5.
-    pub commit_timeout: Duration,
     /// The machine that released the latest signature.
     last_signer: NodeId,
     /// The views that a replica has asked its peers to end, because of a real or feigned lost record.
@@ -186,7 +184,6 @@ impl Simulation {
             counted_height: Height(0),
             hooks: Hooks::default(),
             message_filter: None,
-            commit_timeout: verification::COMMIT_TIMEOUT,
             last_signer: 0,
             requested_view_ends: BTreeSet::new(),
             slow_leader_views: BTreeSet::new(),

@@ -16,7 +16,7 @@ use super::machine::WAL_PATH;
 use super::{NodeId, Simulation};
 
 /// P5: every bank's call is answered within this time once the faults have ended.
-pub(super) const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The final resends and reads of all banks are answered within this time.
 const FINAL_CALLS_TIMEOUT: Duration = Duration::from_secs(10);
 /// Every honest replica votes again within this time. A lost record waits for a rate-limited view
@@ -79,16 +79,15 @@ impl Simulation {
                 .filter(|bank| bank.last_answered_invoke_time >= Some(invoke_time))
                 .count()
         };
-        let has_resumed = self.run_until(self.commit_timeout, |cluster| {
-            count_answered_banks(cluster) > 0
-        });
+        let has_resumed =
+            self.run_until(COMMIT_TIMEOUT, |cluster| count_answered_banks(cluster) > 0);
         let stall = self.now - start_time;
         self.require_progress(
             has_resumed,
             ViolationKind::CommitStall,
             "no bank has an answer",
         );
-        let serves_all_banks = self.run_until(self.commit_timeout - stall, |cluster| {
+        let serves_all_banks = self.run_until(COMMIT_TIMEOUT - stall, |cluster| {
             count_answered_banks(cluster) == cluster.banks.len()
         });
         self.require_progress(

@@ -38,7 +38,8 @@ pub struct HistoryWriter {
 impl HistoryWriter {
     /// Continues a history of `history_bytes` whose open segment holds `open_records`.
     ///
-    /// Rewrites that segment, which drops whatever followed the records and unshares the file.
+    /// Rewrites that segment, which drops whatever followed the records and unshares the file. The new directory
+    /// entry is durable after [`Directory::sync_entries`].
     pub fn open_history(
         geometry: Geometry,
         directory: Directory,
@@ -64,18 +65,22 @@ impl HistoryWriter {
             has_unsynced_entries: false,
         };
         writer.buffer.extend_from_slice(open_records);
-        writer.rewrite_open_segment()?;
+        writer.replace_open_file()?;
         Ok(writer)
     }
 
     /// Replaces the file of the open segment with a durable copy of every appended record, if there is one.
     pub fn rewrite_open_segment(&mut self) -> Result<(), IoError> {
+        self.replace_open_file()?;
+        self.directory.sync_entries()
+    }
+
+    fn replace_open_file(&mut self) -> Result<(), IoError> {
         if self.buffer.is_empty() {
             return Ok(());
         }
         let file = StateFile::Segment(self.get_open_number());
         self.open_file = Some(self.directory.replace_file(file, &self.buffer)?);
-        self.directory.sync_entries()?;
         self.synced_length = self.buffer.len();
         self.publish_open_segment();
         Ok(())

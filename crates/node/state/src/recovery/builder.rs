@@ -390,7 +390,7 @@ impl StateBuilder {
         }
         let writer = open_writer(&context, &summary, self.open_segment.take())?;
         context.store.directory.sync_entries()?;
-        resources.store_state(&self.target)?;
+        resources.store_loaded_state(&self.target)?;
         remove_expired_checkpoint(
             &*context.store.directory.file_system,
             &context.store.directory.path,

@@ -2,11 +2,7 @@
 
 use heronfield_byzantine::ByzantineBehavior;
 use heronfield_simulator::command::Summary;
-use heronfield_simulator::{
-    Crash, Hardware, Profile, Settings, Simulation, run_faults_of_seed, run_final_checks, run_seed,
-};
-use rayon::ThreadPoolBuilder;
-use rayon::prelude::*;
+use heronfield_simulator::{Crash, Hardware, Profile, Settings, Simulation, run_seed};
 
 use crate::scenario::{SECOND, Scenario};
 
@@ -35,24 +31,16 @@ fn keep_promises_across_view_resets() {
     assert!(reset_count > VIEW_RESET_SEED_COUNT / 2, "{summary}");
 }
 
-/// Every seed runs every check. Those with long delays get 15 s to resume, for a known issue.
 #[test]
-fn keep_safety_and_resume_within_15_s_with_default_limits() {
-    let check_seed = |seed| {
-        let mut cluster = run_faults_of_seed(Profile::DefaultLimits, seed);
-        if cluster.get_settings().compute_site_delay() >= SECOND / 5 {
-            cluster.commit_timeout = 15 * SECOND;
-        }
-        let violations = run_final_checks(cluster).violations;
-        (!violations.is_empty()).then(|| format!("seed={seed}: {violations}"))
-    };
-    let pool = ThreadPoolBuilder::new().num_threads(DEFAULT_LIMITS_THREAD_COUNT);
-    let seeds = (0..DEFAULT_LIMITS_SEED_COUNT).into_par_iter();
-    let failures: Vec<_> = pool
-        .build()
-        .unwrap()
-        .install(|| seeds.filter_map(check_seed).collect());
-    assert!(failures.is_empty(), "{}", failures.join("\n"));
+fn keep_promises_with_default_limits() {
+    let summary = Summary::run_on_threads(
+        Profile::DefaultLimits,
+        0,
+        DEFAULT_LIMITS_SEED_COUNT,
+        DEFAULT_LIMITS_THREAD_COUNT,
+        || {},
+    );
+    assert!(summary.failed_seeds.is_empty(), "{summary}");
 }
 
 #[test]
@@ -62,7 +50,6 @@ fn resume_within_5_s_after_a_power_loss_and_two_faulty_leaders_with_syncs_of_300
         ..Hardware::default()
     };
     let mut cluster = Simulation::start_cluster(Settings::new_for_load(2, hardware), 1);
-    cluster.commit_timeout = 15 * SECOND;
     cluster.check_commits_resume();
     cluster.check_replicas_recover();
     for distance in [1, 2] {
@@ -78,6 +65,23 @@ fn resume_within_5_s_after_a_power_loss_and_two_faulty_leaders_with_syncs_of_300
         resume_time <= 5 * SECOND,
         "commits resumed after {resume_time:?}"
     );
+}
+
+/// A restart needs three syncs, the handover two and the commit up to four.
+#[test]
+fn resume_within_ten_syncs_after_a_power_loss() {
+    let sync_time = 3 * SECOND / 10;
+    let hardware = Hardware {
+        sync_time,
+        ..Hardware::default()
+    };
+    let mut cluster = Simulation::start_cluster(Settings::new_for_load(2, hardware), 1);
+    cluster.set_total_rate(10.0, 0.0);
+    cluster.wait_for_path("wal_truncation", 14);
+    cluster.restart_replicas(cluster.list_machines(), Crash::PowerLoss);
+    let resume_time = cluster.check_commits_resume();
+    cluster.verify_promises();
+    assert!(resume_time <= 10 * sync_time, "resume_time={resume_time:?}");
 }
 
 #[test]

@@ -17,6 +17,7 @@ An entry describes the code of its time; [`docs/`](../docs) describes the presen
 - [Restrictions across a lossy view reset](decisions/reset-restrictions.md)
 - [Rolling upgrades](decisions/rolling-upgrades.md)
 - [Refusing a change that would stop commits](decisions/safe-changes.md)
+- [Five seconds under two censors](decisions/two-censors.md)
 - [View reset](decisions/view-reset.md)
 - [Voting record](decisions/voting-record.md)
 - [The write-ahead log](decisions/write-ahead-log.md)

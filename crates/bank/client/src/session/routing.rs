@@ -230,11 +230,16 @@ impl Router {
         now: Duration,
     ) {
         if leaders.get_leader() == Some(sender) {
-            self.leader_redirect_until = now + self.avoid_duration;
+            self.bypass_leader(now);
         } else if self.follower == Some(sender) {
             self.follower_redirect_until = now + self.avoid_duration;
             self.avoid_relayer(Receiver::Follower(sender), leaders, now);
         }
+    }
+
+    /// Sends copies for a while, or uses a follower if those are slow.
+    pub(super) fn bypass_leader(&mut self, now: Duration) {
+        self.leader_redirect_until = now + self.avoid_duration;
     }
 
     /// Forgets the delays of the previous leader. A redirect stands, because the load is the same.

@@ -197,6 +197,15 @@ impl<Token> Session<Token> {
     ) {
         let (payload, count) = (batch.payload.as_bytes(), batch.operation_count);
         let backlog_bytes = payload.len() + self.queue.lock().get_queued_bytes();
+        // Only the oldest overdue request is retried, so followers would learn of a dropped one a whole commit late.
+        if self
+            .pacer
+            .get_base_latency()
+            .min(self.estimate_commit_time())
+            > MAX_RETRY_INTERVAL
+        {
+            self.router.bypass_leader(now.monotonic);
+        }
         // A leader whose link is full cannot also carry a copy for each follower.
         let path = match batch.has_ordered_reads || self.credit.is_congested() {
             true => Path::BROADCAST,

@@ -18,8 +18,6 @@ use crate::validation::is_valid_at;
 
 /// A request this close to its expiry may be dropped by an honest leader.
 const EXPIRY_MARGIN: Duration = Duration::from_secs(1);
-/// A request is overdue after two vote delays, or after this time, like the SDK's retry.
-const MAX_UNANNOUNCED_TIME: Duration = Duration::from_millis(450);
 
 /// Returns the requests of `block` and of its stored ancestors above the tip.
 fn collect_chain_digests(block: BlockRef, store: &BlockStore) -> HashSet<Digest> {
@@ -52,7 +50,9 @@ impl Dissemination {
             return;
         }
         self.repeat_overdue_announcements(context);
-        let delay = TICK_INTERVAL + MAX_UNANNOUNCED_TIME.min(2 * context.peers.get_vote_delay());
+        // A request is overdue after two vote delays, or once an honest leader's proposal would have arrived.
+        let proposal_delay = TIMEOUT_MARGIN + context.peers.get_round_trip() / 2;
+        let delay = TICK_INTERVAL + proposal_delay.min(2 * context.peers.get_vote_delay());
         let arrived_before = now.saturating_sub(delay);
         // A bank sends a request beyond its relayer only once it is overdue.
         let is_overdue = |request: &Request, arrived_at| {

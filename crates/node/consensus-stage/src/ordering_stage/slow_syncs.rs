@@ -5,8 +5,8 @@ use std::time::Duration;
 use heronfield_protocol::BankMessage;
 use heronfield_protocol::bank_message::SYNC_TIME_INTERVAL;
 
-/// With faster syncs, a commit fits into the SDK's usual window.
-const MIN_ANNOUNCED_SYNC_TIME: Duration = Duration::from_millis(300);
+/// With faster syncs, a commit fits into the SDK's usual window, and a late retry costs too little to matter.
+const MIN_ANNOUNCED_SYNC_TIME: Duration = Duration::from_millis(200);
 
 #[derive(Debug, Default)]
 pub(super) struct SlowSyncs {

@@ -72,26 +72,43 @@ fn outrun_the_load_with_small_segments_and_long_round_trips() {
     cluster.wait_until_caught_up(6);
 }
 
+/// Starts replica 3 with an empty disk. Each operation of a block adds about 25 segments a second. Ordering holds 4 s of blocks.
+fn start_refill(round_trip_ms: u64, operations_per_block: usize, retention_bytes: u64) -> Cluster {
+    let parameters = Parameters {
+        retention_bytes,
+        segment_record_count: 4,
+        ..build_parameters()
+    };
+    let mut cluster = Cluster::start_with(4, parameters, retention_bytes);
+    (cluster.chain.operations_per_block, cluster.log_length) = (operations_per_block, 400);
+    set_round_trips(&mut cluster, [round_trip_ms; 6]);
+    cluster.replicas[3].replace_disk();
+    for index in 0..4 {
+        cluster.replicas[index].config.archive_directory = None;
+        cluster.replicas[index].config.removal_delay = Duration::from_secs(2);
+        cluster.start_replica(index);
+    }
+    cluster
+}
+
+/// The retention holds 3 s of segments.
 #[test]
 fn outrun_hundreds_of_segments_a_second_without_archives() {
     for round_trip_ms in [70, 380] {
-        let parameters = Parameters {
-            retention_bytes: 150_000,
-            segment_record_count: 4,
-            ..build_parameters()
-        };
-        let mut cluster = Cluster::start_with(4, parameters, 150_000);
-        // About 250 segments a second. The retention holds 3 s of them, and ordering 4 s of blocks.
-        (cluster.chain.operations_per_block, cluster.log_length) = (10, 400);
-        set_round_trips(&mut cluster, [round_trip_ms; 6]);
-        cluster.replicas[3].replace_disk();
-        for index in 0..4 {
-            cluster.replicas[index].config.archive_directory = None;
-            cluster.replicas[index].config.removal_delay = Duration::from_secs(2);
-            cluster.start_replica(index);
-        }
-        cluster.wait_until_caught_up(3);
+        start_refill(round_trip_ms, 10, 150_000).wait_until_caught_up(3);
     }
+}
+
+/// An open bug: the fixed round trips of each transfer take most of the 4 s that the retention holds. Half
+/// of this rate needs 7 s.
+#[test]
+#[should_panic(expected = "timeout; errors: [None, None, None, None]")]
+fn outrun_500_segments_a_second_at_380_ms() {
+    let mut cluster = start_refill(380, 20, 400_000);
+    cluster.run_with_timeout(Duration::from_secs(12), |cluster| {
+        let next_height = cluster.replicas[3].feed.map(|(_, height)| height);
+        next_height == Some(cluster.chain.blocks.len() as u64 + 1)
+    });
 }
 
 #[test]

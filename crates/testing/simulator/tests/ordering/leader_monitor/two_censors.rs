@@ -53,12 +53,19 @@ fn answer_every_call_within_5_s_under_two_censors_at_100_ms_with_syncs_of_280_ms
     assert_calls_within_5_s(100, 280);
 }
 
-/// An open bug: the retry, two timeouts, two view changes and the commit add up to over 5 s, depending on
-/// the phase of the syncs.
 #[test]
-#[should_panic(expected = "a call has waited for over 5 s")]
 fn answer_every_call_within_5_s_under_two_censors_at_20_ms_with_syncs_of_300_ms() {
     assert_calls_within_5_s(20, 300);
+}
+
+/// An open bug: two timeouts, two view changes and the commit add up to over 5 s. At round trips of 100 ms that
+/// needs the worst phase of the syncs.
+#[test]
+#[should_panic(expected = "a call has waited for over 5 s")]
+fn answer_every_call_within_5_s_under_two_distant_censors_with_syncs_of_300_ms() {
+    for round_trip_ms in (90..=180).step_by(10) {
+        assert_calls_within_5_s(round_trip_ms, 300);
+    }
 }
 
 fn assert_calls_within_5_s(round_trip_ms: u64, sync_time_ms: u64) {

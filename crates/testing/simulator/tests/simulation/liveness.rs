@@ -168,3 +168,30 @@ fn resume_commits_when_two_clocks_are_an_hour_wrong() {
         cluster.assert_no_violations();
     }
 }
+
+/// An open bug: the run-ahead bound counts bytes, not syncs. A replica that has lost its record signs no checkpoint
+/// from before the reset, so ordering waits until it has synced every segment since the stable one.
+#[test]
+#[should_panic(expected = "no bank has an answer")]
+fn resume_within_5_s_after_a_view_reset_with_hundreds_of_uncertified_segments() {
+    let mut settings = Settings {
+        call_interval: SECOND / 20,
+        max_calls_per_submission: 40,
+        ..Settings::new(4)
+    };
+    settings.parameters.segment_record_count = 4;
+    settings.parameters.checkpoint_operation_count = 128;
+    settings.parameters.checkpoint_block_count = 64;
+    settings.consensus.min_block_interval_us = 20_000;
+    let mut cluster = start_cluster_with(settings, 1);
+    cluster.drop_messages(|_, _, message| matches!(message, PeerMessage::Checkpoint(_)));
+    cluster.run_for(5 * SECOND);
+    cluster.set_message_filter(None);
+    (0..4).for_each(|machine| cluster.crash_replica(machine, Crash::Kill));
+    assert!(cluster.reset_view(&[0, 1], &[0, 1, 2, 3]).is_some());
+    (0..2).for_each(|machine| cluster.set_sync_latency(machine, SECOND / 20));
+    (0..4).for_each(|machine| cluster.start_replica(machine));
+    cluster.wait_until(|cluster| (0..4).all(|machine| cluster.is_ready(machine)));
+    cluster.check_commits_resume();
+    cluster.assert_no_violations();
+}

@@ -23,6 +23,8 @@ mod repeats;
 mod reset;
 mod run;
 
+use std::collections::BTreeSet;
+
 pub use budget::MAX_RECENT_BYTES;
 use heronfield_protocol::{
     ApprovedProposal, BankId, BlockContext, ClusterId, Committee, Digest, FormatError, IdImport,
@@ -142,6 +144,8 @@ pub struct BlockOutput {
     pub replica_change: Option<ApprovedProposal>,
     /// The import that the block has accepted. The reader of the next block must have its index.
     pub id_import: Option<IdImport>,
+    /// The banks that have exceeded their budget for look-ups. Copies of a request, which any replica can order, do not count.
+    pub throttled_bank_ids: BTreeSet<BankId>,
 }
 
 /// The state of execution.
@@ -246,7 +250,7 @@ impl Executor {
     /// The second phase, which does not depend on the type of the reader.
     fn run_plan(
         &mut self,
-        plan: BlockPlan<'_>,
+        mut plan: BlockPlan<'_>,
         context: BlockContext,
         reset_requests: &[RequestContent<'_>],
     ) -> Result<BlockOutput, ApplyError> {
@@ -262,9 +266,10 @@ impl Executor {
         plan.budgets.record_charges(&mut recorder)?;
         let genesis_time =
             genesis_time::resolve_genesis_time(&mut recorder, &plan, genesis_time, &parameters)?;
+        let throttled_bank_ids = std::mem::take(&mut plan.throttled_bank_ids);
         run::run_requests(plan, &mut recorder, &cluster_id, genesis_time)?;
         queue::settle_queued_transfers(&mut recorder)?;
         expiry::expire_segments(&mut recorder, &parameters, context, expiry_start)?;
-        Ok(recorder.finish_block())
+        Ok(recorder.finish_block(throttled_bank_ids))
     }
 }

@@ -33,7 +33,8 @@ impl AdmissionStage {
         }
     }
 
-    /// Adds a frame from the authenticated connection (`bank_id`, `session_id`) to the batch.
+    /// Adds a frame from the authenticated connection (`bank_id`, `session_id`) to the batch, and returns
+    /// its number of operations.
     ///
     /// # Errors
     /// The frame is not a request. No correct client sends one, so the caller disconnects.
@@ -42,8 +43,9 @@ impl AdmissionStage {
         bank_id: BankId,
         session_id: SessionId,
         frame: &[u8],
-    ) -> Result<(), RequestError> {
+    ) -> Result<u16, RequestError> {
         let request = Request::parse_bytes(frame)?;
+        let operation_count = request.get_header().operation_count;
         if request.get_header().bank_id == bank_id {
             self.pending_requests.push(request);
         } else {
@@ -54,7 +56,7 @@ impl AdmissionStage {
                 ..refusal
             });
         }
-        Ok(())
+        Ok(operation_count)
     }
 
     /// Verifies the batch.

@@ -137,11 +137,29 @@ impl<Id: Copy + Ord> BankStage<Id> {
         connections: &mut impl ConnectionTable<Id = Id>,
         bank_id: BankId,
     ) {
+        self.update_limiter(connections, bank_id, RequestLimiter::record_request);
+    }
+
+    /// Makes the operations of `bank_id` count toward its rate for a while, because its look-ups were throttled.
+    pub fn limit_operation_rate(
+        &mut self,
+        connections: &mut impl ConnectionTable<Id = Id>,
+        bank_id: BankId,
+    ) {
+        self.update_limiter(connections, bank_id, RequestLimiter::limit_operations);
+    }
+
+    fn update_limiter(
+        &mut self,
+        connections: &mut impl ConnectionTable<Id = Id>,
+        bank_id: BankId,
+        update: impl FnOnce(&mut RequestLimiter, Instant),
+    ) {
         let Some(bank) = self.banks.get_mut(&bank_id) else {
             return;
         };
         let now = connections.get_time();
-        bank.limiter.record_request(now);
+        update(&mut bank.limiter, now);
         if let Some(duration) = bank.limiter.get_required_pause(now) {
             for &(_, id) in &bank.sessions {
                 self.pauses.pause_connection(connections, id, duration);
@@ -164,9 +182,14 @@ impl<Id: Copy + Ord> BankStage<Id> {
         let byte_count = frame.len();
         self.credit_events
             .push((key, CreditEvent::Request { byte_count }));
-        if let Err(error) = self.admission.handle_frame(bank_id, session_id, frame) {
-            tracing::debug!(%bank_id, %error, "malformed request");
-            connections.close_connection(id);
+        match self.admission.handle_frame(bank_id, session_id, frame) {
+            Ok(operation_count) => self.update_limiter(connections, bank_id, |limiter, now| {
+                limiter.record_operations(operation_count, now)
+            }),
+            Err(error) => {
+                tracing::debug!(%bank_id, %error, "malformed request");
+                connections.close_connection(id);
+            }
         }
     }
 

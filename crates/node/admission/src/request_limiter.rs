@@ -1,6 +1,7 @@
 //! The limit on one bank's requests per second, which bounds its share of signature verification.
 //!
-//! It counts requests, not operations. The SDK batches, so it stays far below the limit.
+//! The SDK batches, so it stays far below the limit. Operations count only while the bank exceeds its budget for
+//! look-ups: that budget acts after ordering, so the look-ups that it throttles could otherwise saturate execution.
 
 use std::time::{Duration, Instant};
 
@@ -10,11 +11,16 @@ use heronfield_protocol::TokenBucket;
 const REQUEST_INTERVAL: Duration = Duration::from_micros(100);
 /// How far a bank may run ahead of the sustained rate: 1,000 requests.
 const BURST_DURATION: Duration = Duration::from_millis(100);
+/// The inverse of 200,000 operations per second, four times the look-ups that the default budget allows.
+const OPERATION_INTERVAL: Duration = Duration::from_micros(5);
+/// How long operations count after a throttled look-up.
+const OPERATION_LIMIT_DURATION: Duration = Duration::from_secs(1);
 
 /// A token bucket with a pause in place of a refusal.
 pub(crate) struct RequestLimiter {
     bucket: TokenBucket,
     origin: Instant,
+    operations_limited_until: Instant,
 }
 
 impl RequestLimiter {
@@ -22,12 +28,28 @@ impl RequestLimiter {
         Self {
             bucket: TokenBucket::new(BURST_DURATION),
             origin: now,
+            operations_limited_until: now,
         }
     }
 
     pub fn record_request(&mut self, now: Instant) {
         self.bucket
             .charge_cost(REQUEST_INTERVAL, now.saturating_duration_since(self.origin));
+    }
+
+    /// Charges the operations of a request, beyond what [`Self::record_request`] has charged.
+    pub fn record_operations(&mut self, operation_count: u16, now: Instant) {
+        if now < self.operations_limited_until {
+            let cost =
+                (OPERATION_INTERVAL * operation_count.into()).saturating_sub(REQUEST_INTERVAL);
+            self.bucket
+                .charge_cost(cost, now.saturating_duration_since(self.origin));
+        }
+    }
+
+    /// Makes operations count for [`OPERATION_LIMIT_DURATION`].
+    pub fn limit_operations(&mut self, now: Instant) {
+        self.operations_limited_until = now + OPERATION_LIMIT_DURATION;
     }
 
     /// Returns how long the bank's connections must not be read.
@@ -60,5 +82,26 @@ mod tests {
             limiter.get_required_pause(now),
             Some(500 * REQUEST_INTERVAL)
         );
+    }
+
+    #[test]
+    fn count_operations_only_for_a_second_after_a_throttled_lookup() {
+        let start = Instant::now();
+        let mut limiter = RequestLimiter::new(start);
+        let send_burst = |limiter: &mut RequestLimiter, offset_ms| {
+            let now = start + Duration::from_millis(offset_ms);
+            for _ in 0..10 {
+                limiter.record_request(now);
+                limiter.record_operations(4000, now);
+            }
+            limiter.get_required_pause(now)
+        };
+        assert_eq!(send_burst(&mut limiter, 0), None);
+        limiter.limit_operations(start);
+        assert_eq!(
+            send_burst(&mut limiter, 500),
+            Some(Duration::from_millis(100))
+        );
+        assert_eq!(send_burst(&mut limiter, 1000), None);
     }
 }

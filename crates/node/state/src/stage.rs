@@ -122,6 +122,8 @@ pub enum StateAction {
     },
     /// Update connection admission: every bank, after a load and whenever a key changes.
     BankKeys(Vec<BankKeys>),
+    /// Tell admission that the bank has exceeded its budget for look-ups.
+    LookupsThrottled(BankId),
     /// Publish this in the replica's status. `None` withdraws it.
     Archive(Option<ArchiveStatus>),
     /// Publish this in the replica's status. `None` withdraws it.

@@ -22,6 +22,7 @@ pub enum BankLoopInput {
     Send(AddressedMessage),
     Broadcast(BankMessage),
     CheckKeys(BankId),
+    LimitOperations(BankId),
 }
 
 pub struct BankLoop {
@@ -92,6 +93,9 @@ impl BankLoop {
                     for addressed in self.stage.address_all_sessions(&message) {
                         outputs.extend(self.send_message(connections, addressed));
                     }
+                }
+                BankLoopInput::LimitOperations(bank_id) => {
+                    self.stage.limit_operation_rate(connections, bank_id)
                 }
                 BankLoopInput::CheckKeys(bank_id) => {
                     self.stage

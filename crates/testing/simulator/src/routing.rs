@@ -200,6 +200,9 @@ impl Simulation {
             StateAction::Details(status) => self.machines[machine].details_status = status,
             StateAction::Count(counter) => self.coverage.count_path(counter.get_name()),
             StateAction::BankKeys(updates) => self.update_bank_keys(machine, updates),
+            StateAction::LookupsThrottled(bank_id) => {
+                self.queue_bank_input(machine, bank_id, BankLoopInput::LimitOperations(bank_id))
+            }
             // No simulated bank subscribes.
             StateAction::Publish(..) => {}
         }

@@ -76,6 +76,13 @@ pub(super) struct Requester<'a> {
     is_copy: bool,
 }
 
+impl Requester<'_> {
+    /// Returns whether the request is neither a recorded copy nor an operator's.
+    pub fn is_original_of_bank(self) -> bool {
+        self.header.bank_id != BankId::OPERATORS && !self.is_copy
+    }
+}
+
 /// A part of a bank's debt. Each refills at the speed of block time.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Bucket {
@@ -221,8 +228,7 @@ impl ReadBudgets {
     /// Ends a request that has raised the debt of its bank to `debt_us`.
     pub fn finish_charged_request(&mut self, requester: Requester<'_>, debt_us: u64) {
         if self.rules.limits_request_copies
-            && requester.header.bank_id != BankId::OPERATORS
-            && !requester.is_copy
+            && requester.is_original_of_bank()
             && debt_us >= self.get_max_copy_debt()
         {
             self.charged_requests.insert(requester.digest_prefix);
@@ -288,9 +294,7 @@ impl ReadBudgets {
 
     /// Returns whether [`Self::admit_operation`] would admit any number of operations of any kind.
     pub fn is_unrestricted(&self, requester: Requester<'_>, debt_us: u64) -> bool {
-        requester.header.bank_id != BankId::OPERATORS
-            && !requester.is_copy
-            && debt_us < self.parameters.read_budget_us / 2
+        requester.is_original_of_bank() && debt_us < self.parameters.read_budget_us / 2
     }
 
     pub fn charge_read(

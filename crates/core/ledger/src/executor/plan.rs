@@ -1,12 +1,12 @@
 //! The first phase of a block: decode its requests and find the earlier records of their ids.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use heronfield_protocol::record::RecordHeader;
 use heronfield_protocol::{BankId, BlockContext, Operation, OperationId};
 
-use super::budget::ReadBudgets;
+use super::budget::{Bucket, ReadBudgets};
 use super::decoded_block::{Candidate, CandidateKind, DecodedBlock, Step, get_end_key, get_id};
 use super::expired_ids::{add_expired_candidates, may_have_expired};
 use super::id_import::PendingImport;
@@ -28,6 +28,7 @@ pub(super) struct BlockPlan<'a> {
     pub first_id_index: u64,
     pub pending_import: Option<PendingImport>,
     pub budgets: ReadBudgets,
+    pub throttled_bank_ids: BTreeSet<BankId>,
 }
 
 impl<'a> BlockPlan<'a> {
@@ -62,6 +63,7 @@ impl<'a> BlockPlan<'a> {
                 .unwrap_or(tables.get_first_retained_index()),
             pending_import: PendingImport::find_import(executor, context, reader),
             budgets: ReadBudgets::new(executor.parameters, tables, context),
+            throttled_bank_ids: BTreeSet::new(),
         };
         if reader.get_first_id_index().is_some() {
             add_expired_candidates(&mut plan.block, reader);
@@ -153,6 +155,10 @@ impl<'a> BlockPlan<'a> {
                 let bucket = self.budgets.select_bucket(operation);
                 if !self.budgets.admit_operation(requester, debt, operation) {
                     *step = Step::Throttled;
+                    if bucket == Bucket::Lookups && requester.is_original_of_bank() {
+                        self.throttled_bank_ids
+                            .insert(request.content.header.bank_id);
+                    }
                 } else if self.budgets.costs_query(tables, operation) {
                     self.budgets.charge_query(bank_index, bucket, operation);
                     debt = self.budgets.get_debt(tables, bank_index);

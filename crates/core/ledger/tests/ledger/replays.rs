@@ -96,3 +96,30 @@ fn keep_a_subscription_despite_a_copy_of_the_one_that_it_replaced() {
     assert_ne!(digests[0], digests[1]);
     assert_eq!(digests[3], digests[1]);
 }
+
+#[test]
+fn report_a_bank_for_throttled_lookups_but_not_for_copies_or_resends() {
+    let mut ledger = TestLedger::new(Parameters {
+        recent_read_cost_us: 10_000,
+        ..Parameters::default()
+    });
+    let write = ledger.build_write(build_transfer_command(1, 2, 1));
+    ledger.submit_write(1, &write);
+    let mut list_reported_banks = |operation: &Operation<'_>, operation_count, copy_count| {
+        ledger.now.0 += 1_000_000;
+        let request = ledger.build_request(1, &vec![operation.clone(); operation_count]);
+        let output = ledger
+            .try_execute_block(&vec![request; copy_count])
+            .unwrap();
+        let outcomes = decode_reply(output.replies.last().unwrap(), operation_count);
+        assert_eq!(outcomes.last().unwrap().result, ResultCode::Throttled);
+        Vec::from_iter(output.throttled_bank_ids)
+    };
+    let lookup = build_lookup(&write);
+    assert_eq!(list_reported_banks(&lookup, 100, 1), [BankId(1)]);
+    assert_eq!(list_reported_banks(&lookup, 1, 100), []);
+    assert_eq!(
+        list_reported_banks(&Operation::Write(write.clone()), 100, 1),
+        []
+    );
+}

@@ -25,6 +25,8 @@ pub(super) enum BankCommand {
     Broadcast(BankMessage),
     /// Closes the bank's connections whose key is no longer in the directory.
     CheckKeys(BankId),
+    /// See [`BankStage::limit_operation_rate`].
+    LimitOperations(BankId),
 }
 
 pub(super) struct BankLoop {
@@ -103,6 +105,9 @@ impl Handler for BankLoop {
             BankCommand::Send(messages) => self.send_messages(connections, messages),
             BankCommand::Broadcast(message) => {
                 self.send_messages(connections, self.stage.address_all_sessions(&message))
+            }
+            BankCommand::LimitOperations(bank_id) => {
+                self.stage.limit_operation_rate(connections, bank_id)
             }
             BankCommand::CheckKeys(bank_id) => {
                 let directory = self.router.bank_keys.read();

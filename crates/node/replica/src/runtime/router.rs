@@ -121,6 +121,11 @@ impl Router {
         }
     }
 
+    pub fn limit_operation_rate(&self, bank_id: BankId) {
+        self.bank_loops[self.get_bank_loop_index(bank_id)]
+            .send_command(BankCommand::LimitOperations(bank_id));
+    }
+
     pub fn send_to_wal(&self, command: WalCommand) {
         let _ = self.wal_queue.send(WorkerMessage::Input(command));
     }

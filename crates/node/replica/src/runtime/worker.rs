@@ -192,6 +192,7 @@ fn perform_state_action(router: &Router, action: StateAction) {
             });
         }
         StateAction::BankKeys(updates) => router.update_bank_keys(updates),
+        StateAction::LookupsThrottled(bank_id) => router.limit_operation_rate(bank_id),
         StateAction::Archive(archive) => router.status.set_archive(archive),
         StateAction::Details(details) => router.status.set_details(details),
         StateAction::Count(counter) => router.metrics.count_state_event(counter),

@@ -268,6 +268,10 @@ impl Execution {
                 block.view,
             )));
         }
+        if committed.replier.is_some() {
+            let bank_ids = output.throttled_bank_ids.into_iter();
+            actions.extend(bank_ids.map(StateAction::LookupsThrottled));
+        }
         let records = Bytes::from(output.records.into_boxed_slice());
         if let Some(feed_block) = output.feed_block {
             let input = FeedInput::new(committed, feed_block, records.clone());

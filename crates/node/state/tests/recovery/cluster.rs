@@ -187,7 +187,7 @@ impl Cluster {
             StateAction::BankKeys(banks) => assert!(banks.iter().any(|bank| bank.keys.len() == 1)),
             StateAction::Archive(status) => replica.archive = status,
             StateAction::Details(status) => replica.details = status,
-            StateAction::Publish(..) => {}
+            StateAction::Publish(..) | StateAction::LookupsThrottled(_) => {}
             StateAction::Replies(_) if replica.may_diverge => {}
             StateAction::Replies(replies) => {
                 for addressed in replies {

@@ -296,3 +296,70 @@ fn get_refusal_pause(reason: RefusalReason) -> Option<Duration> {
         RefusalReason::NotReady => None,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use heronfield_protocol::{Digest, Request, RequestHeader, Route, SigningKey, Timestamp};
+
+    use super::*;
+    use crate::CreditScheduler;
+
+    struct PausedConnections(Instant, BTreeSet<u32>);
+
+    impl ConnectionTable for PausedConnections {
+        type Id = u32;
+
+        fn get_time(&self) -> Instant {
+            self.0
+        }
+
+        fn get_queued_size(&self, _: u32) -> Option<usize> {
+            Some(0)
+        }
+
+        fn set_paused(&mut self, id: u32, is_paused: bool) {
+            match is_paused {
+                true => self.1.insert(id),
+                false => self.1.remove(&id),
+            };
+        }
+
+        fn close_connection(&mut self, _: u32) {}
+    }
+
+    #[test]
+    fn pause_only_the_bank_whose_lookups_were_throttled_for_its_operations() {
+        let (cluster_id, key) = (ClusterId(Digest([7; 32])), SigningKey::from_seed([1; 32]));
+        let mut connections = PausedConnections(Instant::now(), BTreeSet::new());
+        let mut stage = BankStage::new(cluster_id, CreditScheduler::new_shared(connections.0));
+        let headers = [1, 2].map(|bank_id| RequestHeader {
+            bank_id: BankId(bank_id),
+            public_key: key.get_public_key(),
+            session_id: SessionId(5),
+            route: Route::BROADCAST,
+            nonce: 0,
+            expires_at: Timestamp(1),
+            operation_count: 4096,
+        });
+        for header in headers {
+            let session = BankSession {
+                bank_id: header.bank_id,
+                session_id: header.session_id,
+                public_key: header.public_key,
+            };
+            let id = header.bank_id.0;
+            stage.add_session(&mut connections, id, session, &KeyDirectory::default());
+        }
+        stage.limit_operation_rate(&mut connections, BankId(2));
+        for header in headers {
+            let request = Request::build_signed(header, b"payload", cluster_id, &key).unwrap();
+            let (id, sender) = (header.bank_id.0, (header.bank_id, header.session_id));
+            for _ in 0..6 {
+                stage.handle_frame(&mut connections, id, sender, request.as_bytes());
+            }
+        }
+        assert_eq!(connections.1, BTreeSet::from([2]));
+    }
+}

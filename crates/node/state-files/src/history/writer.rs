@@ -1,8 +1,9 @@
 //! Appends records to the open segment and maintains the history's Merkle roots.
 //!
-//! Writes are direct and cover whole sectors, so the last sector of the open segment ends with zeros
-//! and is rewritten as it fills. The rewrite keeps the earlier bytes of that sector, so tearing
-//! it damages nothing that was synced.
+//! Writes go through the page cache, so that free memory serves the look-ups of ids that are minutes old, and
+//! those do not compete with the WAL for the disk. They cover whole sectors, which spares the kernel a read. So
+//! the last sector of the open segment ends with zeros and is rewritten as it fills. The rewrite keeps the earlier
+//! bytes of that sector, so tearing it damages nothing that was synced.
 //!
 //! The writer keeps the whole open segment in memory. Its newest records are not certified, so no peer
 //! could repair its file.
@@ -128,7 +129,7 @@ impl HistoryWriter {
         let offset = self.synced_length - self.synced_length % SECTOR_SIZE;
         self.buffer.set_length(length.next_multiple_of(SECTOR_SIZE));
         self.buffer[length..].fill(0);
-        file.write_bulk_at(offset as u64, &self.buffer[offset..])?;
+        file.write_at(offset as u64, &self.buffer[offset..])?;
         if self.open_index.is_sealed() {
             file.set_length(length as u64)?;
         }
@@ -175,5 +176,46 @@ impl HistoryWriter {
     fn publish_open_segment(&self) {
         let index = Arc::new(self.open_index.clone());
         self.store.publish_segment(self.get_open_number(), index);
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use heronfield_protocol::Parameters;
+    use heronfield_storage::OsFileSystem;
+
+    use super::*;
+
+    /// Returns the `read_bytes` line of this thread's I/O statistics, if the kernel keeps them.
+    fn read_device_bytes() -> Option<String> {
+        let text = std::fs::read_to_string("/proc/thread-self/io").ok()?;
+        let line = text.lines().find(|line| line.starts_with("read_bytes"));
+        line.map(str::to_owned)
+    }
+
+    #[test]
+    fn read_new_records_without_reading_the_device() {
+        let root = tempfile::tempdir().unwrap();
+        let geometry = Geometry::new(&Parameters::default());
+        let directory = Directory::new(Arc::new(OsFileSystem), root.path());
+        let store = Arc::new(HistoryStore::new(geometry, directory.clone()));
+        let mut writer =
+            HistoryWriter::open_history(geometry, directory, store.clone(), Vec::new(), &[], 0)
+                .unwrap();
+        // 63 encodes a length of 31.
+        let record = [63; 32];
+        // A first read loads the code, whose page faults would count too.
+        let mut read_new_record = |record_index| {
+            writer.append_records(&record.repeat(1024)).unwrap();
+            writer.sync_records().unwrap();
+            let bytes_before = read_device_bytes();
+            let records = store.read_records(record_index..record_index + 1).unwrap();
+            let bytes_after = read_device_bytes();
+            assert_eq!(records[..], record);
+            (bytes_before, bytes_after)
+        };
+        read_new_record(500);
+        let (bytes_before, bytes_after) = read_new_record(1500);
+        assert_eq!(bytes_before, bytes_after);
     }
 }

@@ -124,3 +124,27 @@ One run each with 25 million accounts, four replicas and files in memory, on a b
 
 `bank init` wrote the whole opening state only to compare its root, and no longer does. `account list` had printed nothing for 13 million accounts after 30 s. It read one page per commit and built its table in memory;
 it now reads four pages at a time and prints row by row. That was not timed again, and the bank's budget for queries limits it to 100,000 accounts a second.
+
+## Restarts under load with 25 million accounts
+
+`national restart before` is no liveness bug. With 40 s of load on a quiet machine it ended: reading took 6.6 s, and the replica was ready after 32.7 s, of which 12 were the load, 5 a transfer and 16 the queued blocks. The load's own p99 was 6.4 s.
+Its default of 180 s, the prefill and the opening reads together exceed five minutes, which probably explains the earlier timeout.
+
+Two further runs had an image per 20 million records, and a replica that was down for 10 s with its page cache intact:
+
+| History writes | Verified | Ready | Blocks per second meanwhile |
+|---|---|---|---|
+| Past the page cache | Not within 32 s | | 70 to 310 |
+| [Through it](old-reads.md#the-cause-of-the-tail), and no read-ahead by the kernel | 5 s | 8 s | 350 |
+
+In the first, 6 to 17 cores were idle and the whole network slowed down, which points to the one disk that seven replicas, their old reads and their images share. One run each cannot exclude a slow host.
+
+Executing the queued blocks is bound by one thread: in a run whose backlog consisted of reads of accounts, it was on a core 100% of the time, and the checkpoint and history stages under 7%.
+A backlog of B seconds takes B × u / (1 - u) at a utilization u of execution, so the 60 to 100% of the separate machines explain their 4 to 39 s. Two remedies are unbuilt:
+another transfer while each halves the lag, since a record replays in 47 ns and executes in about 2 µs; and skipping the reads that a replica does not answer.
+
+## The projection, corrected
+
+The first projection counted one image interval of records, as a prefill has. A running network stores two, because the older image must stay usable, and a start verifies both. A week of ids adds 27 GB of filters.
+So 250 million accounts take 16 s for the accounts, 94 s for 2 billion records and 12 s for the filters: 122 s, where reading alone takes 93 s and the goal allows 119 s. The disk dominates.
+Their memory is 0.8 GB, 40 GB of accounts, 7 GB for 700 million retained records, 1 GB of page hashes and 29 GB of ids. Verifying the older interval after the replica is ready would save about 47 s.

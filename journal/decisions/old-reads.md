@@ -71,3 +71,46 @@ The old ids' p99 was 353 to 400 ms for bank 1 and 388 to 399 ms for the others, 
 Both builds used 22 of the 32 cores over the run, and more during the old ids. Still to be separated: a lack of cores, the step in the load at 10 s, and the first reads of pages that were written past the page cache. Percentiles per second would show it.
 
 One run of `flood:lookups` gave the other banks a p50 of 532 ms and a p99 of 1,574 ms. The earlier build was not run, so the cause may be the lower price of old pages, the second plan of each block, or neither.
+
+## The cause of the tail
+
+`old-ids`, cut to 18 s, with the latencies of each second beside the counters of the disk and of one follower's threads. Seven replicas shared one virtual disk and 32 EPYC vCPUs.
+The latencies are the p50 and p99 in ms of all calls of the 1,799 small banks. Each row is one run; before the old ids the p99 was 52 to 76 ms, or up to 125 ms with over 4 cores of steal.
+
+| Variant | Steal, cores | First second of old ids | Its disk reads, MB, and mean WAL sync | p99 of each later second |
+|---|---|---|---|---|
+| As before | 0.3 | 331, 511 | 19,353, 284, 3.7 ms | 111 to 185 |
+| As before | 5 | 479, 766 | 17,099, 287, 7.8 ms | 992 to 1,306 |
+| No read-ahead by the kernel (`POSIX_FADV_RANDOM`) | 2.5 | 432, 633 | 33,626, 215, 5.3 ms | 200 to 523 |
+| **History written through the page cache** | 0.2 | 75, 130 | None added, 0.8 ms | 105 to 130 |
+| The same | 1.5 | 89, 146 | None added, 1.3 ms | 129 to 278 |
+| The same | 4 | 258, 461 | None added, 2.3 ms | 212 to 486 |
+| All files in memory | 1.7 | 73, 119 | | 95 to 108 |
+| Control: 50,000 more new transfers in place of the old ids | 2 | 64, 103 | None added, 1.1 ms | 95 to 116 |
+
+So there were three causes.
+
+1. **The first read of each page.** The history was written past the page cache, so all seven replicas read its last seconds back at once, from the disk of their WALs. That one second decided the run's p99.
+   The history now goes through the page cache. The benchmark's ids are therefore served from memory, as are ids that are minutes old on a real machine. Older ones still need the disk, and the first two rows show what a sudden 50,000 a second of those cost here.
+2. **Any 50% more load.** The control raises the p50 from 51 to 68 ms and the p99 to 1.7 times its value, without one old read. So the goal of 1.25 times is not within reach of the read path on this machine. The step is about one round trip, which suggests the SDK's batching or its routes; that was not separated.
+3. **Cores.** With old ids 6 of 32 are idle. Execution is then on a core for 37% of the time, against 23% in the control, and waits for one for another 33%. The read threads take 0.56 cores per replica, or 11 µs per read.
+   Once that sum nears 100%, as it does with 3 or more cores of steal, execution queues. With the page cache it is almost never blocked otherwise.
+
+In a `perf` profile on a busy machine, the read threads spent about 40% on hashing a page and its allocations and 17% on copying it from the kernel. A checksum per page would so save under 2 of the 26 cores, and was again not built.
+Execution's largest item, at a fifth, was decoding requests and probing the table of ids, which it does twice per block.
+
+## The flood of look-ups
+
+Both guesses above were wrong: that flood reads only recent records, so it pays no old price and starts no second plan.
+The budget acts after ordering. Three banks sent 450,000 look-ups a second even on a busy machine, of which it allows 150,000, and each cost execution 0.6 µs on average.
+So execution was saturated. The leader's window follows only its own execution, and one follower was 154 blocks behind.
+
+| Option | Verdict |
+|---|---|
+| Skip the probes of a look-up that will be throttled | The flood would only run faster, until something else saturates |
+| A window that follows the quorum's execution | Right for every kind of flood, but it changes a message, and its queue alone is 140 ms. Not built |
+| Pause the bank for each throttled look-up | The feedback takes a commit, so it would alternate bursts of 8 MiB with pauses of seconds |
+| **For a second after a throttled look-up, count the bank's operations against its request rate** | 200,000 a second, in pauses of 20 ms. Copies of a request and throttled resends do not start it, so neither a faulty replica nor an outage slows a bank |
+
+With one binary and that limit off and on, the other banks' p50 and p99 were 892 and 2,437 ms, against 73 and 127 ms.
+Each replica counts by itself, so a bank that sends each one different requests gets several times the rate, within the followers' lanes. Floods of operations without a budget, such as reads of accounts, are as before.

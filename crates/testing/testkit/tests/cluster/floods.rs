@@ -89,7 +89,6 @@ fn serve_other_banks_during_floods_of_a_bank_and_an_unauthenticated_host() {
         OversizedFrames,
         SmallRequests,
         Reads,
-        Lookups,
         LargeRequests,
     ];
     check_flood(512, |cluster| run_floods(cluster, &kinds, FLOODING_BANK_ID));

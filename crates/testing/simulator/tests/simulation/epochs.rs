@@ -262,7 +262,12 @@ fn survive_power_loss_of_all_replicas_throughout_a_promotion_with_a_liar() {
 /// the state of the replicas 0 and 1, which lose power as they enter it.
 #[test]
 fn store_the_sealed_state_before_entering_the_epoch_on_a_peers_proof() {
-    let mut cluster = start_cluster_with(Settings::new(4), 1);
+    // With some timings the state is stored anyway, while the last WAL sync of the epoch ends.
+    (1..=16).for_each(lose_power_on_entry);
+}
+
+fn lose_power_on_entry(seed: u64) {
+    let mut cluster = start_cluster_with(Settings::new(4), seed);
     cluster.check_commits_resume();
     cluster.drop_messages(|_, receiver, message| {
         receiver != 2

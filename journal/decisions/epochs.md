@@ -33,6 +33,10 @@ The simulator's `membership` profile draws resizes, [observers](observers.md) an
 Of the 28 mutations added to [`mutations/`](../../mutations), three survived at first and got new tests: `skip-handshake-on-entry`, `rank-without-epoch` and `leave-before-seal-is-stored`.
 Removing the bound on joining voters changes nothing, because the bound on leaving voters implies it for up to three changes.
 
+A later run of 19 of them found that `leave-before-seal-is-stored` survived again, because its one seed no longer had the needed timing; the test now runs 16.
+The simulator's tests also missed `start-from-certificate` and `renew-record-per-epoch`, which now have directed ones. A first attempt at the latter restarted the peers to make them forget the replica's votes, and still missed it; dropping those votes works.
+They still miss `trust-any-passed-fence` and `accept-proof-before-reset`, which only unit tests check.
+
 An explicit-state model enumerates commits, fast commits that one replica sees, view changes, lost disks, proofs and a view reset. It assumes agreement within an epoch and a correct fence,
 and a quorum signs a checkpoint in one step. It checks the design, not the code.
 

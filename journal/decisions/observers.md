@@ -17,6 +17,6 @@ And a removed observer took 15 s to retire; it now does so with the proof. In on
 ## Limits
 
 - The budget is fixed and does not react to congestion, so operators must lower it on a slow link.
-- No observer has been measured at the full load or with a large state.
+- No observer has been measured with a large state. In one run at 70,000 transfers/s with 500,000 accounts on a busy machine, one stayed ready, was ready 13 s after a kill, and voted 125 ms after entering the epoch that promoted it.
 - An observer that has lost its disk is fenced after its promotion, like a voter, until a view change.
 - The simulator promotes observers only in a resize. A process test covers the replacement of a voter.

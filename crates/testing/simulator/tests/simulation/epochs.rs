@@ -10,6 +10,7 @@ use heronfield_simulator::command::Summary;
 use heronfield_simulator::{Crash, NodeId, Profile, Settings, Simulation};
 
 use crate::scenario::{SECOND, Scenario, start_cluster_with};
+use crate::voting_record::verify_replica_is_fenced;
 
 const SEED_COUNT: u64 = 120;
 
@@ -309,4 +310,80 @@ fn detect_a_rollback_of_a_disk_to_the_previous_epoch() {
     cluster.start_replica(2);
     cluster.verify_promises();
     assert_eq!(cluster.get_coverage().get_count("loss_reported_by_peer"), 1);
+}
+
+/// Starts epoch 1 with the same keys, and waits until all replicas are ready in it.
+fn renew_epoch(cluster: &mut Simulation) {
+    cluster.propose_replacement(3, &cluster.get_consensus_key(3));
+    cluster.wait_until(|cluster| {
+        let has_entered =
+            |machine| cluster.get_epoch(machine) == Epoch(1) && cluster.is_ready(machine);
+        cluster.list_machines().all(has_entered)
+    });
+}
+
+/// No peer has received its votes, so only its own record can fence it.
+#[test]
+fn fence_a_replica_that_has_lost_its_record_and_the_proof_of_its_epoch() {
+    let (mut cluster, erased) = (start_cluster_with(Settings::new(7), 1), 6);
+    cluster.drop_messages(move |sender, _, message| {
+        use PeerMessage::{Checkpoint, Commit, FastVote, Prepare, Report, Suspect, Timeout};
+        sender == erased
+            && matches!(
+                message,
+                Prepare(_)
+                    | Commit(_)
+                    | FastVote(_)
+                    | Report(_)
+                    | Suspect(_)
+                    | Timeout(_)
+                    | Checkpoint(_)
+            )
+    });
+    renew_epoch(&mut cluster);
+    cluster.check_commits_resume();
+    cluster.wipe_disk(erased);
+    cluster.erase_machine(erased);
+    cluster.set_message_filter(None);
+    verify_replica_is_fenced(&mut cluster, erased);
+}
+
+#[test]
+fn commit_in_the_next_epoch_after_more_than_f_replicas_have_lost_a_disk_in_turn() {
+    let mut cluster = start_cluster_with(Settings::new(4), 1);
+    for machine in 0..2 {
+        cluster.wipe_disk(machine);
+        cluster.start_replica(machine);
+        cluster.check_replicas_recover();
+    }
+    renew_epoch(&mut cluster);
+    cluster.verify_promises();
+}
+
+/// One replica enters the epoch on a certificate of the seal's view, and the others on one of a later view.
+#[test]
+fn enter_one_epoch_from_certificates_of_different_views() {
+    let mut cluster = start_cluster_with(Settings::new(4), 1);
+    cluster.check_commits_resume();
+    let (leader, first, view) = (
+        cluster.get_leader(),
+        cluster.get_follower(2),
+        cluster.get_view(),
+    );
+    cluster.drop_messages(move |sender, receiver, message| match message {
+        PeerMessage::Checkpoint(vote) => receiver != first && vote.statement.block.view == view,
+        PeerMessage::Heartbeat(_) | PeerMessage::Epoch(_) | PeerMessage::EpochProof(_) => {
+            sender == first
+        }
+        _ => false,
+    });
+    cluster.propose_replacement(3, &cluster.get_consensus_key(3));
+    cluster.wait_until(|cluster| cluster.get_epoch(first) == Epoch(1));
+    cluster.crash_replica(first, Crash::Kill);
+    assert_eq!(cluster.get_epoch(leader), Epoch(0));
+    cluster.restart_replicas([leader], Crash::Kill);
+    cluster.wait_until(|cluster| cluster.get_epoch(leader) == Epoch(1));
+    cluster.set_message_filter(None);
+    cluster.start_replica(first);
+    cluster.verify_promises();
 }

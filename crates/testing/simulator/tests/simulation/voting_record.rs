@@ -87,7 +87,7 @@ fn repeat_recorded_votes_after_three_replicas_crash_between_voting_and_committin
 }
 
 /// Restarts `machine` and checks that it signs no vote or timeout in the current view.
-fn verify_replica_is_fenced(cluster: &mut Simulation, machine: NodeId) {
+pub fn verify_replica_is_fenced(cluster: &mut Simulation, machine: NodeId) {
     let view = cluster.get_view();
     let messages = cluster.record_messages();
     cluster.start_replica(machine);

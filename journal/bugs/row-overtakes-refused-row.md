@@ -13,3 +13,6 @@ A second submission with another key then paid that row last. ISO 20022 document
 The ledger now has `RequireOrder`, one operation per request. After a write that is refused but may execute later, it answers `skipped` to each unused id, and still answers repeats.
 So a row that was paid before keeps its outcome. `too_old`, `id_used` and another bank's account stop nothing, because those rows can never be paid.
 A request that is refused as a whole ends the call. Under rules 3 the operation is `malformed`, so the SDK sends the request again without it, and never shares such a request with other calls.
+
+A test on real processes then found a path around it. An ISO 20022 payment that shares its id with another debtor agent's is sent again under its agent id, in a second call,
+and was paid ahead of a payment that the first call had deferred. After a deferral or a timeout, that call now only looks its payments up.

@@ -2,9 +2,9 @@
 
 use std::sync::atomic::Ordering;
 
-use heronfield_client::Client;
+use heronfield_client::{CallResult, Client, ClientError, OutcomeUnknown, get_result_code};
 use heronfield_formats::time::check_not_in_future;
-use heronfield_protocol::{PaymentKey, Timestamp};
+use heronfield_protocol::{PaymentKey, ResultCode, Timestamp};
 use heronfield_submission::Progress;
 use heronfield_submission::execution::WriteStatus;
 
@@ -18,7 +18,7 @@ use super::refused_ids::record_refusals;
 use super::reused_ids::{record_reused_ids, verify_status_requests};
 use super::shared_ids::{prepare_agent_attempts, verify_debtor_agents};
 use super::status::{build_payment_status, build_status};
-use super::{Document, IsoError, TransactionStatus};
+use super::{Document, IsoError, Transaction, TransactionStatus};
 
 /// What [`process_document`] keeps between the documents of one bank, to save round trips.
 #[derive(Debug, Default)]
@@ -58,6 +58,7 @@ pub async fn process_document(
         report_progress(Progress::Submitting(count))
     })
     .await;
+    let skip_error = find_skip_error(transactions, &answers);
     let (indexes, mut agent_attempts) =
         prepare_agent_attempts(client, transactions, &mut answers).await;
     let check = cache.earlier_transfers.withhold_duplicates(
@@ -66,7 +67,8 @@ pub async fn process_document(
         &mut agent_attempts,
         &report_progress,
     );
-    if let Err(error) = check.await {
+    // The second attempts are another ordered call, so the ledger cannot keep them behind the first.
+    if let Some(error) = check.await.err().or(skip_error) {
         let status = TransactionStatus::from_answer(&Err(error));
         agent_attempts
             .iter_mut()
@@ -114,6 +116,16 @@ pub async fn process_document(
     let report_actions = |count| report_progress(Progress::Submitting(transactions.len() + count));
     statuses.extend(execute_actions(client, &directory, &document.actions, report_actions).await);
     Ok(statuses)
+}
+
+/// Returns the answer of a new payment that follows `transactions`, if one of those may still execute.
+fn find_skip_error(transactions: &[Transaction], answers: &[CallResult]) -> Option<ClientError> {
+    let is_deferred = |(transaction, answer): (&Transaction, &CallResult)| {
+        transaction.get_payment().is_some()
+            && get_result_code(answer).is_none_or(ResultCode::is_deferral)
+    };
+    let has_deferral = transactions.iter().zip(answers).any(is_deferred);
+    has_deferral.then(|| OutcomeUnknown::Indeterminate(ResultCode::Skipped).into())
 }
 
 fn check_document(document: &Document, now: Timestamp) -> Result<(), IsoError> {

@@ -11,7 +11,7 @@ mod postings;
 mod proposals;
 mod queue;
 mod receipts;
-mod roles;
+pub mod roles;
 mod scheme;
 mod statements;
 

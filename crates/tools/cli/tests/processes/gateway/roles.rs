@@ -10,7 +10,7 @@ use super::{Gateway, build_transfer, generate_id, set_field};
 use crate::support::{BackgroundCommand, CSV_HEADER, IsoPayment, TestCluster, wait_until};
 
 /// Adds a key to bank 1, and writes its configuration to `NAME/bank.toml`.
-fn add_key(cluster: &TestCluster, name: &str, options: &str) {
+pub fn add_key(cluster: &TestCluster, name: &str, options: &str) {
     for arguments in [
         format!("keys bank {name} --bank-id 1"),
         format!("bank add-key {name}/bank.key {options} --config bank-1/bank.toml"),

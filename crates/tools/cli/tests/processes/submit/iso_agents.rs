@@ -1,6 +1,7 @@
 //! Equal ids that different agents have assigned: indirect participants, and the senders of incoming payments.
 
 use super::{format_balance, list_values, write_file};
+use crate::gateway::roles::add_key;
 use crate::support::{IsoPayment, TestCluster};
 
 /// `identifier` is a BIC or a member id.
@@ -53,9 +54,14 @@ fn format_request(payment: IsoPayment, agents: &str) -> String {
 
 /// Submits `text` as `bank_id`, and returns its statuses, reason codes and sequence numbers.
 fn submit_document(cluster: &TestCluster, bank_id: u32, text: &str) -> String {
+    submit_with_key(cluster, &format!("bank-{bank_id}"), text)
+}
+
+/// Like [`submit_document`], with the `bank.toml` in `key_directory`.
+fn submit_with_key(cluster: &TestCluster, key_directory: &str, text: &str) -> String {
     write_file(cluster, "message.xml", text);
     let result = cluster.run_command(&format!(
-        "submit message.xml --config bank-{bank_id}/bank.toml"
+        "submit message.xml --config {key_directory}/bank.toml"
     ));
     let report = cluster.read_file(result.parse_json()["result_file"].as_str().unwrap());
     ["TxSts", "Cd", "ClrSysRef"]
@@ -107,6 +113,47 @@ fn settle_equal_ids_of_different_debtor_agents_once_each() {
         )
         .expect_failure("transaction 5 has the id of transaction 2");
     assert_eq!(cluster.read_balance(2), format_balance(1400));
+}
+
+#[test]
+fn settle_nothing_under_an_agent_id_ahead_of_a_deferred_payment() {
+    let cluster = TestCluster::start_cluster("");
+    add_key(
+        &cluster,
+        "payer",
+        "--roles pay --max-amount 10 --currency EUR",
+    );
+    let payments = [
+        ("AAAADEFF", "1.00"),
+        ("BBBBDEFF", "2.00"),
+        ("CCCCDEFF", "4.00"),
+    ];
+    let [first, settled, unsent] =
+        payments.map(|(agent, amount)| format_sponsored_payment(agent, amount));
+    cluster.expect_status_report(&format!("<E>{first}{settled}</E>"), 0, &["ACSC"]);
+    let above_limit = format_sponsored_payment("AAAADEFF", "16.00").replace("TILL01", "TILL02");
+    let text = format!("<E>{above_limit}{settled}{unsent}</E>");
+    let statuses = submit_with_key(&cluster, "payer", &text);
+    assert!(
+        statuses.starts_with("PDNG ACSC PDNG "),
+        "statuses={statuses}"
+    );
+    assert_eq!(cluster.read_balance(2), format_balance(300));
+
+    let statuses = submit_document(&cluster, 1, &text);
+    assert!(
+        statuses.starts_with("ACSC ACSC ACSC "),
+        "statuses={statuses}"
+    );
+    assert_eq!(cluster.read_balance(2), format_balance(2300));
+    for (agent, amount) in payments {
+        let payment = IsoPayment {
+            amount,
+            ..IsoPayment::FIRST
+        };
+        let request = format_request(payment, &format_agent("DbtrAgt", agent));
+        cluster.expect_status_report(&request, 0, &["ACSC"]);
+    }
 }
 
 #[test]

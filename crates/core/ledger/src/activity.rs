@@ -91,9 +91,9 @@ pub trait PageSource: IndexSource + Sync {
         Ok(None)
     }
 
-    /// Returns the verified details of the record at `record_index`, or `None` if this replica lacks them.
-    fn read_details(&self, _record_index: u64, _details: &DetailsRef) -> Option<Vec<u8>> {
-        None
+    /// Returns the verified details of each record index, or `None` where this replica lacks them.
+    fn read_details(&self, references: &[(u64, DetailsRef)]) -> Vec<Option<Vec<u8>>> {
+        vec![None; references.len()]
     }
 
     /// Maps `items` in order. `function` reads from the source, so the calls should overlap.

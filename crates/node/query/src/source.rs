@@ -124,11 +124,8 @@ impl PageSource for HistorySource {
         build_receipt(self, record_index)
     }
 
-    fn read_details(&self, record_index: u64, details: &DetailsRef) -> Option<Vec<u8>> {
-        self.context
-            .store
-            .details
-            .read_details(record_index, details)
+    fn read_details(&self, references: &[(u64, DetailsRef)]) -> Vec<Option<Vec<u8>>> {
+        self.context.store.details.read_details(references)
     }
 
     fn map_all<T: Sync, R: Send>(&self, items: &[T], function: impl Fn(&T) -> R + Sync) -> Vec<R> {

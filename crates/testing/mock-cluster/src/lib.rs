@@ -79,6 +79,8 @@ pub enum Behavior {
     },
     /// Counts queries and answers none.
     IgnoresQueries,
+    /// Counts and ignores a query for details that names one replica, and answers `too_old` to any other.
+    IgnoresSingleReplicaQueries,
     /// Answers `throttled` for this long after its first request, and then nothing.
     ThrottlesFor(Duration),
     /// Is in the first view after a reset, and answers a query with a receipt of the history after this reset.
@@ -124,8 +126,10 @@ impl MockReplica {
         if self.behavior == Behavior::HasArchiveGap {
             return Outcome::new(ResultCode::HistoryUnavailable, 0);
         }
-        if self.behavior == Behavior::LacksHistory
-            && !matches!(operation, Operation::Query(ActivityQuery::Subscribe { .. }))
+        if matches!(
+            self.behavior,
+            Behavior::LacksHistory | Behavior::IgnoresSingleReplicaQueries
+        ) && !matches!(operation, Operation::Query(ActivityQuery::Subscribe { .. }))
         {
             return Outcome::new(ResultCode::TooOld, 0);
         }
@@ -374,6 +378,13 @@ impl Handler for MockReplica {
         };
         let reply = encode_value(&BankMessage::Reply(reply));
         let first_request_at = *self.first_request_at.get_or_insert_with(Instant::now);
+        let is_ignored_query = match operations.first() {
+            Some(Operation::Query(ActivityQuery::ReadDetails { repliers, .. })) => {
+                self.behavior == Behavior::IgnoresQueries || repliers.list_replicas().count() == 1
+            }
+            Some(Operation::Query(_)) => self.behavior == Behavior::IgnoresQueries,
+            _ => false,
+        };
         match self.behavior {
             Behavior::ThrottlesFor(duration) if first_request_at.elapsed() > duration => {}
             Behavior::AnswersUpTo(max_count) if operations.len() > max_count => {
@@ -384,7 +395,9 @@ impl Handler for MockReplica {
             }
             Behavior::IgnoresPipelinedRequests
                 if matches!(operations[0], Operation::RequireWrite { .. }) => {}
-            Behavior::IgnoresQueries if matches!(operations[0], Operation::Query(_)) => {
+            Behavior::IgnoresQueries | Behavior::IgnoresSingleReplicaQueries
+                if is_ignored_query =>
+            {
                 self.ignored_queries
                     .lock()
                     .unwrap()

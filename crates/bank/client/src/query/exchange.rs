@@ -3,14 +3,15 @@
 use std::time::{Duration, Instant};
 
 use heronfield_protocol::{ActivityQuery, Detail, ReplicaMask, ResultCode};
-use rand::seq::IteratorRandom;
+use rand::seq::SliceRandom;
 
 use super::channel::{QueryEvent, QueryReceiver};
 use super::{INITIAL_RETRY_TIMEOUT, QUERY_RESEND_DELAY, QueryError, decode_detail};
 use crate::Client;
 use crate::timeout::run_with_timeout;
 
-/// The time until all replicas are asked for details instead of one.
+/// The time until a second replica is asked for details. All are asked after twice as long again, because that
+/// multiplies the work of replicas that are merely busy.
 const SINGLE_REPLICA_TIMEOUT: Duration = Duration::from_millis(500);
 
 const THROTTLED: QueryError = QueryError::Refused(ResultCode::Throttled);
@@ -37,7 +38,12 @@ impl Client {
         let (client, limiter) = (&self.with_shared_timeout(), self.get_query_limiter());
         let (started_at, verify) = (Instant::now(), &verify);
         let permit = limiter.acquire_permit(query);
-        let permit = run_with_timeout(client.get_remaining_time(), permit).await;
+        // A query that is abandoned just after it is sent frees its permit, but still occupies its replica.
+        let max_wait = match query {
+            ActivityQuery::ReadDetails { .. } => client.get_remaining_time() / 2,
+            _ => client.get_remaining_time(),
+        };
+        let permit = run_with_timeout(max_wait, permit).await;
         // The queries for which this one has waited tell why.
         let timeout_error = match limiter.is_throttled_since(started_at) {
             true => THROTTLED,
@@ -63,17 +69,15 @@ impl Client {
         let deadline = Instant::now() + self.get_remaining_time();
         let mut receiver = QueryReceiver::register_query(self, false);
         let (mut send_at, mut retry_timeout) = (Instant::now(), INITIAL_RETRY_TIMEOUT);
-        let mut single_query = self.restrict_to_one_replica(query);
+        let mut single_queries = self.list_single_replica_queries(query);
         let mut is_single = false;
         while Instant::now() < deadline {
             if Instant::now() >= send_at {
+                let single_query = single_queries.pop();
                 is_single = single_query.is_some();
-                receiver.send_query(single_query.take().unwrap_or(query));
-                send_at = Instant::now()
-                    + match is_single {
-                        true => SINGLE_REPLICA_TIMEOUT,
-                        false => retry_timeout,
-                    };
+                let (next_query, timeout) = single_query.unwrap_or((query, retry_timeout));
+                receiver.send_query(next_query);
+                send_at = Instant::now() + timeout;
                 retry_timeout *= if is_single { 1 } else { 2 };
             }
             let Some(event) = receiver.receive_until(send_at.min(deadline)).await else {
@@ -119,24 +123,41 @@ impl Client {
                 }
             }
             if is_single {
+                single_queries.clear();
                 send_at = Instant::now();
             }
         }
         Err(self.explain_timeout(error))
     }
 
-    /// Returns a form of `query` that one connected replica answers, if its answer can be verified.
-    fn restrict_to_one_replica(&self, mut query: ActivityQuery) -> Option<ActivityQuery> {
-        let ActivityQuery::ReadDetails { repliers, .. } = &mut query else {
-            return None;
+    /// If the answer to `query` can be verified, returns forms of it that one connected replica answers, each with
+    /// its timeout. The last is sent first.
+    fn list_single_replica_queries(
+        &self,
+        mut query: ActivityQuery,
+    ) -> Vec<(ActivityQuery, Duration)> {
+        let ActivityQuery::ReadDetails { repliers, .. } = query else {
+            return Vec::new();
         };
         let errors = self.list_connection_errors();
-        let replica = repliers
-            .list_replicas()
-            .filter(|replica| errors.iter().all(|error| error.0 != *replica))
-            .choose(&mut rand::rng())?;
-        *repliers = ReplicaMask::from_iter([replica]);
-        Some(query)
+        let mut replicas = Vec::from_iter(
+            repliers
+                .list_replicas()
+                .filter(|replica| errors.iter().all(|error| error.0 != *replica)),
+        );
+        replicas.shuffle(&mut rand::rng());
+        let timeouts = [2 * SINGLE_REPLICA_TIMEOUT, SINGLE_REPLICA_TIMEOUT];
+        Vec::from_iter(
+            replicas
+                .into_iter()
+                .zip(timeouts)
+                .map(|(replica, timeout)| {
+                    if let ActivityQuery::ReadDetails { repliers, .. } = &mut query {
+                        *repliers = ReplicaMask::from_iter([replica]);
+                    }
+                    (query, timeout)
+                }),
+        )
     }
 
     /// Returns the error of `query` once an honest replica lacks its records: as `Err` if it is final, and

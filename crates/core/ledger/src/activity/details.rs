@@ -5,13 +5,17 @@ use heronfield_protocol::{DetailsPage, Page};
 
 use super::PageSource;
 
+/// One thread reads this many details, because opening their file costs more than a cached read.
+const CHUNK_LENGTH: usize = 64;
+
 /// Returns the details that `source` has of the first records of `page`.
 pub(super) fn build_details_page(
     source: &impl PageSource,
     page: &Page,
     includes_ends: bool,
 ) -> DetailsPage {
-    let (mut references, mut byte_count, mut end_index) = (Vec::new(), 0, page.end_index);
+    let (mut record_indexes, mut references) = (Vec::new(), Vec::new());
+    let (mut byte_count, mut end_index) = (0, page.end_index);
     for (record_index, record) in page.entries.iterate_records() {
         let location = record.locate_details(record_index);
         let Some((write_index, reference)) =
@@ -24,13 +28,18 @@ pub(super) fn build_details_page(
             end_index = record_index;
             break;
         }
-        references.push((record_index, write_index, reference));
+        record_indexes.push(record_index);
+        references.push((write_index, reference));
     }
-    let entries = source.map_all(&references, |(record_index, write_index, reference)| {
-        Some((*record_index, source.read_details(*write_index, reference)?))
-    });
+    let chunks = Vec::from_iter(references.chunks(CHUNK_LENGTH));
+    let details = source.map_all(&chunks, |chunk| source.read_details(chunk));
+    let entries = record_indexes
+        .into_iter()
+        .zip(details.into_iter().flatten());
     DetailsPage {
         end_index,
-        entries: entries.into_iter().flatten().collect(),
+        entries: entries
+            .filter_map(|(index, bytes)| Some((index, bytes?)))
+            .collect(),
     }
 }

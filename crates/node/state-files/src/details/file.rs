@@ -4,6 +4,7 @@ use std::io::ErrorKind;
 use std::ops::Range;
 use std::sync::Arc;
 
+use heronfield_protocol::DetailsRef;
 use heronfield_storage::{File, IoError, OpenMode};
 
 use super::DetailsSpan;
@@ -32,6 +33,21 @@ impl DetailsFile<'_> {
         match self.directory.open_file(self.get_name())? {
             Some(file) => read_part(&*file, range),
             None => Ok(Vec::new()),
+        }
+    }
+
+    /// Fills each empty result with the details of its reference, if they are intact in this file.
+    pub(super) fn read_missing_details<'a>(
+        self,
+        reads: impl Iterator<Item = (&'a DetailsRef, &'a mut Option<Vec<u8>>)>,
+    ) {
+        let Ok(Some(file)) = self.directory.open_file(self.get_name()) else {
+            return;
+        };
+        for (reference, result) in reads.filter(|read| read.1.is_none()) {
+            let mut bytes = vec![0; reference.length as usize];
+            let is_read = file.read_at(reference.offset.into(), &mut bytes).is_ok();
+            *result = (is_read && reference.verify_bytes(&bytes)).then_some(bytes);
         }
     }
 

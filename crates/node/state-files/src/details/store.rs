@@ -134,25 +134,36 @@ impl DetailsStore {
         directories.map(move |directory| DetailsFile { directory, number })
     }
 
-    /// Returns the verified details of the executed record at `record_index`. A failure makes its
-    /// segment suspect.
-    pub fn read_details(&self, record_index: u64, reference: &DetailsRef) -> Option<Vec<u8>> {
-        let (number, range) = (
-            self.geometry.get_segment_number(record_index),
-            reference.get_byte_range(),
-        );
-        let copies = self
-            .list_files(number)
-            .filter_map(|file| file.read_range(range.clone()).ok());
-        let mut copies = self
-            .read_unwritten(record_index, &range)
-            .into_iter()
-            .chain(copies);
-        let details = copies.find(|bytes| reference.verify_bytes(bytes));
-        if details.is_none() {
+    /// Returns the verified details of each executed record index. A failure makes its segment suspect.
+    pub fn read_details(&self, references: &[(u64, DetailsRef)]) -> Vec<Option<Vec<u8>>> {
+        let get_number = |entry: &(u64, _)| self.geometry.get_segment_number(entry.0);
+        references
+            .chunk_by(|first, second| get_number(first) == get_number(second))
+            .flat_map(|chunk| self.read_segment_details(get_number(&chunk[0]), chunk))
+            .collect()
+    }
+
+    /// Details leave the memory only for a file, so the files are opened after the memory is read.
+    fn read_segment_details(
+        &self,
+        number: u64,
+        references: &[(u64, DetailsRef)],
+    ) -> Vec<Option<Vec<u8>>> {
+        let mut results = Vec::from_iter(references.iter().map(|(record_index, reference)| {
+            self.read_unwritten(*record_index, &reference.get_byte_range())
+                .filter(|bytes| reference.verify_bytes(bytes))
+        }));
+        for file in self.list_files(number) {
+            if results.contains(&None) {
+                file.read_missing_details(
+                    references.iter().map(|entry| &entry.1).zip(&mut results),
+                );
+            }
+        }
+        if results.contains(&None) {
             self.coverage.lock().suspect_numbers.insert(number);
         }
-        details
+        results
     }
 
     fn read_unwritten(&self, record_index: u64, range: &Range<u64>) -> Option<Vec<u8>> {

@@ -25,6 +25,10 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// The least time between two batches of the feed, which keeps their queries within the read budget.
 const BATCH_INTERVAL: Duration = Duration::from_millis(25);
+/// While this many batches wait for their details, the feed's pages accumulate, so that a late bank needs fewer queries.
+const MAX_BATCH_COUNT: usize = 8;
+/// A batch ends after about as many records of all banks as one query for details covers.
+const MAX_BATCH_RECORD_COUNT: u64 = 14_000;
 
 /// What a bank has seen.
 #[derive(Default)]
@@ -215,14 +219,20 @@ impl<'a> Bank<'a> {
             anyhow::Ok((!pages.is_empty()).then_some((pages, feed)))
         });
         batches
-            .try_for_each_concurrent(None, |pages| self.handle_pages(pages))
+            .map_ok(|pages| self.read_payments(pages))
+            .try_buffer_unordered(MAX_BATCH_COUNT)
+            .try_for_each_concurrent(None, async |numbers| {
+                let numbers = numbers.into_iter().filter(|_| self.plan.options.answer);
+                try_join_all(numbers.map(|number| self.answer_offer(number))).await?;
+                Ok(())
+            })
             .await
     }
 
     /// Returns the pages that have arrived, or none once the feed has reached its end.
     async fn read_pages(&self, feed: &mut Feed) -> Result<Vec<Page>> {
         Delay::new(BATCH_INTERVAL).await;
-        let mut pages = Vec::new();
+        let mut pages = Vec::<Page>::new();
         while feed.get_cursor().map(get_record_index) < Some(self.plan.end_index.load(Relaxed)) {
             let page = match pages.is_empty() {
                 true => Some(feed.read_page().await),
@@ -233,11 +243,17 @@ impl<'a> Bank<'a> {
                 Some(Err(error)) if error.is_transient() => {}
                 Some(page) => pages.push(page?),
             }
+            if let [first, .., last] = &pages[..]
+                && last.end_index - first.start_index >= MAX_BATCH_RECORD_COUNT
+            {
+                break;
+            }
         }
         Ok(pages)
     }
 
-    async fn handle_pages(&self, pages: Vec<Page>) -> Result<()> {
+    /// Notes the records of `pages`, reads their details, and returns the numbers of the payments to this bank.
+    async fn read_payments(&self, pages: Vec<Page>) -> Result<Vec<u64>> {
         let records = pages.iter().flat_map(|page| page.entries.iterate_records());
         let received = Vec::from_iter(records.filter_map(|(index, record)| {
             Some((self.observe_record(index, &record)?, index, record))
@@ -256,12 +272,7 @@ impl<'a> Bank<'a> {
         };
         self.log.borrow_mut().readable_count +=
             received.iter().zip(details).filter(is_equal).count() as u64;
-        let numbers = received
-            .iter()
-            .map(|entry| entry.0)
-            .filter(|_| self.plan.options.answer);
-        try_join_all(numbers.map(|number| self.answer_offer(number))).await?;
-        Ok(())
+        Ok(received.iter().map(|entry| entry.0).collect())
     }
 
     /// Notes what `record` says, and returns the number of the payment to this bank that it starts.

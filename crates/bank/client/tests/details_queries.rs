@@ -35,7 +35,8 @@ fn read_details(client: &Client, record_index: u64) -> Result<Option<Vec<u8>>, P
 fn ask_a_second_replica_before_all() {
     let cluster = MockCluster::start_replicas([Behavior::IgnoresSingleReplicaQueries; 7]);
     let client = Client::connect_bank(&cluster.config).unwrap();
-    block_on(client.execute_operation(Operation::GetAccount(AccountId(2)))).unwrap();
+    // The answer shows that replicas are connected.
+    block_on(client.execute_operation(Operation::GetAccount(AccountId(2)))).unwrap_err();
     let result = read_details(&client, 0);
     assert!(
         matches!(

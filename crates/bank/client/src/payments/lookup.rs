@@ -86,6 +86,11 @@ impl Client {
             Err(ClientError::OutcomeUnknown(OutcomeUnknown::IdUsed { record_index })) => {
                 return match self.get_payment_at(record_index).await {
                     Ok(payment) => Ok(Lookup::Found(Box::new(payment))),
+                    Err(PaymentError::UnknownRecord(_))
+                        if key.debit_bank_id == self.get_bank_id() =>
+                    {
+                        self.look_up_rejected_payment(record_index).await
+                    }
                     Err(PaymentError::UnknownRecord(_)) => Ok(Lookup::Hidden),
                     Err(error) => Err(error),
                 };
@@ -97,6 +102,16 @@ impl Client {
             (ResultCode::ReturnRejected, _) => Lookup::Hidden,
             _ => Lookup::Absent,
         })
+    }
+
+    /// A rejected write is in no feed, but among its bank's own writes.
+    async fn look_up_rejected_payment(&self, record_index: u64) -> Result<Lookup, PaymentError> {
+        let page = self.read_writes(record_index..record_index + 1, 1).await?;
+        let payment = page
+            .entries
+            .iterate_records()
+            .find_map(|(index, record)| record.into_recorded_write(index)?.to_payment());
+        Ok(payment.map_or(Lookup::Hidden, |payment| Lookup::Found(Box::new(payment))))
     }
 
     /// Returns the payment of this bank whose write or end is the record at `record_index`, however old

@@ -275,13 +275,13 @@ fn read_account(client: &Client, account_id: u64) -> AccountState {
     }
 }
 
-fn set_debit_block(payee: &Client, is_debit_blocked: bool) {
+fn set_debit_block(client: &Client, is_debit_blocked: bool) {
     let command = Command::SetAccountBlocks {
-        account_id: AccountId(2),
+        account_id: AccountId(client.get_bank_id().0.into()),
         is_debit_blocked,
         is_credit_blocked: false,
     };
-    block_on(payee.execute_operation(WriteId::generate_unique().build_write(command))).unwrap();
+    block_on(client.execute_operation(WriteId::generate_unique().build_write(command))).unwrap();
 }
 
 #[test]

@@ -243,14 +243,15 @@ fn deliver_details_of_the_largest_expansion_in_bounded_pages() {
 fn move_money_1000_times_for_1000_returns_through_each_of_two_gateways() {
     const THREAD_COUNT: usize = 20;
     const PAYMENTS_PER_THREAD: usize = 50;
-    let cluster = TestCluster::start_cluster("");
-    let [payer, payee, second_payee, stranger] =
+    let mut cluster = TestCluster::start_cluster("");
+    let [payer, payee, second_payee, third_party] =
         [1, 2, 2, 3].map(|bank_id| Gateway::start_gateway(&cluster, bank_id, ""));
+    let body = json!({ "reason": "AC04" });
     let pay_and_return = || {
         let (request, path) = build_payment(60);
         let response = payer.post_json("/v1/payments", &request);
         assert_eq!(describe_response(response), "200 settled");
-        let (path, body) = (format!("{path}/return"), json!({ "reason": "AC04" }));
+        let path = format!("{path}/return");
         let [first, second] = std::thread::scope(|scope| {
             [&payee, &second_payee]
                 .map(|gateway| scope.spawn(|| gateway.post_json(&path, &body)))
@@ -258,14 +259,35 @@ fn move_money_1000_times_for_1000_returns_through_each_of_two_gateways() {
         });
         assert_eq!((first.0, second.0), (200, 200), "{first:?} {second:?}");
         assert_eq!(first.1["payment"], second.1["payment"]);
+        (path, first.1["payment"].clone())
+    };
+    let returns = std::thread::scope(|scope| {
+        [(); THREAD_COUNT]
+            .map(|()| scope.spawn(|| [(); PAYMENTS_PER_THREAD].map(|()| pay_and_return())))
+            .map(|thread| thread.join().unwrap())
+    });
+    let expect_opening_balance = || {
+        assert_eq!(
+            payee.read_account(2, "balance"),
+            third_party.read_account(3, "balance")
+        )
+    };
+    expect_opening_balance();
+
+    cluster.kill_replicas(0..7);
+    cluster.restart_replicas(0..7);
+    let repeat_return = |(path, expected): &(String, Value)| {
+        let (status, response) = second_payee.post_json(path, &body);
+        assert_eq!(
+            (status, &response["payment"]),
+            (200, expected),
+            "{response}"
+        );
     };
     std::thread::scope(|scope| {
-        for _ in 0..THREAD_COUNT {
-            scope.spawn(|| (0..PAYMENTS_PER_THREAD).for_each(|_| pay_and_return()));
+        for thread_returns in &returns {
+            scope.spawn(|| thread_returns.iter().for_each(repeat_return));
         }
     });
-    assert_eq!(
-        payee.read_account(2, "balance"),
-        stranger.read_account(3, "balance")
-    );
+    expect_opening_balance();
 }

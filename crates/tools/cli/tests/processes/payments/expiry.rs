@@ -37,6 +37,10 @@ fn return_archived_payments_once_and_export_their_details() {
         Err(PaymentError::Rejected(_))
     ));
     set_debit_block(&payee, false);
+    set_debit_block(&payer, true);
+    let rejected_key = send_payments(&payer, 3..4, ResultCode::AccountBlocked)[0];
+    let rejected = block_on(payer.get_payment(rejected_key)).unwrap();
+    set_debit_block(&payer, false);
     let archive = cluster.directory.get_data_directory(0).join("archive");
     let load = Load::start_load(&cluster);
     wait_until("the details are archived", || {
@@ -44,6 +48,11 @@ fn return_archived_payments_once_and_export_their_details() {
     });
     drop(load);
 
+    assert_eq!(block_on(payer.get_payment(rejected_key)), Ok(rejected));
+    assert_eq!(
+        block_on(payee.get_payment(rejected_key)),
+        Err(PaymentError::UnknownPayment(rejected_key))
+    );
     for (number, &key) in keys.iter().enumerate() {
         let outcomes = [0, 1].map(|_| block_on(payee.return_payment(key, reason)).unwrap());
         assert_eq!(

@@ -107,6 +107,54 @@ fn contains_text(path: &Path, text: &str) -> bool {
     }
 }
 
+/// Returns the path and the text of each element within the transaction of `document`, without namespace prefixes.
+fn list_transaction_elements(document: &str) -> Vec<String> {
+    let (mut path, mut elements) = (Vec::new(), Vec::new());
+    for (tag, text) in document.split('<').filter_map(|part| part.split_once('>')) {
+        if tag.starts_with('/') {
+            path.pop();
+        } else if !tag.ends_with(['/', '?']) {
+            path.push(tag.rsplit(':').next().unwrap());
+        }
+        if let Some(start) = path.iter().position(|&name| name == "CdtTrfTxInf")
+            && !text.trim().is_empty()
+        {
+            elements.push(format!("{} {text}", path[start..].join("/")));
+        }
+    }
+    elements
+}
+
+#[test]
+fn deliver_every_element_after_a_restart_of_all_replicas() {
+    let mut cluster = TestCluster::start_cluster("");
+    let address =
+        "<PstlAdr><StrtNm>Οδός Ερμού</StrtNm><TwnNm>Αθήνα</TwnNm><Ctry>GR</Ctry></PstlAdr></Dbtr>";
+    let remittance =
+        "<Strd><CdtrRefInf><Ref>RF18 &amp; &lt;539&gt;</Ref></CdtrRefInf></Strd></RmtInf>";
+    let customer_payment = format_payment("T-1")
+        .replace("</Dbtr>", address)
+        .replace("</RmtInf>", remittance);
+    let cover_payment = include_str!("../../../../../bank/iso20022/tests/fixtures/pacs.009.xml");
+    let payments = [
+        ("pacs.008", customer_payment),
+        ("pacs.009", cover_payment.replace("1.250", "1.25")),
+    ];
+    for (_, payment) in &payments {
+        assert_eq!(submit_document(&cluster, 1, payment), "0 ACSC");
+    }
+    cluster.kill_replicas(0..7);
+    cluster.restart_replicas(0..7);
+    for (message_type, payment) in &payments {
+        let message = read_inbox(&cluster, 2, message_type).remove(0);
+        let received = list_transaction_elements(message["xml"].as_str().unwrap());
+        let mut missing = list_transaction_elements(payment);
+        assert!(missing.len() >= 8, "{missing:?}");
+        missing.retain(|element| !received.contains(element));
+        assert_eq!(missing, [""; 0], "{received:?}");
+    }
+}
+
 #[test]
 fn carry_a_payment_to_the_payee_and_back() {
     let cluster = TestCluster::start_cluster("");

@@ -37,6 +37,25 @@ pub enum QueryOutput {
     DamagedSegment(u64),
 }
 
+/// Adds `job` to a bank's `queue`, whose first job may have started.
+///
+/// The jobs for details run newest first, in the positions at which they arrived. Their bank repeats a late one, so
+/// in the order of arrival an overloaded replica would answer only those that the bank has abandoned.
+fn insert_job<T>(queue: &mut VecDeque<T>, mut job: T, is_details: impl Fn(&T) -> bool) {
+    if is_details(&job) {
+        for waiting in queue
+            .iter_mut()
+            .skip(1)
+            .filter(|waiting| is_details(waiting))
+        {
+            std::mem::swap(waiting, &mut job);
+        }
+    }
+    if queue.len() < MAX_BANK_JOB_COUNT {
+        queue.push_back(job);
+    }
+}
+
 /// Runs the queries of all banks in turn.
 pub struct QueryScheduler {
     context: Arc<QueryContext>,
@@ -84,9 +103,7 @@ impl QueryScheduler {
                 continue;
             }
             let queue = self.queues.entry(job.get_bank_id()).or_default();
-            if queue.len() < MAX_BANK_JOB_COUNT {
-                queue.push_back((view, job));
-            }
+            insert_job(queue, (view, job), |(_, job)| job.is_details_job());
         }
     }
 
@@ -168,5 +185,23 @@ impl QueryScheduler {
             (!self.refill_jobs.is_empty()).then_some(self.next_refill_poll),
         ];
         deadlines.into_iter().flatten().min()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn run_the_newest_details_first_without_delaying_other_jobs() {
+        let (mut queue, is_details) = (VecDeque::new(), |job: &i32| *job > 0);
+        for job in [1, 2, -1, 3, -2, 4] {
+            insert_job(&mut queue, job, is_details);
+        }
+        assert_eq!(queue, [1, 4, -1, 3, -2, 2]);
+
+        (5..1000).for_each(|job| insert_job(&mut queue, job, is_details));
+        assert_eq!(queue.len(), MAX_BANK_JOB_COUNT);
+        assert_eq!(Vec::from_iter(queue.drain(..5)), [1, 999, -1, 998, -2]);
     }
 }

@@ -152,6 +152,11 @@ impl PageJob {
         }
     }
 
+    /// Returns whether the job reads payment details, which one replica's reply proves.
+    pub fn is_details_job(&self) -> bool {
+        matches!(self.task, Task::ReadDetails { .. })
+    }
+
     /// Returns whether `replica` is to run the job.
     pub fn is_for_replica(&self, replica: ReplicaIndex) -> bool {
         match self.task {

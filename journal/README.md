@@ -49,6 +49,7 @@ An entry describes the code of its time; [`docs/`](../docs) describes the presen
 - [End records: how a hold ended](decisions/end-records.md)
 - [Key roles](decisions/key-roles.md)
 - [Ledger execution](decisions/ledger-execution.md)
+- [Checking every operation on real processes](decisions/checking-every-operation.md)
 - [The liquidity queue](decisions/liquidity-queue.md)
 - [Payment details beside the history](decisions/payment-details.md)
 - [Repeated ids](decisions/repeated-ids.md)

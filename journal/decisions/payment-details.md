@@ -54,6 +54,19 @@ At cbb9ac04, on 32 vCPUs (EPYC) that hold seven replicas and the load, with roun
 **70,000 a second, again.** By reading, a details query that one replica answers late is repeated at all seven, so 128 of them per bank make each other late, and the load threw away a batch's results after any error.
 A client now has 12 in flight, and the load keeps what it has read. `payments 70000 14 32` then passed on a busy host, with a p99 of 586 ms. The earlier build had not ended after 75 s, but on a host twice as busy. The 60 s were not run again.
 
+**The 60 s then failed on a quiet machine**, with `no matching replies within 10s` after 136 s. `payments 15000 8 32` reproduced it on an overloaded one, where a third of the CPU time went to the threads that read pages.
+The query stage has a lower priority, so it is the first to fall behind, and five things kept it there:
+
+| Cause | Change |
+|---|---|
+| A read that had waited for one of the 12 permits was sent just before its timeout. It freed the permit and left its job, so the limit bounded nothing | It waits for at most half of its time. Against mocks, 295 of 300 such reads were sent before |
+| After 0.5 s, all replicas were asked, which multiplied the work of busy ones by seven | A second one is asked first, and all after 1.5 s |
+| The file was opened once per payment | Once per 64 |
+| The load started a read every 25 ms however many were late, which no consumer of a feed does | It has 8 in flight, and pages accumulate meanwhile. It still reads and answers every payment |
+| A replica answered in the order of arrival, so only abandoned queries | The newest query for details goes first |
+
+The first four together did not end the failure on the overloaded machine, and their separate gains were not measured. RESULT
+
 ## Not done
 
 Details of an open segment whose records are damaged cannot be verified or refilled until it is sealed and repaired. The simulator found that the details stage kept such damage to itself; it now raises `state_damaged`.

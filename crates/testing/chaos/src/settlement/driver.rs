@@ -105,38 +105,43 @@ impl Driver {
             };
             Ok((key, config))
         };
-        driver.enact_action(GovernanceAction::AddCurrency(Currency::USD), answers)?;
+        let (mut actions, mut configs) = (
+            vec![GovernanceAction::AddCurrency(Currency::USD)],
+            Vec::new(),
+        );
         for (delegate_id, role) in DELEGATES {
             let (key, config) = generate_key(delegate_id, "delegate")?;
-            let delegation = Delegation {
+            actions.push(GovernanceAction::Delegate(Delegation {
                 delegate_id,
                 public_key: key.get_public_key(),
                 role,
                 expires_at: Timestamp::read_clock().saturating_add(Duration::from_secs(86_400)),
-            };
-            driver.enact_action(GovernanceAction::Delegate(delegation), answers)?;
-            driver
-                .members
-                .insert(delegate_id, Member::connect_client(&config)?);
+            }));
+            configs.push(config);
         }
         for bank_id in BANK_IDS {
             let (key, config) = generate_key(bank_id, "bank")?;
-            let admission = GovernanceAction::AdmitBank {
+            actions.push(GovernanceAction::AdmitBank {
                 bank_id,
                 public_key: key.get_public_key(),
-            };
-            driver.enact_action(admission, answers)?;
+            });
+            configs.push(config);
+        }
+        driver.enact_actions(actions, answers)?;
+        for config in configs {
+            let bank_id = config.bank_id;
             driver
                 .members
                 .insert(bank_id, Member::connect_client(&config)?);
-            driver.export_clients.push(Client::connect_bank(&config)?);
-            driver.open_accounts(bank_id, answers)?;
-            for role in Role::ALL {
-                let (key, config) = generate_key(bank_id, role.as_str())?;
-                driver.grant_role(bank_id, &key, role, answers)?;
-                let member = Member::connect_client(&config)?;
-                driver.role_keys.entry(bank_id).or_default().push(member);
+            if !BANK_IDS.contains(&bank_id) {
+                continue;
             }
+            driver.export_clients.push(Client::connect_bank(&config)?);
+            let keys = Role::ALL.map(|role| generate_key(bank_id, role.as_str()));
+            let (keys, role_configs): (Vec<_>, Vec<_>) = Result::from_iter(keys)?;
+            driver.set_up_bank(bank_id, &keys, answers)?;
+            let role_keys = Result::from_iter(role_configs.iter().map(Member::connect_client))?;
+            driver.role_keys.insert(bank_id, role_keys);
         }
         Ok(driver)
     }
@@ -170,55 +175,52 @@ impl Driver {
         Ok(())
     }
 
-    fn enact_action(&self, action: GovernanceAction, answers: &mut Answers) -> Result<()> {
-        let WriteId { id, created_at } = WriteId::generate_unique();
-        let operation = self
-            .operator_keys
-            .build_governance((id, created_at), action, 0);
-        self.execute_request(BankId::OPERATORS, vec![operation], answers)
+    fn enact_actions(&self, actions: Vec<GovernanceAction>, answers: &mut Answers) -> Result<()> {
+        let writes = actions.into_iter().map(|action| {
+            let WriteId { id, created_at } = WriteId::generate_unique();
+            self.operator_keys
+                .build_governance((id, created_at), action, 0)
+        });
+        self.execute_request(BankId::OPERATORS, writes.collect(), answers)
     }
 
-    fn grant_role(
+    /// Gives each of `keys` one of [`Role::ALL`], opens the bank's accounts, and funds all but the last.
+    fn set_up_bank(
         &self,
         bank_id: BankId,
-        key: &SigningKey,
-        role: Role,
+        keys: &[SigningKey],
         answers: &mut Answers,
     ) -> Result<()> {
-        let grant = KeyGrant {
-            new_key: NewKey::sign_proof(self.operator_keys.cluster_id, bank_id, key),
-            permissions: Permissions {
-                roles: role.into(),
-                max_amount: (role == Role::Pay).then_some(build_limit(40)),
-            },
-        };
-        let write = WriteId::generate_unique().build_write(grant.into());
-        self.execute_request(bank_id, vec![write], answers)
-    }
-
-    /// Opens and funds the accounts with which the bank's traffic starts, and opens its unfunded one.
-    fn open_accounts(&self, bank_id: BankId, answers: &mut Answers) -> Result<()> {
-        let opening = WriteId::generate_unique().build_write(Command::OpenAccount {
-            account_id: get_unfunded_account(bank_id),
-            currency: Currency::EUR,
+        let grants = keys.iter().zip(Role::ALL).map(|(key, role)| {
+            Command::from(KeyGrant {
+                new_key: NewKey::sign_proof(self.operator_keys.cluster_id, bank_id, key),
+                permissions: Permissions {
+                    roles: role.into(),
+                    max_amount: (role == Role::Pay).then_some(build_limit(40)),
+                },
+            })
         });
-        self.execute_request(bank_id, vec![opening], answers)?;
         let account_ids = (compute_first_account_id(bank_id)..).map(AccountId);
-        for (account_id, currency) in account_ids.zip([Currency::EUR, Currency::EUR, Currency::USD])
-        {
-            let opening = WriteId::generate_unique().build_write(Command::OpenAccount {
+        let accounts =
+            account_ids.zip([Currency::EUR, Currency::EUR, Currency::USD, Currency::EUR]);
+        let openings = accounts
+            .clone()
+            .map(|(account_id, currency)| Command::OpenAccount {
                 account_id,
                 currency,
             });
-            self.execute_request(bank_id, vec![opening], answers)?;
-            let funding = AccountAmount {
+        let writes = grants
+            .chain(openings)
+            .map(|command| WriteId::generate_unique().build_write(command));
+        self.execute_request(bank_id, writes.collect(), answers)?;
+        let fundings = accounts.take(3).map(|(account_id, currency)| {
+            GovernanceAction::Fund(AccountAmount {
                 account_id,
                 amount: Amount(1_000),
                 currency,
-            };
-            self.enact_action(GovernanceAction::Fund(funding), answers)?;
-        }
-        Ok(())
+            })
+        });
+        self.enact_actions(fundings.collect(), answers)
     }
 
     /// Reads every position, account and statement once all holds and payments have ended, and returns the

@@ -79,17 +79,23 @@ impl Member {
         &self,
         operations: Vec<Operation<'static>>,
     ) -> Result<Vec<AnsweredCall>> {
-        let mut calls = self.execute_until_answered(operations)?;
+        let mut calls = self.execute_until_answered(operations, |pending| {
+            block_on(self.client.execute_batch(pending))
+        })?;
         let writes = calls.iter().filter_map(AnsweredCall::get_write);
         let lookups =
             writes.map(|&Write { id, created_at, .. }| Operation::GetTransfer { id, created_at });
-        calls.extend(self.execute_until_answered(lookups.collect())?);
+        // `execute_batch` would need three round trips within the timeout for the look-up of each refused write.
+        calls.extend(self.execute_until_answered(lookups.collect(), |pending| {
+            block_on(self.client.execute_submission(pending, None))
+        })?);
         Ok(calls)
     }
 
     fn execute_until_answered(
         &self,
         mut pending: Vec<Operation<'static>>,
+        send_operations: impl Fn(&[Operation<'static>]) -> Vec<CallResult>,
     ) -> Result<Vec<AnsweredCall>> {
         let (bank_id, invoked_at) = (self.client.get_bank_id(), Instant::now());
         let mut calls = Vec::new();
@@ -98,7 +104,7 @@ impl Member {
                 invoked_at.elapsed() < CALL_TIMEOUT,
                 "bank {bank_id} got no answer to {pending:?} within {CALL_TIMEOUT:?}"
             );
-            let results = block_on(self.client.execute_batch(&pending));
+            let results = send_operations(&pending);
             for (operation, result) in std::mem::take(&mut pending).into_iter().zip(results) {
                 match extract_answer(result) {
                     None => pending.push(operation),

@@ -65,7 +65,8 @@ The query stage has a lower priority, so it is the first to fall behind, and fiv
 | The load started a read every 25 ms however many were late, which no consumer of a feed does | It has 8 in flight, and pages accumulate meanwhile. It still reads and answers every payment |
 | A replica answered in the order of arrival, so only abandoned queries | The newest query for details goes first |
 
-The first four together did not end the failure on the overloaded machine, and their separate gains were not measured. RESULT
+The first four together did not end the failure on the overloaded machine, and their separate gains were not measured. With the fifth, the same run read all 120,000 details and ended after 74 s, although its replicas were debug builds.
+It also showed that the checker rejected a repeated send that reports the offer's end, as the SDK now does. It accepts that if both feeds have the same end.
 
 ## Not done
 

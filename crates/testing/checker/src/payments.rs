@@ -17,6 +17,7 @@ pub enum EndState {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Observation {
     /// The payer's write has its outcome: a state, or `None` for an offer that awaits its answer.
+    /// A repeat of the write reports the end of an offer too.
     Sent(Option<EndState>),
     /// The payee has answered, and was told the final `state`.
     Answered {
@@ -108,18 +109,14 @@ fn find_end_state(facts: &[Observation]) -> Option<EndState> {
     let state = match (sent_state, &ends[..]) {
         // A rejected write is in no feed.
         (Some(EndState::Refused), []) => return sent_state,
-        (None | Some(EndState::Settled), &[(false, end), (true, payer_end)])
-            if end == payer_end =>
-        {
-            end.1
-        }
+        (_, &[(false, end), (true, payer_end)]) if end == payer_end => end.1,
         _ => return None,
     };
     let is_explained = match (sent_state, state) {
-        (Some(sent_state), _) => sent_state == state,
+        (Some(sent_state), _) if sent_state != state => false,
         (None, EndState::Settled) => answers.iter().any(|answer| answer.0),
-        (None, EndState::Refused) => !answers.is_empty(),
-        (None, EndState::Expired) => true,
+        (_, EndState::Refused) => !answers.is_empty(),
+        (Some(_), EndState::Settled) | (_, EndState::Expired) => true,
     };
     (is_explained && answers.iter().all(|answer| answer.1 == state)).then_some(state)
 }
@@ -145,6 +142,13 @@ mod tests {
                 state,
             }]
         };
+        let repeat = |sent_state, state| {
+            vec![
+                Sent(Some(sent_state)),
+                end(true, 5, state),
+                end(false, 5, state),
+            ]
+        };
         let (states, returns) = (
             Some(ViolationKind::PaymentStates),
             Some(ViolationKind::WrongReturn),
@@ -156,6 +160,11 @@ mod tests {
             ),
             ([offer(Expired), accept(Expired)].concat(), None),
             (vec![Sent(Some(Refused))], None),
+            (repeat(Expired, Expired), None),
+            ([repeat(Refused, Refused), accept(Refused)].concat(), None),
+            (repeat(Refused, Refused), states),
+            (repeat(Expired, Settled), states),
+            (vec![Sent(Some(Expired))], states),
             (vec![Sent(None)], states),
             (offer(Settled), states),
             (offer(Refused), states),

@@ -206,3 +206,29 @@ up to 186. Run alone, the first two seeds had 2.6 and 2.2 s. The SDK's 3 s probe
 connections: they were waiting for TLS handshakes, 12,600 of them on one saturated machine. Under such load, two alternating pairs of runs had longest waits of 9.0 and 4.9 s on 5d0bfcc, before fast commit and the present flow control, and 4.1 and 5.2 s on this commit.
 
 Not covered: P4, P6, holds, groups, governance, backups, view reset, floods, separate machines, 70,000/s and 60 GB.
+
+## Format 4
+
+A checker that shares no code with the product replayed the answers of gateways and commands on its own model, which it took from the docs: transfers, holds, groups, offers, returns, the queue, key roles,
+delegates and day statements. Replicas were killed, paused, cut off, wiped, rolled back, replaced, reset and upgraded, and beside `chaos` they lied and lost power. It also upgraded a loaded, killed network of each release
+by the changelog's steps. A run has 15,000 to 65,000 writes per network and a retention of 4 s, at load averages of 250 to 1,060 on 32 cores. Each of 50 corruptions of a record is caught.
+
+No run lost, repeated or reordered a transfer, and no upgrade paid a row again. On c8a61019 it found:
+
+| Finding | Why it had been hard to see | Outcome |
+|---|---|---|
+| A repeat of a queued transfer that had ended was `queued` | Only if the read of its state, which follows the repeat, timed out | Fixed |
+| A rejected payment became `unknown_payment` for its payer | Only after its record had expired | Fixed |
+| `csv.md` refused "stray quotes", but `a"b` was paid | | The page now names the refused quotes |
+| No page said that a suspension stops a funder | | `controls.md` does |
+
+**P4 is now checked by replies.** A second client of the protocol sends each replica signed reads. One that starts without peers must refuse all of them, and each single reply must equal the model.
+The first attempt dated the end of a recovery by the metric `phase`, and failed wrongly: it is published later than the first reply. The log dates it exactly.
+
+**Wrong guesses of the checker.** Its first schedule stopped commits for good, because a replica that has equivocated afterwards counts as having lost its voting record, which made three faults.
+Its model expected a block to settle what that block's own offset had unblocked; that takes the next block.
+
+**One wait exceeded 5 s:** 5.7 s from the start of the processes after a view reset with three empty disks, at a load average of about 1,000. The fifth replica had its state after 5.4 s.
+Six more resets at 500 to 600 took 0.6 to 2.4 s, so the load is the likely cause. The limit was not changed.
+
+Not covered: ISO 20022 beyond a resubmitted pacs.009, midnight, resizing, floods, thin links, clock steps, and the brief's size and rate.

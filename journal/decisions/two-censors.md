@@ -41,3 +41,13 @@ Not built: a shorter timeout for the proposal alone. A censor would evade it by 
 I first blamed the leader's link for a p99 of 192 ms under repeated fetches of payments. After a warm-up it is 75 ms, so the cause is each bank's one delay. Avoiding that needs 2f+1 repliers for every request.
 Refusing repeated indexes would spare the link only under this behavior: a faulty follower can also fetch the 96 MiB of recent blocks in turn.
 A leader would have to leave those to other replicas, which is not built.
+
+## Other loads afterwards
+
+`simulate --seed 1 --cases ...` with 1,800 banks at 70,000 transfers/s, one run each.
+
+| Case | p50 / p99 / max, ms |
+|---|---|
+| `restarts` | 45 / 53 / 104 |
+| `restarts --details` | 46 / 62 / 811. The slowest calls are unexplained |
+| `steady --replicas 31` | 63 / 69 / 75, as before |

@@ -27,3 +27,4 @@ The replay found no wrong answer. Fourteen defects were put into the product, on
 Thirteen failed the check: the ten in `mutations/` that were added for this test, `ignore-restriction`, `forget-daily-total` and `overdraw-by-offsetting`. `add-stronger-key` passed, because no signing key has both `administer` and a limit; the executor's test finds it.
 
 With 20 runnable threads per core, the admission of the members, at first 45 requests in a row, exceeded its timeout. It now takes seven. The look-up of a refused write needed three round trips within the client's 700 ms, and now needs one.
+One run at that load reported waits of up to 8.4 s for the members, while no transfer of the load took over 3.9 s: answers took longer than 700 ms, so each attempt was abandoned. After two attempts a call now uses the default timeout.

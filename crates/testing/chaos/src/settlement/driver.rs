@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use heronfield_client::{BankConfig, Client, WriteId};
+use heronfield_client::{BankConfig, WriteId};
 use heronfield_protocol::{
     AccountAmount, AccountId, ActivityQuery, Amount, AmountLimit, BankId, Command, Currency,
     DelegateRole, Delegation, GovernanceAction, KeyGrant, ListQuery, NewKey, Operation,
@@ -60,8 +60,6 @@ pub struct Driver {
     pub members: BTreeMap<BankId, Member>,
     /// Each bank's further keys, one for each of [`Role::ALL`].
     pub role_keys: BTreeMap<BankId, Vec<Member>>,
-    /// One for each bank, with the default timeout.
-    pub export_clients: Vec<Client>,
     pub operator_keys: OperatorKeys,
     /// Counts only the requests of [`Self::run_bank`].
     pub request_count: AtomicU64,
@@ -87,7 +85,6 @@ impl Driver {
         let mut driver = Self {
             members: BTreeMap::from([(BankId::OPERATORS, operator)]),
             role_keys: BTreeMap::new(),
-            export_clients: Vec::new(),
             operator_keys,
             request_count: AtomicU64::new(0),
             is_stopping: AtomicBool::new(false),
@@ -136,7 +133,6 @@ impl Driver {
             if !BANK_IDS.contains(&bank_id) {
                 continue;
             }
-            driver.export_clients.push(Client::connect_bank(&config)?);
             let keys = Role::ALL.map(|role| generate_key(bank_id, role.as_str()));
             let (keys, role_configs): (Vec<_>, Vec<_>) = Result::from_iter(keys)?;
             driver.set_up_bank(bank_id, &keys, answers)?;

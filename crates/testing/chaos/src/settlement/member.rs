@@ -58,6 +58,8 @@ impl AnsweredCall {
 #[derive(Clone)]
 pub struct Member {
     pub client: Client,
+    /// Has the default timeout. With the short one alone, a cluster whose every answer takes longer would seem to give none.
+    pub retry_client: Client,
     pub public_key: PublicKey,
 }
 
@@ -70,6 +72,7 @@ impl Member {
         Ok(Self {
             // The model checks the ledger's answers to exactly these operations.
             client: Client::connect_with_limits(config, limits)?,
+            retry_client: Client::connect_bank(config)?,
             public_key: SigningKey::read_file(&config.key_file)?.get_public_key(),
         })
     }
@@ -79,23 +82,25 @@ impl Member {
         &self,
         operations: Vec<Operation<'static>>,
     ) -> Result<Vec<AnsweredCall>> {
-        let mut calls = self.execute_until_answered(operations, |pending| {
-            block_on(self.client.execute_batch(pending))
+        let mut calls = self.execute_until_answered(operations, |client, pending| {
+            block_on(client.execute_batch(pending))
         })?;
         let writes = calls.iter().filter_map(AnsweredCall::get_write);
         let lookups =
             writes.map(|&Write { id, created_at, .. }| Operation::GetTransfer { id, created_at });
         // `execute_batch` would need three round trips within the timeout for the look-up of each refused write.
-        calls.extend(self.execute_until_answered(lookups.collect(), |pending| {
-            block_on(self.client.execute_submission(pending, None))
-        })?);
+        calls.extend(
+            self.execute_until_answered(lookups.collect(), |client, pending| {
+                block_on(client.execute_submission(pending, None))
+            })?,
+        );
         Ok(calls)
     }
 
     fn execute_until_answered(
         &self,
         mut pending: Vec<Operation<'static>>,
-        send_operations: impl Fn(&[Operation<'static>]) -> Vec<CallResult>,
+        send_operations: impl Fn(&Client, &[Operation<'static>]) -> Vec<CallResult>,
     ) -> Result<Vec<AnsweredCall>> {
         let (bank_id, invoked_at) = (self.client.get_bank_id(), Instant::now());
         let mut calls = Vec::new();
@@ -104,7 +109,11 @@ impl Member {
                 invoked_at.elapsed() < CALL_TIMEOUT,
                 "bank {bank_id} got no answer to {pending:?} within {CALL_TIMEOUT:?}"
             );
-            let results = send_operations(&pending);
+            let client = match invoked_at.elapsed() < 2 * SDK_TIMEOUT {
+                true => &self.client,
+                false => &self.retry_client,
+            };
+            let results = send_operations(client, &pending);
             for (operation, result) in std::mem::take(&mut pending).into_iter().zip(results) {
                 match extract_answer(result) {
                     None => pending.push(operation),

@@ -173,7 +173,8 @@ impl Driver {
             start: previous.map_or(Timestamp(0), |day| day.end),
             end: Timestamp::read_clock(),
         };
-        for client in &self.export_clients {
+        for bank_id in BANK_IDS {
+            let client = &self.members[&bank_id].retry_client;
             answers.days.push(ReceivedDay::export_day(client, day)?);
         }
         Ok(())

@@ -99,6 +99,15 @@ So there were three causes.
 In a `perf` profile on a busy machine, the read threads spent about 40% on hashing a page and its allocations and 17% on copying it from the kernel. A checksum per page would so save under 2 of the 26 cores, and was again not built.
 Execution's largest item, at a fifth, was decoding requests and probing the table of ids, which it does twice per block.
 
+Alternating runs of the whole benchmark with one binary, as p99 in ms. Everything was answered, and the old ids' p99 was at most 223 ms with the page cache.
+
+| History writes | New transfers alone | Beside the old ids | `bulk` at 1,500,000/s: p50; p99 |
+|---|---|---|---|
+| Direct | 55, 62, 56 | 666, 480, 370 | 9.0, 9.9, 9.5; 42, 37, 49 |
+| Through the page cache | 60, 58, 62 | 214, 117, 165 | 12.6, 10.1, 13.2; 64, 39, 61 |
+
+So the goal of 1.25 times is missed at 2.8, from 8.6. The two slower runs of the second row had more steal, but `bulk` may pay for the copy. Writes of 1 MiB or more are therefore direct again; that threshold was not timed.
+
 ## The flood of look-ups
 
 Both guesses above were wrong: that flood reads only recent records, so it pays no old price and starts no second plan.

@@ -1,7 +1,7 @@
 //! Appends records to the open segment and maintains the history's Merkle roots.
 //!
-//! Writes go through the page cache, so that free memory serves the look-ups of ids that are minutes old, and
-//! those do not compete with the WAL for the disk. They cover whole sectors, which spares the kernel a read. So
+//! Small writes go through the page cache, so that free memory serves the look-ups of ids that are minutes old, and
+//! those do not compete with the WAL for the disk. All cover whole sectors, which spares the kernel a read. So
 //! the last sector of the open segment ends with zeros and is rewritten as it fills. The rewrite keeps the earlier
 //! bytes of that sector, so tearing it damages nothing that was synced.
 //!
@@ -16,6 +16,9 @@ use heronfield_storage::{AlignedBuffer, File, IoError, SECTOR_SIZE};
 
 use super::{Geometry, HistoryStore, SegmentIndex};
 use crate::directory::{Directory, StateFile};
+
+/// A sync has this much from about 800,000 transfers/s. At such rates the copy into the page cache adds latency.
+const MIN_DIRECT_WRITE_BYTES: usize = 1 << 20;
 
 /// The only writer of the open segment.
 #[derive(Debug)]
@@ -129,7 +132,11 @@ impl HistoryWriter {
         let offset = self.synced_length - self.synced_length % SECTOR_SIZE;
         self.buffer.set_length(length.next_multiple_of(SECTOR_SIZE));
         self.buffer[length..].fill(0);
-        file.write_at(offset as u64, &self.buffer[offset..])?;
+        let sectors = &self.buffer[offset..];
+        match sectors.len() < MIN_DIRECT_WRITE_BYTES {
+            true => file.write_at(offset as u64, sectors)?,
+            false => file.write_bulk_at(offset as u64, sectors)?,
+        }
         if self.open_index.is_sealed() {
             file.set_length(length as u64)?;
         }

@@ -123,3 +123,42 @@ So execution was saturated. The leader's window follows only its own execution, 
 
 With one binary and that limit off and on, the other banks' p50 and p99 were 892 and 2,437 ms, against 73 and 127 ms.
 Each replica counts by itself, so a bank that sends each one different requests gets several times the rate, within the followers' lanes. Floods of operations without a budget, such as reads of accounts, are as before.
+
+## Replicas that are slower than the budget
+
+The scenario of [an earlier bug](../bugs/recent-reads-stall-execution.md) failed again in four of four runs, on 32 cores with 400 to 800 runnable threads. The other bank's maximum was 5 to 7.9 s, against 1.3 s in format 3. On a quiet machine it was 0.06 s.
+
+The first guess was a hit that costs more than its price, or reads that the proposal and the execution both make. A profile of one follower of four refuted both. That run passed, at 1.4 s, but with two replicas `not_ready`.
+
+| Over 21 s | |
+|---|---|
+| Reads | 21,000 a second of 14.4 kB, which is one page per answered repeat. All but 4 MB/s came from the page cache |
+| Price of such a page | 44 µs |
+| CPU per read | 16 µs on the helpers, and 8 µs for all of execution |
+| The whole replica | 0.65 cores |
+| The execution thread | On a core for 17% of the time, and waiting for one for 80% |
+
+So the price holds, and the cause is the discount. The budget refills with block time, so on a replica that is slower than the price, only the leader's window and the lanes bound the backlog.
+They weigh an old read like a new transfer, and the smallest window holds 32,768 operations. Format 3 had the same limit, on replicas eight times as slow.
+Neither the page cache nor the operation limit applies: the pages were cached, and resends do not start that limit.
+
+The simulator shows it with a slow disk. One bank looks up 20,000 such pages a second, and the table has another bank's maximum latency, rounded up to 0.1 s.
+
+| Disk | Pages, duration | Default price | Price of format 3 |
+|---|---|---|---|
+| 400 MB/s | 2,000, 10 s | 0.2 s | |
+| 200 MB/s | 2,000, 10 s | 3.9 s | |
+| 100 MB/s | 2,000, 5 s | 7.4 s | 0.2 s |
+| 50 MB/s | 1,000, 5 s | 7.7 to 7.9 s, five seeds | 0.3 s, three seeds |
+
+With only 500 pages it stayed at 0.5 s on 100 MB/s, because a block reads each page once.
+
+None of these was built, so it is a known issue with an expected-failure test.
+
+| Option | Verdict |
+|---|---|
+| A higher price | The target needs 25,000 of one bank's 40,000 pages a second |
+| Discount only the first 8 KiB of a page, or cache old pages | That would pass this scenario, but not one with short records or other ids |
+| Limit the old pages per block | A bank can spread its reads over small blocks, which all fit into the window |
+| Limit the bank's operation rate while execution lags | It would also slow that bank's new transfers after any pause of a replica, and the report comes only after the slow blocks |
+| Weigh a bank's operations by their measured execution time, in the window and in the lanes | The likely fix. Leader and followers must agree on the lanes' weights, so it changes the protocol |

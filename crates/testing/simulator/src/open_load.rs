@@ -39,6 +39,18 @@ impl Simulation {
         self.schedule_open_call(bank_index);
     }
 
+    /// Makes the bank `bank_index` submit `calls` at once.
+    pub fn submit_calls(
+        &mut self,
+        bank_index: usize,
+        calls: impl IntoIterator<Item = CallOperation>,
+    ) {
+        for call in calls {
+            self.banks[bank_index].submit_call(call, self.now);
+        }
+        self.run_session(bank_index, Input::Tick);
+    }
+
     /// Returns the transfers per second of the bank `bank_index`.
     pub(super) fn get_bank_rate(&self, bank_index: usize) -> f64 {
         self.open_loads[bank_index].transfers_per_second
@@ -51,8 +63,7 @@ impl Simulation {
         self.schedule_open_call(bank_index);
         if self.is_load_enabled {
             let call = self.draw_open_call(bank_index);
-            self.banks[bank_index].submit_call(call, self.now);
-            self.run_session(bank_index, Input::Tick);
+            self.submit_calls(bank_index, [call]);
         }
     }
 

@@ -348,7 +348,7 @@ impl Settings {
     }
 
     /// Returns the id of the account `account_index` of the bank `bank_index`, both from 0.
-    pub(super) fn get_account_id(&self, bank_index: usize, account_index: u64) -> u64 {
+    pub fn get_account_id(&self, bank_index: usize, account_index: u64) -> u64 {
         bank_index as u64 * self.accounts_per_bank + account_index + 1
     }
 }

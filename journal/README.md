@@ -26,6 +26,7 @@ An entry describes the code of its time; [`docs/`](../docs) describes the presen
 
 - [Credit is paced by rate, and only the peers' one-way delay slows it](decisions/credit-by-rate.md)
 - [Credit on idle links, and small requests on full ones](decisions/credit-on-idle-and-full-links.md)
+- [The allowance is a window](decisions/allowance-as-a-window.md)
 - [One window type, and reports instead of guesses](decisions/delivery-windows.md)
 - [Dialling a name with several addresses](decisions/dialling-several-addresses.md)
 - [Floods, and the cost of suspecting a leader sooner](decisions/floods.md)

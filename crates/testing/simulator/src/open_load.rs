@@ -62,9 +62,14 @@ impl Simulation {
         }
         self.schedule_open_call(bank_index);
         if self.is_load_enabled {
-            let call = self.draw_open_call(bank_index);
-            self.submit_calls(bank_index, [call]);
+            self.submit_single_call(bank_index);
         }
+    }
+
+    /// Makes the bank `bank_index` submit one call now.
+    pub fn submit_single_call(&mut self, bank_index: usize) {
+        let call = self.draw_open_call(bank_index);
+        self.submit_calls(bank_index, [call]);
     }
 
     fn schedule_open_call(&mut self, bank_index: usize) {

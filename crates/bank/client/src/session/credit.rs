@@ -1,8 +1,11 @@
 //! What a session may send: its allowance, or else what the replicas grant on demand.
 //!
 //! The allowance covers single calls and a steady rate, so only a sudden backlog or a full link of the replicas
-//! costs a round trip. A demand follows the preceding requests on every connection, so its grant also shows how
-//! long those took on the bank's own link, without the time of their commit.
+//! costs a round trip. It is a window: only an answer or a grant acknowledges a request and frees its bytes, so
+//! sessions stop by themselves when a link is too full to deliver the replicas' notices.
+//!
+//! A demand follows the preceding requests on every connection, so its grant also shows how long those took on
+//! the bank's own link, without the time of their commit.
 
 use std::time::Duration;
 
@@ -15,9 +18,7 @@ use super::leaders::LeaderTracker;
 const MIN_ALLOWANCE_BYTES: usize = 2 << 10;
 /// The allowance counts this much more for each request, for its packets, its MACs and its replies.
 const REQUEST_COST_BYTES: usize = 512;
-/// The bytes that were sent without a grant count against the allowance for about this time.
-const BURST_PERIOD: Duration = Duration::from_millis(100);
-/// The allowance includes half of the bytes that were sent in about this time, apart from those.
+/// The allowance includes half of the bytes that were granted or acknowledged in about this time.
 const RATE_PERIOD: Duration = Duration::from_secs(1);
 /// The time that the requests of one grant should take on the bank's own link.
 const LINK_PERIOD: Duration = Duration::from_secs(1);
@@ -31,6 +32,8 @@ struct PendingDemand {
     sent_at: Duration,
     /// The bytes per replica that were sent just before it.
     preceding_bytes: usize,
+    /// The [`CreditTracker::sent_offset`] that its grants acknowledge.
+    offset: usize,
     grants: Vec<(ReplicaIndex, Grant)>,
 }
 
@@ -39,18 +42,43 @@ pub(super) fn compute_backlog_cost(byte_count: usize, submission_count: usize) -
     byte_count + submission_count * REQUEST_COST_BYTES
 }
 
+/// A sum whose terms decay with [`RATE_PERIOD`].
+#[derive(Default)]
+struct DecayingSum {
+    value: f64,
+    updated_at: Duration,
+}
+
+impl DecayingSum {
+    fn get_value(&self, now: Duration) -> f64 {
+        let elapsed = now.saturating_sub(self.updated_at);
+        self.value * (-elapsed.div_duration_f64(RATE_PERIOD)).exp()
+    }
+
+    fn add_value(&mut self, value: f64, now: Duration) {
+        (self.value, self.updated_at) = (self.get_value(now) + value, now);
+    }
+}
+
 pub(super) struct CreditTracker {
     pending: Option<PendingDemand>,
     demand_count: u32,
+    /// Whether the last grant has waited for the replicas' token buckets.
+    pub was_delayed: bool,
     /// Random, from 0 to 1.
     phase: f64,
     /// By replica index.
     allowances: Vec<Allowance>,
     /// The (f+1)-th lowest of those, which faulty replicas can neither lower nor raise.
     allowance: Allowance,
-    /// The bytes that were sent without a grant and in all, which decay with their periods since `sent_at`.
-    burst_bytes: f64,
-    rate_bytes: f64,
+    /// The cost of all requests that were sent without a grant, and of those that are known to have arrived.
+    sent_offset: usize,
+    acknowledged_offset: usize,
+    /// The cost of the requests that were recently sent, and of those that were granted or acknowledged.
+    sent_bytes: DecayingSum,
+    rate_bytes: DecayingSum,
+    /// What a stream of calls that has just started has in flight.
+    stream_bytes: DecayingSum,
     sent_at: Option<Duration>,
     /// The bytes of broadcasts that the bank's link is known to carry in [`LINK_PERIOD`].
     link_bytes: usize,
@@ -66,11 +94,15 @@ impl CreditTracker {
         let mut tracker = Self {
             pending: None,
             demand_count: 0,
+            was_delayed: false,
             phase,
             allowances: vec![Allowance::default(); replica_count],
             allowance: Allowance::default(),
-            burst_bytes: 0.0,
-            rate_bytes: 0.0,
+            sent_offset: 0,
+            acknowledged_offset: 0,
+            sent_bytes: DecayingSum::default(),
+            rate_bytes: DecayingSum::default(),
+            stream_bytes: DecayingSum::default(),
             sent_at: None,
             link_bytes: MIN_LINK_BYTES,
             round_trip: None,
@@ -84,15 +116,6 @@ impl CreditTracker {
         self.allowances.resize(replica_count, Allowance::default());
     }
 
-    fn decay_counters(&self, now: Duration) -> (f64, f64) {
-        let elapsed = now.saturating_sub(self.sent_at.unwrap_or(now));
-        let decay_value = |value: f64, period| value * (-elapsed.div_duration_f64(period)).exp();
-        (
-            decay_value(self.burst_bytes, BURST_PERIOD),
-            decay_value(self.rate_bytes, RATE_PERIOD),
-        )
-    }
-
     /// Returns the size of the request that may be sent without a demand, as the first of `backlog_bytes`, of
     /// which `min_bytes` cannot be divided.
     ///
@@ -102,9 +125,15 @@ impl CreditTracker {
         &self,
         min_bytes: usize,
         backlog_bytes: usize,
+        commit_time: Duration,
         now: Duration,
     ) -> usize {
-        let (burst_bytes, rate_bytes) = self.decay_counters(now);
+        let sent_bytes = self.sent_bytes.get_value(now);
+        let rate_bytes = self.rate_bytes.get_value(now).min(sent_bytes);
+        let unacknowledged_bytes = (self.sent_offset - self.acknowledged_offset) as f64;
+        // These have left the link and wait for their commit. They allow no backlog.
+        let committing_bytes = self.stream_bytes.get_value(now)
+            + rate_bytes * commit_time.div_duration_f64(RATE_PERIOD);
         let own_bytes = (MIN_ALLOWANCE_BYTES - REQUEST_COST_BYTES) as f64 - backlog_bytes as f64;
         let is_overdue = |pending: &PendingDemand| {
             pending.preceding_bytes > 0 && now >= pending.sent_at + LINK_PERIOD
@@ -113,8 +142,10 @@ impl CreditTracker {
             Allowance::Burst(byte_count) if !self.pending.as_ref().is_some_and(is_overdue) => {
                 // A grant would not make an indivisible request any shorter for the bank's own link.
                 let link_bytes = self.link_bytes.max(min_bytes);
-                let shared_bytes = link_bytes.min(byte_count as usize) as f64 - burst_bytes;
-                if own_bytes + (rate_bytes - burst_bytes) / 2.0 + shared_bytes >= 0.0 {
+                let shared_bytes =
+                    link_bytes.min(byte_count as usize) as f64 - unacknowledged_bytes;
+                let free_bytes = shared_bytes.max((shared_bytes + committing_bytes).min(0.0));
+                if own_bytes + rate_bytes / 2.0 + free_bytes >= 0.0 {
                     usize::MAX
                 } else if shared_bytes >= (MIN_LINK_BYTES / 2) as f64 {
                     shared_bytes as usize
@@ -122,17 +153,33 @@ impl CreditTracker {
                     0
                 }
             }
-            _ if own_bytes >= rate_bytes => usize::MAX,
+            _ if own_bytes >= sent_bytes.max(unacknowledged_bytes) => usize::MAX,
             _ => 0,
         }
     }
 
-    pub(super) fn record_send(&mut self, byte_count: usize, is_granted: bool, now: Duration) {
-        let cost_bytes = (byte_count + REQUEST_COST_BYTES) as f64;
-        (self.burst_bytes, self.rate_bytes) = self.decay_counters(now);
+    /// Returns the offset that the request's answer acknowledges.
+    pub(super) fn record_send(
+        &mut self,
+        byte_count: usize,
+        is_granted: bool,
+        now: Duration,
+    ) -> usize {
+        let cost_bytes = byte_count + REQUEST_COST_BYTES;
         self.sent_at = Some(now);
-        self.rate_bytes += cost_bytes;
-        self.burst_bytes += if is_granted { 0.0 } else { cost_bytes };
+        self.sent_bytes.add_value(cost_bytes as f64, now);
+        match is_granted {
+            true => self.rate_bytes.add_value(cost_bytes as f64, now),
+            false => self.sent_offset += cost_bytes,
+        }
+        self.sent_offset
+    }
+
+    /// Records that the requests up to `offset` have arrived.
+    pub(super) fn acknowledge_requests(&mut self, offset: usize, now: Duration) {
+        let cost_bytes = offset.saturating_sub(self.acknowledged_offset);
+        self.acknowledged_offset += cost_bytes;
+        self.rate_bytes.add_value(cost_bytes as f64, now);
     }
 
     /// Records the [`compute_backlog_cost`] of the queue at the time of a demand.
@@ -142,15 +189,19 @@ impl CreditTracker {
 
     /// Records that a grant has sufficed for the backlog, whose cost had grown to `cost_bytes`.
     ///
-    /// The growth shows a steady stream of calls, which then counts as if it had already lasted. It would otherwise
-    /// stop for one grant after another until its rate had been measured over several [`BURST_PERIOD`]s.
-    pub(super) fn record_granted_backlog(&mut self, cost_bytes: usize, now: Duration) {
+    /// The growth shows a stream of calls, which may then have what arrives in `commit_time` in flight. It would
+    /// otherwise stop for one grant after another until its rate had been measured.
+    pub(super) fn record_granted_backlog(
+        &mut self,
+        cost_bytes: usize,
+        commit_time: Duration,
+        now: Duration,
+    ) {
         let (demanded_bytes, demanded_at) = self.demanded_backlog;
-        let gain = MAX_LINK_GAIN.min(RATE_PERIOD.div_duration_f64(now - demanded_at));
-        let stream_bytes = cost_bytes.saturating_sub(demanded_bytes) as f64 * gain;
+        let gain = MAX_LINK_GAIN.min(commit_time.div_duration_f64(now - demanded_at));
         if !self.is_congested() {
-            let stream_bytes = stream_bytes.min(self.link_bytes as f64);
-            self.rate_bytes = self.rate_bytes.max(stream_bytes);
+            let growth_bytes = cost_bytes.saturating_sub(demanded_bytes);
+            self.stream_bytes.add_value(growth_bytes as f64 * gain, now);
         }
     }
 
@@ -222,6 +273,7 @@ impl CreditTracker {
             demand,
             sent_at,
             preceding_bytes,
+            offset: self.sent_offset,
             grants: Vec::new(),
         });
         demand
@@ -283,6 +335,7 @@ impl CreditTracker {
             values[values.len() - 1 - fault_limit]
         };
         let wait = Duration::from_micros(select_value(|grant| grant.wait_us).into());
+        self.was_delayed = !wait.is_zero();
         let latency = (now - pending.sent_at).saturating_sub(wait);
         let link_time = latency.saturating_sub(self.round_trip.unwrap_or_default());
         self.round_trip = Some(self.round_trip.unwrap_or(latency).min(latency));
@@ -291,12 +344,14 @@ impl CreditTracker {
             self.link_bytes = link_bytes;
         }
         let byte_count = select_value(|grant| grant.byte_count) as usize;
+        self.acknowledge_requests(pending.offset, now);
         (pending.demand.max_bytes > 0).then_some(byte_count.min(self.link_bytes))
     }
 
     /// Records that a batch has reached its deadline, perhaps in the bank's own link.
     pub(super) fn record_timeout(&mut self) {
-        (self.link_bytes, self.rate_bytes) = (MIN_LINK_BYTES, 0.0);
+        (self.link_bytes, self.acknowledged_offset) = (MIN_LINK_BYTES, self.sent_offset);
+        (self.sent_bytes, self.rate_bytes, self.stream_bytes) = Default::default();
     }
 
     pub(super) fn get_link_bytes(&self) -> usize {

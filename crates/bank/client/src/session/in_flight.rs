@@ -167,6 +167,9 @@ pub(super) struct InFlightBatch<Token> {
     pub last_refusal: Option<RefusalReason>,
     /// Whether the session's own earlier requests may have added to its latency.
     pub(super) was_queued: bool,
+    /// The offset in the session's allowance that its answer acknowledges.
+    pub(super) credit_offset: usize,
+    pub(super) has_priority: bool,
 }
 
 impl<Token> InFlightBatch<Token> {

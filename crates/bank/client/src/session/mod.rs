@@ -513,6 +513,7 @@ impl<Token> Session<Token> {
         if self.router.has_late_replies_since(now - age) {
             self.pacer.discard_queueing_delay();
         }
+        self.credit.acknowledge_requests(batch.credit_offset, now);
         self.window.record_answer(
             batch.get_request_bytes(),
             batch.was_queued,

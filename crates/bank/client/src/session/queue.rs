@@ -26,6 +26,8 @@ pub(super) struct Batch<Token> {
     pub max_expires_at: Option<Timestamp>,
     /// Whether [`Batchable::has_ordered_reads`] holds for any submission.
     pub has_ordered_reads: bool,
+    /// Whether [`Batchable::has_priority`] holds for its only submission.
+    pub has_priority: bool,
     /// Whether other submissions may join it.
     is_shared: bool,
 }
@@ -57,11 +59,11 @@ impl<Token> Batch<Token> {
         let (mut payload, mut remaining_payload) = <(PayloadEncoder, PayloadEncoder)>::default();
         let (mut operation_count, mut max_payload_bytes) = (0, usize::MAX);
         let submission_count = self.submissions.iter().position(|&(_, count)| {
-            let has_room =
+            let has_capacity =
                 payload.try_append(&operations[operation_count..][..count], max_payload_bytes);
-            operation_count += if has_room { count } else { 0 };
+            operation_count += if has_capacity { count } else { 0 };
             max_payload_bytes = max_bytes.saturating_sub(REQUEST_OVERHEAD_BYTES);
-            !has_room
+            !has_capacity
         })?;
         remaining_payload.try_append(&operations[operation_count..], usize::MAX);
         let remainder = Self {
@@ -89,6 +91,8 @@ pub(crate) struct BatchQueue<Token> {
     batches: VecDeque<Batch<Token>>,
     queued_bytes: usize,
     submission_count: usize,
+    /// The number of batches with `has_priority`.
+    priority_count: usize,
     max_queued_bytes: usize,
     max_open_time: Duration,
     /// The least time between two small requests. A batch stays open for at least this long.
@@ -101,6 +105,7 @@ impl<Token> BatchQueue<Token> {
             batches: VecDeque::new(),
             queued_bytes: 0,
             submission_count: 0,
+            priority_count: 0,
             max_queued_bytes: limits.max_queued_bytes,
             max_open_time: limits.timeout / OPEN_TIME_DIVISOR,
             request_interval: Duration::ZERO,
@@ -128,6 +133,8 @@ impl<Token> BatchQueue<Token> {
         }
         let operation_count = operations.len();
         let has_ordered_reads = Batchable::has_ordered_reads(operations);
+        let has_priority = Batchable::has_priority(operations);
+        let can_share_request = can_share_request && !has_priority;
         let index = self
             .batches
             .partition_point(|batch| batch.opened_at <= started_at);
@@ -168,6 +175,7 @@ impl<Token> BatchQueue<Token> {
         }
         self.queued_bytes += payload.as_bytes().len();
         self.submission_count += 1;
+        self.priority_count += usize::from(has_priority);
         self.batches.insert(
             index,
             Batch {
@@ -177,6 +185,7 @@ impl<Token> BatchQueue<Token> {
                 opened_at: started_at,
                 max_expires_at,
                 has_ordered_reads,
+                has_priority,
                 is_shared: can_share_request,
             },
         );
@@ -205,6 +214,12 @@ impl<Token> BatchQueue<Token> {
         Some((index, &self.batches[index]))
     }
 
+    /// Returns the oldest batch with `has_priority`, and its index.
+    pub(super) fn find_priority_batch(&self) -> Option<(usize, &Batch<Token>)> {
+        let mut batches = self.batches.iter().enumerate();
+        (self.priority_count > 0).then(|| batches.find(|(_, batch)| batch.has_priority))?
+    }
+
     /// Returns whether no new call can join the batch at `index`.
     pub(super) fn is_sealed(&self, index: usize) -> bool {
         index + 1 < self.batches.len()
@@ -219,6 +234,7 @@ impl<Token> BatchQueue<Token> {
             self.batches.insert(index, remainder);
         }
         self.submission_count -= batch.submissions.len();
+        self.priority_count -= usize::from(batch.has_priority);
         Some(batch)
     }
 

@@ -67,6 +67,20 @@ impl<Token> Session<Token> {
 
     /// Returns `None` if `queue` is empty or must wait for a request in flight.
     pub(super) fn find_next_batch(&self, queue: &BatchQueue<Token>) -> Option<NextBatch> {
+        // One at a time, so that a program which sends many stays within bounds.
+        if let Some((index, batch)) = queue.find_priority_batch()
+            && !self.in_flight.iter().any(|batch| batch.has_priority)
+        {
+            let request_bytes = batch.get_request_bytes();
+            return Some(NextBatch {
+                index,
+                request_bytes,
+                min_bytes: request_bytes,
+                backlog_bytes: request_bytes,
+                due_at: batch.opened_at,
+                allowed_bytes: usize::MAX,
+            });
+        }
         let retry_timeout = self.retry_timer.get_timeout();
         // Under a lasting backlog the oldest batch is always about to expire. If it went first, every
         // batch would expire in flight.
@@ -89,7 +103,7 @@ impl<Token> Session<Token> {
             ..MIN_GRANT_BYTES => self.credit.get_next_slot(queue.request_interval),
             _ => Duration::ZERO,
         };
-        (!is_stalled && self.window.has_room_for(request_bytes)).then(|| NextBatch {
+        (!is_stalled && self.window.has_capacity_for(request_bytes)).then(|| NextBatch {
             index,
             request_bytes,
             min_bytes,
@@ -102,6 +116,7 @@ impl<Token> Session<Token> {
             allowed_bytes: self.credit.count_allowed_bytes(
                 min_bytes,
                 backlog_bytes,
+                self.estimate_commit_time(),
                 self.last_input_at,
             ),
         })
@@ -129,8 +144,11 @@ impl<Token> Session<Token> {
             && waiting_batch.is_none()
             && self.queue.lock().get_queued_bytes() < MIN_GRANT_BYTES
         {
-            self.credit
-                .record_granted_backlog(cost_bytes, now.monotonic);
+            self.credit.record_granted_backlog(
+                cost_bytes,
+                self.estimate_commit_time(),
+                now.monotonic,
+            );
         }
         let sent_sizes = actions[first_action_index..]
             .iter()
@@ -206,8 +224,10 @@ impl<Token> Session<Token> {
         {
             self.router.bypass_leader(now.monotonic);
         }
-        // A leader whose link is full cannot also carry a copy for each follower.
-        let path = match batch.has_ordered_reads || self.credit.is_congested() {
+        // A leader whose link may be full cannot also carry a copy for each follower.
+        let is_limited = self.credit.is_congested()
+            || self.credit.was_delayed && (is_granted || self.credit.is_waiting());
+        let path = match batch.has_ordered_reads || batch.has_priority || is_limited {
             true => Path::BROADCAST,
             false => self
                 .router
@@ -221,8 +241,9 @@ impl<Token> Session<Token> {
                 .normalize_latency(now.monotonic - oldest.get_first_signing_time())
         });
         self.pacer.record_send(count, oldest_age, now.monotonic);
-        self.credit
-            .record_send(batch.get_request_bytes(), is_granted, now.monotonic);
+        let credit_offset =
+            self.credit
+                .record_send(batch.get_request_bytes(), is_granted, now.monotonic);
         let was_queued = self.window.record_send(batch.get_request_bytes());
         self.unanswered_since.get_or_insert(now.monotonic);
         self.in_flight.push(InFlightBatch {
@@ -241,6 +262,8 @@ impl<Token> Session<Token> {
                 .then(|| Witnesses::new(self.leaders.get_connected())),
             last_refusal: None,
             was_queued,
+            credit_offset,
+            has_priority: batch.has_priority,
         });
     }
 }

@@ -3,7 +3,7 @@
 use std::cell::RefCell;
 
 use heronfield_protocol::operation::PayloadEncoder;
-use heronfield_protocol::{Compact, Operation};
+use heronfield_protocol::{Command, Compact, Operation};
 
 /// An operation that a session can batch.
 pub trait Batchable<'a>: Compact<'a> {
@@ -14,6 +14,11 @@ pub trait Batchable<'a>: Compact<'a> {
 
     /// Returns whether `submission` has reads beside writes, which only its first execution answers in order.
     fn has_ordered_reads(_submission: &[Self]) -> bool {
+        false
+    }
+
+    /// Returns whether `submission` goes ahead of the session's queue, and is exempt from its flow control.
+    fn has_priority(_submission: &[Self]) -> bool {
         false
     }
 }
@@ -33,6 +38,11 @@ impl<'a> Batchable<'a> for Operation<'a> {
     fn has_ordered_reads(submission: &[Self]) -> bool {
         let is_write = |operation: &Self| matches!(operation, Operation::Write(_));
         submission.iter().any(is_write) && submission.iter().any(is_read)
+    }
+
+    /// A controller's restriction must take effect within a second, and is too rare to add to an overload.
+    fn has_priority(submission: &[Self]) -> bool {
+        matches!(submission, [Operation::Write(write)] if matches!(write.command, Command::Restrict(_)))
     }
 }
 

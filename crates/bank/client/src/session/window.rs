@@ -68,7 +68,7 @@ impl Window {
     }
 
     /// One request always fits. Small ones are limited to the number of full ones in the largest window.
-    pub(super) fn has_room_for(&self, byte_count: usize) -> bool {
+    pub(super) fn has_capacity_for(&self, byte_count: usize) -> bool {
         self.in_flight_count == 0
             || self.in_flight_count < MAX_WINDOW_BYTES / MAX_OPEN_BYTES
                 && self.deliveries.count_in_flight_bytes() + byte_count <= self.limit_bytes
@@ -169,7 +169,7 @@ mod tests {
                 now,
             );
         }
-        while window.has_room_for(MAX_OPEN_BYTES) {
+        while window.has_capacity_for(MAX_OPEN_BYTES) {
             window.record_send(MAX_OPEN_BYTES);
         }
         assert_eq!(window.in_flight_count, 4);

@@ -45,7 +45,7 @@ const MIN_EXHAUSTION: Duration = Duration::from_millis(50);
 const LIMITING_DURATION: Duration = Duration::from_secs(1);
 /// While limiting, a session that sends more than this beyond its grants and its share is not read for a while.
 const MAX_EXCESS_BYTES: f64 = 65_536.0;
-/// That share over an equal one. A session needs only the grants of the faster replicas.
+/// That share over what this replica grants to a backlog. A session needs only the grants of the faster replicas.
 const SHARE_GAIN: f64 = 1.25;
 const MAX_PAUSE: Duration = Duration::from_secs(2);
 /// The shortest time between two wake-ups for grants.
@@ -245,13 +245,15 @@ impl CreditScheduler {
     /// Returns how long the session must not be read. One request of any size is never an excess.
     fn charge_excess(&mut self, key: SessionKey, byte_count: f64) -> Option<Duration> {
         let now = self.refilled_at;
-        let sender_count = (self.queue.len() + self.pause_times.len()).max(1);
-        let share = SHARE_GAIN * self.rate.get_capacity() / sender_count as f64;
         let excess = &mut self.sessions.entry(key).or_default().excess;
-        let earlier_bytes = excess.map_or(0.0, |(byte_count, time)| {
-            (byte_count - share * (now - time).as_secs_f64()).max(0.0)
-        });
-        *excess = Some((earlier_bytes + byte_count, now));
+        let (earlier_bytes, since) = *excess.get_or_insert((0.0, now));
+        *excess = Some((earlier_bytes + byte_count, since));
+        if earlier_bytes <= MAX_EXCESS_BYTES {
+            return None;
+        }
+        let share = SHARE_GAIN * self.compute_backlog_rate();
+        let earlier_bytes = (earlier_bytes - share * (now - since).as_secs_f64()).max(0.0);
+        self.sessions.entry(key).or_default().excess = Some((earlier_bytes + byte_count, now));
         (earlier_bytes > MAX_EXCESS_BYTES).then(|| {
             self.pause_times
                 .retain(|_, time| now < *time + 2 * MAX_PAUSE);
@@ -259,6 +261,25 @@ impl CreditScheduler {
             let pause = (earlier_bytes + byte_count - MAX_EXCESS_BYTES) / share;
             MAX_PAUSE.min(Duration::from_secs_f64(pause))
         })
+    }
+
+    /// Returns the bytes per second that a session with a backlog is granted. That includes what the sessions with
+    /// small demands leave of an equal share.
+    fn compute_backlog_rate(&self) -> f64 {
+        let share_bytes = self.compute_share_bytes();
+        let demands = self.queue.values();
+        let grants = demands.map(|&(_, demand, _)| compute_grant_bytes(demand, share_bytes));
+        let round_bytes = grants.sum::<usize>() + self.pause_times.len() * share_bytes;
+        self.rate.get_capacity() * share_bytes as f64 / round_bytes.max(share_bytes) as f64
+    }
+
+    /// Returns the most bytes that a waiting session is granted in one round, unless its request is larger.
+    fn compute_share_bytes(&self) -> usize {
+        let divide_rate =
+            |duration| self.count_bytes_in(duration) as usize / self.queue.len().max(1);
+        divide_rate(MAX_ROUND_DURATION)
+            .clamp(MIN_GRANT_BYTES, EFFICIENT_GRANT_BYTES)
+            .max(divide_rate(self.choose_duration(ROUND_DURATIONS)))
     }
 
     /// Removes the session's demand, and returns its unused grant to the bucket.
@@ -291,14 +312,10 @@ impl CreditScheduler {
 
     /// Returns whether a demand was waiting.
     fn grant_next_demand(&mut self, output: &mut CreditOutput) -> bool {
-        let waiting_count = self.queue.len();
+        let (waiting_count, share_bytes) = (self.queue.len(), self.compute_share_bytes());
         let Some((_, (key, demand, queued_at))) = self.queue.pop_first() else {
             return false;
         };
-        let compute_share = |duration| self.count_bytes_in(duration) as usize / waiting_count;
-        let share_bytes = compute_share(MAX_ROUND_DURATION)
-            .clamp(MIN_GRANT_BYTES, EFFICIENT_GRANT_BYTES)
-            .max(compute_share(self.choose_duration(ROUND_DURATIONS)));
         let byte_count = compute_grant_bytes(demand, share_bytes);
         self.balance_bytes -= byte_count as f64;
         self.virtual_time += byte_count.div_ceil(waiting_count) as u64;

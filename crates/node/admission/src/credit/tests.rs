@@ -1,3 +1,5 @@
+use std::collections::BTreeSet;
+
 use super::*;
 
 const MILLISECOND: Duration = Duration::from_millis(1);
@@ -127,6 +129,36 @@ fn send_nothing_to_a_session_without_a_demand_and_pause_its_flood_only_while_lim
         }
         assert_eq!(pause_count > 0, is_paused, "delay_ms={delay_ms}");
     }
+}
+
+/// Banks 0 to 9 have small demands, and bank 10 a backlog. Bank 11 sends as much as bank 10 on the grants of faster
+/// replicas, and bank 12 four times as much.
+#[test]
+fn pause_no_session_that_sends_what_a_backlog_is_granted_beside_small_demands() {
+    let mut harness = Harness::new();
+    harness.peer_delays_ms.fill(50);
+    let build_demand = |id| {
+        let max_bytes = if id < 10 { 2_000 } else { u32::MAX };
+        let demand = Demand {
+            max_bytes,
+            ..LARGE_DEMAND
+        };
+        (id, CreditEvent::Demand(demand))
+    };
+    let mut events = Vec::from_iter((0..=10).map(build_demand));
+    let mut paused_ids = BTreeSet::new();
+    for _ in 0..10_000 {
+        let output = harness.run_step(std::mem::take(&mut events));
+        paused_ids.extend(output.pauses.iter().map(|((bank_id, _), _)| bank_id.0));
+        for (id, byte_count) in list_grants(output) {
+            let request = CreditEvent::Request { byte_count };
+            events.extend([(id, request), build_demand(id)]);
+            if id == 10 {
+                events.extend([11, 12, 12, 12, 12].map(|id| (id, request)));
+            }
+        }
+    }
+    assert_eq!(paused_ids, BTreeSet::from([12]));
 }
 
 #[test]

@@ -15,13 +15,17 @@ const LINK_MBIT: f64 = 20.0;
 const LINK_CALLS_PER_S: f64 = 38_000.0;
 
 fn start_thin_links() -> Simulation {
+    start_banks_on_thin_links(HONEST_BANK_COUNT + FAULTY_BANK_COUNT, 3 * SECOND)
+}
+
+/// The banks connect within `connect_time`.
+fn start_banks_on_thin_links(bank_count: usize, connect_time: Duration) -> Simulation {
     let hardware = Hardware {
         megabits_per_second: LINK_MBIT,
         ..Hardware::default()
     };
-    let settings = Settings::new_for_load(HONEST_BANK_COUNT + FAULTY_BANK_COUNT, hardware);
-    let mut cluster = Simulation::start_cluster(settings, 1);
-    cluster.run_for(3 * SECOND);
+    let mut cluster = Simulation::start_cluster(Settings::new_for_load(bank_count, hardware), 1);
+    cluster.run_for(connect_time);
     cluster
 }
 
@@ -44,12 +48,16 @@ fn assert_link_carried(mut cluster: Simulation, min_ratio: f64) -> LoadReport {
         "commits stalled: {report}"
     );
     assert!(cluster.has_reported_congestion());
-    let last = cluster.measure_load(&end);
-    assert!(
-        last.answered_per_s >= min_ratio * LINK_CALLS_PER_S,
-        "the link is idle: {last}"
-    );
+    assert_throughput(&cluster.measure_load(&end), min_ratio);
     report
+}
+
+#[track_caller]
+fn assert_throughput(report: &LoadReport, min_ratio: f64) {
+    assert!(
+        report.answered_per_s >= min_ratio * LINK_CALLS_PER_S,
+        "the link is idle: {report}"
+    );
 }
 
 #[test]
@@ -71,6 +79,90 @@ fn carry_uneven_single_calls_at_four_times_the_link() {
     let mut cluster = start_thin_links();
     cluster.set_total_rate(4.0 * LINK_CALLS_PER_S, MONTH_END_EXPONENT);
     assert_link_carried(cluster, 0.9);
+}
+
+/// The replicas' notices wait behind the first requests, so only the sessions' own windows stop this load.
+#[test]
+fn carry_even_single_calls_of_1800_banks_at_four_times_the_link() {
+    let mut cluster = start_banks_on_thin_links(1_800, 10 * SECOND);
+    cluster.set_total_rate(4.0 * LINK_CALLS_PER_S, 0.0);
+    assert_link_carried(cluster, 0.8);
+}
+
+/// Known issue: each small bank sends a request and a demand every 2.5 s, whose headers take the rest of the link.
+#[test]
+#[should_panic(expected = "the link is idle")]
+fn carry_uneven_single_calls_of_1800_banks_at_four_times_the_link() {
+    let mut cluster = start_banks_on_thin_links(1_800, 10 * SECOND);
+    cluster.set_total_rate(4.0 * LINK_CALLS_PER_S, MONTH_END_EXPONENT);
+    cluster.run_for(2 * SECOND);
+    let period = cluster.run_period(2 * SECOND);
+    assert_throughput(&cluster.measure_load(&period), 0.9);
+}
+
+/// Offers `transfers_per_s`, while each of the last ten banks makes only one call, as a controller does.
+#[track_caller]
+fn assert_single_calls_take_under_a_second(mut cluster: Simulation, transfers_per_s: f64) {
+    let bank_count = cluster.get_settings().bank_count;
+    let idle_indexes = bank_count - 10..bank_count;
+    cluster.set_total_rate(transfers_per_s, MONTH_END_EXPONENT);
+    for bank_index in idle_indexes.clone() {
+        cluster.set_bank_rate(bank_index, 0.0);
+    }
+    for bank_index in idle_indexes.clone() {
+        cluster.run_for(SECOND / 4);
+        cluster.submit_single_call(bank_index);
+    }
+    cluster.run_for(SECOND + MILLISECOND);
+    cluster.assert_no_violations();
+    for bank_index in idle_indexes {
+        let delay_count = cluster.count_delay_periods(bank_index, SECOND);
+        assert_eq!(delay_count, 0, "bank_index={bank_index} waited over 1 s");
+    }
+}
+
+#[test]
+fn answer_a_single_call_within_a_second_at_four_times_the_link() {
+    assert_single_calls_take_under_a_second(start_thin_links(), 4.0 * LINK_CALLS_PER_S);
+}
+
+/// Known issue: no request can pass those that are being verified, or blocks that await their execution.
+#[test]
+#[should_panic(expected = "waited over 1 s")]
+fn answer_a_single_call_within_a_second_on_overloaded_hosts_with_a_twentieth_of_a_core() {
+    let hardware = Hardware {
+        core_count: 0.05,
+        ..Hardware::default()
+    };
+    let mut cluster = Simulation::start_cluster(Settings::new_for_load(200, hardware), 1);
+    cluster.run_for(5 * SECOND);
+    assert_single_calls_take_under_a_second(cluster, 100_000.0);
+}
+
+/// Returns the first three seconds of a load of 5,000 transfers/s on idle links, where a call takes 44 ms.
+fn measure_load_start() -> LoadReport {
+    let mut cluster =
+        Simulation::start_cluster(Settings::new_for_load(200, Hardware::default()), 1);
+    cluster.run_for(2 * SECOND);
+    cluster.set_total_rate(5_000.0, MONTH_END_EXPONENT);
+    let period = cluster.run_period(3 * SECOND);
+    cluster.run_for(SECOND / 5);
+    cluster.assert_no_violations();
+    cluster.measure_load(&period)
+}
+
+#[test]
+fn keep_the_p99_while_a_load_starts() {
+    let report = measure_load_start();
+    assert!(report.p99_ms < 54.0, "{report}");
+}
+
+/// Known issue: a session cannot know that the others do not start at the same time, on a link of 20 Mbit/s.
+#[test]
+#[should_panic(expected = "a call waited for a grant")]
+fn start_a_load_on_idle_links_without_a_grant() {
+    let report = measure_load_start();
+    assert!(report.max_ms < 60.0, "a call waited for a grant: {report}");
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! When a session asks for credit, and whose grants it follows.
 
-use heronfield_protocol::Command;
+use heronfield_protocol::{BankRestriction, Command};
 
 use super::*;
 use crate::WriteId;
@@ -79,38 +79,32 @@ fn keep_a_steady_rate_without_grants_until_an_honest_replica_is_congested() {
     assert_eq!(count_demands(&mut bank), 1);
 }
 
-/// Submits one call per millisecond, with grants that take 20 ms. Returns for how many milliseconds calls waited.
-fn count_waiting_ms(bank: &mut Harness, duration_ms: u64) -> usize {
-    bank.defers_grants = true;
-    let (mut waiting_ms, mut grant_times) = (0, VecDeque::new());
-    for token in 0..duration_ms {
+/// Grants take 20 ms and answers 45 ms.
+#[test]
+fn start_a_stream_of_one_call_per_millisecond_within_one_grant() {
+    let mut bank = Harness::new_deferring_grants(Limits::default());
+    bank.advance_time(20 * MILLISECOND);
+    while bank.deliver_grant() {}
+    let (mut grant_count, mut grant_times, mut requests) = (0, VecDeque::new(), VecDeque::new());
+    for time_ms in 0..1_000 {
         let result = bank
             .session
-            .submit_operations(&[[0_u8; 100]], token, bank.time);
+            .submit_operations(&[[0_u8; 100]], time_ms, bank.time);
         result.unwrap();
         bank.advance_time(Duration::ZERO);
-        while grant_times.pop_front_if(|time| *time <= token).is_some() {
+        while grant_times.pop_front_if(|time| *time <= time_ms).is_some() {
+            grant_count += usize::from(bank.grants[0].1.byte_count > 0);
             bank.deliver_grant();
         }
-        grant_times.resize(bank.grants.len(), token + 20);
-        waiting_ms += usize::from(bank.session.queue.lock().get_queued_bytes() > 0);
-        for request in bank.take_requests() {
+        grant_times.resize(bank.grants.len(), time_ms + 20);
+        requests.extend(std::iter::repeat(time_ms + 45).zip(bank.take_requests()));
+        while let Some((_, request)) = requests.pop_front_if(|(time, _)| *time <= time_ms) {
             bank.send_replies(&[0, 1, 2], &request, b"ok");
         }
         bank.advance_time(MILLISECOND);
     }
-    waiting_ms
-}
-
-#[test]
-fn start_a_steady_stream_of_calls_within_two_grants() {
-    let mut bank = Harness::connect_session(Limits::default());
-    // The first of these measures the bank's link.
-    count_granted_bytes(&mut bank);
-    count_granted_bytes(&mut bank);
-    bank.advance_time(60 * SECOND);
-    let waiting_ms = count_waiting_ms(&mut bank, 1_000);
-    assert!((20..=40).contains(&waiting_ms), "waiting_ms={waiting_ms}");
+    assert_eq!(grant_count, 7, "expected one grant of each replica");
+    assert_eq!(bank.session.queue.lock().get_queued_bytes(), 0);
 }
 
 #[test]
@@ -130,6 +124,62 @@ fn send_a_single_call_at_once_during_congestion() {
     let mut bank = Harness::connect_session(Limits::default());
     send_allowances(&mut bank, 0..7, CONGESTED);
     assert_eq!(submit_backlog(bank, 1).take_requests().len(), 1);
+}
+
+#[test]
+fn free_the_allowance_only_with_an_answer_or_a_grant() {
+    let mut bank = Harness::connect_session(Limits::default());
+    bank.defers_grants = true;
+    let submit_calls = |bank: &mut Harness| {
+        for operation in 0..4 {
+            bank.submit_operation(operation);
+            bank.advance_time(100 * MILLISECOND);
+        }
+        bank.take_requests()
+    };
+    let mut requests = submit_calls(&mut bank);
+    assert_eq!(requests.len(), 3);
+    while bank.deliver_grant() {}
+    requests.extend(bank.take_requests());
+    assert_eq!(requests.len(), 4);
+    for request in requests {
+        bank.send_replies(&[0, 1, 2], &request, b"ok");
+    }
+    for _ in 0..5 {
+        let requests = submit_calls(&mut bank);
+        assert_eq!((requests.len(), bank.grants.len()), (4, 0));
+        for request in requests {
+            bank.send_replies(&[0, 1, 2], &request, b"ok");
+        }
+    }
+}
+
+#[test]
+fn send_one_restriction_at_a_time_ahead_of_a_backlog_during_congestion() {
+    let mut bank = Harness::connect_session(Limits::default());
+    send_allowances(&mut bank, 0..7, CONGESTED);
+    let mut bank = submit_backlog(bank, 1_000);
+    let writes = [17, 18].map(|id| {
+        [
+            WriteId::generate_unique().build_write(Command::Restrict(BankRestriction {
+                bank_id: BankId(id),
+                has_debits: true,
+                has_credits: false,
+            })),
+        ]
+    });
+    for write in &writes {
+        bank.session.submit_operations(write, 0, bank.time).unwrap();
+    }
+    for [write] in &writes {
+        bank.advance_time(Duration::ZERO);
+        let [request] = &bank.take_requests()[..] else {
+            panic!("expected one request");
+        };
+        assert_eq!(request.get_payload(), write.encode_to_vec());
+        bank.send_replies(&[0, 1, 2], request, b"ok");
+    }
+    assert_eq!(bank.take_requests(), []);
 }
 
 #[test]

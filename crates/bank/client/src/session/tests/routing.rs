@@ -375,7 +375,7 @@ fn release_whole_window_after_direct_request_falls_back() {
         harness
             .session
             .window
-            .has_room_for(2 * window::MAX_WINDOW_BYTES)
+            .has_capacity_for(2 * window::MAX_WINDOW_BYTES)
     );
 }
 

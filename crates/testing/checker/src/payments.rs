@@ -19,6 +19,8 @@ pub enum Observation {
     /// The payer's write has its outcome: a state, or `None` for an offer that awaits its answer.
     /// A repeat of the write reports the end of an offer too.
     Sent(Option<EndState>),
+    /// The ledger has rejected the payer's write.
+    Rejected,
     /// The payee has answered, and was told the final `state`.
     Answered {
         /// Whether it asked to accept.
@@ -87,13 +89,16 @@ pub fn check_payments(
 
 /// Returns the one state that all of the sorted `facts` of a payment allow.
 fn find_end_state(facts: &[Observation]) -> Option<EndState> {
-    let (&Observation::Sent(sent_state), facts) = facts.split_first()? else {
-        return None;
+    let (sent_state, facts) = match facts {
+        // A rejected write is in no feed.
+        [Observation::Rejected] => return Some(EndState::Refused),
+        [Observation::Sent(sent_state), facts @ ..] => (*sent_state, facts),
+        _ => return None,
     };
     let (mut ends, mut answers) = (Vec::new(), Vec::new());
     for &fact in facts {
         match fact {
-            Observation::Sent(_) => return None,
+            Observation::Sent(_) | Observation::Rejected => return None,
             Observation::Answered {
                 is_acceptance,
                 state,
@@ -106,10 +111,8 @@ fn find_end_state(facts: &[Observation]) -> Option<EndState> {
             Observation::Returned(_) => {}
         }
     }
-    let state = match (sent_state, &ends[..]) {
-        // A rejected write is in no feed.
-        (Some(EndState::Refused), []) => return sent_state,
-        (_, &[(false, end), (true, payer_end)]) if end == payer_end => end.1,
+    let state = match ends[..] {
+        [(false, end), (true, payer_end)] if end == payer_end => end.1,
         _ => return None,
     };
     let is_explained = match (sent_state, state) {
@@ -124,7 +127,7 @@ fn find_end_state(facts: &[Observation]) -> Option<EndState> {
 #[cfg(test)]
 mod tests {
     use EndState::{Expired, Refused, Settled};
-    use Observation::{Answered, Returned, Sent};
+    use Observation::{Answered, Rejected, Returned, Sent};
 
     use super::*;
 
@@ -159,7 +162,12 @@ mod tests {
                 None,
             ),
             ([offer(Expired), accept(Expired)].concat(), None),
-            (vec![Sent(Some(Refused))], None),
+            (vec![Rejected], None),
+            (vec![Sent(Some(Refused))], states),
+            (
+                [&[Rejected], &offer(Refused)[1..], &accept(Refused)].concat(),
+                states,
+            ),
             (repeat(Expired, Expired), None),
             ([repeat(Refused, Refused), accept(Refused)].concat(), None),
             (repeat(Refused, Refused), states),

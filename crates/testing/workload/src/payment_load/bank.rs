@@ -179,16 +179,17 @@ impl<'a> Bank<'a> {
             timeout: Duration::from_secs(plan.options.offer_timeout),
             ..NewPayment::new(write_id, transfer, credit_bank_id).with_details(&details)
         };
-        let state = match retry_call(|| self.clients[0].send_payment(payment.clone()))
+        let observation = match retry_call(|| self.clients[0].send_payment(payment.clone()))
             .await?
             .result
         {
-            ResultCode::Ok => Some(EndState::Settled),
-            ResultCode::Offered => None,
-            ResultCode::PaymentExpired => Some(EndState::Expired),
-            _ => Some(EndState::Refused),
+            ResultCode::Ok => Observation::Sent(Some(EndState::Settled)),
+            ResultCode::Offered => Observation::Sent(None),
+            ResultCode::PaymentExpired => Observation::Sent(Some(EndState::Expired)),
+            ResultCode::AlreadyRefused => Observation::Sent(Some(EndState::Refused)),
+            _ => Observation::Rejected,
         };
-        self.add_observation(number, Observation::Sent(state));
+        self.add_observation(number, observation);
         self.log
             .borrow_mut()
             .latencies

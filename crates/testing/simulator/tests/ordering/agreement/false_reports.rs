@@ -1,4 +1,4 @@
-//! A faulty leader and an faulty_follower report fast votes for blocks that no honest replica has seen.
+//! A faulty leader and a faulty follower report fast votes for blocks that no honest replica has seen.
 
 use std::cell::RefCell;
 use std::rc::Rc;

@@ -58,6 +58,11 @@ fn answer_every_call_within_5_s_under_two_censors_at_20_ms_with_syncs_of_300_ms(
     assert_calls_within_5_s(20, 300);
 }
 
+#[test]
+fn answer_every_call_within_5_s_under_two_censors_at_200_ms_with_syncs_of_200_ms() {
+    assert_calls_within_5_s(200, 200);
+}
+
 /// An open bug: two timeouts, two view changes and the commit add up to over 5 s. At round trips of 100 ms that
 /// needs the worst phase of the syncs.
 #[test]

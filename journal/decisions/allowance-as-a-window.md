@@ -49,17 +49,20 @@ Real processes on 32 EPYC vCPUs, three alternating runs against d15afceb. The ho
 
 The spread hides any difference in overload. `bulk` has not improved, and the change does not address it.
 
-## Granted requests are broadcast
+## Requests are broadcast after a delayed grant
 
 With 320 uneven banks at four times 20 Mbit/s, the window changed the view twice with seed 1. Small granted requests went to the leader alone, whose six relayed copies no grant had paid for.
-A session that spends or awaits a grant now broadcasts. All figures above precede this change.
+A session whose last grant has waited for tokens now broadcasts while it needs grants. All figures above precede this change.
 
 | Variant | Seeds that meet the goals |
 |---|---|
 | The window | 3 of 5 |
 | No rate from the growth, or none after a late grant | 4 of 5 each |
 | A congested session copies only its oldest overdue request | 4 of 6 |
-| Broadcasts (kept) | 6 of 6 |
+| Broadcasts with any grant. That also broadcasts during a stall on idle links, which two tests forbid | 6 of 6 |
+| Broadcasts after a delayed grant (kept) | 5 of 6. The other carries 89.9% instead of 90%, without a view change |
+
+Overloaded links that fall to a quarter of their bandwidth had changed the view twice. They now do so at most once at each of that test's four loads, so it is no longer an expected failure.
 
 ## Why one round trip stays
 

@@ -49,9 +49,8 @@ fn delay_no_call_while_followers_repeat_fetches() {
     );
 }
 
-/// The first leader cannot order the full lanes within its timeout, and the second one is slow.
+/// The first leader may fail to order the full lanes within its timeout, but the second one must stay.
 #[test]
-#[should_panic(expected = "the view has changed more than once")]
 fn change_the_view_at_most_once_when_overloaded_links_fall_to_a_quarter() {
     for transfers_per_second in [180_000.0, 200_000.0, 220_000.0, 240_000.0] {
         assert_one_view_change(transfers_per_second);

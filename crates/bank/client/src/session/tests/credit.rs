@@ -86,6 +86,7 @@ fn start_a_stream_of_one_call_per_millisecond_within_one_grant() {
     bank.advance_time(20 * MILLISECOND);
     while bank.deliver_grant() {}
     let (mut grant_count, mut grant_times, mut requests) = (0, VecDeque::new(), VecDeque::new());
+    let mut waiting_ms = 0;
     for time_ms in 0..1_000 {
         let result = bank
             .session
@@ -97,12 +98,17 @@ fn start_a_stream_of_one_call_per_millisecond_within_one_grant() {
             bank.deliver_grant();
         }
         grant_times.resize(bank.grants.len(), time_ms + 20);
+        waiting_ms += usize::from(bank.session.queue.lock().get_queued_bytes() > 0);
         requests.extend(std::iter::repeat(time_ms + 45).zip(bank.take_requests()));
         while let Some((_, request)) = requests.pop_front_if(|(time, _)| *time <= time_ms) {
             bank.send_replies(&[0, 1, 2], &request, b"ok");
         }
         bank.advance_time(MILLISECOND);
     }
+    assert!(
+        waiting_ms < 45,
+        "expected no wait after the first answer, waiting_ms={waiting_ms}"
+    );
     assert_eq!(grant_count, 7, "expected one grant of each replica");
     assert_eq!(bank.session.queue.lock().get_queued_bytes(), 0);
 }

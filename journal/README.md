@@ -42,6 +42,7 @@ An entry describes the code of its time; [`docs/`](../docs) describes the presen
 - [Followers judge a slow leader, and lanes carry the steady load](decisions/slow-leaders.md)
 - [Transport and threads](decisions/transport.md)
 - [A short uplink queue instead of an excuse for saturation](decisions/uplink-queue.md)
+- [A slow successor of a slow leader stays](decisions/slow-successor.md)
 
 ## Ledger
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use heronfield_byzantine::ByzantineBehavior;
-use heronfield_simulator::{LinkConditions, LoadReport, Settings};
+use heronfield_simulator::{LinkConditions, LoadReport, Settings, Simulation};
 
 use crate::SECOND;
 use crate::leader_monitor::byzantine_monitoring::{
@@ -145,6 +145,39 @@ fn replace_two_slow_leaders_in_a_row() {
         report.view_changes >= 2,
         "the second slow leader has stayed: {report}"
     );
+}
+
+/// The evaluation period after a slow leader advances only while its successor is fast, so it never ends
+/// if the successor becomes slow first.
+#[test]
+#[should_panic(expected = "the throttling leader has stayed, fast_duration=2s")]
+fn replace_a_leader_that_starts_throttling_2_s_after_a_slow_one_was_replaced() {
+    // The control starts after the evaluation period.
+    for fast_duration in [3 * SECOND, 2 * SECOND] {
+        let mut simulation = start_load(build_load_settings(7), 200.0);
+        assert!(
+            is_throttling_leader_replaced(&mut simulation),
+            "the first leader has stayed"
+        );
+        simulation.run_for(fast_duration);
+        assert!(
+            is_throttling_leader_replaced(&mut simulation),
+            "the throttling leader has stayed, fast_duration={fast_duration:?}"
+        );
+    }
+}
+
+/// Makes the leader throttle the lanes until it is replaced, or for [`ALLOWED_DURATION`].
+fn is_throttling_leader_replaced(simulation: &mut Simulation) -> bool {
+    let leader = simulation.get_leader();
+    simulation.set_behavior(leader, Some(ByzantineBehavior::ThrottleLanes));
+    let is_replaced = simulation.run_until(ALLOWED_DURATION, |simulation| {
+        simulation.get_leader() != leader
+    });
+    simulation.set_behavior(leader, None);
+    let violations = simulation.get_violations();
+    assert!(violations.is_empty(), "{violations}");
+    is_replaced
 }
 
 #[test]

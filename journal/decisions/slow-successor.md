@@ -35,7 +35,7 @@ In these runs the first leader sends 30 ms late until it is replaced, and its su
 | `chaos`, 20 banks, 500 transfers/s, busy host, the release | About 1.7 s | 998 and 868 ms |
 | The same, c8a61019 | About 1.7 s | Not within the fault's 6 s, in both runs |
 
-That this caused the 3,715 ms is not established. It would need a change of a slow leader shortly before the fault, and then an announcement that exceeds the timeout. That run's logs were not examined.
+That this caused the 3,715 ms is not established. It would need a change of a slow leader shortly before the fault, and then an announcement that exceeds the timeout. That run counted only one view change, which speaks against it. Its logs were not kept.
 
 ## Options
 

@@ -30,6 +30,7 @@ pub struct StateConfig {
     /// The limit on serving all observers together.
     pub observer_bytes_per_second: u64,
     /// The memory of the executed blocks that are kept while there are observers. An observer buffers twice as much.
+    /// Both may exceed it to hold whole checkpoint intervals.
     pub recent_block_bytes: usize,
     /// The limit on fetching the records that a loaded state has missed. A refill is not limited.
     pub catch_up_bytes_per_second: u64,

@@ -18,6 +18,7 @@ use heronfield_state_files::certified::ClaimedState;
 
 use self::span::Span;
 use crate::context::RecoveryContext;
+use crate::recent_blocks::MIN_KEPT_INTERVAL_COUNT;
 use crate::{
     StateAction, StateCounter, StateError, StateInput, StateStage, TransferMessage, TransferRequest,
 };
@@ -195,7 +196,12 @@ impl FollowerStage {
             actions.push(build_request(voter, self.next_request_id, request));
             self.next_request_id += 1;
         }
-        if self.spans.iter().map(Span::get_byte_count).sum::<usize>()
+        // The intervals that the voters keep at any size do not count.
+        let base_number = self.base.map_or(0, |base| base.number);
+        let counted_spans = self.spans.iter().filter(|span| {
+            span.get_checkpoint().number.abs_diff(base_number) > MIN_KEPT_INTERVAL_COUNT
+        });
+        if counted_spans.map(Span::get_byte_count).sum::<usize>()
             > 2 * self.context.config.recent_block_bytes
         {
             self.failure = Some(FetchFailure::Unavailable);

@@ -386,11 +386,13 @@ impl StateStage for ExecutionStage {
     ) -> Result<(), StateError> {
         match input {
             StateInput::Command(StateCommand::Execute { generation, block }) => {
+                let checkpoint_number = get_current(&mut self.loaded, generation)
+                    .map(|execution| execution.interval.number);
                 self.handle_block(generation, &block, actions)?;
                 let has_observers = !self.context.committee.read().get_observers().is_empty();
                 self.context
                     .recent_blocks
-                    .record_block(block, has_observers);
+                    .record_block(block, checkpoint_number, has_observers);
             }
             StateInput::Command(StateCommand::Prefetch { block, requests }) => {
                 if let Some(execution) = &mut self.loaded {

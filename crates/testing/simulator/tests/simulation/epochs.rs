@@ -202,10 +202,14 @@ fn keep_promises_across_resizes_and_observers() {
 /// Returns four replicas, of which replica 1 has `behavior`, and three observers that are ready.
 fn start_observers(behavior: ByzantineBehavior) -> Simulation {
     let mut settings = Settings::new(4);
-    (settings.spare_count, settings.max_link_delay) = (3, Duration::from_millis(1));
     settings.consensus.tail_bytes = 1 << 20;
+    start_observers_with(settings, Some(behavior))
+}
+
+fn start_observers_with(mut settings: Settings, behavior: Option<ByzantineBehavior>) -> Simulation {
+    (settings.spare_count, settings.max_link_delay) = (3, Duration::from_millis(1));
     let mut cluster = start_cluster_with(settings, 1);
-    cluster.set_behavior(1, Some(behavior));
+    cluster.set_behavior(1, behavior);
     cluster.propose_observers(cluster.list_spares());
     cluster.wait_until(|cluster| cluster.get_newest_committee().get_epoch() == Epoch(1));
     cluster.update_spares();
@@ -215,6 +219,25 @@ fn start_observers(behavior: ByzantineBehavior) -> Simulation {
             .all(|machine| cluster.get_status(machine).unwrap().is_ready)
     });
     cluster
+}
+
+#[test]
+fn follow_without_a_state_transfer_while_each_checkpoint_interval_exceeds_the_recent_block_bytes() {
+    let mut settings = Settings::new(4);
+    settings.parameters.checkpoint_operation_count = 4096;
+    settings.parameters.checkpoint_block_count = 64;
+    // The voters' limit is 4,000 bytes and the observers' 8,000, but 64 empty blocks take 16,384.
+    settings.consensus.tail_bytes = 500;
+    let mut cluster = start_observers_with(settings, None);
+    let transfer_count = cluster.count_path("state_synchronization");
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.count_path("state_synchronization"), transfer_count);
+    assert!(
+        cluster
+            .list_spares()
+            .all(|machine| cluster.get_status(machine).unwrap().is_ready)
+    );
+    cluster.verify_promises();
 }
 
 #[test]

@@ -1,0 +1,11 @@
+# An observer transfers the state at every checkpoint
+
+**Found by** seed 4,002,846 of `membership`: checkpoints of up to 64 blocks, and 12,800 bytes for the voters' recent blocks.
+
+**Cause.** An observer executes only whole checkpoint intervals, and is ready only after it has executed one. 64 empty blocks count as 16,384 bytes, so the voters had dropped
+the first blocks of each interval before it became stable. The observer's own limit, twice that of the voters, can refuse a single interval in the same way.
+
+**Fix.** The voters keep the open interval and the last two at any size, and the observer's limit leaves out the next two. Execution ends an interval after 4 MiB of requests,
+so the default limit of 96 MiB already held them. A larger limit in the simulator would have hidden the dependency between the two settings.
+
+**Test.** `follow_without_a_state_transfer_while_each_checkpoint_interval_exceeds_the_recent_block_bytes` fails without either half.

@@ -195,3 +195,76 @@ fn resume_within_5_s_after_a_view_reset_with_hundreds_of_uncertified_segments() 
     cluster.check_commits_resume();
     cluster.assert_no_violations();
 }
+
+/// Refills an erased replica whose syncs take up to 200 ms, while the banks add about 160 records a second.
+fn refill_slow_disk(segment_record_count: u64) {
+    let mut settings = Settings {
+        call_interval: SECOND / 4,
+        max_calls_per_submission: 26,
+        has_settlement_bank: false,
+        ..Settings::new(4)
+    };
+    settings.parameters.segment_record_count = segment_record_count;
+    settings.parameters.checkpoint_operation_count = 4096;
+    settings.consensus.tail_bytes = 128 << 10;
+    let mut cluster = start_cluster_with(settings, 1);
+    cluster.run_for(2 * SECOND);
+    let follower = cluster.get_follower(0);
+    cluster.crash_replica(follower, Crash::Kill);
+    cluster.wipe_disk(follower);
+    cluster.run_for(10 * SECOND);
+    cluster.set_sync_latency(follower, SECOND / 5);
+    cluster.start_replica(follower);
+    cluster.check_replicas_recover();
+    cluster.assert_no_violations();
+}
+
+#[test]
+fn refill_a_disk_that_syncs_faster_than_segments_are_sealed() {
+    refill_slow_disk(1024);
+}
+
+/// An open bug: each segment takes a sync of its own, and ordering does not wait for a replica outside the quorum.
+#[test]
+#[should_panic(expected = "a replica does not vote or does not execute")]
+fn refill_a_disk_that_syncs_more_slowly_than_segments_are_sealed() {
+    refill_slow_disk(4);
+}
+
+/// Refills an erased replica whose peers have archived 15 s of records and details, over round trips of up to 200 ms.
+fn refill_archived_details(segment_record_count: u64) {
+    let mut settings = Settings {
+        call_interval: SECOND / 4,
+        max_calls_per_submission: 40,
+        has_settlement_bank: false,
+        has_details: true,
+        has_archive: true,
+        max_link_delay: SECOND / 10,
+        ..Settings::new(4)
+    };
+    settings.parameters.segment_record_count = segment_record_count;
+    settings.parameters.retention_bytes = 4 << 10;
+    let mut cluster = start_cluster_with(settings, 1);
+    cluster.run_for(15 * SECOND);
+    cluster.set_load_enabled(false);
+    cluster.run_for(2 * SECOND);
+    let follower = cluster.get_follower(0);
+    cluster.crash_replica(follower, Crash::Kill);
+    cluster.wipe_disk(follower);
+    cluster.start_replica(follower);
+    cluster.check_replicas_recover();
+    cluster.check_details_complete();
+    cluster.assert_no_violations();
+}
+
+#[test]
+fn refill_the_details_of_a_few_archived_segments_within_40_s() {
+    refill_archived_details(256);
+}
+
+/// An open bug: the archive and the details are refilled one segment at a time.
+#[test]
+#[should_panic(expected = "a replica lacks payment details")]
+fn refill_the_details_of_hundreds_of_archived_segments_within_40_s() {
+    refill_archived_details(4);
+}

@@ -44,3 +44,18 @@ because it would put a way to accept any signature into the product's source.
 
 No panic and no violation in 116,000 scenarios. They ran on several commits while the leader monitor, flow control and vote verification were
 rewritten, and each run began by replaying the corpus of about 3,000 inputs.
+
+## The decoders of format 4
+
+One core each on a busy machine, with value profiles, on the code of c8a61019 and the first fixes after it.
+
+| Target | Seconds | Inputs | Result |
+|---|---|---|---|
+| `operator_files` | 1,200 | 24.6 million | No failure |
+| `transfer_files` | 1,200 | 114,000 | No failure |
+| `ledger`, two runs | 2,700 | 248,000 | No failure. At 100 inputs a second, its coverage was still growing |
+| `ordering` | 1,200 | 10,000 | No failure |
+| `messages` | Under 240 | | A status with a repeated alarm key has two encodings. Nothing hashes or signs a status, so the target now only decodes it |
+| `wal` | Under 240 | | The fuzzer learned a sector's checksum from the comparison and forged an empty sector, which damage cannot do. Without that tracing, 2.4 million inputs passed |
+
+No target reaches the encrypted envelope of payment details, which has fixed offsets, or the pages of the id index, which are decoded only after their digest has matched.

@@ -71,7 +71,7 @@ pub(crate) struct Relay {
     pub(crate) receivers: ReplicaMask,
     /// Counts those, and the followers that are only presumed to have it and so may fetch it.
     pub(crate) copy_count: usize,
-    /// Whether a quorum needs one of these copies.
+    /// Whether a timely quorum may need one of these copies.
     pub(crate) is_required: bool,
 }
 
@@ -118,9 +118,11 @@ impl Inventories<'_> {
             }
         }
         let spare_count = self.followers.len().saturating_sub(self.required_count);
-        relay.is_required = relay.copy_count > spare_count;
+        let has_quorum = relay.copy_count <= spare_count;
+        // A follower that has reported the request may withhold its vote. The quorum then needs one that lacks it.
+        relay.is_required = !has_quorum || relay.copy_count > 0 && !self.can_afford_fetch;
         if !is_large_broadcast(request)
-            || relay.is_required && self.now >= report_deadline + LARGE_RELAY_DELAY
+            || relay.is_required && (has_quorum || self.now >= report_deadline + LARGE_RELAY_DELAY)
         {
             Some(relay)
         } else if !relay.is_required {

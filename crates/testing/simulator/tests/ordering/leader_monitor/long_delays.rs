@@ -37,6 +37,25 @@ fn keep_a_distant_leader_that_alone_has_received_a_broadcast() {
     assert_eq!(cluster.get_view(), view);
 }
 
+/// The leader and four followers have each large request, but two of those withhold their votes.
+#[test]
+fn keep_a_distant_leader_whose_quorum_needs_the_followers_that_lack_a_broadcast() {
+    let mut cluster = start_cluster(380);
+    let (view, leader) = (cluster.get_view(), cluster.get_leader());
+    let followers = list_all_except(leader);
+    for &follower in &followers[..2] {
+        let behavior = Some(ByzantineBehavior::WithholdVotes);
+        cluster.simulation.set_behavior(follower, behavior);
+    }
+    cluster.submit_request(1, &followers);
+    for _ in 0..20 {
+        cluster.run_for(SECOND / 10);
+        cluster.submit_sized(2, 1, 100_000, &[&followers[..4], &[leader]].concat());
+    }
+    cluster.run_for(3 * SECOND);
+    assert_eq!(cluster.get_view(), view);
+}
+
 fn set_sync_time(cluster: &mut Cluster, replica: usize, sync_time_ms: u64) {
     cluster.simulation.change_hardware(replica, |hardware| {
         hardware.sync_time = Duration::from_millis(sync_time_ms)

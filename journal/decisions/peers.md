@@ -43,3 +43,16 @@ warm-up and 8 s on huge pages, and latency starts at the scheduled send time. Th
 | With 20 ms round trips | 72 to 74, 92 to 93 | 74 to 76, 103 to 140 |
 | Commit gap after a kill, ms | 224 to 250 | 2,340 to 2,580 |
 | Highest rate | 1,100,000/s | 510,000 to 546,000/s |
+
+## Beside format 4
+
+Three alternating runs at 70,000/s with 20 ms round trips, on an idle guest with 32 vCPUs and at most 0.1 cores of steal during Heronfield's runs.
+Autobahn had the set-up above, with 4 s of warm-up and 10 s of load. Heronfield is 485ff350, with `benchmarks/measure month-end:70000:10 -- --rtt-ms 20` from a fresh cluster.
+
+| | p50 ms | p99 ms |
+|---|---|---|
+| Autobahn | 72.1, 72.9, 73.5 | 92.2, 93.5, 93.3 |
+| Heronfield | 44.9, 45.0, 45.2 | 48.7, 48.3, 49.2 |
+
+The ratio of the p99 is 0.52. Autobahn's time includes the 10 ms from its client but no reply, which would add 10 ms and make the ratio 0.47. It also signs no transaction, syncs nothing and executes nothing.
+Of its 23,338 samples per run, 2, 3 and 0 were uncommitted at the end. Faults and higher rates were not compared.

@@ -23,3 +23,7 @@ The executor alone, on a shared machine. With the simulation's first seed it set
 A block of 700 plain transfers takes 0.34 ms with an empty queue. With 1,000,000 queued on the busiest accounts it takes 0.56 ms, or 0.9 ms when it offsets.
 
 On seven processes, with rounds of 500 concurrent transfers and a restart of all replicas, `benchmarks/liquidity 1 5` settled 58.7% and left 4,848 transfers queued. The goal is 58%.
+
+## Large repeats
+
+On real processes, a repeat of 3,000 queued transfers whose ends had left the state stayed `unknown` in three attempts of 10 s, while 100 resolved in 4 s. Each needs several of a bank's 200 queries a second. It is not fixed.

@@ -188,3 +188,8 @@ seconds and 129 million answered calls.
 The second run still had the bug with the refused roots. Any change to the product or the simulator gives
 every seed a new schedule, so a bug that 2 of 100,000 seeds reach can hide from the next 100,000. A failed
 seed must be diagnosed on its own commit, and kept as a scenario, not as a seed.
+
+## 10,000 fresh seeds of format 4
+
+At 6d253bd0, from seed 5,000,000: 4,000 of `small-limits` and 1,500 each of `default-limits` and `epochs` passed. One of 1,500 of `membership` failed, and passes since voters keep whole intervals for observers.
+Four of 1,500 of `view-reset` failed, with the symptoms of segments that outrun the disk: 5000282, 5000310, 5000980 and 5001136.

@@ -79,9 +79,43 @@ fn keep_a_steady_rate_without_grants_until_an_honest_replica_is_congested() {
     assert_eq!(count_demands(&mut bank), 1);
 }
 
+/// Submits one call per millisecond, with grants that take 20 ms. Returns for how many milliseconds calls waited.
+fn count_waiting_ms(bank: &mut Harness, duration_ms: u64) -> usize {
+    bank.defers_grants = true;
+    let (mut waiting_ms, mut grant_times) = (0, VecDeque::new());
+    for token in 0..duration_ms {
+        let result = bank
+            .session
+            .submit_operations(&[[0_u8; 100]], token, bank.time);
+        result.unwrap();
+        bank.advance_time(Duration::ZERO);
+        while grant_times.pop_front_if(|time| *time <= token).is_some() {
+            bank.deliver_grant();
+        }
+        grant_times.resize(bank.grants.len(), token + 20);
+        waiting_ms += usize::from(bank.session.queue.lock().get_queued_bytes() > 0);
+        for request in bank.take_requests() {
+            bank.send_replies(&[0, 1, 2], &request, b"ok");
+        }
+        bank.advance_time(MILLISECOND);
+    }
+    waiting_ms
+}
+
+#[test]
+fn start_a_steady_stream_of_calls_within_two_grants() {
+    let mut bank = Harness::connect_session(Limits::default());
+    // The first of these measures the bank's link.
+    count_granted_bytes(&mut bank);
+    count_granted_bytes(&mut bank);
+    bank.advance_time(60 * SECOND);
+    let waiting_ms = count_waiting_ms(&mut bank, 1_000);
+    assert!(waiting_ms <= 40, "waiting_ms={waiting_ms}");
+}
+
 /// Grants take 20 ms and answers 45 ms.
 #[test]
-fn start_a_stream_of_one_call_per_millisecond_within_one_grant() {
+fn start_a_stream_of_one_call_per_millisecond_with_one_grant() {
     let mut bank = Harness::new_deferring_grants(Limits::default());
     bank.advance_time(20 * MILLISECOND);
     while bank.deliver_grant() {}

@@ -18,7 +18,7 @@ pub(crate) struct Credit {
     /// The followers whose lanes wait nevertheless.
     pub(crate) full_lanes: ReplicaMask,
     pub(crate) can_serve_banks: bool,
-    /// Once [`Batch::relay_bytes`] reaches this, the block takes only requests that a quorum has.
+    /// Once [`Batch::relay_bytes`] reaches this, the block takes only requests that require no copy.
     pub(crate) relay_bytes: usize,
     /// Once [`Batch::sent_bytes`] reaches this, the block takes only requests whose bodies need not be sent.
     pub(crate) sent_bytes: usize,

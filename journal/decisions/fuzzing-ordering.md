@@ -59,3 +59,5 @@ One core each on a busy machine, with value profiles, on the code of c8a61019 an
 | `wal` | Under 240 | | The fuzzer learned a sector's checksum from the comparison and forged an empty sector, which damage cannot do. Without that tracing, 2.4 million inputs passed |
 
 No target reaches the encrypted envelope of payment details, which has fixed offsets, or the pages of the id index, which are decoded only after their digest has matched.
+
+At 4d3dd7c8, `messages` then passed 38 million inputs and `ledger` 188,000, in 1,000 s each.

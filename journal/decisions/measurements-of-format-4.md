@@ -120,3 +120,23 @@ The simulated figures of `docs/performance.md` come from [credit by rate](credit
 | A statement of a million entries, by command | 4.4 to 4.8 s as CSV; 7.9 to 8.7 s as camt.053 | `features`, with four banks | 8 vCPUs | 1, before 5dfe675 |
 | Files, by command | A million CSV rows take 4.7 to 5.5 s, and 50,000 pacs.009 payments 0.6 to 0.8 s, both without today's checks for repeated payments | `features` | 8 vCPUs | 1, before 5dfe675 |
 | Seven sites, round trips of 10 to 70 ms | p50 99 to 108 ms; p99 144 to 166 ms. With 31 replicas, which fill the leader's uplink, p99 395 to 598 ms | `heronfield bench --bank-range` on each machine of banks | Separate; further replicas have 4 cores | 1, before b9eac28 |
+
+## Further cases of the release
+
+Three alternating runs of 19bb28b and f419777c, each with its own scripts. Times are in ms.
+
+| Case | Release | Format 4 | Steal in cores: release; format 4 |
+|---|---|---|---|
+| `month-end` without delay: p50 | 6.6, 6.2, 6.2 | 9.0, 8.6, 22.5 | 0.1, 0.5, 0.3; 1.2, 1.1, 4.5 |
+| Its p99 | 39.7, 16.2, 28.0 | 25.9, 18.7, 46.2 | |
+| `outage-paused`: seconds to drain | 3.02, 2.62, 2.84 | 3.21, 2.63, 4.15 | 0, 0, 1.2; 0.2, 0.1, 1.1 |
+| Its first commit | 570, 455, 878 | 499, 1,091, 1,192 | |
+| Its longest stall of a bank | 659, 508, 557 | 674, 734, 898 | |
+| Ordered twice, %; view changes | 0.47, 0.46, 0.48; none | 6.65, 5.29, 6.78; one each | |
+| Feeds: p99 of the delivery | 111, 111, 876 | 65, 67, 148 | 0, 0.1, 7.5; 0.1, 0.3, 5.1 |
+| `bulk` at 2,200,000/s: thousands saved per second | 1,967, 1,805, 1,595 | 1,679, 1,534, 1,753 | 0.2, 0.6, 2.0; 0.8, 1.0, 0.1 |
+| Its p50 | 401, 475, 989 | 607, 1,001, 558 | |
+| Unanswered | 0, 0, 204,000 | 0, 561,000, 0 | |
+
+The causes were not examined. `benchmarks/features` gave no figures: the release exceeded the 90 s allowed, and format 4 refuses the script's large file, whose rows have the accounts, amount and time of its first payment.
+A million other rows took 6.0 s with `submit`, in one run on a busy machine.

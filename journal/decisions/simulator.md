@@ -193,3 +193,5 @@ seed must be diagnosed on its own commit, and kept as a scenario, not as a seed.
 
 At 6d253bd0, from seed 5,000,000: 4,000 of `small-limits` and 1,500 each of `default-limits` and `epochs` passed. One of 1,500 of `membership` failed, and passes since voters keep whole intervals for observers.
 Four of 1,500 of `view-reset` failed, with the symptoms of segments that outrun the disk: 5000282, 5000310, 5000980 and 5001136.
+
+At 4d3dd7c8, from seed 7,000,000 and with the same counts, two failed. 7000991 of `view-reset` has those symptoms and segments of 4 records. In 7001165 of `membership`, a leader loses its view 0.2 s after its restart, to announcements that are 450 to 490 ms old. It also fails before that commit, and is not fixed.

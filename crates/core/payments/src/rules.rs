@@ -118,10 +118,12 @@ impl RulesVersion {
     pub const V2: Self = Self(2);
     /// The rules of the third release. No new block uses them.
     pub const V3: Self = Self(3);
-    /// The rules in `docs/ledger.md`. Those of epoch 0, in every later release too.
+    /// The rules of release 0.4, and of epoch 0 if the genesis file names none.
     pub const V4: Self = Self(4);
+    /// The rules in `docs/ledger.md`.
+    pub const V5: Self = Self(5);
     /// The newest rules of this release. Blocks have the rules of their epoch, which may be older.
-    pub const CURRENT: Self = Self::V4;
+    pub const CURRENT: Self = Self::V5;
 
     /// Gives this process the version after [`Self::CURRENT`], with `switches`, so that a test needs no second build
     /// for an upgrade. The product never calls it.

@@ -98,7 +98,7 @@ impl Committee {
         Self::from_members(cluster_id, keys.into_iter().map(build_member).collect())
     }
 
-    /// Creates the committee of epoch 0 from its members in replica order.
+    /// Creates the committee of epoch 0 from its members in replica order, with the newest rules.
     ///
     /// # Panics
     /// If the number of members is not 3f+1. [`crate::Genesis::validate_fields`] checks that.
@@ -113,9 +113,17 @@ impl Committee {
                 digest: cluster_id.0,
             },
             members: members.into(),
-            rules_version: RulesVersion::V4,
+            rules_version: RulesVersion::CURRENT,
             observers: Arc::default(),
             origin: None,
+        }
+    }
+
+    /// Returns this committee of epoch 0 with the rules that its genesis file names.
+    pub fn with_rules_version(self, rules_version: RulesVersion) -> Self {
+        Self {
+            rules_version,
+            ..self
         }
     }
 

@@ -39,11 +39,10 @@ pub(crate) fn deserialize_v1_header(reader: &mut impl io::Read) -> io::Result<Bl
     })
 }
 
-/// Writes nothing for `None`, so that a version 1 genesis file keeps its fingerprint.
+/// Writes nothing for `None`, so that a genesis file of an earlier format keeps its fingerprint.
 pub(crate) fn serialize_if_present(
-    text: &Option<String>,
+    value: &Option<impl BorshSerialize>,
     writer: &mut impl io::Write,
 ) -> io::Result<()> {
-    text.iter()
-        .try_for_each(|text| BorshSerialize::serialize(text, writer))
+    value.iter().try_for_each(|value| value.serialize(writer))
 }

@@ -12,11 +12,11 @@ pub use crate::MAX_REPLICA_COUNT;
 use crate::merkle::FAN_OUT;
 use crate::{
     AccountId, BankId, Checkpoint, ClusterId, Committee, Currency, Digest, Parameters, PublicKey,
-    Timestamp,
+    RulesVersion, Timestamp,
 };
 
-/// The newest format of the genesis file. Version 1 differs only in having no `time_zone`.
-const FORMAT_VERSION: u32 = 2;
+/// The newest format of the genesis file. Version 2 has no `rules_version`, and version 1 no `time_zone` either.
+const FORMAT_VERSION: u32 = 3;
 /// The most Merkle levels between a record and its segment.
 const MAX_SEGMENT_HEIGHT: u32 = 9;
 
@@ -80,7 +80,7 @@ impl GenesisBank {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Genesis {
-    /// 2 with a `time_zone`, 1 without.
+    /// 3 with a `rules_version`, otherwise 2 with a `time_zone` and 1 without.
     pub format_version: u32,
     /// The timestamp of the genesis block.
     pub timestamp: Timestamp,
@@ -96,6 +96,10 @@ pub struct Genesis {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[borsh(serialize_with = "crate::compat::serialize_if_present")]
     pub time_zone: Option<String>,
+    /// The rules of epoch 0, if they are later than [`RulesVersion::V4`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[borsh(serialize_with = "crate::compat::serialize_if_present")]
+    pub rules_version: Option<RulesVersion>,
 }
 
 /// Why a genesis file cannot be used.
@@ -117,6 +121,17 @@ pub enum GenesisError {
         "genesis time_zone is required in format_version 2 and not allowed in format_version 1"
     )]
     TimeZone,
+    /// The presence of `rules_version` does not match the version.
+    #[error(
+        "genesis rules_version is required in format_version 3 and not allowed in earlier ones"
+    )]
+    MisplacedRulesVersion,
+    /// A network cannot start with these rules.
+    #[error(
+        "genesis rules_version is {0}, but this program supports 5 to {max}",
+        max = RulesVersion::CURRENT
+    )]
+    RulesVersion(RulesVersion),
     /// The number of replicas is not 3f+1.
     #[error(
         "replica_count is {0}, expected 3f+1 between 4 and {MAX_REPLICA_COUNT} (4, 7, 10, ...)"
@@ -148,7 +163,7 @@ pub enum GenesisError {
 }
 
 impl Genesis {
-    /// Returns a genesis without a time zone. Its `state_root` is zero until the caller
+    /// Returns a genesis with the newest rules and without a time zone. Its `state_root` is zero until the caller
     /// has built the opening state.
     pub fn new(
         timestamp: Timestamp,
@@ -157,20 +172,40 @@ impl Genesis {
         banks: Vec<GenesisBank>,
     ) -> Self {
         Self {
-            format_version: 1,
+            format_version: FORMAT_VERSION,
             timestamp,
             state_root: Digest::default(),
             parameters,
             replicas,
             banks,
             time_zone: None,
+            rules_version: Some(RulesVersion::CURRENT),
         }
     }
 
     /// Names the business time zone, which changes the fingerprint.
     pub fn set_time_zone(&mut self, name: String) {
-        self.format_version = FORMAT_VERSION;
         self.time_zone = Some(name);
+        self.select_format_version();
+    }
+
+    /// Sets the rules of epoch 0, which changes the fingerprint. Release 0.4 can read a file with [`RulesVersion::V4`].
+    pub fn set_rules_version(&mut self, version: RulesVersion) {
+        self.rules_version = (version != RulesVersion::V4).then_some(version);
+        self.select_format_version();
+    }
+
+    /// Returns the rules of epoch 0.
+    pub fn get_rules_version(&self) -> RulesVersion {
+        self.rules_version.unwrap_or(RulesVersion::V4)
+    }
+
+    fn select_format_version(&mut self) {
+        self.format_version = match (self.rules_version, &self.time_zone) {
+            (Some(_), _) => FORMAT_VERSION,
+            (None, Some(_)) => 2,
+            (None, None) => 1,
+        };
     }
 
     /// Reads and validates a genesis file.
@@ -208,8 +243,16 @@ impl Genesis {
     /// Checks the version, the replica count, the parameters and that keys and ids are unique.
     pub fn validate_fields(&self) -> Result<(), GenesisError> {
         check_format_version(self.format_version)?;
-        if self.time_zone.is_none() != (self.format_version == 1) {
+        if self.format_version < 3 && self.time_zone.is_none() != (self.format_version == 1) {
             return Err(GenesisError::TimeZone);
+        }
+        if self.rules_version.is_some() != (self.format_version >= 3) {
+            return Err(GenesisError::MisplacedRulesVersion);
+        }
+        if let Some(version) = self.rules_version
+            && !(RulesVersion::V5..=RulesVersion::CURRENT).contains(&version)
+        {
+            return Err(GenesisError::RulesVersion(version));
         }
         let replica_count = self.replicas.len();
         if replica_count % 3 != 1 || !(4..=MAX_REPLICA_COUNT).contains(&replica_count) {
@@ -281,6 +324,7 @@ impl Genesis {
     pub fn build_committee(&self) -> Committee {
         let members = self.replicas.iter().map(Into::into);
         Committee::from_members(self.compute_cluster_id(), members.collect())
+            .with_rules_version(self.get_rules_version())
     }
 
     /// Builds checkpoint 0, which describes the opening state. `committee` is one of this network.

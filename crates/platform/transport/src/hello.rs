@@ -13,9 +13,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::CloseReason;
 
 /// The newest version of the wire format, including the messages inside frames, that this release speaks.
-pub const WIRE_VERSION: u16 = 4;
-/// Earlier versions had another dissemination, and no program speaks them beside this one.
-const MIN_WIRE_VERSION: u16 = 4;
+pub const WIRE_VERSION: u16 = 5;
 
 static OWN_WIRE_VERSION: AtomicU16 = AtomicU16::new(WIRE_VERSION);
 
@@ -28,10 +26,7 @@ pub fn offer_next_wire_version() {
 /// Returns the versions that this process speaks: its own and the one before.
 pub(crate) fn get_format_versions() -> VersionRange {
     let max = OWN_WIRE_VERSION.load(Ordering::Relaxed);
-    VersionRange {
-        min: MIN_WIRE_VERSION.max(max - 1),
-        max,
-    }
+    VersionRange { min: max - 1, max }
 }
 
 /// The wire versions from `min` to `max`, inclusive.
@@ -291,7 +286,8 @@ mod tests {
                 .map(|received| received.encode_acceptance())
         };
         assert_eq!(compute_answer(&[]), Ok(vec![1]));
-        assert_eq!(compute_answer(&[5, 0]), Ok(vec![1, 4, 0]));
+        assert_eq!(compute_answer(&[5, 0]), Ok(vec![1, 5, 0]));
+        assert_eq!(compute_answer(&[6, 0]), Ok(vec![1, 5, 0]));
         for suffix in [&[3, 0][..], &[4, 0], &[5], &[5, 0, 0]] {
             assert_eq!(compute_answer(suffix), Err(Refusal::MalformedHello));
         }
@@ -309,7 +305,7 @@ mod tests {
     fn refuse_other_version_before_reading_the_rest() {
         let expected = Refusal::UnsupportedVersion {
             offered: 9,
-            supported: 4,
+            supported: 5,
         };
         assert_eq!(decode_hello(&[9, 0, 0xff]), Err(expected));
     }

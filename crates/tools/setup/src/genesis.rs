@@ -10,7 +10,9 @@ use heronfield_console::TextFormat;
 use heronfield_console::json_file::read_json_file;
 use heronfield_formats::time::format_time;
 use heronfield_formats::time_zone::BusinessTimeZone;
-use heronfield_protocol::{Genesis, GenesisBank, GenesisReplica, Parameters, Timestamp};
+use heronfield_protocol::{
+    Genesis, GenesisBank, GenesisReplica, Parameters, RulesVersion, Timestamp,
+};
 use serde_json::json;
 
 use super::opening_state::compute_opening_root;
@@ -60,7 +62,11 @@ pub struct ParameterOptions {
     overrides: Vec<toml::Table>,
     /// The business time zone of ISO 20022 messages, such as Europe/Berlin; it cannot be changed later
     #[arg(long, value_name = "NAME", default_value = "UTC", value_parser = parse_time_zone)]
-    pub time_zone: String,
+    time_zone: String,
+    /// The ledger's rules at the start; choose 4 only while programs of release 0.4 must read the genesis file
+    #[arg(long, value_name = "VERSION", default_value_t = RulesVersion::CURRENT.0,
+        value_parser = clap::value_parser!(u32).range(i64::from(RulesVersion::V4.0)..=i64::from(RulesVersion::CURRENT.0)))]
+    rules_version: u32,
 }
 
 fn parse_time_zone(name: &str) -> Result<String> {
@@ -72,6 +78,12 @@ impl ParameterOptions {
     /// Returns `defaults` with the options applied.
     pub fn apply_to(&self, defaults: Parameters) -> Result<Parameters> {
         apply_overrides(&defaults, &self.overrides).context("invalid --parameter")
+    }
+
+    /// Gives `genesis` the time zone and the rules of these options.
+    pub fn configure_genesis(&self, genesis: &mut Genesis) {
+        genesis.set_time_zone(self.time_zone.clone());
+        genesis.set_rules_version(RulesVersion(self.rules_version));
     }
 }
 
@@ -86,6 +98,7 @@ impl GenesisCommand {
             "fingerprint": genesis.compute_cluster_id(),
             "created_at": format_time(genesis.timestamp).to_string(),
             "time_zone": genesis.time_zone.as_deref().unwrap_or("UTC"),
+            "rules_version": genesis.get_rules_version(),
             "replica_count": genesis.replicas.len(),
             "bank_count": genesis.banks.len(),
             "state_root": genesis.state_root,
@@ -110,7 +123,7 @@ fn create_genesis_file(arguments: &CreateArguments) -> Result<Genesis> {
         arguments.accounts_format.to_table_options(),
     )?;
     let mut genesis = assemble_genesis(replicas, banks, parameters, &accounts)?;
-    genesis.set_time_zone(arguments.parameters.time_zone.clone());
+    arguments.parameters.configure_genesis(&mut genesis);
     genesis.state_root = compute_opening_root(&genesis, &accounts)?;
     genesis.write_file(&arguments.output)?;
     Ok(genesis)

@@ -41,8 +41,9 @@ fn build_genesis() -> Genesis {
     let banks = (1..=2)
         .map(|bank_id| GenesisBank::new(BankId(bank_id), build_bank_key(bank_id).get_public_key()));
     Genesis {
-        format_version: 1,
+        format_version: 3,
         time_zone: None,
+        rules_version: Some(heronfield_protocol::RulesVersion::CURRENT),
         timestamp: Timestamp::read_clock(),
         state_root: Digest([1; 32]),
         parameters: Parameters::default(),

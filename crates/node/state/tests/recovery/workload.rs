@@ -95,8 +95,9 @@ pub fn write_opening_state(
         operator_key: build_key(3, index).get_public_key(),
     };
     Genesis {
-        format_version: 1,
+        format_version: 3,
         time_zone: None,
+        rules_version: Some(heronfield_protocol::RulesVersion::CURRENT),
         timestamp: GENESIS_TIME,
         state_root: writer.finish_state().unwrap().state_root,
         parameters,

@@ -22,7 +22,7 @@ use crate::harness::{PROGRAM, ScenarioSteps, check_scenario};
 const RUNBOOK: &str = include_str!("../../../../../docs/runbook.md");
 const NEXT_PROGRAM: &str = env!("CARGO_BIN_EXE_heronfield-next");
 const REFUSAL: &str =
-    "the operators have activated rules version 5, but this program has only those up to 4";
+    "the operators have activated rules version 6, but this program has only those up to 5";
 
 /// Returns the lines of the script of the runbook's section `title`.
 fn list_script_lines(title: &str) -> Vec<&'static str> {
@@ -130,7 +130,7 @@ fn upgrade_a_loaded_cluster_roll_one_replica_back_and_activate_the_new_rules() {
         };
         expect_success(cluster, 0, propose)?;
         let expected =
-            "nothing was approved: 0 replicas are known to have rules version 5, and 7 must";
+            "nothing was approved: 0 replicas are known to have rules version 6, and 7 must";
         expect_failure(cluster, 0, approve, expected)?;
         collect_approvals(
             cluster,
@@ -139,7 +139,7 @@ fn upgrade_a_loaded_cluster_roll_one_replica_back_and_activate_the_new_rules() {
         let forced_submit = submit.replacen("submit", "submit --json --max-stopped 7", 1);
         for index in 0..7 {
             if index == 4 {
-                let expected = "4 replicas are known to have rules version 5, and 5 must; replica 4 has only version 4";
+                let expected = "4 replicas are known to have rules version 6, and 5 must; replica 4 has only version 5";
                 expect_failure(cluster, 0, &forced_submit, expected)?;
             }
             install_program(cluster, index, NEXT_PROGRAM)?;
@@ -160,7 +160,7 @@ fn upgrade_a_loaded_cluster_roll_one_replica_back_and_activate_the_new_rules() {
             cluster,
             0,
             submit,
-            "and 7 must; replica 6 has only version 4",
+            "and 7 must; replica 6 has only version 5",
         )?;
         for index in 0..7 {
             assert!(
@@ -210,7 +210,7 @@ fn upgrade_a_loaded_cluster_roll_one_replica_back_and_activate_the_new_rules() {
     });
     assert_eq!(
         (report.epoch, report.rules_version),
-        (Epoch(1), RulesVersion(5))
+        (Epoch(1), RulesVersion(6))
     );
 }
 

@@ -214,7 +214,7 @@ fn write_cluster(directory: &ClusterDirectory, options: &InitOptions) -> Result<
         parameters,
         &accounts,
     )?;
-    genesis.set_time_zone(options.parameters.time_zone.clone());
+    options.parameters.configure_genesis(&mut genesis);
     genesis.timestamp = options.genesis_time;
     drop(spinner);
 

@@ -223,7 +223,7 @@ fn bind_the_time_zone_to_the_fingerprint() {
     );
     edit_file(
         "genesis.json",
-        "\"format_version\": 2",
+        "\"format_version\": 3",
         "\"format_version\": 1",
     );
     show_genesis().expect_failure("not allowed in format_version 1");

@@ -341,7 +341,8 @@ mod tests {
         let hello = Hello::new([1; 32], ConnectionKind::Status);
         let frame = hello.encode_frame(get_format_versions());
         assert_eq!(decode_hello(&frame), Ok(hello));
-        for size in 0..frame.len() {
+        // Without its last two bytes, it is the complete hello of a dialer with one version.
+        for size in (0..frame.len()).filter(|&size| size != frame.len() - 2) {
             assert_eq!(decode_hello(&frame[..size]), Err(Refusal::MalformedHello));
         }
         let frame = hello

@@ -94,7 +94,7 @@ pub(super) fn build_entry_details(
     );
 
     let mut children = vec![
-        build_references(entry, subject, &stated),
+        build_references(entry, own.sequence, subject, &stated),
         Element::from_children("RltdPties", parties),
         Element::from_children("RltdAgts", agents),
     ];
@@ -117,6 +117,7 @@ pub(super) fn build_entry_details(
 
 fn build_references(
     entry: &StatementEntry,
+    sequence: u64,
     subject: &RecordedPayment,
     stated: &Element,
 ) -> Element {
@@ -149,7 +150,7 @@ fn build_references(
     let children = [
         Element::from_text("AcctSvcrRef", entry.record_index),
         Element::from_text("TxId", Uuid::from(entry.id).simple()),
-        Element::from_text("ClrSysRef", entry.sequence),
+        Element::from_text("ClrSysRef", sequence),
     ];
     let uetr = is_valid_uetr(id).then(|| Element::from_text("UETR", id));
     let copies = copies.into_iter().chain([message_id]).flatten().cloned();

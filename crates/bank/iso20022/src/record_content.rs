@@ -31,6 +31,7 @@ pub struct RecordedPayment {
     pub payment: Payment,
     /// Its details, if it has any.
     pub details: Option<DetailsResult>,
+    pub(super) sequence: u64,
     pub(super) created_at: Timestamp,
     pub(super) origin: Option<Origin>,
 }
@@ -203,6 +204,7 @@ pub async fn read_contents(
             Arc::new(RecordedPayment {
                 payment,
                 details,
+                sequence: record.sequence,
                 created_at,
                 origin,
             }),
@@ -272,7 +274,7 @@ pub fn decode_details(
 }
 
 /// Returns pages with the records of the bank's feed at `indexes`, and the indexes that have expired.
-async fn read_records(
+pub(super) async fn read_records(
     client: &Client,
     mut indexes: BTreeSet<u64>,
 ) -> Result<(Vec<PageEntries>, BTreeSet<u64>), QueryError> {

@@ -180,8 +180,11 @@ impl AccountWriter {
             self.writer.close_path("NtryDtls")?;
         } else {
             let reference = content.join_reference();
+            // The record that ends an offer or a queued transfer has the sequence of another write.
+            let payment = content.payment.as_ref();
             self.write_plain_details(
                 entry,
+                payment.map_or(entry.sequence, |payment| payment.sequence),
                 currency,
                 reference.as_ref().unwrap_or(&entry.reference),
                 if is_debit { "Cdtr" } else { "Dbtr" },
@@ -193,6 +196,7 @@ impl AccountWriter {
     fn write_plain_details(
         &mut self,
         entry: &StatementEntry,
+        sequence: u64,
         currency: Currency,
         reference: &str,
         counterparty_role: &str,
@@ -202,7 +206,7 @@ impl AccountWriter {
         self.writer.write_uetr("UETR", entry.id)?;
         self.writer
             .write_value("TxId", Uuid::from(entry.id).simple())?;
-        self.writer.write_value("ClrSysRef", entry.sequence)?;
+        self.writer.write_value("ClrSysRef", sequence)?;
         self.writer.close_path("Refs")?;
         if let Some(account_id) = entry.counterparty_account {
             self.write_account(

@@ -51,6 +51,7 @@ fn write_payment(id: OperationId, details: &[u8]) -> String {
     let recorded = RecordedPayment {
         payment,
         details,
+        sequence: 1,
         created_at: Timestamp(1),
         origin: None,
     };

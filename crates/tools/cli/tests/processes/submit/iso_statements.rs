@@ -1,10 +1,14 @@
 //! What a receiver reads in its camt.053.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
+
+use heronfield_formats::time::format_time;
+use heronfield_protocol::Timestamp;
 
 use super::{list_values, write_file};
 use crate::membership::enact_action;
-use crate::support::{IsoPayment, TestCluster};
+use crate::support::{IsoPayment, TestCluster, wait_until};
 
 fn export_statement(cluster: &TestCluster, period: &str) -> String {
     cluster
@@ -97,5 +101,28 @@ fn deliver_remittance_information_whole_or_refuse_it() {
     assert_eq!(
         list_values(&statement, "Nm"),
         ["Customer", "Shop Two"].repeat(4)
+    );
+}
+
+#[test]
+fn give_a_queued_transfer_the_clearing_reference_of_its_write() {
+    let cluster = TestCluster::start_cluster("");
+    let run_command =
+        |command: &str| cluster.run_command(&format!("{command} --config bank-1/bank.toml"));
+    run_command("account open 900 --currency EUR").expect_success();
+    let expiry = format_time(Timestamp::read_clock().saturating_add(Duration::from_secs(3600)));
+    let queued = run_command(&format!(
+        "transfer --from 900 --to 2 --amount 1 --queue-until {expiry}"
+    ))
+    .parse_json();
+    run_command("transfer --from 1 --to 900 --amount 1").expect_success();
+    let mut statement = String::new();
+    wait_until("the queued transfer has settled", || {
+        statement = export_statement(&cluster, "");
+        statement.contains("ClrSysRef")
+    });
+    assert_eq!(
+        list_values(&statement, "ClrSysRef"),
+        [queued["sequence"].to_string()]
     );
 }

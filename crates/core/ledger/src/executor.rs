@@ -15,6 +15,7 @@ mod expired_ids;
 mod expiry;
 mod genesis_time;
 mod id_import;
+mod links;
 mod plan;
 mod proposals;
 mod queue;
@@ -65,7 +66,7 @@ pub trait HistoryReader {
     /// Announces the ids that a block is about to search for, so that the reads can overlap.
     fn prefetch_expired_ids(&self, _ids: &[(BankId, OperationId)]) {}
 
-    /// Returns the index of the oldest write or repeat with `id` in the id index.
+    /// Returns the index of the oldest write, repeat or link with `id` in the id index.
     fn find_expired_id(&self, _id: (BankId, OperationId)) -> Result<Option<u64>, Self::Error> {
         Ok(None)
     }

@@ -8,7 +8,8 @@
 //! A repeat supersedes the earlier records of its id and takes over their entry, so no number of
 //! repeats lengthens a probe. Loading may leave a superseded entry, so the newest candidate counts.
 //!
-//! An [end record](RecordHeader::ended_write) has an entry of its own, under a second hash of the id.
+//! An [end record](RecordHeader::ended_write) has an entry of its own, under a second hash of the id. So has a
+//! [link record](RecordHeader::link_id).
 
 mod charged_requests;
 mod loading;

@@ -16,7 +16,7 @@ use heronfield_primitives::compact::{
 use heronfield_primitives::{BankId, ReplicaMask, Timestamp};
 
 use crate::record::MAX_RECORD_BYTES;
-use crate::{AccountId, AccountState, Amount, ListQuery, Record};
+use crate::{AccountId, AccountState, Amount, ListQuery, Record, RuleSwitches};
 
 /// The most entries in a page that is read. A page of a subscription is limited only in bytes.
 pub const MAX_PAGE_ENTRIES: u32 = 4000;
@@ -138,10 +138,27 @@ impl ActivityQuery {
     /// The longest range of a [short read](Self::is_short_read).
     pub const SHORT_READ_RECORD_COUNT: u64 = 64;
 
-    /// Returns whether this is a `ReadWrites` of at most two pages, which costs less than another query.
-    pub fn is_short_read(&self) -> bool {
-        matches!(*self, Self::ReadWrites { start_index, end_index, .. }
-            if end_index.saturating_sub(start_index) <= Self::SHORT_READ_RECORD_COUNT)
+    /// Returns whether this reads at most two pages of records, which under `rules` costs less than another query.
+    pub fn is_short_read(&self, rules: RuleSwitches) -> bool {
+        let (start_index, end_index, is_discounted) = match *self {
+            Self::ReadWrites {
+                start_index,
+                end_index,
+                ..
+            } => (start_index, end_index, rules.discounts_old_pages),
+            Self::ReadPage {
+                start_index,
+                end_index,
+                ..
+            }
+            | Self::ReadDetails {
+                start_index,
+                end_index,
+                ..
+            } => (start_index, end_index, rules.discounts_short_pages),
+            _ => return false,
+        };
+        is_discounted && end_index.saturating_sub(start_index) <= Self::SHORT_READ_RECORD_COUNT
     }
 
     /// Returns the account that the query names.

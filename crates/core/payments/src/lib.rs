@@ -34,8 +34,8 @@ pub use outcome::{
     AccountState, Detail, EncodedReceipt, EndedHold, HoldState, Outcome, ResultCode, StoredWrite,
 };
 pub use payment::{
-    Notice, NoticeKind, Offer, Payment, PaymentEnd, PaymentEndEvent, PaymentKey, PaymentRef,
-    PaymentReturn, PaymentState, ReasonCode, Receiver, ReceivingMode,
+    LinkKind, Notice, NoticeKind, Offer, Payment, PaymentEnd, PaymentEndEvent, PaymentKey,
+    PaymentLink, PaymentRef, PaymentReturn, PaymentState, ReasonCode, Receiver, ReceivingMode,
 };
 pub use permissions::{AmountLimit, Permissions, Role, Roles};
 pub use queue::{PaymentProgress, QueueEntry, QueuedTransfer};

@@ -36,7 +36,7 @@ pub use write_kind::WriteKind;
 use heronfield_primitives::compact::{Compact, FormatError, Output, implement_compact_enum};
 use heronfield_primitives::{BankId, Timestamp};
 
-use crate::{ActivityQuery, BankName, Currency, Details, PaymentKey, RulesVersion};
+use crate::{ActivityQuery, BankName, Currency, Details, PaymentKey, PaymentLink, RulesVersion};
 
 /// One ordered step.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -117,6 +117,10 @@ pub enum Operation<'a> {
         /// How many of the next operations it covers.
         dependent_count: u32,
     },
+    /// Reads the [index](crate::Detail::RecordIndex) of the record that ends or returns a payment of which the bank is a
+    /// party. Without one it is `not_found`, or `beyond_id_window` if the ledger may have forgotten it. Records from
+    /// before rules version 5 are not found.
+    FindLink(PaymentLink),
 }
 
 implement_compact_enum!(<'a> Operation<'a> {
@@ -134,6 +138,7 @@ implement_compact_enum!(<'a> Operation<'a> {
     11 => RequireOrder { follows_deferral, dependent_count },
     40 => GetPayment(key),
     41 => GetReceiver(name),
+    42 => FindLink(link),
     80 => GetStatus(bank_id),
     95 => GetPaymentState(key),
 });
@@ -171,6 +176,7 @@ impl<'a> Operation<'a> {
     pub fn get_min_rules(&self) -> RulesVersion {
         let is_long = |reference: &Reference| reference.as_str().len() > MAX_V3_REFERENCE_BYTES;
         match self {
+            Self::FindLink(_) => RulesVersion::V5,
             Self::Write(
                 Write {
                     details: Some(_), ..

@@ -1,6 +1,7 @@
 //! The life of a payment between two banks: its offer, the receiver's answer, its return and its recall.
 
 mod commands;
+mod link;
 mod reason_code;
 mod state;
 
@@ -10,6 +11,7 @@ pub use commands::{
 };
 use heronfield_primitives::compact::{Compact, implement_compact_enum, implement_compact_struct};
 use heronfield_primitives::{BankId, Digest};
+pub use link::{LinkKind, PaymentLink};
 pub use reason_code::{ReasonCode, ReasonCodeError};
 pub use state::{Payment, PaymentEnd, PaymentEndEvent, PaymentState};
 
@@ -27,7 +29,7 @@ pub struct PaymentKey {
 implement_compact_struct!(<'a> PaymentKey { debit_bank_id, id });
 
 /// Names a payment for good, even if its id is used again after the id window.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct PaymentRef {
     /// The payment.
     pub key: PaymentKey,
@@ -38,7 +40,7 @@ pub struct PaymentRef {
 implement_compact_struct!(<'a> PaymentRef { key, record_index });
 
 impl PaymentRef {
-    /// Returns the id of the return that follows `attempt` rejected ones.
+    /// Returns the id of a return with this [attempt](PaymentReturn::attempt).
     pub fn derive_return_id(&self, attempt: u32) -> OperationId {
         self.derive_id("heronfield/return-id", &attempt.to_le_bytes())
     }

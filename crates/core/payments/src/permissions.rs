@@ -6,7 +6,7 @@ use std::str::FromStr;
 use heronfield_primitives::compact::{Compact, FormatError, Output, implement_compact_struct};
 use serde::{Deserialize, Serialize};
 
-use crate::{Amount, Command, Currency, NoticeKind};
+use crate::{Amount, Command, Currency, NoticeKind, Write};
 
 /// A set of writes that a key or a gateway token may send.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -114,6 +114,17 @@ impl Roles {
             // The SDK adds these to any writes.
             Command::Marker | Command::Tombstone => return self != Self::READ,
         })
+    }
+
+    /// Returns whether a key with these roles may take the unused id of `write`.
+    ///
+    /// The id of a payment can be known in advance, as a UETR or a hash, unless it is a UUIDv7. Without
+    /// [`Role::Pay`], a write therefore needs a UUIDv7, or the id that derives from its own notice.
+    pub fn permits_id(self, write: &Write<'_>) -> bool {
+        self.includes_roles(Role::Pay)
+            || write.id.get_created_at().is_some()
+            || matches!(&write.command, Command::SendNotice(notice)
+                if write.id == notice.derive_message_id(write.terms_digest.as_ref()))
     }
 }
 

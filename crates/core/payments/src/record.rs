@@ -23,7 +23,7 @@ use heronfield_primitives::{BankId, PublicKey, Timestamp};
 use crate::reset::ImposedRestriction;
 use crate::{
     BankRestriction, Command, DetailsRef, HoldState, OperationId, PaymentEndEvent, PaymentKey,
-    ResultCode, TermsDigest, Transfer,
+    PaymentLink, ResultCode, TermsDigest, Transfer,
 };
 
 /// An upper bound on the size of one record, with its length prefix.
@@ -113,6 +113,9 @@ pub enum Event<'a> {
     PaymentDue(PaymentKey),
     /// The ledger has searched for queued transfers that can settle only together. Their ends follow.
     QueueOffset,
+    /// The next record ends or returns a payment. Both indexes of ids keep this one under the id of that
+    /// [`PaymentLink`]. It is a record because the id index is a function of the history alone.
+    Link(OperationId),
 }
 
 implement_compact_enum!(<'a> Event<'a> {
@@ -133,6 +136,7 @@ implement_compact_enum!(<'a> Event<'a> {
     20 => ViewReset(reset_number),
     21 => Restricted(restriction),
     40 => PaymentEnded(ended),
+    41 => Link(link_id),
     80 => RestrictionLapsed(restriction),
     95 => PaymentDue(key),
     96 => QueueOffset,
@@ -316,6 +320,8 @@ pub struct RecordHeader {
     pub is_payment_end: bool,
     /// The content of an [`Event::RequestCharged`].
     pub charged_request: Option<DigestPrefix>,
+    /// The content of an [`Event::Link`].
+    pub link_id: Option<OperationId>,
 }
 
 impl RecordHeader {
@@ -327,6 +333,7 @@ impl RecordHeader {
         const REPEAT_TAG: u8 = 7;
         const REQUEST_CHARGED_TAG: u8 = 10;
         const PAYMENT_ENDED_TAG: u8 = 40;
+        const LINK_TAG: u8 = 41;
         let input = &mut encoded;
         decode_record_length(input)?;
         let (_sequence, timestamp) = (u64::decode_from(input)?, Timestamp::decode_from(input)?);
@@ -358,7 +365,16 @@ impl RecordHeader {
             charged_request: (tag == REQUEST_CHARGED_TAG)
                 .then(|| Compact::decode_from(input))
                 .transpose()?,
+            link_id: (tag == LINK_TAG)
+                .then(|| Compact::decode_from(input))
+                .transpose()?,
         })
+    }
+
+    /// Returns the key of a link record.
+    #[inline]
+    pub fn get_link_key(&self) -> Option<(BankId, OperationId)> {
+        self.link_id.map(|id| (PaymentLink::NAMESPACE, id))
     }
 }
 
@@ -428,6 +444,10 @@ impl Record<'_> {
             },
             charged_request: match self.event {
                 Event::RequestCharged(digest_prefix) => Some(digest_prefix),
+                _ => None,
+            },
+            link_id: match self.event {
+                Event::Link(link_id) => Some(link_id),
                 _ => None,
             },
         }

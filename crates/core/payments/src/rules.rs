@@ -109,6 +109,12 @@ pub struct RuleSwitches {
     pub allows_more_keys: bool,
     /// The revocation of a key also ends the debits that the key may have authorized in advance.
     pub expires_authorizations: bool,
+    /// The end and the return of a payment have a link record, and a second return is refused.
+    pub links_payments: bool,
+    /// A short `ReadPage` or `ReadDetails` costs a fraction of a query, like a short `ReadWrites`.
+    pub discounts_short_pages: bool,
+    /// A key without the role `pay` cannot use an id that a payment may need.
+    pub reserves_payment_ids: bool,
 }
 
 impl RulesVersion {
@@ -189,6 +195,9 @@ impl RulesVersion {
             discounts_old_pages: self >= Self::V4,
             allows_more_keys: self >= Self::V4,
             expires_authorizations: self >= Self::V4,
+            links_payments: self >= Self::V5,
+            discounts_short_pages: self >= Self::V5,
+            reserves_payment_ids: self >= Self::V5,
         }
     }
 }

@@ -58,6 +58,11 @@ impl IdWindow {
             if let Some((bank_id, id, _)) = header.write {
                 span.record_indexes.entry((bank_id, id)).or_insert(index);
             }
+            if let Some(link_id) = header.link_id {
+                span.record_indexes
+                    .entry((BankId::OPERATORS, link_id))
+                    .or_insert(index);
+            }
             self.first_index.get_or_insert(index);
             while (index + 1).is_multiple_of(segment_size)
                 && let span_count @ 2.. = self.spans.len() as u64

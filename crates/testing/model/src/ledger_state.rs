@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use heronfield_protocol::{
     AccountId, AccountState, BankId, Bic, ClusterId, Command, Currency, EncryptionKey, EndedHold,
-    GenesisBank, HoldState, OperationId, Parameters, PaymentKey, Permissions, PublicKey,
-    ReceivingMode, ReleaseReason, ResultCode, RulesVersion, Timestamp, Write,
+    GenesisBank, HoldState, OperationId, Parameters, PaymentKey, PaymentRef, Permissions,
+    PublicKey, ReceivingMode, ReleaseReason, ResultCode, RulesVersion, Timestamp, Write,
 };
 
 use crate::keys::Key;
@@ -48,6 +48,8 @@ pub struct LedgerState {
     /// The holds whose release is in the retained history. Record indexes are not modelled.
     pub ended_holds: BTreeMap<(BankId, OperationId), EndedHold>,
     pub offers: BTreeMap<PaymentKey, OfferState>,
+    /// The payments that each bank has returned under rules version 5, until the id window forgets that.
+    pub returns: BTreeSet<(BankId, PaymentRef)>,
     /// The number of transfers that were ever queued.
     pub arrival_count: u64,
     pub next_offsetting_time: Timestamp,

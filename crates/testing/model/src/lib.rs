@@ -252,6 +252,7 @@ impl Model {
                 | Operation::GetTransfer { .. }
                 | Operation::GetPayment(_)
                 | Operation::GetPaymentState(_)
+                | Operation::FindLink(_)
                 | Operation::Query(_)
                 | Operation::CheckOwner { .. }
         );
@@ -309,6 +310,7 @@ impl Model {
                 .check_stated_owner(account_id, owner)
                 .map(|()| Detail::None),
             Operation::GetPaymentState(key) => self.state.get_progress(bank_id, key, actual),
+            Operation::FindLink(link) => self.find_link(bank_id, link, actual),
             Operation::GetPayment(key) => return self.check_payment_lookup(bank_id, key, actual),
             Operation::FindBank {
                 name: BankName::Account(id),

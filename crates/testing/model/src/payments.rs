@@ -5,10 +5,12 @@ use heronfield_protocol::ResultCode::{
     InvalidTimeout, PaymentExpired, QuotaExceeded, ReceiverOffline, ReturnRejected, UnknownBank,
     UnknownPayment,
 };
+use heronfield_protocol::record::RecordHeader;
 use heronfield_protocol::{
-    BankId, BankName, Command, Currency, Detail, DetailsRef, Notice, NoticeKind, Offer,
-    OperationId, Outcome, Payment, PaymentKey, PaymentProgress, PaymentReturn, PaymentState,
-    ReasonCode, Receiver, ReceivingMode, ResultCode, Timestamp, Transfer, Write, WriteKind,
+    BankId, BankName, Command, Currency, Detail, DetailsRef, LinkKind, Notice, NoticeKind, Offer,
+    OperationId, Outcome, Payment, PaymentKey, PaymentLink, PaymentProgress, PaymentReturn,
+    PaymentState, ReasonCode, Receiver, ReceivingMode, ResultCode, RulesVersion, Timestamp,
+    Transfer, Write, WriteKind,
 };
 
 use crate::ledger_state::{LedgerState, Verdict, require_condition};
@@ -221,6 +223,9 @@ impl LedgerState {
             link.original.record_index >= self.id_window_start,
             BeyondIdWindow,
         )?;
+        let is_first =
+            self.rules < RulesVersion::V5 || self.returns.insert((bank_id, link.original));
+        require_condition(is_first, AlreadySettled)?;
         self.execute_transfer(bank_id, &link.transfer)?;
         let credit_bank_id = self.get_account(link.transfer.credit_account)?.0;
         require_condition(
@@ -305,6 +310,47 @@ impl LedgerState {
 }
 
 impl Model {
+    /// Takes the record index, which is not modelled, from `actual`. Nor are the indexes in the link of an end.
+    pub(crate) fn find_link(
+        &self,
+        bank_id: BankId,
+        link: PaymentLink,
+        actual: &Outcome,
+    ) -> Verdict<Detail> {
+        let (payment, credit_bank_id) = (link.payment, link.credit_bank_id);
+        require_condition(
+            bank_id == payment.key.debit_bank_id || bank_id == credit_bank_id,
+            UnknownPayment,
+        )?;
+        let is_found = match link.kind {
+            LinkKind::Return => self.state.returns.contains(&(credit_bank_id, payment)),
+            LinkKind::End => actual.result == ResultCode::Ok,
+        };
+        match actual.detail {
+            Detail::RecordIndex(index) if is_found => Ok(Detail::RecordIndex(index)),
+            _ if is_found => Ok(Detail::RecordIndex(0)),
+            _ if payment.record_index < self.state.id_window_start => Err(BeyondIdWindow),
+            _ => Err(ResultCode::NotFound),
+        }
+    }
+
+    /// Forgets the returns whose links were among the `records` that have just left the id window.
+    pub(crate) fn forget_returns(&mut self, records: &[Vec<u8>]) {
+        let headers = records
+            .iter()
+            .flat_map(|record| RecordHeader::decode_prefix(record));
+        for link_id in headers.filter_map(|header| header.link_id) {
+            self.state.returns.retain(|&(credit_bank_id, payment)| {
+                let link = PaymentLink {
+                    kind: LinkKind::Return,
+                    payment,
+                    credit_bank_id,
+                };
+                link.derive_id() != link_id
+            });
+        }
+    }
+
     fn find_payment(&self, bank_id: BankId, key: PaymentKey) -> Verdict<Payment> {
         let write = self.writes.get(&(key.debit_bank_id, key.id));
         let mut payment = *write

@@ -2,8 +2,8 @@
 
 use heronfield_protocol::ResultCode::{LimitExceeded, MissingRole};
 use heronfield_protocol::{
-    BankId, Command, Currency, DelegateRole, NoticeKind, Operation, Permissions, Role, Transfer,
-    WriteKind,
+    BankId, Command, Currency, DelegateRole, NoticeKind, Operation, Permissions, Role,
+    RulesVersion, Transfer, Write, WriteKind,
 };
 
 use crate::ledger_state::{LedgerState, Verdict, require_condition};
@@ -65,6 +65,22 @@ impl LedgerState {
         let has_other_role = roles.iter().any(|role| !own_roles.contains(role));
         let is_stronger = has_other_role || roles.contains(&Role::Pay) && can_pay_more;
         require_condition(!is_stronger, MissingRole)
+    }
+
+    /// Checks that the signer may take the unused id of `write`.
+    pub fn check_id(&self, write: &Write<'_>) -> Verdict {
+        let is_uuid_v7 = write.id.0[6] >> 4 == 7 && write.id.0[8] >> 6 == 2;
+        let notice_id = match &write.command {
+            Command::SendNotice(notice) => {
+                Some(notice.derive_message_id(write.terms_digest.as_ref()))
+            }
+            _ => None,
+        };
+        let can_pay = Vec::from(self.get_signer().roles).contains(&Role::Pay);
+        require_condition(
+            self.rules < RulesVersion::V5 || can_pay || is_uuid_v7 || notice_id == Some(write.id),
+            MissingRole,
+        )
     }
 
     pub fn check_limit(&self, bank_id: BankId, command: &Command<'_>) -> Verdict {

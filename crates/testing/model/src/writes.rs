@@ -2,8 +2,8 @@
 
 use heronfield_protocol::record::RecordHeader;
 use heronfield_protocol::{
-    BankId, Command, Compact, Detail, Event, Operation, OperationId, Outcome, Payment, Record,
-    RequestHeader, ResultCode, RulesVersion, Timestamp, Write, WriteKind,
+    BankId, Command, Compact, Detail, Event, Operation, OperationId, Outcome, Payment, Permissions,
+    Record, RequestHeader, ResultCode, RulesVersion, Timestamp, Write, WriteKind,
 };
 
 use crate::Model;
@@ -47,10 +47,12 @@ impl Model {
             self.id_window.import_ids(first_segment);
         }
         self.id_window.expire_records(records, self.state.rules);
-        self.state.id_window_start = self
+        let start = self
             .id_window
             .get_first_index()
             .unwrap_or(self.first_retained_index);
+        let previous_start = std::mem::replace(&mut self.state.id_window_start, start);
+        self.forget_returns(&records[previous_start.min(start) as usize..start as usize]);
     }
 
     /// Notes that the record of `id` with `created_at` has left the retention.
@@ -159,7 +161,10 @@ impl Model {
                     unreachable!("build_write builds a write")
                 };
                 let sequence = self.sequence;
+                // The ledger writes it, so the roles of the key do not restrict its id.
+                let signer = self.state.signer.replace(Permissions::UNRESTRICTED);
                 let result = self.execute_first_write(header, &tombstone).result;
+                self.state.signer = signer;
                 self.sequence = sequence;
                 require_condition(result == ResultCode::Ok, result).and(Err(ResultCode::IdUsed))
             }
@@ -244,6 +249,7 @@ impl Model {
     fn execute_command(&mut self, header: &RequestHeader, write: &Write<'_>) -> Verdict {
         let bank_id = header.bank_id;
         check_sender(header, write)?;
+        self.state.check_id(write)?;
         self.state.check_limit(bank_id, &write.command)?;
         // A transfer changes nothing before its last check, and is too frequent to copy the state for.
         if let (Command::Transfer(transfer), None) = (&write.command, &write.details) {

@@ -235,10 +235,12 @@ impl ControlTraffic {
         now: Timestamp,
         random: &mut Random,
     ) -> (Sender, Vec<Operation<'static>>) {
-        let (key, (id, created_at)) = (
+        let (key, (mut id, created_at)) = (
             random.draw_item(&self.spare_keys),
             draw_write_id(now, random),
         );
+        // A key without `pay` needs a UUIDv7.
+        (id.0[6], id.0[8]) = (0x70, 0x80);
         let operation = match random.draw_index(8) {
             0 => Operation::Query(ActivityQuery::List(ListQuery::Keys)),
             1 | 2 => {

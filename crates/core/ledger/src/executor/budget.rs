@@ -173,6 +173,7 @@ impl ReadBudgets {
             Operation::GetTransfer { .. }
             | Operation::GetPayment(_)
             | Operation::GetPaymentState(_)
+            | Operation::FindLink(_)
             | Operation::Query(_)
             | Operation::CheckOwner { .. } => true,
             Operation::GetHold(_) => self.rules.reports_hold_ends,
@@ -366,7 +367,7 @@ impl ReadBudgets {
 
     pub fn charge_query(&mut self, bank_index: u32, bucket: Bucket, operation: &Operation<'_>) {
         let read_count = match operation {
-            Operation::Query(query) if self.rules.discounts_old_pages && query.is_short_read() => 1,
+            Operation::Query(query) if query.is_short_read(self.rules) => 1,
             _ => QUERY_READ_COUNT,
         };
         self.add_charge(

@@ -43,6 +43,8 @@ pub(super) struct Decider<'a> {
     pub cluster_id: &'a ClusterId,
     /// The index of the oldest record whose id is retained or in the id index.
     pub first_id_index: u64,
+    /// Whether the write is a return, and an earlier one of its payment has settled.
+    pub is_second_return: bool,
     /// The `end_segment` of the import of ids that can be accepted.
     pub import_end_segment: Option<u64>,
     /// `None` if no change of replicas can be accepted, as after another in the same block.
@@ -118,6 +120,10 @@ impl<'a> Decider<'a> {
         self.check_write(
             write.created_at,
             matches!(write.command, Command::Govern(_)),
+        )?;
+        require_condition(
+            !self.rules.reserves_payment_ids || self.sender.permissions.roles.permits_id(write),
+            ResultCode::MissingRole,
         )?;
         self.check_limit(&write.command)?;
         let (id, created_at) = (write.id, write.created_at);
@@ -245,6 +251,7 @@ impl<'a> Decider<'a> {
             | Operation::GetHold(_)
             | Operation::GetPayment(_)
             | Operation::GetPaymentState(_)
+            | Operation::FindLink(_)
             | Operation::GetTransfer { .. }
             | Operation::RequireWrite { .. }
             | Operation::RequireIndex { .. }

@@ -13,6 +13,7 @@ use heronfield_protocol::{
 };
 
 use super::RequestContent;
+use super::links::get_link;
 use crate::tables::{RowHints, get_transfer_accounts};
 use crate::tag_table::{KeyHash, ProbeEnd};
 use crate::{HistoryIndex, Tables};
@@ -39,6 +40,8 @@ pub(super) struct RequestPlan<'a> {
     pub operation_indexes: Range<usize>,
     /// Whether one of them satisfies [`may_cost_query`].
     pub may_cost_queries: bool,
+    /// Whether one of them has a [link](get_link).
+    pub has_link: bool,
 }
 
 /// What the history before the block says about the id of one operation.
@@ -62,7 +65,7 @@ pub(super) enum Step {
 pub(super) struct Candidate {
     pub operation_index: usize,
     pub kind: CandidateKind,
-    /// Unknown, and 0, for [`CandidateKind::Expired`].
+    /// Unknown, and 0, for an entry of the id index.
     pub record_index: u64,
 }
 
@@ -74,6 +77,10 @@ pub(super) enum CandidateKind {
     Expired,
     /// An end record.
     End,
+    /// A retained link record.
+    Link,
+    /// A link in the id index.
+    ExpiredLink,
 }
 
 impl<'a> DecodedBlock<'a> {
@@ -141,10 +148,11 @@ impl<'a> DecodedBlock<'a> {
             )
             .map_or(Err(ResultCode::Malformed), |()| Ok(key.bank_index))
         });
-        let (mut may_cost_queries, mut has_end_key) = (false, false);
+        let (mut may_cost_queries, mut has_end_key, mut has_link) = (false, false, false);
         self.steps
             .extend(self.operations[start..].iter().map(|operation| {
                 may_cost_queries |= may_cost_query(operation);
+                has_link |= get_link(header.bank_id, operation).is_some();
                 has_end_key |= get_end_key(header.bank_id, operation).is_some();
                 get_id(header.bank_id, operation).map_or(Step::NoId, |(bank_id, id)| {
                     Step::Absent(index.hash_id(bank_id, id), ProbeEnd::default())
@@ -167,6 +175,7 @@ impl<'a> DecodedBlock<'a> {
             permissions,
             operation_indexes: start..self.operations.len(),
             may_cost_queries,
+            has_link,
         });
     }
 

@@ -10,6 +10,7 @@ use super::budget::{Bucket, ReadBudgets};
 use super::decoded_block::{Candidate, CandidateKind, DecodedBlock, Step, get_end_key, get_id};
 use super::expired_ids::{add_expired_candidates, may_have_expired};
 use super::id_import::PendingImport;
+use super::links::{add_link_candidates, get_link_key, needs_link};
 use super::repeats::needs_record;
 use super::{ExecutionError, Executor, HistoryReader, RequestContent};
 use crate::Tables;
@@ -24,6 +25,8 @@ pub(super) struct BlockPlan<'a> {
     pub found_ends: BTreeMap<usize, (u64, usize)>,
     /// By operation index: the record that the id index names for an id without a retained outcome.
     pub expired_records: BTreeMap<usize, u64>,
+    /// By operation index: the link record of the payment that it names.
+    pub found_links: BTreeMap<usize, u64>,
     /// The index of the oldest record whose id is retained or in the id index.
     pub first_id_index: u64,
     pub pending_import: Option<PendingImport>,
@@ -58,6 +61,7 @@ impl<'a> BlockPlan<'a> {
             found_records: Vec::new(),
             found_ends: BTreeMap::new(),
             expired_records: BTreeMap::new(),
+            found_links: BTreeMap::new(),
             first_id_index: reader
                 .get_first_id_index()
                 .unwrap_or(tables.get_first_retained_index()),
@@ -67,6 +71,9 @@ impl<'a> BlockPlan<'a> {
         };
         if reader.get_first_id_index().is_some() {
             add_expired_candidates(&mut plan.block, reader);
+        }
+        if context.rules.get_switches().links_payments {
+            add_link_candidates(&mut plan.block, executor, reader);
         }
         plan.block.sort_candidates();
         let summaries = executor.index.get_finished_summaries();
@@ -111,6 +118,9 @@ impl<'a> BlockPlan<'a> {
                 if kind == CandidateKind::Expired {
                     budgets.charge_expired_id(bank_index, bucket);
                     ids.extend(get_id(request.content.header.bank_id, operation));
+                } else if kind == CandidateKind::ExpiredLink {
+                    budgets.charge_expired_id(bank_index, bucket);
+                    ids.extend(get_link_key(request.content.header.bank_id, operation));
                 } else {
                     budgets.charge_read(summaries, bank_index, bucket, record_index);
                     record_indexes.push(record_index);
@@ -180,6 +190,39 @@ impl<'a> BlockPlan<'a> {
                             self.budgets.charge_expired_id(bank_index, bucket);
                             debt = self.budgets.get_debt(tables, bank_index);
                         }
+                    } else if matches!(
+                        candidate.kind,
+                        CandidateKind::Link | CandidateKind::ExpiredLink
+                    ) {
+                        let is_needed = needs_link(*step) && !self.found_links.contains_key(&index);
+                        let key = get_link_key(request.content.header.bank_id, operation);
+                        let Some(key) = key.filter(|_| is_needed) else {
+                            continue;
+                        };
+                        if candidate.kind == CandidateKind::Link {
+                            let header = read_header(
+                                summaries,
+                                reader,
+                                record_index,
+                                &mut self.found_records,
+                            )?;
+                            if header.get_link_key() == Some(key) {
+                                self.found_links.insert(index, record_index);
+                                self.budgets.charge_read(
+                                    summaries,
+                                    bank_index,
+                                    bucket,
+                                    record_index,
+                                );
+                            }
+                        } else if let Some(record_index) = reader
+                            .find_expired_id(key)
+                            .map_err(ExecutionError::IdIndex)?
+                        {
+                            self.found_links.insert(index, record_index);
+                            self.budgets.charge_expired_id(bank_index, bucket);
+                        }
+                        debt = self.budgets.get_debt(tables, bank_index);
                     } else if candidate.kind == CandidateKind::End {
                         let bank_id = request.content.header.bank_id;
                         // A repeated write is answered from its own record.

@@ -7,8 +7,8 @@ use std::mem::ManuallyDrop;
 use heronfield_protocol::record::MAX_RECORD_BYTES;
 use heronfield_protocol::{
     AccountState, ActivityQuery, ApprovedProposal, BankId, Command, Committee, Compact, Detail,
-    Details, DetailsRef, Event, IdImport, ListQuery, Outcome, PaymentKey, Record, ResultCode,
-    Timestamp, WriteEvent,
+    Details, DetailsRef, Event, IdImport, ListQuery, Outcome, PaymentKey, PaymentLink, Record,
+    ResultCode, Timestamp, WriteEvent,
 };
 
 use super::epochs::to_replica_change;
@@ -26,6 +26,7 @@ pub(super) struct Recorder<'a> {
     tables: &'a mut Tables,
     pub index: &'a mut HistoryIndex,
     pub timestamp: Timestamp,
+    links_payments: bool,
     /// The committee of the epoch, until a record ends that.
     pub committee: &'a mut Option<Committee>,
     replica_change: Option<ApprovedProposal>,
@@ -95,6 +96,7 @@ impl<'a> Recorder<'a> {
             tables,
             index,
             timestamp,
+            links_payments: plan.context.rules.get_switches().links_payments,
             records,
             replies: Vec::with_capacity(plan.block.requests.len()),
             details: Vec::new(),
@@ -119,6 +121,9 @@ impl<'a> Recorder<'a> {
 
     /// Applies and encodes the record of `event`, and returns its index.
     pub fn record_event(&mut self, event: Event<'_>) -> Result<u64, ApplyError> {
+        if let Event::PaymentEnded(ended) = &event {
+            self.record_link(ended.get_link())?;
+        }
         let record = self.build_record(event);
         self.tables.apply_record(&record)?;
         if let Event::Write(write) = &record.event
@@ -130,11 +135,20 @@ impl<'a> Recorder<'a> {
             self.id_import = self.id_import.or(to_id_import(write));
         }
         let record_index = self.append_record(&record);
-        if let Some((bank_id, id)) = record.get_header().ended_write {
+        let header = record.get_header();
+        if let Some((bank_id, id)) = header.ended_write.or(header.get_link_key()) {
             let hash = self.index.hash_end(bank_id, id);
             self.index.insert_id(hash, record_index);
         }
         Ok(record_index)
+    }
+
+    /// Makes `link` lead to the next record, if the rules have links.
+    pub fn record_link(&mut self, link: PaymentLink) -> Result<(), ApplyError> {
+        if self.links_payments {
+            self.record_event(Event::Link(link.derive_id()))?;
+        }
+        Ok(())
     }
 
     /// Adds the details of the next record to the output, and returns what that record holds of them.

@@ -44,6 +44,7 @@ pub(super) fn run_requests(
         prefetched_count: 0,
         found_records: &plan.found_records,
         found_ends: &plan.found_ends,
+        found_links: &plan.found_links,
         first_id_index: plan.first_id_index,
         expired_records: &plan.expired_records,
         repeats: PendingRepeats::default(),
@@ -78,6 +79,7 @@ struct Runner<'a, 'state> {
     prefetched_count: usize,
     found_records: &'a [u8],
     found_ends: &'a BTreeMap<usize, (u64, usize)>,
+    found_links: &'a BTreeMap<usize, u64>,
     expired_records: &'a BTreeMap<usize, u64>,
     first_id_index: u64,
     repeats: PendingRepeats,
@@ -372,6 +374,7 @@ impl Runner<'_, '_> {
                 }
             }
             Operation::GetPaymentState(key) => self.look_up_progress(sender, key, operation_index),
+            Operation::FindLink(link) => self.look_up_link(sender, link, operation_index),
             read => self.build_decider(sender).answer_read(&read),
         };
         Ok(match answer {
@@ -394,6 +397,7 @@ impl Runner<'_, '_> {
             calendar_time: self.context.calendar_time,
             cluster_id: self.cluster_id,
             first_id_index: self.first_id_index,
+            is_second_return: false,
             import_end_segment: match self.recorder.id_import {
                 None => self
                     .recorder

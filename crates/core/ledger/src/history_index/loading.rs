@@ -112,7 +112,7 @@ impl HistoryIndex {
             let encoded = take_record(&mut bytes)?;
             let header = RecordHeader::decode_prefix(encoded)?;
             summaries.add_record(record_index, header, encoded);
-            let hash = match (header.write, header.ended_write) {
+            let hash = match (header.write, header.ended_write.or(header.get_link_key())) {
                 (Some((bank_id, id, _)), _) if header.is_repeat => {
                     repeats.push((bank_id, id, record_index));
                     None

@@ -152,7 +152,9 @@ impl Tables {
         let counters = &mut self.counters;
         match *event {
             Event::Write(ref write) if write.result == ResultCode::Ok => self.apply_write(write),
-            Event::Write(_) | Event::Repeat(_) | Event::RequestCharged(_) => Ok(()),
+            Event::Write(_) | Event::Repeat(_) | Event::RequestCharged(_) | Event::Link(_) => {
+                Ok(())
+            }
             Event::Posting(ref posting) => self.apply_transfer(&posting.transfer),
             Event::HoldReleased { ref hold, .. } => {
                 self.remove_hold(hold.bank_id, hold.hold_id, false)

@@ -54,7 +54,9 @@ fn submit_with_key(ledger: &mut TestLedger, operations: &[Operation<'_>]) -> Vec
 }
 
 fn submit_command(ledger: &mut TestLedger, command: Command<'static>) -> ResultCode {
-    let write = ledger.build_write(command);
+    let mut write = ledger.build_write(command);
+    // A key without `pay` needs a UUIDv7.
+    (write.id.0[6], write.id.0[8]) = (0x70, 0x80);
     submit_with_key(ledger, &[Operation::Write(write)])[0]
 }
 
@@ -391,4 +393,49 @@ fn impose_no_dropped_request_that_its_key_could_not_send() {
             "roles={roles}, signer_number={signer_number}"
         );
     }
+}
+
+#[test]
+fn keep_a_key_without_pay_from_taking_the_id_of_a_payment() {
+    let uetr = "8a562c67-ca16-48ba-b074-65581be6f011".parse().unwrap();
+    let refusal = Notice {
+        kind: NoticeKind::RecallRefused,
+        original: ORIGINAL,
+        credit_bank_id: BankId(1),
+        reason: ReasonCode::NOT_SPECIFIED,
+    };
+    let mut ledger = start_ledger("answer,administer", None);
+    for command in [
+        Command::Marker,
+        Command::Tombstone,
+        Command::SetReceiving(ReceivingMode::Automatic),
+        Command::AnswerPayment {
+            key: ORIGINAL.key,
+            refusal: None,
+        },
+        Command::SendNotice(Box::new(refusal)),
+        Command::CloseAccount(AccountId(1)),
+    ] {
+        let writes = [uetr, ORIGINAL.derive_return_id(0)]
+            .map(|id| Operation::build_write(id, ledger.now, command.clone()));
+        assert_eq!(
+            submit_with_key(&mut ledger, &writes),
+            [MissingRole; 2],
+            "command={command:?}"
+        );
+    }
+    let notices = [None, Some(TermsDigest::from_bytes([1; 8]))].map(|digest| {
+        let (id, command) = (
+            refusal.derive_message_id(digest.as_ref()),
+            Command::SendNotice(Box::new(refusal)),
+        );
+        Operation::build_write(id, ledger.now, command).with_terms_digest(digest)
+    });
+    assert_eq!(submit_with_key(&mut ledger, &notices), [Ok; 2]);
+    let payment = Operation::build_write(uetr, ledger.now, build_transfer_command(1, 2, 1));
+    assert_eq!(list_results(&ledger.submit_operations(1, &[payment])), [Ok]);
+
+    ledger.rules = RulesVersion::V4;
+    let marker = Operation::build_write(ORIGINAL.derive_return_id(0), ledger.now, Command::Marker);
+    assert_eq!(submit_with_key(&mut ledger, &[marker]), [Ok]);
 }

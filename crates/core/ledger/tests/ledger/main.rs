@@ -11,6 +11,7 @@ mod harness;
 mod holds;
 mod images;
 mod key_roles;
+mod links;
 mod listings;
 mod live_feeds;
 mod owners;

@@ -55,6 +55,20 @@ fn read_state(
     }
 }
 
+/// Returns reads of the links of the newest returns, settled or not.
+fn list_link_reads(ledger: &TestLedger) -> Vec<Operation<'static>> {
+    let records = ledger.history.records.iter().rev();
+    let reads = records.filter_map(|bytes| match Record::decode_exact(bytes).unwrap().event {
+        Event::Write(WriteEvent {
+            bank_id,
+            command: Command::ReturnPayment(payment_return),
+            ..
+        }) => Some(Operation::FindLink(payment_return.get_link(bank_id))),
+        _ => None,
+    });
+    reads.take(8).collect()
+}
+
 #[test]
 fn agree_with_the_model_on_payments_through_expiry_and_restarts() {
     let ((operator_keys, banks), mut results) = (list_genesis_members(), BTreeSet::new());
@@ -82,11 +96,12 @@ fn agree_with_the_model_on_payments_through_expiry_and_restarts() {
         let mut traffic = PaymentTraffic::new(parties, Duration::from_millis(5));
         for _ in 0..200 {
             let requests = Vec::from_iter((0..random.draw_index(4)).map(|_| {
-                let (sender, operations) = traffic.draw_request(
+                let (sender, mut operations) = traffic.draw_request(
                     ledger.now,
                     ledger.follower.get_record_count(),
                     &mut random,
                 );
+                operations.extend(list_link_reads(&ledger));
                 // The third bank is a party of nothing.
                 ledger.build_request(
                     if random.draw_bool(0.05) {

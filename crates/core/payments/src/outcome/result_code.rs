@@ -101,7 +101,7 @@ define_result_codes! {
     ReceiverOffline = 87 "receiver_offline",
     /// Within the id window, the bank is not a party of such a payment in the role that the operation needs.
     UnknownPayment = 88 "unknown_payment",
-    /// The offer was accepted earlier, so money has moved.
+    /// The offer, the queued transfer or a return of the same payment has settled earlier, so money has moved.
     AlreadySettled = 89 "already_settled",
     /// The offer was refused earlier, and moved no money.
     AlreadyRefused = 90 "already_refused",

@@ -6,7 +6,7 @@ use heronfield_primitives::compact::{Compact, implement_compact_enum, implement_
 use heronfield_primitives::{BankId, Timestamp};
 
 use super::{PaymentRef, ReasonCode};
-use crate::{OperationId, Transfer};
+use crate::{OperationId, TermsDigest, Transfer};
 
 /// The valid timeouts of an [`Offer`]: 1 to 60 s.
 pub const OFFER_TIMEOUTS_US: RangeInclusive<u64> = 1_000_000..=60_000_000;
@@ -37,7 +37,7 @@ implement_compact_struct!(<'a> Offer<'a> { transfer, credit_bank_id, timeout_us,
 
 /// A transfer back to the bank that has sent a payment.
 ///
-/// Its id must be [`PaymentRef::derive_return_id`], so the check for used ids excludes a second one.
+/// Its id must be [`PaymentRef::derive_return_id`]. A second return of `original` by the same bank is `already_settled`.
 /// The ledger does not read the original: both banks compare its accounts and amount with `transfer`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PaymentReturn<'a> {
@@ -45,7 +45,7 @@ pub struct PaymentReturn<'a> {
     pub transfer: Transfer<'a>,
     /// The payment that is returned.
     pub original: PaymentRef,
-    /// How many earlier returns of `original` were rejected.
+    /// Selects the id. While the ledger may not know an earlier return, it must be the first whose id is unused.
     pub attempt: u32,
     /// Why it is returned.
     pub reason: ReasonCode,
@@ -103,5 +103,13 @@ impl Notice {
     pub fn derive_id(&self) -> OperationId {
         self.original
             .derive_id("heronfield/notice-id", &self.encode_to_vec())
+    }
+
+    /// Like [`Self::derive_id`], for a write whose `terms_digest` tells one message from another.
+    pub fn derive_message_id(&self, terms_digest: Option<&TermsDigest>) -> OperationId {
+        terms_digest.map_or(self.derive_id(), |digest| {
+            let suffix = [&self.encode_to_vec()[..], &digest.to_bytes()].concat();
+            self.original.derive_id("heronfield/message-id", &suffix)
+        })
     }
 }

@@ -72,7 +72,7 @@ impl IdGeometry {
 /// What a step needs of a segment.
 #[derive(Debug, Default)]
 pub struct SegmentIds {
-    /// The bank and the id of each write and repeat.
+    /// The bank and the id of each write, repeat and link.
     pub ids: Vec<(BankId, OperationId)>,
     /// The offset of the record of each of `ids` in the segment.
     pub offsets: Vec<u32>,
@@ -87,8 +87,9 @@ impl SegmentIds {
         for (offset, record) in (0..).zip(split_records(records)) {
             let header = RecordHeader::decode_prefix(record?)?;
             segment.last_timestamp = header.timestamp;
-            if let Some((bank_id, id, _)) = header.write {
-                segment.ids.push((bank_id, id));
+            let write_key = header.write.map(|(bank_id, id, _)| (bank_id, id));
+            if let Some(key) = write_key.or(header.get_link_key()) {
+                segment.ids.push(key);
                 segment.offsets.push(offset);
             }
         }

@@ -103,8 +103,8 @@ impl Decider<'_> {
 
     /// Returns the credited bank, whose receiving mode does not apply.
     ///
-    /// Every earlier return of the payment has a later record than the payment, so its id is known
-    /// while that of the payment is.
+    /// Every earlier return of the payment has a later record than the payment, so its id and its link are
+    /// known while the id of the payment is.
     pub(super) fn decide_return(
         &self,
         id: OperationId,
@@ -122,6 +122,7 @@ impl Decider<'_> {
             original.record_index >= self.first_id_index,
             ResultCode::BeyondIdWindow,
         )?;
+        require_condition(!self.is_second_return, ResultCode::AlreadySettled)?;
         let credit_bank_id = verdict?;
         require_condition(
             id == original.derive_return_id(*attempt)

@@ -7,7 +7,7 @@ use heronfield_protocol::{
 
 use super::Runner;
 use crate::ApplyError;
-use crate::executor::decide::Sender;
+use crate::executor::decide::{Decider, Sender};
 use crate::executor::decoded_block::Step;
 use crate::executor::proposals::get_earliest_date;
 use crate::executor::recorder::Recorder;
@@ -77,7 +77,15 @@ impl Runner<'_, '_> {
         operation_index: usize,
     ) -> Result<Outcome, ApplyError> {
         let (bank_id, id) = (sender.header.bank_id, write.id);
-        let decider = self.build_decider(sender);
+        let link = match &write.command {
+            Command::ReturnPayment(payment_return) => Some(payment_return.get_link(bank_id)),
+            _ => None,
+        };
+        let decider = Decider {
+            is_second_return: link
+                .is_some_and(|link| self.find_link(link, operation_index).is_some()),
+            ..self.build_decider(sender)
+        };
         let (mut result, acceptance) = match decider.decide_write(&mut write) {
             Ok(acceptance) => (acceptance.rejection.unwrap_or(ResultCode::Ok), acceptance),
             Err(result @ ResultCode::UnknownHold) if decider.rules.reports_hold_ends => {
@@ -97,6 +105,9 @@ impl Runner<'_, '_> {
         if result.is_recorded() {
             for public_key in acceptance.revoked_keys {
                 self.recorder.record_event(Event::KeyRevoked(public_key))?;
+            }
+            if let (Some(link), ResultCode::Ok) = (link, result) {
+                self.recorder.record_link(link)?;
             }
             let details = write.details.filter(|_| result == ResultCode::Ok);
             let event = WriteEvent {

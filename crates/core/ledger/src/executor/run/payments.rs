@@ -1,8 +1,8 @@
 //! Finds the state of a payment: its write, and then its offer in the tables or its end record.
 
 use heronfield_protocol::{
-    BankId, Command, Detail, Event, Outcome, PaymentEndEvent, PaymentKey, PaymentProgress,
-    PaymentState, Record, ResultCode,
+    BankId, Command, Detail, Event, Outcome, PaymentEndEvent, PaymentKey, PaymentLink,
+    PaymentProgress, PaymentState, Record, ResultCode,
 };
 
 use super::Runner;
@@ -64,6 +64,40 @@ impl Runner<'_, '_> {
             .filter(|&(payee_id, _)| [key.debit_bank_id, payee_id].contains(&sender.header.bank_id))
             .ok_or(ResultCode::UnknownPayment)?;
         Ok(Detail::Progress(Box::new(progress)))
+    }
+
+    pub(super) fn look_up_link(
+        &self,
+        sender: Sender<'_>,
+        link: PaymentLink,
+        operation_index: usize,
+    ) -> Result<Detail, ResultCode> {
+        if !link.has_party(sender.header.bank_id) {
+            return Err(ResultCode::UnknownPayment);
+        }
+        match self.find_link(link, operation_index) {
+            Some(link_index) => Ok(Detail::RecordIndex(link_index + 1)),
+            None if link.payment.record_index < self.first_id_index => {
+                Err(ResultCode::BeyondIdWindow)
+            }
+            None => Err(ResultCode::NotFound),
+        }
+    }
+
+    /// Returns the index of the record of `link`, from the plan or from this block.
+    pub(super) fn find_link(&self, link: PaymentLink, operation_index: usize) -> Option<u64> {
+        let link_id = link.derive_id();
+        let match_record = |record_index, record: Record<'_>| {
+            (record.event == Event::Link(link_id)).then_some(record_index)
+        };
+        self.found_links.get(&operation_index).copied().or_else(|| {
+            self.find_end_record(
+                PaymentLink::NAMESPACE,
+                link_id,
+                operation_index,
+                match_record,
+            )
+        })
     }
 
     /// Returns the credited bank and the state of an offer or a queued transfer, unless its end has left the state.

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use crate::network_thread::{Command, SharedSession};
 use crate::payments::{Encryption, Keyring};
 use crate::query::{QueryCommand, QueryLimiter, RenewalTimer};
-use crate::session::Batchable;
+use crate::session::{Batchable, REQUEST_LIFETIME};
 use crate::{
     BankConfig, CallResult, ClientError, ClientPool, ConfigError, Limits, OutcomeUnknown,
     QueryError,
@@ -33,6 +33,8 @@ pub struct Client {
     state: Arc<ClientState>,
     /// When the timeout started that all calls of this handle share, by the pool's clock.
     started_at: Option<Arc<Mutex<Duration>>>,
+    /// See [`Self::with_bounded_validity`].
+    has_bounded_validity: bool,
 }
 
 struct ClientState {
@@ -85,6 +87,7 @@ impl Client {
         Self {
             state,
             started_at: None,
+            has_bounded_validity: false,
         }
     }
 
@@ -108,6 +111,34 @@ impl Client {
             started_at: Some(self.started_at.clone().unwrap_or_else(start_timeout)),
             ..self.clone()
         }
+    }
+
+    /// Returns a handle whose writes can execute only within [`REQUEST_LIFETIME`] from the start of their timeout, however
+    /// often they are signed. They time out then at the latest. Use it if a caller may stop waiting before the timeout.
+    pub fn with_bounded_validity(&self) -> Self {
+        Self {
+            has_bounded_validity: true,
+            ..self.clone()
+        }
+    }
+
+    /// Returns the deadline that [`Self::with_bounded_validity`] gives `operations`. Only submissions with equal
+    /// deadlines share a request, so it is in whole seconds, and reads have one too.
+    fn get_validity_deadline(&self, operations: &[Operation<'_>]) -> Option<Timestamp> {
+        const SECOND_US: u64 = 1_000_000;
+        let is_write = |operation: &Operation<'_>| matches!(operation, Operation::Write(_));
+        self.has_bounded_validity.then(|| {
+            let mut started_at = Timestamp::read_clock();
+            if operations.iter().any(is_write) {
+                let elapsed_time = self
+                    .state
+                    .pool
+                    .read_clock()
+                    .saturating_sub(self.get_start_time());
+                started_at = started_at.saturating_sub(elapsed_time);
+            }
+            Timestamp(started_at.saturating_add(REQUEST_LIFETIME).0 / SECOND_US * SECOND_US)
+        })
     }
 
     /// Returns the timeout of a call that starts now.
@@ -188,11 +219,14 @@ impl Client {
             ..
         } = &*self.state;
         let callback = Box::new(callback);
+        let deadlines = deadline
+            .into_iter()
+            .chain(self.get_validity_deadline(operations));
         let can_share_request = Operation::can_share_request(operations);
         let result = shared.queue.lock().push_submission(
             operations,
             can_share_request,
-            deadline,
+            deadlines.min(),
             callback,
             self.get_start_time(),
         );

@@ -1,7 +1,11 @@
 //! The identity that makes a write exactly-once.
 
+use std::time::Duration;
+
 use heronfield_protocol::{Command, Operation, OperationId, Timestamp};
 use uuid::Uuid;
+
+use crate::Client;
 
 /// Generates a random UUIDv8. Unlike a UUIDv7 it contains no time, and so suits any `created_at`.
 pub fn generate_undated_id() -> OperationId {
@@ -62,6 +66,26 @@ impl WriteId {
         Operation::GetTransfer {
             id: self.id,
             created_at: self.created_at,
+        }
+    }
+}
+
+impl Client {
+    /// Builds the look-up of the write `id`. Without its `created_at`, an unknown id is `not_found` only if no write of the
+    /// bank has left the state, or if it is a UUIDv7 so recent that the replicas would still know it. Otherwise it is `too_old`.
+    pub fn build_lookup(
+        &self,
+        id: OperationId,
+        created_at: Option<Timestamp>,
+    ) -> Operation<'static> {
+        // The write may have had an earlier `created_at`, but was not executed before its id was generated. The other half
+        // of the id window allows for wrong clocks.
+        let max_age = Duration::from_micros(self.get_genesis().parameters.id_retention_us / 2);
+        let min_time = Timestamp::read_clock().saturating_sub(max_age);
+        let recent_time = id.get_created_at().filter(|&time| time > min_time);
+        Operation::GetTransfer {
+            id,
+            created_at: created_at.or(recent_time).unwrap_or_default(),
         }
     }
 }

@@ -427,3 +427,20 @@ fn read_feed_across_reset(
     }
     Ok(())
 }
+
+#[test]
+fn sign_no_write_that_outlives_the_bounded_validity_of_its_call() {
+    let cluster = MockCluster::start_replicas([EchoesExpiry; 7]);
+    let client = Client::connect_bank(&cluster.config).unwrap();
+    let client = client.with_bounded_validity().with_shared_timeout();
+    // The margin covers the interval between the readings of two clocks.
+    let max_expiry =
+        heronfield_protocol::Timestamp::read_clock().saturating_add(Duration::from_millis(30_500));
+    std::thread::sleep(Duration::from_secs(1));
+    let write = heronfield_client::WriteId::generate_unique().build_write(Command::Marker);
+    let expires_at = block_on(client.execute_operation(write)).unwrap().sequence;
+    assert!(
+        expires_at <= max_expiry.0,
+        "expires_at={expires_at} max_expiry={max_expiry:?}"
+    );
+}

@@ -73,3 +73,26 @@ fn send_no_query_whose_time_has_nearly_passed() {
         "query_count={query_count} round_count={round_count}"
     );
 }
+
+#[test]
+fn report_details_as_lost_only_if_every_replica_lacks_them() {
+    for last_behavior in [Behavior::LacksDetails, Behavior::IgnoresQueries] {
+        let mut behaviors = [Behavior::LacksDetails; 7];
+        behaviors[6] = last_behavior;
+        let cluster = MockCluster::start_replicas(behaviors);
+        let is_lost = last_behavior == Behavior::LacksDetails;
+        let limits = Limits {
+            timeout: Duration::from_secs(if is_lost { 30 } else { 3 }),
+            ..Limits::default()
+        };
+        let client = Client::connect_with_limits(&cluster.config, limits).unwrap();
+        while client.get_connected_count() < 7 {
+            thread::sleep(Duration::from_millis(10));
+        }
+        let Err(PaymentError::Query(error)) = read_details(&client, 0) else {
+            panic!("no replica has the details");
+        };
+        assert_eq!(error == QueryError::LOST_DETAILS, is_lost, "{error}");
+        assert_eq!(error.is_transient(), !is_lost, "{error}");
+    }
+}

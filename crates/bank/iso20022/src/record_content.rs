@@ -261,13 +261,14 @@ pub fn decode_details(
     result: Result<Option<Vec<u8>>, PaymentError>,
 ) -> Result<Option<DetailsResult>, QueryError> {
     Ok(match result {
-        Ok(bytes) => bytes.map(|bytes| PaymentDetails::decode_bytes(&bytes).map_err(|error| error.to_string())),
+        Ok(bytes) => bytes
+            .map(|bytes| PaymentDetails::decode_bytes(&bytes).map_err(|error| error.to_string())),
         Err(PaymentError::Query(QueryError::Refused(ResultCode::TooOld))) => {
             Some(Err("too_old: the retention of the details has ended".into()))
         }
-        Err(PaymentError::Query(QueryError::Refused(ResultCode::HistoryUnavailable))) => {
-            Some(Err("history_unavailable: no replica that answered has the details; read the payment again later".into()))
-        }
+        Err(PaymentError::Query(QueryError::LOST_DETAILS)) => Some(Err(
+            "lost: every replica has answered, and none has the details".into(),
+        )),
         Err(PaymentError::Query(error)) => return Err(error),
         Err(error) => Some(Err(error.to_string())),
     })
@@ -299,4 +300,20 @@ pub(super) async fn read_records(
         }
     }
     Ok((pages, expired_indexes))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pass_no_details_that_a_later_read_may_find() {
+        let unavailable = QueryError::Refused(ResultCode::HistoryUnavailable);
+        assert_eq!(
+            decode_details(Err(unavailable.into())).err(),
+            Some(unavailable)
+        );
+        let lost = decode_details(Err(QueryError::LOST_DETAILS.into()));
+        assert!(matches!(lost, Ok(Some(Err(_)))));
+    }
 }

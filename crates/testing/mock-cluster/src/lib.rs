@@ -14,9 +14,10 @@ use heronfield_protocol::operation::decode_operations;
 use heronfield_protocol::outcome::encode_outcomes;
 use heronfield_protocol::request::{BANK_WINDOW_BYTES, MAX_REQUEST_BYTES};
 use heronfield_protocol::{
-    AccountId, ActivityQuery, BankId, BankMessage, Command, Compact, Detail, Digest, Event,
-    Genesis, GenesisReplica, Operation, OperationId, Outcome, Parameters, Record, RecordedReset,
-    Reply, Request, ResetList, ResultCode, SigningKey, Timestamp, WriteEvent, encode_value,
+    AccountId, ActivityQuery, BankId, BankMessage, BankName, Command, Compact, Detail, Digest,
+    Event, Genesis, GenesisReplica, Operation, OperationId, Outcome, Parameters, Receiver,
+    ReceivingMode, Record, RecordedReset, Reply, Request, ResetList, ResultCode, SigningKey,
+    Timestamp, WriteEvent, encode_value,
 };
 use heronfield_transport::{
     Admission, Authorizer, CloseReason, ConnectionId, ConnectionKind, ConnectionLimits,
@@ -56,6 +57,12 @@ pub enum Behavior {
     DisconnectsBeforeEachPage,
     /// Answers `too_old` to everything but a subscription, which needs no history.
     LacksHistory,
+    /// Has every record, and answers each query with a page that has no details.
+    LacksDetails,
+    /// Lists every bank without an encryption key, but answers `unauthorized` to a `GetReceiver` of bank 2.
+    FailsKeyLookupOfBank2,
+    /// Answers `ok` with the `expires_at` of the request as the sequence.
+    EchoesExpiry,
     /// Answers `history_unavailable` to everything.
     HasArchiveGap,
     /// Sends its pages over a link that takes this long per record index.
@@ -155,6 +162,30 @@ impl MockReplica {
                 return Outcome {
                     detail: Detail::Receipt(receipt::build_receipt(&self.genesis, number).into()),
                     ..Outcome::new(ResultCode::Ok, 0)
+                };
+            }
+            (Behavior::LacksDetails, Operation::Query(_)) => {
+                let page = heronfield_protocol::DetailsPage {
+                    end_index: 1,
+                    entries: Vec::new(),
+                };
+                return Outcome {
+                    detail: Detail::Details(Box::new(page)),
+                    ..Outcome::new(ResultCode::Ok, 0)
+                };
+            }
+            (Behavior::FailsKeyLookupOfBank2, &Operation::GetReceiver(BankName::Id(bank_id))) => {
+                let receiver = Receiver {
+                    bank_id,
+                    mode: ReceivingMode::Automatic,
+                    encryption_key: None,
+                };
+                return match bank_id {
+                    BankId(2) => Outcome::new(ResultCode::Unauthorized, 0),
+                    _ => Outcome {
+                        detail: Detail::Receiver(Box::new(receiver)),
+                        ..Outcome::new(ResultCode::Ok, 0)
+                    },
                 };
             }
             (Behavior::LagsBy(lag), Operation::CheckTime(time))
@@ -365,6 +396,9 @@ impl Handler for MockReplica {
         });
         let outcomes = Vec::from_iter(operations.iter().map(|operation| match refusal {
             Some(result) => Outcome::new(result, 0),
+            None if self.behavior == Behavior::EchoesExpiry => {
+                Outcome::new(ResultCode::Ok, request.get_header().expires_at.0)
+            }
             None => self.decide_outcome(operation),
         }));
         let has_reset = matches!(

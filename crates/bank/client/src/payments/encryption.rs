@@ -7,7 +7,8 @@
 //! A session is an HPKE context (RFC 9180, base mode, X25519 and HKDF-SHA256) to the receiver's key. It
 //! exports the ChaCha20-Poly1305 key of the payments that a client sends to that bank within a few seconds,
 //! so a payment costs no curve operation. The sender's copy is that key, XORed with a keyed hash of the
-//! encapsulated key under the sender's own secret. The ledger authenticates the sender.
+//! encapsulated key under the sender's own secret. A machine without that secret XORs it with the export of a
+//! second context, from the same ephemeral key to its bank's public key. The ledger authenticates the sender.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -25,6 +26,8 @@ use hpke::kdf::HkdfSha256;
 use hpke::kem::X25519HkdfSha256;
 use hpke::{Deserializable, OpModeR, OpModeS, Serializable};
 use parking_lot::Mutex;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 
 use super::PaymentError;
 use super::keyring::{KeyPair, Keyring};
@@ -37,6 +40,8 @@ const TAG_BYTES: usize = 16;
 pub const MAX_PLAINTEXT_BYTES: usize = MAX_DETAILS_BYTES - HEADER_BYTES - NONCE_BYTES - TAG_BYTES;
 /// HPKE's `info`. The exporter context is the cluster id.
 const HPKE_INFO: &[u8] = b"heronfield/details";
+/// The `info` of the context that masks the sender's copy.
+const SENDER_COPY_INFO: &[u8] = b"heronfield/sender-copy";
 /// Above the sessions of one payment from each of 1,800 banks with several gateways.
 const MAX_OPENED_SESSION_COUNT: usize = 1 << 14;
 
@@ -72,6 +77,14 @@ impl Binding {
             .map(|(debit, credit, amount)| (debit, credit, amount.0));
         encode_value(&(header, self.sender_id, self.id.0, movement))
     }
+}
+
+/// The key with which the sending bank can read what it sends.
+pub(super) enum SendingKey {
+    /// Release 0.4 reads only such copies.
+    Secret(Arc<KeyPair>),
+    /// The bank's listed key, whose secret is not on this machine.
+    Public(EncryptionKey),
 }
 
 /// The key of the details that one client sends to one bank.
@@ -119,30 +132,57 @@ impl Encryption {
         }
     }
 
-    /// Returns `None` if `receiver_key` is a point of small order.
+    /// Fails if either key is a point of small order.
     pub(super) fn start_session(
         &self,
-        own_key: &KeyPair,
-        receiver_key: EncryptionKey,
-    ) -> Option<Session> {
-        let receiver_key = Deserializable::from_bytes(&receiver_key.0).ok()?;
-        let (encapsulated_key, context) = hpke::setup_sender::<
-            ExportOnlyAead,
-            HkdfSha256,
-            X25519HkdfSha256,
-        >(&OpModeS::Base, &receiver_key, HPKE_INFO)
-        .ok()?;
-        let (encapsulated_key, mut key) = (encapsulated_key.to_bytes(), [0; 32]);
-        context.export(&self.cluster_id.0.0, &mut key).ok()?;
-        let own_copy = mask_key(own_key, &encapsulated_key, &key);
-        Some(Session {
-            header: [&[FORMAT_VERSION][..], &encapsulated_key, &own_copy]
-                .concat()
+        own_key: &SendingKey,
+        (receiver_id, receiver_key): (BankId, EncryptionKey),
+    ) -> Result<Session, PaymentError> {
+        let ephemeral_seed = rand::random();
+        let (encapsulated_key, key) = self
+            .export_as_sender(ephemeral_seed, receiver_key, HPKE_INFO)
+            .ok_or(PaymentError::NoEncryptionKey(receiver_id))?;
+        let mask = match own_key {
+            SendingKey::Secret(key_pair) => derive_secret_mask(key_pair, &encapsulated_key),
+            &SendingKey::Public(public_key) => {
+                self.export_as_sender(ephemeral_seed, public_key, SENDER_COPY_INFO)
+                    .ok_or(PaymentError::NoEncryptionKey(self.bank_id))?
+                    .1
+            }
+        };
+        let header = [
+            &[FORMAT_VERSION][..],
+            &encapsulated_key,
+            &mask_key(mask, &key),
+        ]
+        .concat();
+        Ok(Session {
+            header: header
                 .try_into()
-                .ok()?,
+                .expect("the parts have the length of a header"),
             cipher: ChaCha20Poly1305::new(&key.into()),
             created_at: Instant::now(),
         })
+    }
+
+    /// Returns the encapsulated key, which depends only on `ephemeral_seed`, and the export of a context to `public_key`.
+    fn export_as_sender(
+        &self,
+        ephemeral_seed: [u8; 32],
+        public_key: EncryptionKey,
+        info: &[u8],
+    ) -> Option<([u8; 32], [u8; 32])> {
+        let (encapsulated_key, context) =
+            hpke::setup_sender_with_rng::<ExportOnlyAead, HkdfSha256, X25519HkdfSha256>(
+                &OpModeS::Base,
+                &Deserializable::from_bytes(&public_key.0).ok()?,
+                info,
+                &mut StdRng::from_seed(ephemeral_seed),
+            )
+            .ok()?;
+        let mut export = [0; 32];
+        context.export(&self.cluster_id.0.0, &mut export).ok()?;
+        Some((encapsulated_key.to_bytes().into(), export))
     }
 
     /// Decrypts details that this bank has sent or received.
@@ -168,9 +208,21 @@ impl Encryption {
         if let Some((_, plaintext)) = cipher.and_then(decrypt) {
             return Ok(plaintext);
         }
+        let (encapsulated_key, own_copy) = header
+            .strip_prefix(&[FORMAT_VERSION])
+            .ok_or(PaymentError::Undecryptable)?
+            .split_at(32);
+        let decrypt_with = |key: [u8; 32]| decrypt(ChaCha20Poly1305::new(&key.into()));
         let try_key = |own_key: &Arc<KeyPair>| {
-            let key = self.recover_key(own_key, header, binding.sender_id == self.bank_id)?;
-            decrypt(ChaCha20Poly1305::new(&key.into()))
+            let export = |info| self.export_as_receiver(own_key, encapsulated_key, info);
+            if binding.sender_id != self.bank_id {
+                return decrypt_with(export(HPKE_INFO)?);
+            }
+            decrypt_with(mask_key(
+                derive_secret_mask(own_key, encapsulated_key),
+                own_copy,
+            ))
+            .or_else(|| decrypt_with(mask_key(export(SENDER_COPY_INFO)?, own_copy)))
         };
         let (cipher, plaintext) = self
             .keyring
@@ -184,18 +236,19 @@ impl Encryption {
         Ok(plaintext)
     }
 
-    /// Returns the key of the session with `header`, if `own_key` is the right one, and otherwise another.
-    fn recover_key(&self, own_key: &KeyPair, header: &Header, is_sender: bool) -> Option<[u8; 32]> {
-        let (encapsulated_key, own_copy) = header.strip_prefix(&[FORMAT_VERSION])?.split_at(32);
-        if is_sender {
-            return Some(mask_key(own_key, encapsulated_key, own_copy));
-        }
+    /// Returns the sender's export if its context was to `own_key`, and otherwise another value.
+    fn export_as_receiver(
+        &self,
+        own_key: &KeyPair,
+        encapsulated_key: &[u8],
+        info: &[u8],
+    ) -> Option<[u8; 32]> {
         let encapsulated_key = Deserializable::from_bytes(encapsulated_key).ok()?;
         let context = hpke::setup_receiver::<ExportOnlyAead, HkdfSha256, X25519HkdfSha256>(
             &OpModeR::Base,
             &own_key.private_key,
             &encapsulated_key,
-            HPKE_INFO,
+            info,
         );
         let mut key = [0; 32];
         context.ok()?.export(&self.cluster_id.0.0, &mut key).ok()?;
@@ -203,13 +256,15 @@ impl Encryption {
     }
 }
 
-/// Turns a session's key into the sender's copy, and back. Each encapsulated key is used once.
-fn mask_key(own_key: &KeyPair, encapsulated_key: &[u8], key: &[u8]) -> [u8; 32] {
-    let mask = Digest::hash_bytes(
-        "heronfield/sender-copy",
-        &[&own_key.seed, encapsulated_key].concat(),
-    );
-    std::array::from_fn(|index| key[index] ^ mask.0[index])
+/// Each encapsulated key is used once, and so is each mask.
+fn derive_secret_mask(own_key: &KeyPair, encapsulated_key: &[u8]) -> [u8; 32] {
+    let bytes = [&own_key.seed, encapsulated_key].concat();
+    Digest::hash_bytes("heronfield/sender-copy", &bytes).0
+}
+
+/// Turns a session's key into the sender's copy, and back.
+fn mask_key(mask: [u8; 32], key: &[u8]) -> [u8; 32] {
+    std::array::from_fn(|index| key[index] ^ mask[index])
 }
 
 #[cfg(test)]
@@ -237,7 +292,8 @@ mod tests {
     }
 
     fn seal_details(sender: &Encryption, receiver_key: EncryptionKey, plaintext: &[u8]) -> Vec<u8> {
-        let session = sender.start_session(&sender.keyring.derive_first_key(), receiver_key);
+        let own_key = SendingKey::Secret(sender.keyring.derive_first_key());
+        let session = sender.start_session(&own_key, (BankId(2), receiver_key));
         session
             .unwrap()
             .seal_details(build_binding(5), plaintext)
@@ -279,8 +335,11 @@ mod tests {
         assert_eq!(largest.len(), MAX_DETAILS_BYTES);
         assert!(
             sender
-                .start_session(&sender.keyring.derive_first_key(), EncryptionKey([0; 32]))
-                .is_none()
+                .start_session(
+                    &SendingKey::Public(receiver_key),
+                    (BankId(2), EncryptionKey([0; 32]))
+                )
+                .is_err()
         );
     }
 

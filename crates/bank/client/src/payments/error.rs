@@ -7,7 +7,7 @@ use heronfield_protocol::{
 use super::MAX_PLAINTEXT_BYTES;
 use crate::{ClientError, QueryError};
 
-/// Why a call about a payment fails. Only after [`Self::Call`] and [`Self::Query`] may it have taken effect.
+/// Why a call about a payment fails. [`Self::is_outcome_unknown`] tells whether it may have taken effect.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum PaymentError {
     /// An operation has no outcome. Repeat the call.
@@ -64,6 +64,14 @@ pub enum PaymentError {
         "none of the encryption-*.key files beside key_file decrypts the details; one is missing, or the sender encrypted them wrongly"
     )]
     Undecryptable,
+}
+
+impl PaymentError {
+    /// Returns whether the call, or an earlier one with the same arguments, may have taken effect. Any other error is
+    /// the final answer to this call.
+    pub fn is_outcome_unknown(&self) -> bool {
+        matches!(self, Self::Call(_) | Self::Query(_))
+    }
 }
 
 impl From<std::io::Error> for PaymentError {

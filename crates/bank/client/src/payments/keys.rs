@@ -8,7 +8,7 @@ use heronfield_protocol::{
     BankId, BankName, Command, Detail, Details, EncryptionKey, Operation, Receiver,
 };
 
-use super::encryption::{Binding, Session};
+use super::encryption::{Binding, SendingKey, Session};
 use super::keyring::KeyPair;
 use super::{Keyring, MAX_PLAINTEXT_BYTES, PaymentError};
 use crate::Client;
@@ -113,10 +113,10 @@ impl Client {
         {
             return Ok(Arc::clone(session));
         }
-        let session = receiver
+        let key = receiver
             .encryption_key
-            .and_then(|key| encryption.start_session(&own_key, key));
-        let session = Arc::new(session.ok_or(PaymentError::NoEncryptionKey(receiver_id))?);
+            .ok_or(PaymentError::NoEncryptionKey(receiver_id))?;
+        let session = Arc::new(encryption.start_session(&own_key, (receiver_id, key))?);
         let entry = (
             Arc::clone(&session),
             session.created_at + SESSION_REFRESH_INTERVAL,
@@ -125,18 +125,16 @@ impl Client {
         Ok(session)
     }
 
-    /// Returns the key under which this bank can read what it sends: the listed one if it is here, which
-    /// all its machines need anyway. A missing file must not stop its payments.
-    async fn find_sending_key(&self) -> Result<Arc<KeyPair>, PaymentError> {
+    /// Returns the key under which this bank can read what it sends: the listed one, or the first if there is none.
+    async fn find_sending_key(&self) -> Result<SendingKey, PaymentError> {
         let receiver = self.get_receiver(BankName::Id(self.get_bank_id())).await?;
-        let key_pair = receiver
-            .encryption_key
-            .and_then(|key| self.require_secret(key).ok());
-        Ok(key_pair.unwrap_or_else(|| {
-            if let Err(error) = self.get_keyring().save_first_key() {
-                tracing::warn!(%error, "only the current key_file can read the details that this client sends");
-            }
-            self.get_keyring().derive_first_key()
-        }))
+        if let Some(key) = receiver.encryption_key {
+            let key_pair = self.require_secret(key);
+            return Ok(key_pair.map_or(SendingKey::Public(key), SendingKey::Secret));
+        }
+        if let Err(error) = self.get_keyring().save_first_key() {
+            tracing::warn!(%error, "only the current key_file can read the details that this client sends");
+        }
+        Ok(SendingKey::Secret(self.get_keyring().derive_first_key()))
     }
 }

@@ -32,6 +32,8 @@ pub(crate) enum QueryEvent {
         lacking_count: usize,
         too_old_count: usize,
     },
+    /// Every replica has either answered one request, and the caller has those answers, or removed the records on purpose.
+    AnsweredByAll,
     /// The query has executed, perhaps before enough replicas were connected to reply.
     Missed,
 }
@@ -42,7 +44,7 @@ impl QueryEvent {
             Self::Agreed { payload, .. } | Self::Unconfirmed(payload) => {
                 payload.len() + EVENT_OVERHEAD_BYTES
             }
-            Self::Lacking { .. } | Self::Missed => EVENT_OVERHEAD_BYTES,
+            Self::Lacking { .. } | Self::AnsweredByAll | Self::Missed => EVENT_OVERHEAD_BYTES,
         }
     }
 }

@@ -32,6 +32,11 @@ impl Client {
                         );
                     }
                 }
+                // The replies may have ended before the later ones.
+                Err(error @ QueryError::LOST_DETAILS) => {
+                    let first = missing.pop_first();
+                    results.extend(first.map(|(record_index, _)| (record_index, Err(error))));
+                }
                 Err(error) => {
                     let indexes = std::mem::take(&mut missing).into_keys();
                     results.extend(indexes.map(|record_index| (record_index, Err(error))));

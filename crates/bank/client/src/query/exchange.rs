@@ -116,6 +116,11 @@ impl Client {
                         error = lack?;
                     }
                 }
+                // Only then does no replica remain from which the others could get them.
+                QueryEvent::AnsweredByAll => match query {
+                    ActivityQuery::ReadDetails { .. } => return Err(QueryError::LOST_DETAILS),
+                    _ => continue,
+                },
                 QueryEvent::Missed => {
                     send_at = send_at.min(Instant::now() + QUERY_RESEND_DELAY);
                     retry_timeout = INITIAL_RETRY_TIMEOUT;

@@ -108,6 +108,9 @@ pub enum QueryError {
 }
 
 impl QueryError {
+    /// Every replica has answered a query for details, and none has them. This is final.
+    pub const LOST_DETAILS: Self = Self::Refused(ResultCode::NotFound);
+
     /// Returns whether the same query may succeed later without any change.
     pub fn is_transient(self) -> bool {
         matches!(

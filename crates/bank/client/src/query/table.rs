@@ -91,6 +91,18 @@ impl Entry {
         }
     }
 
+    /// Tells the caller if no replica can add to the answers to the newest attempt.
+    fn report_complete_answers(&self, committee: &Committee) {
+        if let Some(attempt) = self.attempts.front()
+            && !self.is_feed
+            && (attempt.answering_replicas - self.too_old_replicas).count_replicas()
+                + self.too_old_replicas.count_replicas()
+                == committee.get_replica_count()
+        {
+            self.send_event(&QueryEvent::AnsweredByAll);
+        }
+    }
+
     fn add_attempt(&mut self, request: Request, connected_replicas: ReplicaMask) -> Request {
         self.attempts.push_front(Attempt {
             request: request.clone(),
@@ -298,6 +310,7 @@ impl QueryTable {
                         lacking_count: entry.lacking_replicas.count_replicas(),
                         too_old_count: entry.too_old_replicas.count_replicas(),
                     });
+                    entry.report_complete_answers(&self.committee);
                 }
                 return true;
             }
@@ -335,6 +348,7 @@ impl QueryTable {
                 false => return true,
             };
             entry.send_event(&event);
+            entry.report_complete_answers(&self.committee);
             entry.report_missed_replies(self.connected_replicas, &self.committee);
             return true;
         }

@@ -284,6 +284,7 @@ impl<Token> InFlightBatch<Token> {
         self.max_expires_at.is_some_and(|time| {
             time < now.wall
                 || time == self.attempt.request.get_header().expires_at
+                    && !self.attempt.precedes_clock_step
                     && self.attempt.is_expired(weak_quorum_size, now)
         })
     }

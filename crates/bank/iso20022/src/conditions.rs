@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use heronfield_formats::text::Quoted;
-use heronfield_formats::time::TimeOfDay;
+use heronfield_formats::time::{CivilTime, TimeOfDay};
 use heronfield_formats::time_zone::Day;
 use heronfield_protocol::Timestamp;
 use jiff::tz::Offset;
@@ -51,6 +51,21 @@ pub(super) enum Condition {
     NotAfter(&'static str, Timestamp),
 }
 
+impl Condition {
+    /// Returns the name of the element and the time before which it refuses the payment, on the day of `now`.
+    pub(super) fn get_start(&self, now: Timestamp) -> Option<(&'static str, Timestamp)> {
+        match self {
+            &Self::NotBefore(name, start) => Some((name, start)),
+            Self::NotBeforeTimeOfDay(start) => {
+                let (time, time_zone) = &**start;
+                let readings = time_zone.list_readings(*time, Day::Containing(now));
+                Some(("FrTm", time_zone.resolve_start(readings)))
+            }
+            _ => None,
+        }
+    }
+}
+
 impl From<String> for Condition {
     fn from(reason: String) -> Self {
         Self::Unsupported(reason.into())
@@ -83,12 +98,38 @@ pub(super) fn read_message_conditions(
         }
     }
     if let Some(time) = header.find_time("XpryDtTm")? {
-        conditions.push(Condition::RejectAfter(
-            "XpryDtTm",
-            header.time_zone.resolve_earliest(time),
-        ));
+        conditions.extend(list_expiry_conditions(time, header)?);
     }
     Ok(conditions)
+}
+
+/// Returns the first and the last instant that the deadline `time` can mean. They differ for a local time that a change
+/// of the offset repeats or skips, unless the first precedes the `CreDtTm` in `header`.
+fn resolve_deadline(time: CivilTime, header: Fields) -> Result<[Timestamp; 2], IsoError> {
+    let time_zone = header.time_zone;
+    let (first, last) = (
+        time_zone.resolve_earliest(time),
+        time_zone.resolve_latest(time),
+    );
+    let precedes_message = first != last
+        && header
+            .find_time("CreDtTm")?
+            .is_some_and(|created_at| first < time_zone.resolve_earliest(created_at));
+    Ok([if precedes_message { last } else { first }, last])
+}
+
+/// Returns the conditions of an `XpryDtTm` with the value `time`.
+fn list_expiry_conditions(time: CivilTime, header: Fields) -> Result<Vec<Condition>, IsoError> {
+    let [first, last] = resolve_deadline(time, header)?;
+    let refusal = (first != last).then_some(Condition::NotAfter(
+        "in 1 of 2 readings of its offset, XpryDtTm",
+        first,
+    ));
+    Ok(Vec::from_iter(
+        refusal
+            .into_iter()
+            .chain([Condition::RejectAfter("XpryDtTm", last)]),
+    ))
 }
 
 /// Appends the conditions of the `CdtTrfTxInf` in `fields`.
@@ -118,13 +159,10 @@ pub(super) fn read_payment_conditions(
                 .resolve_earliest(header.require_element("CreDtTm", header.find_time("CreDtTm")?)?),
         ),
     };
-    read_time_request(fields, day, conditions)?;
+    read_time_request(fields, header, day, conditions)?;
     for path in ["XpryDtTm", "AddtlDtTm/XpryDtTm"] {
         if let Some(time) = fields.find_time(path)? {
-            conditions.push(Condition::RejectAfter(
-                "XpryDtTm",
-                time_zone.resolve_earliest(time),
-            ));
+            conditions.extend(list_expiry_conditions(time, header)?);
         }
     }
     Ok(())
@@ -134,6 +172,7 @@ pub(super) fn read_payment_conditions(
 /// settles only when both permit it, unless the one within the business day leaves no time to settle.
 fn read_time_request(
     fields: Fields,
+    header: Fields,
     day: Day,
     conditions: &mut Vec<Condition>,
 ) -> Result<(), IsoError> {
@@ -149,9 +188,12 @@ fn read_time_request(
         let Some(time) = fields.find_time_of_day(path)? else {
             continue;
         };
-        let [within_day, literal] = time_zone
-            .list_readings(time, day)
-            .map(|reading| time_zone.resolve_earliest(reading));
+        let [within_day, literal] = time_zone.list_readings(time, day);
+        // Only a time without an offset, whose two readings are equal, can be repeated or skipped.
+        let [within_day, literal] = match time.offset {
+            Some(_) => [within_day, literal].map(|reading| time_zone.resolve_earliest(reading)),
+            None => resolve_deadline(literal, header)?,
+        };
         let day_start = match day {
             Day::Stated(date) => time_zone.resolve_earliest(date),
             // `Z` says nothing about the sender's day.
@@ -159,12 +201,15 @@ fn read_time_request(
             Day::Containing(created_at) => created_at,
         };
         let [first_start, literal_start] = starts.unwrap_or_default();
+        let other = time.offset.map_or(within_day, |_| literal);
         is_literal |=
-            within_day <= day_start.max(first_start) && literal > day_start.max(literal_start);
-        deadlines.push((names, [within_day, literal]));
+            within_day <= day_start.max(first_start) && other > day_start.max(literal_start);
+        deadlines.push((names, time.offset.is_some(), [within_day, literal]));
     }
     if is_literal {
-        let all_readings = deadlines.iter_mut().map(|(_, readings)| readings);
+        let all_readings = deadlines
+            .iter_mut()
+            .filter_map(|(_, has_offset, readings)| has_offset.then_some(readings));
         all_readings
             .chain(&mut starts)
             .for_each(|readings| readings[0] = readings[1]);
@@ -179,7 +224,7 @@ fn read_time_request(
             time_zone.clone(),
         ))));
     }
-    for (names, [first, second]) in deadlines {
+    for (names, _, [first, second]) in deadlines {
         let name = names[usize::from(first != second)];
         conditions.push(Condition::NotAfter(name, first.min(second)));
         // A rejection is final, so it waits for the later reading.

@@ -4,12 +4,12 @@
 //! a later or corrected message with the same id can settle.
 
 use heronfield_formats::time::format_time;
-use heronfield_formats::time_zone::Day;
 use heronfield_protocol::{
-    AccountId, BankId, BankName, DirectoryEntry, Reference, ResultCode, Timestamp, Transfer,
+    AccountId, BankId, BankName, DirectoryEntry, Reference, ResultCode, Transfer,
 };
 use heronfield_submission::execution::WriteStatus;
 
+use super::clocks::ClockReadings;
 use super::conditions::{Condition, find_refusal};
 use super::directory::BankDirectory;
 use super::party::{Agent, ROUTING_NUMBER_SYSTEM};
@@ -32,7 +32,7 @@ impl Denial {
 pub(super) fn decide_payment<'a>(
     payment: &'a Payment,
     directory: &BankDirectory,
-    now: Timestamp,
+    now: impl Into<ClockReadings>,
 ) -> Result<Transfer<'a>, Box<Denial>> {
     let resolver = Resolver { payment, directory };
     check_conditions(&payment.conditions, now)
@@ -53,11 +53,11 @@ pub(super) fn resolve_transfer<'a>(
 
 /// Returns the member that `payment` credits, unless it names only a ledger account.
 pub(super) fn find_credited_bank(payment: &Payment, directory: &BankDirectory) -> Option<BankId> {
-    Some(
-        Resolver { payment, directory }
-            .find_member(&payment.payee.agent)?
-            .bank_id,
-    )
+    let (resolver, payee) = (Resolver { payment, directory }, &payment.payee);
+    // A marked account belongs to the servicing agent too.
+    let servicing_agent = payee.ledger_account.and(payee.servicing_agent.as_deref());
+    let mut agents = [&payee.agent].into_iter().chain(servicing_agent);
+    agents.find_map(|agent| Some(resolver.find_member(agent)?.bank_id))
 }
 
 pub(super) fn refuse_payment(reason_code: &'static str, reason: &str) -> TransactionStatus {
@@ -70,14 +70,15 @@ pub(super) fn refuse_payment(reason_code: &'static str, reason: &str) -> Transac
 
 pub(super) fn check_conditions(
     conditions: &[Condition],
-    now: Timestamp,
+    now: impl Into<ClockReadings>,
 ) -> Result<(), TransactionStatus> {
+    let now = now.into();
     if let Some(reason) = find_refusal(conditions) {
         return Err(refuse_payment("NARR", reason));
     }
-    let check_start = |name, start| {
+    let check_start = |(name, start)| {
         // By then the bank's horizon may have passed the present `CreDtTm`.
-        (now < start).then(|| {
+        (now.confirmed_time < start).then(|| {
             let time = format_time(start);
             refuse_payment(
                 "DT01",
@@ -87,18 +88,13 @@ pub(super) fn check_conditions(
     };
     let describe_deadline = |name, end| format!("{name} {} has passed", format_time(end));
     let statuses = conditions.iter().filter_map(|condition| match *condition {
-        Condition::Unsupported(_) => None,
-        Condition::NotBefore(name, start) => check_start(name, start),
-        Condition::NotBeforeTimeOfDay(ref start) => {
-            let (time, time_zone) = &**start;
-            let readings = time_zone.list_readings(*time, Day::Containing(now));
-            check_start("FrTm", time_zone.resolve_start(readings))
+        Condition::RejectAfter(name, end) if now.confirmed_time > end => Some(
+            TransactionStatus::reject_payment("TM01", describe_deadline(name, end)),
+        ),
+        Condition::NotAfter(name, end) | Condition::RejectAfter(name, end) => {
+            (now.bank_time > end).then(|| refuse_payment("TM01", &describe_deadline(name, end)))
         }
-        Condition::NotAfter(name, end) => {
-            (now > end).then(|| refuse_payment("TM01", &describe_deadline(name, end)))
-        }
-        Condition::RejectAfter(name, end) => (now > end)
-            .then(|| TransactionStatus::reject_payment("TM01", describe_deadline(name, end))),
+        _ => condition.get_start(now.bank_time).and_then(check_start),
     });
     // A rejection that the sender asked for takes precedence over a refusal.
     statuses

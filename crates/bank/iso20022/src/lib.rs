@@ -7,6 +7,7 @@
 
 mod actions;
 mod block;
+mod clocks;
 mod conditions;
 mod day_statement;
 mod decision;

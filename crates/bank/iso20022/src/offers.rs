@@ -4,9 +4,10 @@ use std::collections::HashMap;
 
 use futures_util::future::join_all;
 use heronfield_client::payments::{NewPayment, PaymentError};
-use heronfield_client::{CallResult, Client, WriteId};
-use heronfield_protocol::operation::MAX_REFERENCE_BYTES;
-use heronfield_protocol::{BankId, Command, Operation, PaymentKey, ResultCode, Transfer, Write};
+use heronfield_client::{CallResult, Client, ClientError, WriteId};
+use heronfield_protocol::{
+    BankId, BankName, Operation, PaymentKey, ResultCode, TermsDigest, Transfer,
+};
 use heronfield_submission::execution::WriteStatus;
 
 use super::decision::refuse_payment;
@@ -15,111 +16,113 @@ use super::{Payment, TransactionStatus};
 /// The calls in flight.
 const CHUNK_LENGTH: usize = 4096;
 
-/// The plain transfer that would settle `payment`.
+/// A payment that may settle now.
 pub(super) struct Candidate<'a> {
-    pub(super) write: Write<'a>,
+    pub(super) write_id: WriteId,
+    pub(super) terms_digest: Option<TermsDigest>,
+    pub(super) transfer: Transfer<'a>,
     pub(super) payment: &'a Payment,
-    /// Unknown for a marked account whose agent is no member.
-    pub(super) credit_bank_id: Option<BankId>,
+    /// The credited member, or the credited account if no agent is a member.
+    pub(super) credited_bank: BankName,
 }
 
-/// The write of a payment, and whether it has the details.
-type Preparation<'a> = Result<(Operation<'a>, bool), Box<TransactionStatus>>;
+/// The credited bank, and whether it has a usable encryption key.
+type Receiver = (BankId, bool);
 
-impl<'a> Candidate<'a> {
-    /// Without details, the ledger's reference carries the remittance information, as in earlier releases.
+/// The write of a payment and whether it has the details, or why the payment is refused.
+type Preparation = Result<(Operation<'static>, bool), Box<TransactionStatus>>;
+
+impl Candidate<'_> {
+    /// Every payment is an offer, so that the receiving mode applies, and the replicas see only its `EndToEndId`.
     async fn prepare_write(
         &self,
         client: &Client,
-        has_details: bool,
-    ) -> Result<Operation<'a>, PaymentError> {
-        let (Command::Transfer(transfer), Some(credit_bank_id)) =
-            (&self.write.command, self.credit_bank_id)
-        else {
-            return Ok(Operation::Write(self.write.clone()));
-        };
+        (credit_bank_id, has_details): Receiver,
+    ) -> Result<Operation<'static>, PaymentError> {
         let details = has_details.then(|| self.payment.details.to_bytes());
-        let transfer = match has_details {
-            true => Transfer {
-                reference: self.payment.get_plain_reference(),
-                ..*transfer
-            },
-            false => transfer.clone(),
-        };
-        let write_id = WriteId {
-            id: self.write.id,
-            created_at: self.write.created_at,
+        let transfer = Transfer {
+            reference: self.payment.get_plain_reference(),
+            ..self.transfer
         };
         let payment = NewPayment {
             details: details.as_deref(),
-            terms_digest: self.write.terms_digest.clone(),
+            terms_digest: self.terms_digest.clone(),
             deadline: self.payment.get_deadline(),
-            ..NewPayment::new(write_id, transfer, credit_bank_id)
+            ..NewPayment::new(self.write_id, transfer, credit_bank_id)
         };
         client.prepare_payment(payment).await
     }
 
-    async fn prepare_with_key(
+    /// The ledger names the owner of an account only to that owner.
+    async fn find_receiver(&self, client: &Client) -> Result<Receiver, PaymentError> {
+        let bank_id = match self.credited_bank {
+            BankName::Id(bank_id) => bank_id,
+            name => client.get_receiver(name).await?.bank_id,
+        };
+        match self.prepare_write(client, (bank_id, true)).await {
+            Err(PaymentError::NoEncryptionKey(_)) => Ok((bank_id, false)),
+            result => result.map(|_| (bank_id, true)),
+        }
+    }
+
+    async fn prepare_for_receiver(
         &self,
         client: &Client,
-        key_status: Option<&Result<(), PaymentError>>,
-    ) -> Preparation<'a> {
-        let has_details = match key_status {
-            Some(Ok(())) => true,
-            None | Some(Err(PaymentError::NoEncryptionKey(_))) => false,
-            Some(Err(error)) => return Err(describe_error(error)),
-        };
-        if !has_details && self.payment.is_reference_truncated {
-            let reason = format!(
-                "the credited bank takes no details, and EndToEndId with RmtInf/Ustrd exceeds {MAX_REFERENCE_BYTES} bytes"
-            );
-            return Err(refuse_payment("NARR", &reason).into());
+        receiver @ (bank_id, has_details): Receiver,
+    ) -> Result<(Operation<'static>, bool), PaymentError> {
+        if !has_details && self.payment.has_remittance_information {
+            return Err(PaymentError::NoEncryptionKey(bank_id));
         }
-        let result = self.prepare_write(client, has_details).await;
-        result
-            .map(|write| (write, has_details))
-            .map_err(|error| describe_error(&error))
+        Ok((self.prepare_write(client, receiver).await?, has_details))
     }
 }
 
-fn describe_error(error: &PaymentError) -> Box<TransactionStatus> {
-    refuse_payment("NARR", &format!("the details were not encrypted: {error}")).into()
+fn describe_refusal(error: &PaymentError) -> Box<TransactionStatus> {
+    let reason = match error {
+        PaymentError::NoEncryptionKey(bank_id) => format!(
+            "RmtInf is sent only encrypted, and bank {bank_id} has published no valid encryption key"
+        ),
+        PaymentError::UnknownBank(BankName::Account(account_id)) => format!(
+            "no agent names the member that owns ledger account {account_id}; state its MmbId"
+        ),
+        error => format!("the details were not encrypted: {error}"),
+    };
+    refuse_payment("NARR", &reason).into()
 }
 
-/// Returns the write of each of `candidates`, or why it is refused.
-pub(super) async fn prepare_writes<'a>(
+/// Appends the preparation of each of `candidates` to `preparations`, up to the first for which the ledger gave no answer.
+pub(super) async fn prepare_writes(
     client: &Client,
-    candidates: &[Candidate<'a>],
-) -> Vec<Preparation<'a>> {
-    let (mut writes, mut key_statuses) = (Vec::with_capacity(candidates.len()), HashMap::new());
+    candidates: &[Candidate<'_>],
+    preparations: &mut Vec<Preparation>,
+) -> Result<(), ClientError> {
+    let mut receivers = HashMap::<BankName, Result<Receiver, PaymentError>>::new();
     for chunk in candidates.chunks(CHUNK_LENGTH) {
         // The first payment to a bank waits for its key, so those of all banks start together.
         let mut first_payments = HashMap::<_, _>::from_iter(
             chunk
                 .iter()
-                .filter_map(|candidate| Some((candidate.credit_bank_id?, candidate))),
+                .map(|candidate| (candidate.credited_bank, candidate)),
         );
-        first_payments.retain(|bank_id, _| key_statuses.get(bank_id).is_none_or(Result::is_ok));
-        let read_key = async |(bank_id, candidate): (BankId, &Candidate<'a>)| {
-            (
-                bank_id,
-                candidate.prepare_write(client, true).await.map(drop),
-            )
-        };
+        first_payments.retain(|name, _| matches!(receivers.get(name), None | Some(Ok((_, true)))));
         let mut reads = Vec::new();
-        for entry in first_payments {
-            reads.push(read_key(entry));
+        for (name, candidate) in first_payments {
+            reads.push(async move { (name, candidate.find_receiver(client).await) });
         }
-        key_statuses.extend(join_all(reads).await);
+        receivers.extend(join_all(reads).await);
         for candidate in chunk {
-            let key_status = candidate
-                .credit_bank_id
-                .and_then(|bank_id| key_statuses.get(&bank_id));
-            writes.push(candidate.prepare_with_key(client, key_status).await);
+            let result = match receivers[&candidate.credited_bank].clone() {
+                Ok(receiver) => candidate.prepare_for_receiver(client, receiver).await,
+                Err(error) => Err(error),
+            };
+            if let Err(PaymentError::Call(error)) = result {
+                return Err(error);
+            }
+            preparations.push(result.map_err(|error| describe_refusal(&error)));
         }
         tokio::task::yield_now().await;
     }
-    writes
+    Ok(())
 }
 
 /// Makes `answer` look like that of a settled transfer if it is `offered` or `queued`, and returns whether it was. The checks

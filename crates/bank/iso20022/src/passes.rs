@@ -7,10 +7,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use heronfield_client::session::REQUEST_LIFETIME;
-use heronfield_client::{CallResult, Client, OutcomeUnknown};
-use heronfield_protocol::{Command, Operation, OperationId, ResultCode, Timestamp};
+use heronfield_client::{CallResult, Client, ClientError, OutcomeUnknown, WriteId};
+use heronfield_protocol::{BankName, Command, Operation, OperationId, ResultCode, Timestamp};
 use heronfield_submission::execution::{get_first_created_at, get_result_code};
 
+use super::clocks::{ClockReadings, has_ledger_reached, read_clocks};
 use super::decision::{Denial, decide_payment, find_credited_bank};
 use super::directory::BankDirectory;
 use super::offers::{Candidate, prepare_writes};
@@ -22,6 +23,10 @@ const MIN_PASS_DURATION: Duration = Duration::from_millis(250);
 const MAX_PASS_DURATION: Duration = Duration::from_secs(4);
 /// A request may time out this long before the wall clock shows its deadline.
 const CLOCK_TOLERANCE: Duration = Duration::from_millis(50);
+
+/// The answer of a transaction that is not sent because an earlier payment may still execute.
+pub(super) const SKIPPED: ClientError =
+    ClientError::OutcomeUnknown(OutcomeUnknown::Indeterminate(ResultCode::Skipped));
 
 /// A transaction with the id under which it is executed.
 pub(super) struct Attempt<'a> {
@@ -61,7 +66,7 @@ impl<'a> Attempt<'a> {
     pub(super) fn build_operation(
         &self,
         directory: &BankDirectory,
-        now: Timestamp,
+        now: impl Into<ClockReadings>,
     ) -> Result<Operation<'a>, Box<Denial>> {
         let Some(payment) = self.transaction.get_payment() else {
             return Ok(self.build_lookup());
@@ -172,19 +177,20 @@ async fn run_passes(
     attempts: &[Attempt<'_>],
     report_progress: impl Fn(usize),
 ) -> Answers {
-    let (mut answers, mut denials) = Answers::default();
+    let mut answers = vec![Err(SKIPPED); attempts.len()];
+    let mut denials = Vec::from_iter(attempts.iter().map(|_| None));
     let mut is_first_pass = true;
     let (mut pass_duration, mut progressed_at) = (Duration::ZERO, Instant::now());
     // It is ahead of the bank's clock if that is behind the ledger's time.
     let mut expired_deadline = Timestamp(0);
     loop {
-        let now = Timestamp::read_clock();
-        let steps = (0..attempts.len())
-            .filter(|&index| answers.get(index).is_none_or(Result::is_err))
-            .map(|index| decide_step(index, &attempts[index], directory, now));
-        let mut steps = Vec::from_iter(steps);
-        add_details(client, directory, attempts, &mut steps).await;
-        let answered_count = attempts.len() - steps.len();
+        let indexes = (0..attempts.len()).filter(|&index| answers[index].is_err());
+        let indexes = Vec::from_iter(indexes);
+        let answered_count = attempts.len() - indexes.len();
+        let (mut steps, failure) = prepare_steps(client, directory, attempts, &indexes).await;
+        if let Some(error) = failure {
+            answers[indexes[steps.len()]] = Err(error.mark_as_sent());
+        }
         let min_deadline = Timestamp::read_clock()
             .max(expired_deadline)
             .saturating_add(pass_duration);
@@ -219,12 +225,7 @@ async fn run_passes(
         }
         pass_duration = pass_duration.clamp(MIN_PASS_DURATION, MAX_PASS_DURATION);
         for ((index, denial), answer) in decisions.into_iter().zip(new_answers) {
-            if index < answers.len() {
-                (answers[index], denials[index]) = (answer, denial);
-            } else {
-                answers.push(answer);
-                denials.push(denial);
-            }
+            (answers[index], denials[index]) = (answer, denial);
         }
         let has_time = progressed_at.elapsed() < client.get_limits().timeout;
         match deadline {
@@ -238,33 +239,71 @@ async fn run_passes(
     }
 }
 
+/// Returns the steps of the `attempts` at `indexes`. If the ledger does not answer a read that one of them needs, they end
+/// before that one, so that no later payment overtakes it, and the error is returned too.
+async fn prepare_steps<'a>(
+    client: &Client,
+    directory: &BankDirectory,
+    attempts: &[Attempt<'a>],
+    indexes: &[usize],
+) -> (Vec<Step<'a>>, Option<ClientError>) {
+    let mut conditions = Vec::new();
+    for &index in indexes {
+        if let Some(payment) = attempts[index].transaction.get_payment() {
+            conditions.extend(&payment.conditions);
+        }
+    }
+    let now = match read_clocks(client, conditions.into_iter()).await {
+        Ok(now) => now,
+        Err(error) => return (Vec::new(), Some(error)),
+    };
+    let steps = indexes
+        .iter()
+        .map(|&index| decide_step(index, &attempts[index], directory, now));
+    let mut steps = Vec::from_iter(steps);
+    let failure = add_details(client, directory, attempts, &mut steps).await;
+    (steps, failure.err())
+}
+
 /// Replaces each plain transfer among `steps` with the offer that has its details, or with a look-up if it is refused.
+/// If it fails, `steps` end before the payment that it could not prepare.
 async fn add_details<'a>(
     client: &Client,
     directory: &BankDirectory,
     attempts: &[Attempt<'a>],
-    steps: &mut [Step<'a>],
-) {
-    let (mut payment_steps, mut candidates) = (Vec::new(), Vec::new());
-    for step in steps.iter_mut().filter(|step| step.denial.is_none()) {
+    steps: &mut Vec<Step<'a>>,
+) -> Result<(), ClientError> {
+    let (mut positions, mut candidates) = (Vec::new(), Vec::new());
+    for (position, step) in steps.iter_mut().enumerate() {
         let attempt = &attempts[step.index];
-        if let Some(payment) = attempt.transaction.get_payment()
+        if step.denial.is_none()
+            && let Some(payment) = attempt.transaction.get_payment()
             && let Operation::Write(write) =
                 std::mem::replace(&mut step.operation, attempt.build_lookup())
+            && let Command::Transfer(transfer) = write.command
         {
             candidates.push(Candidate {
-                write,
+                write_id: WriteId {
+                    id: write.id,
+                    created_at: write.created_at,
+                },
+                terms_digest: write.terms_digest,
+                credited_bank: find_credited_bank(payment, directory)
+                    .map_or(BankName::Account(transfer.credit_account), BankName::Id),
+                transfer,
                 payment,
-                credit_bank_id: find_credited_bank(payment, directory),
             });
-            payment_steps.push(step);
+            positions.push(position);
         }
     }
-    for (step, result) in payment_steps
-        .into_iter()
-        .zip(prepare_writes(client, &candidates).await)
-    {
-        match result {
+    let mut preparations = Vec::with_capacity(candidates.len());
+    let result = prepare_writes(client, &candidates, &mut preparations).await;
+    if let Some(&position) = positions.get(preparations.len()) {
+        steps.truncate(position);
+    }
+    for (position, preparation) in positions.into_iter().zip(preparations) {
+        let step = &mut steps[position];
+        match preparation {
             Ok((write, has_details)) => {
                 step.operation = write;
                 attempts[step.index]
@@ -276,15 +315,15 @@ async fn add_details<'a>(
             }
         }
     }
+    result
 }
 
 /// Returns whether requests have expired at `deadline`, by the bank's clock or by the ledger's time.
 async fn has_expired(client: &Client, deadline: Timestamp) -> bool {
-    let (now, check) = (Timestamp::read_clock(), [Operation::CheckTime(deadline)]);
+    let now = Timestamp::read_clock();
     deadline <= now.saturating_add(CLOCK_TOLERANCE)
         || deadline <= now.saturating_add(REQUEST_LIFETIME)
-            && get_result_code(&client.execute_submission(&check, None).await[0])
-                == Some(ResultCode::Ok)
+            && has_ledger_reached(client, deadline).await == Ok(true)
 }
 
 /// A resent look-up has no answer if a later write is older than it, as each repeated payment is. A status
@@ -310,7 +349,7 @@ fn decide_step<'a>(
     index: usize,
     attempt: &Attempt<'a>,
     directory: &BankDirectory,
-    now: Timestamp,
+    now: ClockReadings,
 ) -> Step<'a> {
     let transaction = attempt.transaction;
     let (operation, denial) = match attempt.build_operation(directory, now) {
@@ -334,5 +373,51 @@ fn decide_step<'a>(
         operation,
         denial,
         deadline: payment.and_then(|payment| payment.get_deadline()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use heronfield_mock_cluster::{Behavior, MockCluster};
+    use heronfield_protocol::{AccountId, BankId, Currency, DirectoryEntry};
+
+    use super::*;
+    use crate::directory::Entries;
+    use crate::{BusinessTimeZone, read_document};
+
+    #[tokio::test]
+    async fn send_no_payment_after_one_whose_key_was_not_read() {
+        let cluster = MockCluster::start_replicas([Behavior::FailsKeyLookupOfBank2; 7]);
+        let client = Client::connect_bank(&cluster.config).unwrap();
+        let mut entries = Entries::default();
+        for bank_id in (1..=3).map(BankId) {
+            let entry = DirectoryEntry {
+                bank_id,
+                bic: None,
+                settlement_account: Some(AccountId(bank_id.0.into())),
+            };
+            entries
+                .banks
+                .insert((BankName::Id(bank_id), Currency::EUR), entry);
+        }
+        let documents = [3, 2, 3].map(|bank_id| {
+            let text = include_str!("../tests/fixtures/pacs.008.single.xml")
+                .replace("<MmbId>2<", &format!("<MmbId>{bank_id}<"));
+            read_document(text.as_bytes(), &BusinessTimeZone::UTC).unwrap()
+        });
+        let attempts = documents
+            .each_ref()
+            .map(|document| Attempt::new(&document.transactions[0]));
+        let directory = BankDirectory::new(entries, BankId(1));
+        let (answers, _) = execute_attempts(&client, &directory, &attempts, |_| {}).await;
+        assert_eq!(
+            Vec::from_iter(answers.iter().map(get_result_code)),
+            [
+                ResultCode::Ok,
+                ResultCode::Unauthorized,
+                ResultCode::Skipped
+            ]
+            .map(Some)
+        );
     }
 }

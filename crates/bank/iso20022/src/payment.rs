@@ -4,7 +4,7 @@ use std::io::BufRead;
 use std::sync::Arc;
 
 use heronfield_formats::table::remove_trailing_zeros;
-use heronfield_protocol::operation::{Fingerprint, MAX_REFERENCE_BYTES};
+use heronfield_protocol::operation::Fingerprint;
 use heronfield_protocol::{Amount, Currency, Reference, TermsDigest, Timestamp};
 
 use super::block::Block;
@@ -37,8 +37,8 @@ pub struct Payment {
     pub currency: Currency,
     /// `EndToEndId` and the unstructured remittance information, as statements show them.
     pub reference: Reference<'static>,
-    /// Whether they exceed a reference, so that only details can carry them.
-    pub(super) is_reference_truncated: bool,
+    /// Whether the transaction has `RmtInf`, which only details may carry.
+    pub(super) has_remittance_information: bool,
     end_to_end_length: usize,
     /// The digest of the end-to-end id, the parties, their accounts and the remittance information,
     /// with the fingerprint of each element that a pacs.028 can state.
@@ -223,7 +223,10 @@ fn parse_payment(
     let payment = Payment {
         amount,
         currency,
-        is_reference_truncated: reference.len() > MAX_REFERENCE_BYTES,
+        has_remittance_information: fields
+            .block
+            .list_leaves()
+            .any(|(path, _)| path.starts_with("RmtInf/")),
         end_to_end_length: end_to_end_id.map_or(0, str::len),
         reference: truncate_reference(reference),
         terms_digest: TermsDigest::hash_fields(&digest_fields).with_fingerprints(hash_payment(

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
-use heronfield_client::{CallResult, Client, ClientError, OutcomeUnknown, get_result_code};
+use heronfield_client::{CallResult, Client, ClientError, get_result_code};
 use heronfield_formats::time::check_not_in_future;
 use heronfield_protocol::{PaymentKey, ResultCode, Timestamp};
 use heronfield_submission::Progress;
@@ -13,7 +13,7 @@ use super::directory::DirectoryCache;
 use super::earlier_releases::EarlierTransfers;
 use super::incoming::answer_incoming_requests;
 use super::offers::{read_offer_states, treat_as_settled};
-use super::passes::{Attempt, execute_attempts};
+use super::passes::{Attempt, SKIPPED, execute_attempts};
 use super::refused_ids::record_refusals;
 use super::reused_ids::{record_reused_ids, verify_status_requests};
 use super::shared_ids::{prepare_agent_attempts, verify_debtor_agents};
@@ -125,7 +125,7 @@ fn find_skip_error(transactions: &[Transaction], answers: &[CallResult]) -> Opti
             && get_result_code(answer).is_none_or(ResultCode::is_deferral)
     };
     let has_deferral = transactions.iter().zip(answers).any(is_deferred);
-    has_deferral.then(|| OutcomeUnknown::Indeterminate(ResultCode::Skipped).into())
+    has_deferral.then_some(SKIPPED)
 }
 
 fn check_document(document: &Document, now: Timestamp) -> Result<(), IsoError> {

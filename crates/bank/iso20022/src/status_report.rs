@@ -105,7 +105,7 @@ fn write_status(writer: &mut XmlWriter<impl Write>, status: &TransactionStatus) 
         writer.write_value("StsRsnInf/AddtlInf", note)?;
     }
     if status.lacks_details && status.repeat_of.is_none() {
-        let note = "without details: the other bank has no encryption key, or no agent names it";
+        let note = "without details: the other bank has no encryption key";
         writer.write_value("StsRsnInf/AddtlInf", note)?;
     }
     status

@@ -510,6 +510,39 @@ fn honour_dates_and_times_in_the_business_time_zone() {
 }
 
 #[test]
+fn reject_only_after_both_readings_of_a_repeated_or_skipped_local_time() {
+    let time_zone = BusinessTimeZone::select_zone(Some("Europe/Berlin"), None).unwrap();
+    for (date, created_at, now, expected) in [
+        ("2027-10-31", "02:20:00+01:00", "01:20", None),
+        ("2027-10-31", "02:20:00+01:00", "01:31", Some("RJCT")),
+        ("2027-10-31", "02:20:00+02:00", "00:25", None),
+        ("2027-10-31", "02:20:00+02:00", "01:20", Some("PDNG")),
+        ("2027-10-31", "02:20:00", "01:20", Some("PDNG")),
+        ("2027-10-31", "02:20:00", "01:31", Some("RJCT")),
+        ("2027-03-28", "01:50:00", "00:55", None),
+        ("2027-03-28", "01:00:00", "00:55", Some("PDNG")),
+        ("2027-03-28", "01:00:00", "01:31", Some("RJCT")),
+    ] {
+        let expiry = format!("<XpryDtTm>{date}T02:30:00</XpryDtTm>");
+        let request = "<SttlmTmReq><RjctTm>02:30:00</RjctTm></SttlmTmReq>";
+        for (parent, content) in [
+            ("GrpHdr", &*expiry),
+            ("CdtTrfTxInf", &expiry),
+            ("CdtTrfTxInf", request),
+        ] {
+            let text = append_to_element(parent, content)
+                .replace("2026-12-01T09:30:00Z", &format!("{date}T{created_at}"));
+            let document = read_document(text.as_bytes(), &time_zone).unwrap();
+            let conditions = &document.transactions[0].get_payment().unwrap().conditions;
+            let time = parse_time(&format!("{date}T{now}:00Z"), None).unwrap();
+            let status = check_conditions(conditions, time).err();
+            let status_code = status.map(|status| status.get_status_code());
+            assert_eq!(status_code, expected, "now={now} text={text}");
+        }
+    }
+}
+
+#[test]
 fn refuse_a_transaction_that_contradicts_its_group() {
     let format_bic = |bic| format!("<FinInstnId><BICFI>{bic}</BICFI></FinInstnId>");
     for (name, group_value, value, expected) in [

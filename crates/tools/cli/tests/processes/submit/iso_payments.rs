@@ -323,7 +323,7 @@ fn report_the_answer_of_the_credited_bank_to_both_banks() {
 }
 
 #[test]
-fn pay_a_bank_without_an_encryption_key_as_earlier_releases_did() {
+fn send_no_remittance_text_to_a_bank_without_an_encryption_key() {
     let cluster = TestCluster::start_cluster("");
     let run_command = |command: &str| cluster.run_command(command).expect_success();
     run_command("keys bank bank-9 --bank-id 9");
@@ -348,17 +348,55 @@ fn pay_a_bank_without_an_encryption_key_as_earlier_releases_did() {
     };
     let long_remittance = "x".repeat(500);
     let long_text = format_text("T-2").replace(REMITTANCE, &long_remittance);
-    cluster.expect_status_report(&format_text("T-1"), 0, &["ACSC", "without details"]);
-    cluster.expect_status_report(&long_text, 1, &["PDNG", "exceeds 456 bytes"]);
+    let bare_text =
+        format_text("T-0").replace(&format!("<RmtInf><Ustrd>{REMITTANCE}</Ustrd></RmtInf>"), "");
+    cluster.expect_status_report(&bare_text, 0, &["ACSC", "without details"]);
+    for text in [&format_text("T-1"), &long_text] {
+        cluster.expect_status_report(text, 1, &["PDNG", "no valid encryption key"]);
+    }
 
     block_on(cluster.connect_bank(9).set_up_encryption()).unwrap();
-    for text in [format_text("T-1"), long_text] {
+    for text in [bare_text, format_text("T-1"), long_text] {
         assert_eq!(submit_document(&cluster, 1, &text), "0 ACSC");
     }
     let statement = run_command("statement 900 --config bank-9/bank.toml");
     let entries = statement["entries"].as_array().unwrap().iter();
     assert_eq!(
         Vec::from_iter(entries.map(|entry| entry["reference"].clone())),
-        [REMITTANCE, &long_remittance].map(|text| format!("E-1 {text}"))
+        [
+            "E-1".to_owned(),
+            format!("E-1 {REMITTANCE}"),
+            format!("E-1 {long_remittance}")
+        ]
     );
+}
+
+#[test]
+fn send_no_plain_transfer_to_an_account_whose_bank_no_agent_names() {
+    let cluster = TestCluster::start_cluster("");
+    let format_text = |id, account_id: u64| {
+        let account = format!(
+            "<Othr><Id>{account_id}</Id><SchmeNm><Prtry>HERONFIELD</Prtry></SchmeNm></Othr>"
+        );
+        format_payment(id)
+            .replace(
+                "<ClrSysMmbId><MmbId>2</MmbId></ClrSysMmbId>",
+                "<Othr><Id>NOTPROVIDED</Id></Othr>",
+            )
+            .replace(&format!("<IBAN>{IBAN}</IBAN>"), &account)
+    };
+    cluster.expect_status_report(&format_text("T-1", 2), 1, &["PDNG", "state its MmbId"]);
+    cluster.expect_status_report(&format_text("T-2", 5), 0, &["ACSC"]);
+    let statement = cluster.run_command("statement 5 --config bank-1/bank.toml");
+    let reference = format!("E-1 {REMITTANCE}");
+    assert_eq!(
+        statement.expect_success()["entries"][0]["reference"],
+        reference
+    );
+    assert!(
+        !cluster
+            .read_file("message.xml.pacs.002.xml")
+            .contains("without details")
+    );
+    assert_eq!(cluster.read_balance(2), format_balance(0));
 }

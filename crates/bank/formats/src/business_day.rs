@@ -61,15 +61,18 @@ impl BusinessTimeZone {
         })
     }
 
-    /// A change of offset can skip midnight, or repeat it.
     fn find_day_start(&self, date: Date) -> Timestamp {
-        let midnight = CivilTime {
+        self.resolve_period_bound(CivilTime {
             date_time: date.into(),
             offset: None,
-        };
-        Some(self.resolve_earliest(midnight))
-            .filter(|&start| self.get_business_date(start) == date)
-            .unwrap_or_else(|| self.resolve_latest(midnight))
+        })
+    }
+
+    /// Returns the first instant that `time` can mean on its date. A change of offset can skip midnight, or repeat it.
+    pub fn resolve_period_bound(&self, time: CivilTime) -> Timestamp {
+        Some(self.resolve_earliest(time))
+            .filter(|&start| self.get_business_date(start) == time.date_time.date())
+            .unwrap_or_else(|| self.resolve_latest(time))
     }
 }
 

@@ -247,7 +247,7 @@ impl StatementExport {
         let currency = self.statement.currency;
         let output = Vec::from(if self.is_started { "" } else { CSV_HEADER });
         let mut writer = build_csv_writer(output);
-        for (entry, _) in entries {
+        for (entry, content) in entries {
             writer.serialize((
                 format_time(entry.timestamp).to_string(),
                 entry.record_index,
@@ -258,10 +258,26 @@ impl StatementExport {
                 entry.amount.format_decimal(currency),
                 currency,
                 entry.balance.format_decimal(currency),
-                escape_formula(&entry.reference),
+                format_reference_cell(&entry.reference, content),
             ))?;
         }
         writer.into_inner().map_err(|error| error.into_error())
+    }
+}
+
+/// Returns the CSV cell of `reference`, with the reason if the remittance information of `content` is missing from it.
+fn format_reference_cell(reference: &str, content: &heronfield_iso20022::RecordContent) -> String {
+    let reference = escape_formula(reference);
+    let error = match &content.payment {
+        Some(payment) => payment
+            .details
+            .as_ref()
+            .and_then(|details| details.as_ref().err().map(String::as_str)),
+        None => content.describe_error(),
+    };
+    match error {
+        Some(reason) => format!("{reference} [details unavailable: {reason}]"),
+        None => reference.to_string(),
     }
 }
 

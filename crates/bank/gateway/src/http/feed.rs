@@ -7,7 +7,7 @@
 //! status but 200. So only a refusal that no retry removes has another status, and a stream starts with an `id`.
 
 use std::convert::Infallible;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::extract::{Query, State};
 use axum::http::{HeaderMap, HeaderName, header};
@@ -65,17 +65,20 @@ pub(super) async fn follow_feed(
     let client = &gateway.client;
     // Without an answer from the ledger, a later start would skip the transfers that commit first.
     let early_cursor = cursor.or_else(|| client.get_known_cursor());
+    let refuse_feed = |problem| match accepts_only_events(&headers) {
+        true => {
+            let events = early_cursor.map(build_heartbeat).into_iter();
+            Ok(build_response(stream::iter(
+                events.chain([build_error_event(problem)]),
+            )))
+        }
+        false => Err(problem),
+    };
     let permit = match gateway.acquire_stream_permit() {
         Ok(permit) => permit,
-        Err(problem) if accepts_only_events(&headers) => {
-            let events = early_cursor.map(build_heartbeat).into_iter();
-            return Ok(build_response(stream::iter(
-                events.chain([build_error_event(problem)]),
-            )));
-        }
-        Err(problem) => return Err(problem),
+        Err(problem) => return refuse_feed(problem),
     };
-    let mut feed = EventReader::new(client, cursor);
+    let (mut feed, started_at) = (EventReader::new(client, cursor), Instant::now());
     // The first page is read before the response starts, so that a refusal has its own status.
     let mut first_events = tokio::select! {
         result = read_events(&mut feed) => result?,
@@ -83,8 +86,11 @@ pub(super) async fn follow_feed(
         () = gateway.wait_for_shutdown() => Vec::new(),
     };
     if feed.get_cursor().is_none() {
+        let Some(start_cursor) = early_cursor else {
+            return refuse_feed(QueryError::FeedNotStarted(started_at.elapsed()).into());
+        };
         feed = EventReader::new(client, early_cursor);
-        first_events.extend(early_cursor.map(build_heartbeat));
+        first_events.push(build_heartbeat(start_cursor));
     } else if cursor.is_none() && feed.is_reading_details() {
         first_events.extend(feed.get_cursor().map(build_heartbeat));
     }

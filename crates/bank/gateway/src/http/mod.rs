@@ -27,6 +27,7 @@ mod json_shape;
 mod lists;
 mod membership;
 mod metrics;
+mod payment_end;
 mod payment_view;
 mod payments;
 mod permissions;
@@ -57,6 +58,7 @@ use utoipa_axum::routes;
 pub use event_reader::{EventBatch, EventReader, describe_records};
 pub use feed_event::FeedEvent;
 pub use inbox::InboxMessage;
+pub use payment_end::{EndRecord, read_write_end};
 pub use payment_view::{PaymentStatus, PaymentView};
 pub use queue::QueuedTransfer;
 pub use scheme::{Delegate, MemberStatus, SchemePositions};
@@ -194,7 +196,8 @@ fn build_router(
     Router::from(list_routes())
         .route("/openapi.json", get(|| async { Json(build_openapi()) }))
         .with_state(Arc::new(Gateway {
-            client,
+            // A caller may give up unnoticed, and relies on the 404 of a look-up 30 s later.
+            client: client.with_bounded_validity(),
             can_change_keys,
             ledger_cache,
             stream_permits: Arc::new(Semaphore::new(MAX_STREAM_COUNT)),

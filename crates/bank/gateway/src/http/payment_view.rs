@@ -7,6 +7,7 @@ use heronfield_protocol::{Payment, PaymentKey, PaymentState};
 use serde::Serialize;
 use utoipa::ToSchema;
 
+use super::payment_end::read_end_record;
 use super::values::{AccountNumber, CurrencyCode, Decimal, Id, Time};
 
 /// Where a payment stands. Every state but `pending`, `scheduled` and `queued` is final.
@@ -96,6 +97,10 @@ pub struct PaymentView {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     end_record_index: Option<u64>,
+    /// Set in a look-up: the time of the record at `end_record_index`, under which statements book a settlement.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    ended_at: Option<Time>,
     /// Absent if the ledger has rejected the write.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
@@ -132,13 +137,21 @@ pub struct PaymentView {
 impl PaymentView {
     /// Describes `payment` with its details and its return.
     pub async fn read_view(client: &Client, payment: &Payment) -> Result<Self, PaymentError> {
-        let (details, payment_return) = tokio::join!(
+        let (details, end, payment_return) = tokio::join!(
             client.get_payment_details(payment),
+            read_end_record(client, payment),
             client.find_return(payment)
         );
+        // Unlike a feed, a look-up can be repeated for the details, and its state is of use without them.
+        let details =
+            decode_details(details).or_else(|error| match error.is_history_lacking() {
+                true => Ok(Some(Err(format!("{error}; read the payment again later")))),
+                false => Err(error),
+            })?;
         Ok(Self {
+            ended_at: end?.map(|end| Time(end.timestamp)),
             return_id: payment_return?.map(|payment| Id(payment.key.id)),
-            ..Self::new(payment, decode_details(details)?.as_ref())
+            ..Self::new(payment, details.as_ref())
         })
     }
 
@@ -160,6 +173,7 @@ impl PaymentView {
             expires_at,
             record_index: payment.record_index,
             end_record_index: payment.end_record_index,
+            ended_at: None,
             credit_bank_id: payment.credit_bank_id.map(|bank_id| bank_id.0),
             debit_account: AccountNumber(transfer.debit_account),
             credit_account: AccountNumber(transfer.credit_account),

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::SharedGateway;
+use super::payment_end::read_write_end;
 use super::problem::Problem;
 use super::values::{AccountNumber, CurrencyCode, Decimal, FieldError, Id, Time, parse_reference};
 use super::writes::{WriteResult, build_response, parse_write_id};
@@ -166,20 +167,10 @@ pub(super) async fn create_transfer_batch(
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 pub(super) struct LookupQuery {
-    /// The `created_at` of the write. Without it, an unknown id that is not a UUIDv7 may be
+    /// The `created_at` of the write. Without it, an unknown id that is not a recent UUIDv7 may be
     /// answered `too_old` instead of `not_found`.
     #[param(nullable = false)]
     created_at: Option<Time>,
-}
-
-impl LookupQuery {
-    pub(super) fn build_write_id(self, Id(id): Id) -> WriteId {
-        let created_at = self.created_at.map(|time| time.0).or(id.get_created_at());
-        WriteId {
-            id,
-            created_at: created_at.unwrap_or_default(),
-        }
-    }
 }
 
 /// The terms of a transfer.
@@ -223,9 +214,18 @@ impl TransferTerms {
 #[derive(Serialize, ToSchema)]
 pub(super) struct RecordedWrite {
     write: WriteResult,
-    /// The position in the history, by which a receipt is requested.
+    /// The position of the write in the history, by which a receipt is requested.
     record_index: u64,
+    /// When the write was executed. An offer or a queued transfer moves money only at `ended_at`.
     executed_at: Time,
+    /// Set once an offer or a queued transfer has ended: the position of the record that settles or ends it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    end_record_index: Option<u64>,
+    /// The time of that record, under which statements book a settlement.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    ended_at: Option<Time>,
     /// The `created_at` of the write.
     created_at: Time,
     /// The command of the write. Not every kind moves money.
@@ -244,26 +244,27 @@ pub(super) struct RecordedWrite {
     responses((status = OK, description = "The write is recorded, as applied or rejected.", body = RecordedWrite)))]
 pub(super) async fn get_transfer(
     State(gateway): SharedGateway,
-    Path(id): Path<Id>,
+    Path(Id(id)): Path<Id>,
     Query(query): Query<LookupQuery>,
 ) -> Result<Json<RecordedWrite>, Problem> {
-    let write_id = query.build_write_id(id);
     let client = &gateway.client;
-    let mut outcome = client.execute_operation(write_id.build_lookup()).await?;
-    outcome.result = client
-        .read_current_result(write_id.id, outcome.result)
-        .await?;
-    let write = WriteResult::from_answer(write_id.id, &Ok(outcome.clone()));
+    let lookup = client.build_lookup(id, query.created_at.map(|time| time.0));
+    let mut outcome = client.execute_operation(lookup).await?;
+    let end;
+    (outcome.result, end) = read_write_end(client, id, outcome.result).await?;
+    let write = WriteResult::from_answer(id, &Ok(outcome.clone()));
     let Detail::StoredWrite(stored) = outcome.detail else {
         return Err(Problem::from_failed_read(
             outcome.result,
-            format_args!("write {}", write_id.id),
+            format_args!("write {id}"),
         ));
     };
     Ok(Json(RecordedWrite {
         write,
         record_index: stored.record_index,
         executed_at: Time(stored.timestamp),
+        end_record_index: end.map(|end| end.record_index),
+        ended_at: end.map(|end| Time(end.timestamp)),
         created_at: Time(stored.created_at),
         kind: stored.kind.as_str(),
         transfer: stored

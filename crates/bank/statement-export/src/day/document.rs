@@ -4,7 +4,6 @@ use std::io::Write as _;
 
 use heronfield_client::{Balances, StatementEntry};
 use heronfield_formats::business_day::{BusinessDay, Date};
-use heronfield_formats::text::escape_formula;
 use heronfield_formats::time::format_time;
 use heronfield_iso20022::{DayStatementWriter, RecordContent, Turnover};
 use heronfield_protocol::{AccountId, Currency, Timestamp};
@@ -97,7 +96,10 @@ impl Document {
                     entry.counterparty_bank_id,
                     entry.amount.format_decimal(currency),
                     currency,
-                    escape_formula(reference.as_ref().unwrap_or(&entry.reference)),
+                    crate::format_reference_cell(
+                        reference.as_ref().unwrap_or(&entry.reference),
+                        content,
+                    ),
                 );
                 build_csv_writer(&mut self.output)
                     .serialize(row)

@@ -2,19 +2,16 @@
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use heronfield_client::{ClientError, WriteId};
+use heronfield_client::ClientError;
 use heronfield_console::Output;
 use heronfield_console::UnknownOutcome;
 use heronfield_console::parsers::{parse_id, parse_timestamp};
 use heronfield_formats::time::format_time;
+use heronfield_gateway::http::read_write_end;
 use heronfield_protocol::{Detail, OperationId, ResultCode, StoredWrite, Timestamp};
 use serde_json::{Value, json};
 
 use super::ConnectionOptions;
-
-/// Stands in for an unknown `created_at`: a missing id is then `too_old`, not `not_found`, as soon
-/// as any record of the bank has left the state.
-pub(super) const EARLIEST_CREATED_AT: Timestamp = Timestamp(0);
 
 /// The arguments of `lookup`.
 #[derive(Debug, Args)]
@@ -22,7 +19,7 @@ pub struct LookupArguments {
     /// The id of the transfer: a UUID, or the text that a submitted file gave
     #[arg(value_parser = parse_id)]
     id: OperationId,
-    /// When the id was first used, which tells not_found from too_old [default: the time in a UUIDv7]
+    /// When the id was first used, which tells not_found from too_old [default: the time in a recent UUIDv7]
     #[arg(long, value_name = "TIME", value_parser = parse_timestamp)]
     created_at: Option<Timestamp>,
     #[command(flatten)]
@@ -32,13 +29,9 @@ pub struct LookupArguments {
 /// Prints the stored outcome of an id. Fails only if the ledger has none.
 pub fn run_lookup(arguments: &LookupArguments, output: &Output) -> Result<()> {
     let id = arguments.id;
-    let created_at = arguments
-        .created_at
-        .or(id.get_created_at())
-        .unwrap_or(EARLIEST_CREATED_AT);
     let connection = arguments.connection.open_connection()?;
     let outcome = connection
-        .execute_operation(WriteId { id, created_at }.build_lookup())
+        .execute_operation(connection.client.build_lookup(id, arguments.created_at))
         .or_else(|error| {
             let cause = error.downcast_ref::<ClientError>();
             if let Some(result) = cause.and_then(|cause| cause.get_result_name()) {
@@ -47,12 +40,15 @@ pub fn run_lookup(arguments: &LookupArguments, output: &Output) -> Result<()> {
             Err(error)
         })
         .with_context(|| describe_failed_lookup(id))?;
-    let result = connection
-        .read_current_result(id, outcome.result)
+    let (result, end) = pollster::block_on(read_write_end(&connection.client, id, outcome.result))
         .with_context(|| describe_failed_lookup(id))?;
     let mut fields = json!({ "id": id, "result": result, "sequence": null });
     if let Detail::StoredWrite(write) = &outcome.detail {
         add_stored_fields(&mut fields, write);
+    }
+    if let Some(end) = end {
+        fields["end_record_index"] = end.record_index.into();
+        fields["ended_at"] = format_time(end.timestamp).to_string().into();
     }
     output.print_fields(&fields)?;
     ensure!(

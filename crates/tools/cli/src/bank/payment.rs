@@ -124,7 +124,9 @@ impl PaymentCommand {
     /// Runs the command and prints its result to `output`.
     pub fn run_command(self, output: &Output) -> Result<()> {
         match self {
-            Self::Get(arguments) => pollster::block_on(print_payment(&arguments, output)),
+            Self::Get(arguments) => run_call(&arguments.connection, async |client| {
+                print_payment(client, &arguments, output).await
+            }),
             Self::Accept(target) => answer_payment(&target, None, output),
             Self::Reject(ReasonArguments { target, reason }) => {
                 answer_payment(&target, Some(reason), output)
@@ -150,8 +152,7 @@ impl PaymentCommand {
     }
 }
 
-async fn print_payment(arguments: &GetArguments, output: &Output) -> Result<()> {
-    let client = &arguments.connection.open_connection()?.client;
+async fn print_payment(client: &Client, arguments: &GetArguments, output: &Output) -> Result<()> {
     let payment = match arguments.id {
         Some(id) => {
             client
@@ -167,14 +168,14 @@ async fn print_payment(arguments: &GetArguments, output: &Output) -> Result<()> 
     output.print_fields(&json!(PaymentView::read_view(client, &payment).await?))
 }
 
-/// Connects and runs `call`. A failure to reach the ledger leaves its outcome unknown.
+/// Connects and runs `call`. A failure to reach the ledger or its history leaves its outcome unknown.
 pub(super) fn run_call(
     options: &ConnectionOptions,
     call: impl AsyncFnOnce(&Client) -> Result<()>,
 ) -> Result<()> {
     let client = options.open_connection()?.client;
-    pollster::block_on(call(&client)).map_err(|error| match error.downcast_ref() {
-        Some(PaymentError::Call(_)) => error.context(UnknownOutcome(
+    pollster::block_on(call(&client)).map_err(|error| match error.downcast_ref::<PaymentError>() {
+        Some(cause) if cause.is_outcome_unknown() => error.context(UnknownOutcome(
             "repeat the command, which takes effect at most once".into(),
         )),
         _ => error,

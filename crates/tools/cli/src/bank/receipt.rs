@@ -10,11 +10,11 @@ use heronfield_console::parsers::parse_id;
 use heronfield_console::progress::start_spinner;
 use heronfield_console::{Output, UnknownOutcome};
 use heronfield_files::{Access, replace_file};
-use heronfield_protocol::{Detail, Genesis, Operation, OperationId, Receipt, ResultCode};
+use heronfield_protocol::{Detail, Genesis, OperationId, Receipt, ResultCode};
 use serde_json::{Value, json};
 
 use super::ConnectionOptions;
-use super::lookup::{EARLIEST_CREATED_AT, describe_failed_lookup};
+use super::lookup::describe_failed_lookup;
 use crate::record_fields::describe_record;
 use crate::trust::TrustOptions;
 
@@ -107,9 +107,8 @@ fn fetch_receipt(arguments: &GetArguments, output: &Output) -> Result<()> {
     let record_index = match (arguments.record_index, arguments.id) {
         (Some(record_index), _) => record_index,
         (None, Some(id)) => {
-            let created_at = id.get_created_at().unwrap_or(EARLIEST_CREATED_AT);
             let outcome = connection
-                .execute_operation(Operation::GetTransfer { id, created_at })
+                .execute_operation(connection.client.build_lookup(id, None))
                 .with_context(|| describe_failed_lookup(id))?;
             let Detail::StoredWrite(write) = outcome.detail else {
                 bail!("id {id}: {}", outcome.result)

@@ -7,11 +7,12 @@ use anyhow::{Context, Result};
 use clap::{Args, ValueEnum};
 use heronfield_client::{Client, Statement};
 use heronfield_console::Output;
-use heronfield_console::parsers::parse_timestamp;
+use heronfield_console::parsers::parse_local_time;
 use heronfield_console::progress::start_spinner;
 use heronfield_files::{Access, OutputFile};
+use heronfield_formats::time::CivilTime;
 use heronfield_gateway::http::StatementEntry;
-use heronfield_protocol::{AccountId, Timestamp};
+use heronfield_protocol::AccountId;
 use heronfield_statement_export::{DetailedPage, StatementExport, StatementFormat, open_statement};
 use serde_json::{Value, json};
 
@@ -23,12 +24,12 @@ pub struct StatementArguments {
     /// The account, which must be the bank's
     #[arg(value_name = "ACCOUNT")]
     account_id: AccountId,
-    /// The start of the period, which may lie in the archive [default: the start of the ledger]
-    #[arg(long, value_name = "TIME", value_parser = parse_timestamp)]
-    from: Option<Timestamp>,
+    /// The start of the period, which may lie in the archive; without an offset, in the business time zone [default: the start of the ledger]
+    #[arg(long, value_name = "TIME", value_parser = parse_local_time)]
+    from: Option<CivilTime>,
     /// The end of the period, exclusive [default: now]
-    #[arg(long, value_name = "TIME", value_parser = parse_timestamp)]
-    to: Option<Timestamp>,
+    #[arg(long, value_name = "TIME", value_parser = parse_local_time)]
+    to: Option<CivilTime>,
     /// The format of the entries; with --json and no --output they are part of the JSON result
     #[arg(long, default_value = "csv")]
     format: Format,
@@ -53,11 +54,13 @@ pub async fn run_statement(arguments: &StatementArguments, output: &Output) -> R
         to,
         ..
     } = arguments;
+    let client = arguments.connection.open_connection()?.client;
+    let time_zone = heronfield_iso20022::get_time_zone(&client)?;
+    let [from, to] = [from, to].map(|time| time.map(|time| time_zone.resolve_period_bound(time)));
     anyhow::ensure!(
         from.zip(to).is_none_or(|(from, to)| from <= to),
         "--from is later than --to"
     );
-    let client = arguments.connection.open_connection()?.client;
     let spinner = start_spinner("Reading the statement");
     let statement = open_statement(&client, account_id, from, to)
         .await

@@ -2,12 +2,12 @@
 
 use std::fmt;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
 use heronfield_client::WriteId;
 use heronfield_console::Output;
 use heronfield_console::UnknownOutcome;
-use heronfield_console::parsers::parse_timestamp;
+use heronfield_console::parsers::parse_creation_time;
 use heronfield_formats::time::format_time;
 use heronfield_protocol::{
     Command, Detail, Operation, OperationId, Reference, ResultCode, Timestamp,
@@ -26,7 +26,7 @@ pub struct WriteOptions {
     #[arg(long, value_name = "UUID")]
     pub(super) id: Option<OperationId>,
     /// When the id was first used; required unless the id is a UUIDv7
-    #[arg(long, value_name = "TIME", requires = "id", value_parser = parse_timestamp)]
+    #[arg(long, value_name = "TIME", requires = "id", value_parser = parse_creation_time)]
     created_at: Option<Timestamp>,
 }
 
@@ -169,7 +169,7 @@ impl WriteReport {
     }
 }
 
-/// Executes `command`, prints its result, and fails unless the result is `ok`, `offered` or `queued`.
+/// Executes `command`, prints its result, and fails unless the result is `ok`. The outcome of `offered` and `queued` is unknown.
 pub fn execute_write(
     connection: &BankConnection,
     write_id: WriteId,
@@ -216,11 +216,13 @@ fn run_write(
     report
         .print_report(output)
         .with_context(|| describe_retry(write_id))?;
+    if outcome.result.is_pending() {
+        let result = outcome.result;
+        return Err(anyhow!("id {id} is {result}, and has moved no money yet"))
+            .context(describe_retry(write_id));
+    }
     ensure!(
-        matches!(
-            outcome.result,
-            ResultCode::Ok | ResultCode::Offered | ResultCode::Queued
-        ),
+        outcome.result == ResultCode::Ok,
         "the ledger rejected id {id}: {}",
         outcome.result
     );

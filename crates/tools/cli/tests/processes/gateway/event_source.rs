@@ -68,3 +68,14 @@ fn let_an_event_source_reconnect_while_too_many_streams_are_open() {
         "text={text}"
     );
 }
+
+#[test]
+fn confirm_no_feed_without_a_position() {
+    let cluster = TestCluster::init_cluster("");
+    let gateway = Gateway::start_gateway(&cluster, 2, "--timeout 1");
+    std::thread::scope(|scope| {
+        scope.spawn(|| assert_eq!(gateway.send_get("/v1/feed").status(), 504));
+        let text = String::from_iter(open_event_source(&gateway, "").take(20));
+        assert!(text.contains("event: error"), "text={text}");
+    });
+}

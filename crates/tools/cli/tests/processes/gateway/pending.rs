@@ -51,10 +51,12 @@ fn report_the_end_of_an_offer() {
                     "{result:?}"
                 );
             }
-            assert_eq!(
-                results[0].exit_code,
-                Some((expected == ResultCode::AlreadyRefused).into())
-            );
+            let exit_code = match expected {
+                ResultCode::Ok => 0,
+                ResultCode::Offered => 3,
+                _ => 1,
+            };
+            assert_eq!(results[0].exit_code, Some(exit_code));
             let outcome = block_on(payer.send_payment(payment.clone())).unwrap();
             assert_eq!(outcome.result, expected);
         };
@@ -128,5 +130,12 @@ fn report_the_end_of_a_queued_transfer() {
         gateway.post_json("/v1/transfers", &queued).0 == 200
     });
     expect_state(200, "ok", 0, "ACSC", "has already applied");
+    let lookup = gateway.get_json(&format!("/v1/transfers/{ID}")).1;
+    let statement = gateway.get_json("/v1/accounts/1/statement").1;
+    let entry = &statement["first_page"]["entries"][1];
+    assert_eq!(
+        [&lookup["end_record_index"], &lookup["ended_at"]],
+        [&entry["record_index"], &entry["executed_at"]]
+    );
     assert_eq!(cluster.read_balance(2), "2500000000.00");
 }

@@ -91,7 +91,7 @@ fn settle_a_cycle_and_a_scheduled_transfer_through_a_restart() {
         format_future_time(3600)
     );
     assert_eq!(
-        cluster.run_command(&closing).expect_success()["result"],
+        cluster.run_command(&closing).expect_pending()["result"],
         "queued"
     );
     for transfer in [&transfers[0], &scheduled] {
@@ -139,10 +139,10 @@ fn report_the_end_of_a_queued_transfer_in_repeats_and_lookups() {
         let transfer = format!(
             "transfer --from {account} --to 2 --amount {UNFUNDED_AMOUNT} --queue-until {expires_at}"
         );
-        let report = run_command(&transfer).expect_success();
+        let report = run_command(&transfer).expect_pending();
         let id = report["id"].as_str().unwrap().to_owned();
         let repeat = format!("{transfer} --id {id}");
-        assert_eq!(run_command(&repeat).expect_success()["result"], "queued");
+        assert_eq!(run_command(&repeat).expect_pending()["result"], "queued");
         (id, repeat)
     });
     let look_up = |id: &str| run_command(&format!("lookup {id}")).expect_success()["result"].take();

@@ -28,7 +28,7 @@ fn carry_a_payment_to_the_payee_and_back_with_commands() {
         "answer"
     );
 
-    let offer = send(&format!("--to-bank 2 --answer-timeout 60 {details}")).expect_success();
+    let offer = send(&format!("--to-bank 2 --answer-timeout 60 {details}")).expect_pending();
     assert_eq!(offer["result"], "offered");
     let target = format!("{} --from-bank 1", offer["id"].as_str().unwrap());
     run_as(2, "payment key rotate").expect_success();
@@ -74,6 +74,14 @@ fn carry_a_payment_to_the_payee_and_back_with_commands() {
     )
     .expect_success();
     assert_eq!(payment["return_id"], returns[0]["id"]);
+    let entry = run_as(1, "statement 1").expect_success()["entries"][0].take();
+    let lookup = run_as(1, &format!("lookup {}", offer["id"].as_str().unwrap())).expect_success();
+    for answer in [&payment, &lookup] {
+        assert_eq!(
+            [&answer["end_record_index"], &answer["ended_at"]],
+            [&entry["record_index"], &entry["executed_at"]]
+        );
+    }
     run_as(
         1,
         &format!(
@@ -95,7 +103,7 @@ fn carry_a_payment_to_the_payee_and_back_with_commands() {
         expected_details.to_string(),
     )
     .unwrap();
-    let offer = send("--to-bank 2 --answer-timeout 60 --details details.json").expect_success();
+    let offer = send("--to-bank 2 --answer-timeout 60 --details details.json").expect_pending();
     let target = format!("{} --from-bank 1", offer["id"].as_str().unwrap());
     run_as(2, &format!("payment reject {target} --reason AC04")).expect_success();
     run_as(2, &format!("payment accept {target}")).expect_failure("it is refused");
@@ -125,4 +133,42 @@ fn carry_a_payment_to_the_payee_and_back_with_commands() {
             .contains("encryption-*.key"),
         "{payment}"
     );
+}
+
+/// Bank 1 pays from a machine that has missed the rotation of its encryption key.
+#[test]
+fn encrypt_the_copy_of_the_payer_to_its_listed_key() {
+    let cluster = TestCluster::start_cluster("");
+    let directory = cluster.directory.get_bank_directory(1);
+    let stale_directory = directory.with_file_name("stale");
+    fs::create_dir(&stale_directory).unwrap();
+    for name in ["bank.key", "bank.toml"] {
+        fs::copy(directory.join(name), stale_directory.join(name)).unwrap();
+    }
+    let run_in = |name: &str, arguments: &str| {
+        let result = cluster.run_command(&format!("{arguments} --config {name}/bank.toml"));
+        result.expect_success()
+    };
+    run_in("bank-1", "payment key rotate");
+    let transfer = "transfer --from 1 --to 2 --to-bank 2 --amount 1 --remittance Rent";
+    let id = run_in("stale", transfer)["id"].take();
+    let lookup = format!("payment get {} --from-bank 1", id.as_str().unwrap());
+    for (name, is_readable) in [("bank-1", true), ("bank-2", true), ("stale", false)] {
+        let payment = run_in(name, &lookup);
+        assert_eq!(payment["details"].is_object(), is_readable, "{payment}");
+        run_in(
+            name,
+            &format!(
+                "statement {} --output rows.csv",
+                1 + u8::from(name == "bank-2")
+            ),
+        );
+        let rows = cluster.read_file("rows.csv");
+        let expected = if is_readable {
+            "Rent"
+        } else {
+            "[details unavailable: "
+        };
+        assert!(rows.contains(expected), "{rows}");
+    }
 }

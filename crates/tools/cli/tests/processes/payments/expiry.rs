@@ -3,11 +3,13 @@
 use std::fs;
 
 use futures_util::future::join;
+use heronfield_client::WriteId;
 use heronfield_client::payments::PaymentError;
-use heronfield_protocol::{PaymentState, ReceivingMode, ResultCode};
+use heronfield_protocol::{Command, PaymentState, ReceivingMode, ResultCode, Timestamp};
 use pollster::block_on;
 
 use super::{build_details, parse_reason, send_payments, set_debit_block};
+use crate::exactly_once::expired_ids::{delete_records, expire_records, start_cluster};
 use crate::support::{Load, TestCluster, flip_bit, wait_until};
 
 const SMALL_RETENTION: &str = "--parameter segment_record_count=256 --parameter retention_bytes=50000 --parameter min_retention_us=0";
@@ -131,4 +133,38 @@ fn refuse_a_return_beyond_the_id_window() {
         block_on(payee.get_payment_at(payment.record_index)),
         Ok(payment)
     );
+}
+
+#[test]
+fn deny_no_forgotten_uuid7_that_was_dated_before_its_own_time() {
+    let cluster = TestCluster::start_cluster(&format!(
+        "{SMALL_RETENTION} --parameter id_retention_us=1 --parameter id_span_segment_count=1"
+    ));
+    let WriteId { id, created_at } = WriteId::generate_unique();
+    let created_at = Timestamp(created_at.0 - 700_000);
+    let write = WriteId { id, created_at }.build_write(Command::Marker);
+    block_on(cluster.connect_bank(1).execute_operation(write)).unwrap();
+    let run_command = |name| cluster.run_command(&format!("{name} {id} --config bank-1/bank.toml"));
+    wait_until("the id has left the window", || {
+        expire_records(&cluster);
+        run_command("lookup").exit_code != Some(0)
+    });
+    for result in ["lookup", "receipt get"].map(run_command) {
+        assert_eq!(result.expect_failure("too_old").exit_code, Some(3));
+    }
+}
+
+#[test]
+fn report_an_unknown_outcome_for_a_payment_whose_record_is_gone() {
+    let mut cluster = start_cluster("discard");
+    let key = send_payments(&cluster.connect_bank(1), 0..1, ResultCode::Ok)[0];
+    delete_records(&mut cluster);
+    for name in ["accept", "return", "get"] {
+        let command = format!(
+            "payment {name} {} --from-bank 1 --config bank-2/bank.toml",
+            key.id
+        );
+        let result = cluster.run_command(&command);
+        assert_eq!(result.expect_failure("too_old").exit_code, Some(3));
+    }
 }

@@ -35,6 +35,13 @@ impl CommandResult {
         self.parse_json()
     }
 
+    /// Asserts the exit code of a payment that has not ended, and returns the JSON result.
+    #[track_caller]
+    pub fn expect_pending(&self) -> Value {
+        assert_eq!(self.exit_code, Some(3), "{self:#?}");
+        self.expect_failure("has moved no money yet").parse_json()
+    }
+
     /// Asserts an error exit, not a panic, with `expected_message` on standard error.
     #[track_caller]
     pub fn expect_failure(&self, expected_message: &str) -> &Self {

@@ -3,8 +3,8 @@
 use std::path::Path;
 
 use heronfield_consensus_stage::{
-    ConsensusConfig, ConsensusSetup, OrderingAction, OrderingInput, OrderingStage, WalCommand,
-    WalStage, create_voting_record,
+    ConsensusConfig, ConsensusSetup, OrderingAction, OrderingInput, OrderingStage, VotingRecord,
+    WalCommand, WalStage, create_voting_record,
 };
 use heronfield_pipeline::StateCommand;
 use heronfield_protocol::{
@@ -55,7 +55,7 @@ impl Replica {
             disk.mount_file_system(),
             Path::new(WAL_PATH),
             WAL_CONFIG,
-            &keys.committee,
+            &VotingRecord::new_unused(&keys.committee),
         )
         .expect("the disk has no faults");
         Self::start_process(keys, index, disk, StateModel::default(), now)

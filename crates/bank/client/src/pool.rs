@@ -103,7 +103,7 @@ impl ClientPool {
         let targets = ReplicaTargets::new(config, &self.0.genesis, key.clone(), session_id)?;
         self.0
             .follower
-            .add_key_file(&config.key_file, &config.genesis_file);
+            .add_key_file(&config.key_file, &config.genesis_file)?;
         let committee = self.get_current_committee();
         let keyring = Keyring::new(&config.key_file, config.bank_id, key.get_local_key());
         let session = Box::new(
@@ -173,7 +173,7 @@ impl ClientPool {
         self.0.follower.get_committee()
     }
 
-    pub(crate) fn get_follower(&self) -> &EpochFollower {
+    pub(crate) fn get_follower(&self) -> &Arc<EpochFollower> {
         &self.0.follower
     }
 

@@ -1,5 +1,6 @@
 //! The replica set and its quorum sizes.
 
+mod new_voters;
 mod observers;
 mod succession;
 

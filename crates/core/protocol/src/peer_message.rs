@@ -5,8 +5,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::view_start::{ReportMessage, ViewStart};
 use crate::{
     Block, BlockRef, Certificate, Checkpoint, Commit, Digest, Epoch, EpochProof, Evidence,
-    FastVote, Height, InlineRequests, Prepare, Request, Signed, SignedStatement, StableCertificate,
-    Suspect, Timeout, TimeoutCertificate, TimeoutMessage, Timestamp, View,
+    FastVote, Height, InlineRequests, Prepare, ReplicaIndex, Request, Signed, SignedStatement,
+    StableCertificate, Suspect, Timeout, TimeoutCertificate, TimeoutMessage, Timestamp, View,
 };
 
 /// The largest encoded [`PeerMessage`].
@@ -112,6 +112,26 @@ pub enum PeerMessage {
     Epoch(Epoch),
     /// The proof that ends the receiver's epoch.
     EpochProof(Box<EpochProof>),
+    /// A new voter asks the receiver to witness its first use. Only an epoch with rules 5 has this and the next message.
+    FirstUseClaim {
+        /// The epoch in which the sender's key is new.
+        epoch: Epoch,
+        /// A random number from the sender's voting record.
+        nonce: u64,
+    },
+    /// Answers [`Self::FirstUseClaim`].
+    FirstUse(FirstUse),
+}
+
+/// What a witness has stored of the first use of a new voter's key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FirstUse {
+    /// The epoch in which the key is new.
+    pub epoch: Epoch,
+    /// The new voter.
+    pub replica: ReplicaIndex,
+    /// The nonce of its first claim; `None` if the witness has lost its voting record in this epoch.
+    pub nonce: Option<u64>,
 }
 
 /// A block of the sender's view. It carries no new signature, so it leaves before the leader's WAL

@@ -3,7 +3,7 @@
 //! A signature counts only in its epoch, so the next record starts without votes. What it must keep is whether the key
 //! may have signed in the next epoch already, and forgotten that.
 
-use heronfield_protocol::{Committee, Epoch};
+use heronfield_protocol::{Committee, Epoch, ReplicaIndex};
 
 use crate::VotingRecord;
 
@@ -27,8 +27,13 @@ impl VotingRecord {
     /// Returns the record that continues this one in the epoch of `committee`. It is stored with its first signature.
     ///
     /// A fence below the first view of an epoch was learned before the seal had committed, so the loss preceded that
-    /// epoch. Any other loss may include signatures of the new epoch, and needs a fence from its members.
-    pub fn enter_epoch(&self, committee: &Committee) -> Result<Self, EpochRefusal> {
+    /// epoch. Any other loss may include signatures of the new epoch, and needs a fence from its members. So does the
+    /// record of a `replica` whose key has become a voter's, unless it [claims its first use](crate::FirstUseClaim).
+    pub fn enter_epoch(
+        &self,
+        committee: &Committee,
+        replica: ReplicaIndex,
+    ) -> Result<Self, EpochRefusal> {
         let epoch = self.get_epoch();
         if epoch == committee.get_epoch() {
             return Ok(self.clone());
@@ -42,6 +47,12 @@ impl VotingRecord {
             .map_or(self.get_view(), |block| block.view);
         if first_view.precedes_reset_of(last_view) {
             return Err(EpochRefusal::OlderReset(next.get_epoch()));
+        }
+        let mut entered = committee
+            .list_committees()
+            .take_while(|entered| entered.get_epoch() > epoch);
+        if entered.any(|entered| entered.requires_first_use(replica)) {
+            return Ok(Self::new_lost(committee));
         }
         Ok(match self.covers_view(first_view) {
             true => Self::new_unused(committee),

@@ -13,6 +13,7 @@
 
 mod compat;
 mod epochs;
+mod first_use;
 mod pending_record;
 mod record;
 mod signer;
@@ -24,6 +25,7 @@ mod vote;
 mod tests;
 
 pub use epochs::EpochRefusal;
+pub use first_use::FirstUseClaim;
 pub use pending_record::{DurableLog, PendingRecord};
 pub use record::VotingRecord;
 pub use signer::{Anchor, RuleViolation, Signer};

@@ -47,6 +47,8 @@ pub(crate) enum Withheld {
         view_proof: Option<TimeoutCertificate>,
     },
     Checkpoint(Checkpoint),
+    /// A message without a signature that states what the record holds.
+    Unsigned(PeerMessage),
 }
 
 /// A snapshot of the voting record, with the statements that it is the first to cover.
@@ -122,6 +124,7 @@ impl Identity {
                 high_certificate,
                 view_proof,
             })),
+            Withheld::Unsigned(message) => message,
             Withheld::Checkpoint(checkpoint) => {
                 PeerMessage::Checkpoint(self.sign_statement(checkpoint))
             }

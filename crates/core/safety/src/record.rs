@@ -7,6 +7,8 @@ use heronfield_protocol::{
     Statement, Suspect, Timeout, TimeoutCertificate, View,
 };
 
+use crate::first_use::WitnessedNonces;
+
 /// Whether the record covers every signature that the key has made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Coverage {
@@ -16,6 +18,10 @@ pub(crate) enum Coverage {
     Lost,
     /// Some were forgotten, all in views at or below this fence.
     AboveFence(View),
+    /// Like `Lost`, and the key has claimed its first use with this nonce. Only an epoch with rules 5 has this.
+    Claimed(u64),
+    /// Like `Complete`, with the claims that the replica has witnessed. Only an epoch with rules 5 has this.
+    Witnessed(WitnessedNonces),
 }
 
 /// The durable state of a [`crate::Signer`]. Every WAL append holds a whole copy.
@@ -40,7 +46,7 @@ pub struct VotingRecord {
 }
 
 impl VotingRecord {
-    /// Returns the record of a key that has never signed. Only initialization may use it.
+    /// Returns the record of a key that has never signed in the epoch. Only the founding of a network may use it.
     pub fn new_unused(committee: &Committee) -> Self {
         Self {
             coverage: Coverage::Complete,
@@ -107,7 +113,7 @@ impl VotingRecord {
 
     /// Returns whether signatures were forgotten and the fence is still unknown.
     pub fn is_lost(&self) -> bool {
-        self.coverage == Coverage::Lost
+        matches!(self.coverage, Coverage::Lost | Coverage::Claimed(_))
     }
 
     /// Returns whether the key may have made forgotten signatures in the view of the high certificate or
@@ -124,8 +130,8 @@ impl VotingRecord {
     /// Returns whether the record covers every signature made in `view`.
     pub(crate) fn covers_view(&self, view: View) -> bool {
         match self.coverage {
-            Coverage::Complete => true,
-            Coverage::Lost => false,
+            Coverage::Complete | Coverage::Witnessed(_) => true,
+            Coverage::Lost | Coverage::Claimed(_) => false,
             Coverage::AboveFence(fence) => view > fence,
         }
     }

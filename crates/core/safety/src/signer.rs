@@ -6,6 +6,7 @@
 //! them, and so it extends the commit.
 
 mod fast_votes;
+mod first_use;
 
 use std::sync::Arc;
 

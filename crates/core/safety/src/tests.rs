@@ -1,5 +1,6 @@
 mod epochs;
 mod fast_votes;
+mod first_use;
 
 use heronfield_protocol::view_start::*;
 use heronfield_protocol::*;

@@ -16,12 +16,12 @@ mod wal_stage;
 pub use heronfield_consensus::{
     ConsensusConfig, ConsensusSetup, InvalidSetting, VerificationJob, VerificationResult,
 };
-pub use heronfield_safety::EpochRefusal;
+pub use heronfield_safety::{EpochRefusal, FirstUseClaim, VotingRecord};
 pub use observer_stage::ObserverStage;
 pub use ordering_interface::{OrderingAction, OrderingInput};
 pub use ordering_stage::{EpochStage, OrderingStage};
 pub use role_stage::RoleStage;
 pub use wal_stage::{
     Persisted, RecoveredLog, WalCommand, WalStage, WalStageError, create_voting_record,
-    encode_unused_record,
+    encode_first_append,
 };

@@ -2,7 +2,7 @@
 //! signs nothing.
 //!
 //! An observer stores the sealed state before it leaves an epoch, as a voter does. So one that the next epoch promotes
-//! continues with its state loaded. Its voting record stays as `replica join` has created it until then.
+//! continues with its state loaded. Like any new voter, it then claims the first use of its key.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;

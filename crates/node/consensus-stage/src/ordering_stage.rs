@@ -8,6 +8,7 @@
 
 mod catch_up;
 mod epoch_stage;
+mod first_use;
 mod peer_epochs;
 mod slow_syncs;
 mod status;
@@ -28,6 +29,7 @@ use heronfield_protocol::{
 
 use self::catch_up::CatchUp;
 pub use self::epoch_stage::EpochStage;
+use self::first_use::FirstUses;
 use self::slow_syncs::SlowSyncs;
 use self::storage_lag::StorageLag;
 use self::sync_stall::SyncStall;
@@ -46,6 +48,7 @@ pub struct OrderingStage {
     config: ConsensusConfig,
     consensus: Consensus,
     handshake: Handshake,
+    first_uses: FirstUses,
     /// `None` while the state is loading or being transferred.
     feed: Option<ExecutionFeed>,
     is_ready: bool,
@@ -74,11 +77,12 @@ impl OrderingStage {
     pub fn new(setup: ConsensusSetup, log: RecoveredLog, nonce: u64, now: Now) -> Self {
         let (index, config) = (setup.index, setup.config);
         let is_record_lost = log.record.is_lost();
-        let consensus = Consensus::new(setup, log.record, log.entry, now);
+        let mut consensus = Consensus::new(setup, log.record, log.entry, now);
         Self {
             index,
             config,
             handshake: Handshake::new(index, consensus.get_committee(), nonce, is_record_lost),
+            first_uses: FirstUses::new(&mut consensus, nonce),
             consensus,
             feed: None,
             is_ready: false,
@@ -106,9 +110,12 @@ impl OrderingStage {
             OrderingInput::PeerConnected(peer) => {
                 self.consensus.handle_connection(peer, now);
                 self.handshake.send_request(peer, &mut self.consensus);
+                self.first_uses.repeat_claim();
             }
             OrderingInput::PeerDisconnected(peer) => self.consensus.handle_disconnection(peer, now),
             OrderingInput::Persisted(mut persisted) => {
+                self.first_uses
+                    .record_released(&persisted.messages, now.monotonic);
                 persisted.messages.append(&mut persisted.suspects);
                 self.consensus
                     .handle_persisted(persisted.messages, persisted.byte_count, now);
@@ -130,9 +137,11 @@ impl OrderingStage {
     /// Runs the timers, votes, commits, and appends the resulting work to `actions`.
     pub fn flush_actions(&mut self, now: Now, actions: &mut Vec<OrderingAction>) {
         self.announce_reset(actions);
-        if self
-            .handshake
-            .advance_handshake(&mut self.consensus, now.monotonic)
+        self.first_uses.flush_messages(now.monotonic, actions);
+        if self.first_uses.get_unanswered_claim().is_none()
+            && self
+                .handshake
+                .advance_handshake(&mut self.consensus, now.monotonic)
         {
             self.complete_handshake();
         }
@@ -211,6 +220,35 @@ impl OrderingStage {
     }
 
     fn handle_message(&mut self, sender: ReplicaIndex, message: PeerMessage, now: Now) {
+        match message {
+            PeerMessage::FirstUseClaim { nonce, .. } => {
+                self.first_uses
+                    .handle_claim(sender, nonce, &mut self.consensus)
+            }
+            PeerMessage::FirstUse(answer) => {
+                if self
+                    .first_uses
+                    .handle_answer(sender, answer, &mut self.consensus)
+                {
+                    tracing::info!(
+                        "the witnesses have recorded the first use of the consensus key"
+                    );
+                    self.restart_handshake();
+                }
+            }
+            message => self.handle_consensus_message(sender, message, now),
+        }
+    }
+
+    /// Asks the peers again, because what their answers must show depends on whether the record is lost.
+    fn restart_handshake(&mut self) {
+        let (nonce, consensus) = (self.handshake.get_nonce().wrapping_add(1), &self.consensus);
+        let is_record_lost = consensus.get_record().is_lost();
+        self.handshake =
+            Handshake::new(self.index, consensus.get_committee(), nonce, is_record_lost);
+    }
+
+    fn handle_consensus_message(&mut self, sender: ReplicaIndex, message: PeerMessage, now: Now) {
         match self.consensus.handle_message(sender, message, now) {
             Some(HandshakeEvent::Answered {
                 nonce,
@@ -219,9 +257,8 @@ impl OrderingStage {
             Some(HandshakeEvent::LossDetected) => {
                 tracing::warn!(peer = %sender, "a peer holds a signature that the voting record lacks");
                 // The fence must cover this process's own signatures, so earlier answers do not count.
-                let nonce = self.handshake.get_nonce().wrapping_add(1);
-                self.handshake =
-                    Handshake::new(self.index, self.consensus.get_committee(), nonce, true);
+                self.restart_handshake();
+                self.first_uses.discard_withheld_answers();
                 self.update_readiness(now);
             }
             None => {}
@@ -246,6 +283,7 @@ impl OrderingStage {
         let fence = self.consensus.compute_fence();
         tracing::info!(%fence, "completed the start-up handshake");
         self.consensus.complete_handshake(fence);
+        self.first_uses.end_claim();
         // A state that was ready has met the requirement of an earlier handshake and has executed
         // every block since. The next certificate that it can match may need this replica's votes.
         if !self

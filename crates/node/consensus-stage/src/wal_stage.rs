@@ -10,7 +10,7 @@ use std::sync::Arc;
 use heronfield_consensus::LogEntry;
 use heronfield_protocol::encoding::encode_into;
 use heronfield_protocol::{
-    BlockRef, Committee, DecodeError, Height, PeerMessage, decode_value, encode_value,
+    BlockRef, Committee, DecodeError, Height, PeerMessage, ReplicaIndex, decode_value, encode_value,
 };
 use heronfield_safety::{DurableLog, EpochRefusal, PendingRecord, VotingRecord};
 use heronfield_storage::{FileSystem, Wal, WalConfig, WalError, WalRecovery};
@@ -91,9 +91,13 @@ pub struct RecoveredLog {
 }
 
 impl RecoveredLog {
-    /// Continues in the epoch of `committee`. The blocks and votes of an earlier one are dropped.
-    pub fn enter_epoch(&mut self, committee: &Committee) -> Result<(), EpochRefusal> {
-        let record = self.record.enter_epoch(committee)?;
+    /// Continues as `replica` in the epoch of `committee`. The blocks and votes of an earlier one are dropped.
+    pub fn enter_epoch(
+        &mut self,
+        committee: &Committee,
+        replica: ReplicaIndex,
+    ) -> Result<(), EpochRefusal> {
+        let record = self.record.enter_epoch(committee, replica)?;
         if record.get_epoch() != self.record.get_epoch() {
             self.entry = LogEntry::default();
         }
@@ -107,24 +111,19 @@ impl RecoveredLog {
     }
 }
 
-/// Creates the WAL of a replica whose key has never signed. Only initialization may call this.
+/// Creates the WAL of a founder of a network, with `record`. Only initialization may call this.
 pub fn create_voting_record(
     file_system: Arc<dyn FileSystem>,
     directory: &Path,
     config: WalConfig,
-    committee: &Committee,
+    record: &VotingRecord,
 ) -> Result<(), WalError> {
-    let first_append = encode_unused_record(committee);
-    Wal::create_log(file_system, directory, config, &first_append).map(drop)
+    Wal::create_log(file_system, directory, config, &encode_first_append(record)).map(drop)
 }
 
-/// Returns the only append of a WAL that [`create_voting_record`] has created.
-pub fn encode_unused_record(committee: &Committee) -> Vec<u8> {
-    encode_value(&(
-        APPEND_TAG,
-        VotingRecord::new_unused(committee),
-        LogEntry::default(),
-    ))
+/// Returns the only append of a new WAL with `record`.
+pub fn encode_first_append(record: &VotingRecord) -> Vec<u8> {
+    encode_value(&(APPEND_TAG, record, LogEntry::default()))
 }
 
 fn decode_append(mut bytes: &[u8]) -> Result<(VotingRecord, LogEntry), WalStageError> {
@@ -195,7 +194,7 @@ impl WalStage {
             }
             WalRecovery::Lost(loss) => {
                 tracing::warn!(%loss, "the voting record is lost");
-                let first_append = encode_value(&(APPEND_TAG, &log.record, &log.entry));
+                let first_append = encode_first_append(&log.record);
                 positions.push_back(ChainPosition::default());
                 Wal::create_log(file_system, directory, config, &first_append)?
             }
@@ -239,6 +238,12 @@ impl WalStage {
             command_count,
             byte_count: command.byte_count,
         })
+    }
+
+    /// Appends and syncs the changed `record` of a stopped replica.
+    pub fn store_record(&mut self, record: &VotingRecord) -> Result<(), WalError> {
+        self.build_append(&LogEntry::default())
+            .append_and_sync(record)
     }
 
     /// Returns the append that stores `entry` with a voting record.

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use heronfield_consensus_stage::{create_voting_record, encode_unused_record};
+use heronfield_consensus_stage::{VotingRecord, create_voting_record, encode_first_append};
 use heronfield_files::{create_private_directories, restrict_directory, transfer_empty_directory};
 use heronfield_protocol::Committee;
 use heronfield_storage::{
@@ -17,12 +17,17 @@ use crate::{ReplicaConfig, ReplicaError};
 /// The longest that a start waits for the archive, which may be a network mount.
 const RESTRICTION_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Creates the data directory of a new replica, with the empty voting record that nothing else
-/// creates. The directory stays locked until the result is dropped.
+/// Creates the data directory of a founder. Its voting record is lost unless `is_key_unused`.
+/// The directory stays locked until the result is dropped.
 pub fn initialize_data_directory(
     config: &ReplicaConfig,
     committee: &Committee,
+    is_key_unused: bool,
 ) -> Result<DataDirectory, ReplicaError> {
+    let record = match is_key_unused {
+        true => VotingRecord::new_unused(committee),
+        false => VotingRecord::new_lost(committee),
+    };
     let (file_system, identity) = (Arc::new(OsFileSystem), build_identity(config, committee));
     verify_required_mounts(config).map_err(DataDirectoryError::from)?;
     prepare_top_directory(config);
@@ -30,28 +35,40 @@ pub fn initialize_data_directory(
         &*file_system,
         &config.data_directory,
         identity,
-        &encode_unused_record(committee),
+        &encode_first_append(&record),
     )?;
 
     create_voting_record(
         file_system,
         &directory.get_wal_path(),
         config.wal.build_config(),
-        committee,
+        &record,
     )
     .map_err(ReplicaError::WalCreation)?;
     build_volume_markers(config).iter().for_each(record_mount);
     Ok(directory)
 }
 
-/// Fails if [`initialize_data_directory`] would refuse the contents of `path`. Changes nothing.
+/// Fails if `path` holds more than an interrupted [`initialize_data_directory`] leaves. Returns the `is_key_unused` of
+/// that call, if it has written the voting record. Changes nothing.
 pub fn verify_unused_directory(
     path: &Path,
     committee: &Committee,
-) -> Result<(), DataDirectoryError> {
-    match path.exists() {
-        true => DataDirectory::verify_unused(&OsFileSystem, path, &encode_unused_record(committee)),
-        false => Ok(()),
+) -> Result<Option<bool>, DataDirectoryError> {
+    if !path.exists() {
+        return Ok(None);
+    }
+    let records = [VotingRecord::new_unused, VotingRecord::new_lost];
+    match records.map(|create_record| {
+        DataDirectory::verify_unused(
+            &OsFileSystem,
+            path,
+            &encode_first_append(&create_record(committee)),
+        )
+    }) {
+        [Err(error), Err(_)] => Err(error),
+        [Ok(()), Ok(())] => Ok(None),
+        [unused_result, _] => Ok(Some(unused_result.is_ok())),
     }
 }
 

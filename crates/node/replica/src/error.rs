@@ -34,11 +34,13 @@ pub enum ReplicaError {
     )]
     UnappliedReset(u64),
     #[error(
-        "cannot continue: {0}; `heronfield status --config replica.toml` fetches missing proofs"
+        "cannot continue: {0}; start a replica that has the proofs, or copy its epochs.json beside the keys"
     )]
     Epoch(#[from] heronfield_consensus_stage::EpochRefusal),
     #[error("cannot read or store the epoch proofs: {0}")]
     EpochFile(StateError),
+    #[error(transparent)]
+    SavedProofs(io::Error),
     #[error("state stage {stage_name} failed: {cause}")]
     State {
         stage_name: &'static str,

@@ -25,6 +25,7 @@ mod config;
 mod data_directory;
 mod dial_options;
 mod error;
+mod first_use;
 mod heap_reserve;
 mod monitoring;
 mod peer_table;
@@ -40,6 +41,7 @@ pub use config::{ArchivePolicy, ConfigError, ReplicaAddress, ReplicaConfig, Repl
 pub use data_directory::{initialize_data_directory, open_data_directory, verify_unused_directory};
 pub use dial_options::list_dial_options;
 pub use error::ReplicaError;
+pub use first_use::claim_first_use;
 pub use heap_reserve::HeapReserve;
 pub use process::run_replica;
 pub use runtime::{Environment, Replica};

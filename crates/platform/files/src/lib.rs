@@ -5,6 +5,7 @@
 mod descriptor;
 mod output_file;
 mod permissions;
+mod state_directory;
 mod sync;
 
 use std::path::Path;
@@ -15,6 +16,7 @@ pub use permissions::{
     create_private_file, create_temporary_directory, restrict_directory, restrict_files,
     transfer_empty_directory,
 };
+pub use state_directory::{find_state_directory, list_state_directories};
 pub use sync::{defer_syncs, sync_file_system};
 
 /// Returns the directory that holds `path`.

@@ -1,17 +1,17 @@
 //! How a replica, a bank or a command finds the present replicas from the unchanged genesis file.
 //!
 //! Epoch proofs verify themselves, so they may come from any listener. Each party saves those that it has verified
-//! beside its key, and so never again trusts the keys that they retire.
+//! beside its key or in `$STATE_DIRECTORY`, and so never again trusts the keys that they retire.
 
 mod readiness;
 mod trust;
 
 use std::collections::BTreeSet;
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::Duration;
 
-use heronfield_files::{Access, replace_file};
+use heronfield_files::{Access, find_state_directory, list_state_directories, replace_file};
 use heronfield_protocol::status::{ArchiveStatus, DetailsStatus};
 use heronfield_protocol::{
     Committee, Epoch, EpochProof, Member, ReplicaIndex, ReplicaStatus, decode_value, encode_value,
@@ -69,46 +69,48 @@ fn resolve_member_locations(members: &[Member], configured: &[Location]) -> Vec<
     }))
 }
 
-/// Returns the file in which the holder of `key_file` saves the proofs.
-pub fn get_saved_path(key_file: &Path) -> PathBuf {
-    key_file.with_file_name(SAVED_FILE_NAME)
-}
-
 /// Follows the proofs in the JSON file `path` from `committee`.
 pub fn read_proof_file(path: &Path, committee: &Committee) -> io::Result<Committee> {
     let proofs: Vec<EpochProof> = serde_json::from_slice(&std::fs::read(path)?)?;
     Ok(committee.follow_proofs(&proofs)?)
 }
 
-/// Returns the newest committee that `committee` and the proofs beside `key_file` show. The replicas can supply
-/// the proofs again, so a file that cannot be used is only reported.
+/// Returns the newest committee that `committee` and the proofs that the holder of `key_file` has saved show. The replicas
+/// can supply the proofs again, so a file that cannot be used is only reported.
 pub fn read_saved_committee(key_file: &Path, committee: &Committee) -> Committee {
-    let path = get_saved_path(key_file);
-    read_proof_file(&path, committee).unwrap_or_else(|error| {
-        if error.kind() != io::ErrorKind::NotFound {
-            tracing::warn!(%error, path = %path.display(), "ignoring the saved epoch proofs");
-        }
-        committee.clone()
+    let directories = list_state_directories(key_file).into_iter();
+    directories.fold(committee.clone(), |committee, directory| {
+        let path = directory.join(SAVED_FILE_NAME);
+        read_proof_file(&path, &committee).unwrap_or_else(|error| {
+            if error.kind() != io::ErrorKind::NotFound {
+                tracing::warn!(%error, path = %path.display(), "ignoring the saved epoch proofs");
+            }
+            committee
+        })
     })
 }
 
-/// Saves the proofs of `committee` beside `key_file`, unless a later epoch is saved. That directory may be read-only,
-/// so a failure is only reported.
-pub fn save_committee(key_file: &Path, committee: &Committee) {
-    let (path, proofs) = (
-        get_saved_path(key_file),
-        committee.list_proofs_since(Epoch(0)),
-    );
-    if proofs.is_empty()
-        || read_proof_file(&path, committee)
-            .is_ok_and(|saved| saved.get_epoch() > committee.get_epoch())
-    {
-        return;
+/// Saves the proofs of `committee` in the [state directory](find_state_directory) of `key_file`, unless they or later ones
+/// are saved there. It fails without such a directory, even in epoch 0.
+pub fn save_committee(key_file: &Path, committee: &Committee) -> io::Result<()> {
+    let path = find_state_directory(key_file)?.join(SAVED_FILE_NAME);
+    let proofs = committee.list_proofs_since(Epoch(0));
+    let is_saved = |bytes: Vec<u8>| {
+        serde_json::from_slice::<Vec<EpochProof>>(&bytes).is_ok_and(|saved| {
+            let newest = committee.follow_proofs(&saved);
+            saved == proofs || newest.is_ok_and(|newest| newest.get_epoch() > committee.get_epoch())
+        })
+    };
+    if proofs.is_empty() || std::fs::read(&path).is_ok_and(is_saved) {
+        return Ok(());
     }
-    let text = serde_json::to_vec_pretty(&proofs).map_err(io::Error::from);
-    if let Err(error) = text.and_then(|text| replace_file(&path, Access::Public, text)) {
-        tracing::warn!(%error, path = %path.display(), "cannot save the epoch proofs");
-    }
+    replace_file(&path, Access::Public, serde_json::to_vec_pretty(&proofs)?).map_err(|error| {
+        let message = format!(
+            "cannot save the epoch proofs in {}: {error}",
+            path.display()
+        );
+        io::Error::new(error.kind(), message)
+    })
 }
 
 /// Returns the newest committee that any replica proves to follow `committee`. It asks those of each committee and
@@ -138,18 +140,18 @@ pub fn fetch_committee(
     }
 }
 
-/// Like [`fetch_committee`], and saves a later committee beside `key_file`.
+/// Like [`fetch_committee`], and saves a later committee for the holder of `key_file`.
 pub fn update_committee(
     committee: &Committee,
     configured: &[Location],
     key: &impl TlsKey,
     key_file: &Path,
-) -> Committee {
+) -> io::Result<Committee> {
     let newest = fetch_committee(committee, configured, key);
     if newest.get_epoch() > committee.get_epoch() {
-        save_committee(key_file, &newest);
+        save_committee(key_file, &newest)?;
     }
-    newest
+    Ok(newest)
 }
 
 /// Returns the replicas of `committee` that state that they are ready in its epoch, and that their archive has no gap.

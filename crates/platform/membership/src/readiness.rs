@@ -4,7 +4,8 @@
 use std::time::{Duration, Instant};
 
 use heronfield_protocol::{
-    Committee, GovernanceAction, Member, Proposal, ResultCode, RulesVersion, decode_value,
+    Committee, GovernanceAction, Member, Proposal, ReplicaIndex, ResultCode, RulesVersion,
+    decode_value,
 };
 use heronfield_signer::TlsKey;
 
@@ -43,6 +44,12 @@ pub enum ChangeRefusal {
         /// The state of each other voter.
         details: String,
     },
+    /// The new voters could never vote.
+    #[error(
+        "commits would stop for good: under rules version {0}, a new voter needs 2f+1 of the next voters to have stayed; \
+         activate rules version 5 first"
+    )]
+    NoWitnesses(RulesVersion),
     /// The next epoch could not commit.
     #[error(
         "commits would stop: {ready_count} voters of the next epoch are ready, and {quorum_size} must be; {details}. \
@@ -63,6 +70,8 @@ enum VoterState {
     /// No voter or observer of the present epoch has its consensus key and TLS key.
     New,
     Unreachable,
+    /// An observer that is promoted before rules 5. It votes only once 2f+1 other voters commit.
+    Unwitnessed,
     Running {
         is_ready: bool,
         max_rules_version: RulesVersion,
@@ -78,6 +87,9 @@ impl VoterState {
     fn find_obstacle(self, rules_version: RulesVersion) -> Option<String> {
         match self {
             Self::New => Some("has new keys".to_owned()),
+            Self::Unwitnessed => {
+                Some("is an observer, which counts only from rules version 5 on".to_owned())
+            }
             Self::Unreachable => Some("has not answered".to_owned()),
             Self::Running {
                 max_rules_version, ..
@@ -110,7 +122,7 @@ pub fn check_next_voters(
         let members = committee
             .apply_change(change)
             .map_err(ChangeRefusal::Invalid)?;
-        let states = fetch_states(&committee, &members, configured, key);
+        let mut states = fetch_states(&committee, &members, configured, key);
         let next = Committee::from_members(committee.get_cluster_id(), members);
         if let Some(rules_version) = change.rules_version {
             check_rules(&next, &states, rules_version, allowance.max_stopped_count)?;
@@ -118,6 +130,9 @@ pub fn check_next_voters(
         let rules_version = change
             .rules_version
             .unwrap_or(committee.get_rules_version());
+        if rules_version < RulesVersion::V5 {
+            exclude_new_voters(&committee, &next, &mut states)?;
+        }
         let running = states.iter().filter(|state| state.has_rules(rules_version));
         match check_quorum(&next, &states, rules_version) {
             _ if allowance.accepts_outage => break,
@@ -126,6 +141,24 @@ pub fn check_next_voters(
         }
         std::thread::sleep(POLL_INTERVAL);
         committee = fetch_committee(&committee, configured, key);
+    }
+    Ok(())
+}
+
+/// Before rules 5 no voter witnesses the first use of a key, so a new voter starts with a lost voting record.
+fn exclude_new_voters(
+    committee: &Committee,
+    next: &Committee,
+    states: &mut [VoterState],
+) -> Result<(), ChangeRefusal> {
+    let is_staying = |index: &ReplicaIndex| committee.get_key(*index) == next.get_key(*index);
+    if !next.is_quorum(next.list_replicas().filter(is_staying).count()) {
+        return Err(ChangeRefusal::NoWitnesses(committee.get_rules_version()));
+    }
+    for (index, state) in next.list_replicas().zip(states) {
+        if !is_staying(&index) && matches!(state, VoterState::Running { .. }) {
+            *state = VoterState::Unwitnessed;
+        }
     }
     Ok(())
 }
@@ -259,6 +292,25 @@ mod tests {
             "2 replicas are known to have rules version 8, and 3 must; \
              replica 1 has not answered, replica 2 has only version 7"
         );
+    }
+
+    #[test]
+    fn count_no_new_voter_before_rules_5() {
+        let build_next = |seeds: &[u8]| {
+            let keys = seeds
+                .iter()
+                .map(|&seed| SigningKey::from_seed([seed; 32]).get_public_key());
+            Committee::new(ClusterId::default(), keys.collect())
+        };
+        let (committee, mut states) = (build_committee(), [build_state(true, 8); 7]);
+        let result =
+            exclude_new_voters(&committee, &build_next(&[0, 1, 2, 3, 4, 5, 6]), &mut states);
+        assert!(matches!(result, Err(ChangeRefusal::NoWitnesses(_))));
+        let (next, states) = (build_next(&[0, 1, 2, 9]), &mut states[..4]);
+        exclude_new_voters(&committee, &next, states).unwrap();
+        assert_eq!(check_quorum(&next, states, RulesVersion(8)), Ok(()));
+        states[0] = VoterState::Unreachable;
+        assert!(check_quorum(&next, states, RulesVersion(8)).is_err());
     }
 
     #[test]

@@ -7,7 +7,9 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use heronfield_files::{Access, defer_syncs, replace_file};
+use heronfield_files::{
+    Access, defer_syncs, find_state_directory, list_state_directories, replace_file,
+};
 use heronfield_protocol::{
     Committee, Epoch, EpochConflict, EpochProof, Timestamp, decode_value, encode_value,
 };
@@ -16,6 +18,7 @@ use serde_json::{from_slice, to_vec};
 
 use crate::{Location, MAX_ANSWER_PROOF_COUNT, PROOFS_TAG, ask_for_proofs, ask_members};
 
+const FILE_NAME: &str = "epoch-confirmed.json";
 /// Operators must keep a retired key from leaking for this long, which erasing it does.
 const TRUSTING_PERIOD: Duration = Duration::from_secs(14 * 86_400);
 /// An older confirmation is renewed in the background, so that a bank in daily use never waits for one.
@@ -30,10 +33,6 @@ pub struct Confirmation {
     pub time: Timestamp,
 }
 
-fn get_path(key_file: &Path) -> PathBuf {
-    key_file.with_file_name("epoch-confirmed.json")
-}
-
 impl Confirmation {
     /// Returns what the start of the epoch of `committee` confirms. Epoch 0 starts at `genesis_time`.
     pub fn from_start(committee: &Committee, genesis_time: Timestamp) -> Self {
@@ -46,20 +45,27 @@ impl Confirmation {
         }
     }
 
-    /// Reads the confirmation beside `key_file`. The replicas can give another, so a file that cannot be used is none.
+    /// Reads the latest confirmation that the holder of `key_file` has saved. The replicas can give another, so a file
+    /// that cannot be used is none.
     pub fn read_file(key_file: &Path) -> Option<Self> {
-        let (epoch, time) = from_slice(&std::fs::read(get_path(key_file)).ok()?).ok()?;
-        Some(Self { epoch, time })
+        let read_directory = |directory: PathBuf| {
+            let (epoch, time) = from_slice(&std::fs::read(directory.join(FILE_NAME)).ok()?).ok()?;
+            Some(Self { epoch, time })
+        };
+        let saved = list_state_directories(key_file)
+            .into_iter()
+            .filter_map(read_directory);
+        saved.max_by_key(|confirmation| confirmation.time)
     }
 
-    /// Saves it beside `key_file`. That directory may be read-only, so a failure is only reported.
+    /// Saves it for the holder of `key_file`. Without the file that asks the replicas again, so a failure is only reported.
     pub fn save_file(self, key_file: &Path) {
-        let (path, text) = (
-            get_path(key_file),
-            to_vec(&(self.epoch, self.time)).unwrap_or_default(),
-        );
-        if let Err(error) = defer_syncs(|| replace_file(&path, Access::Public, text)) {
-            tracing::debug!(%error, path = %path.display(), "cannot save the confirmation of the epoch");
+        let text = to_vec(&(self.epoch, self.time)).unwrap_or_default();
+        let result = find_state_directory(key_file).and_then(|directory| {
+            defer_syncs(|| replace_file(&directory.join(FILE_NAME), Access::Public, text))
+        });
+        if let Err(error) = result {
+            tracing::debug!(%error, key_file = %key_file.display(), "cannot save the confirmation of the epoch");
         }
     }
 

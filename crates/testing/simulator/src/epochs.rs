@@ -125,7 +125,6 @@ impl Simulation {
             machine.directory_index = machine.index;
             machine.disk.wipe_contents();
             machine.has_lost_files = true;
-            machine.create_data_directory(&self.settings, &self.keys);
             (
                 machine.is_byzantine,
                 machine.behavior,
@@ -292,6 +291,7 @@ impl Simulation {
                 return simulation.complete_change(epoch, random, finish_change);
             }
             finish_change(simulation, &mut random);
+            simulation.schedule_repeated_set_ups();
             simulation.schedule_epoch_changes(simulation.pending_change_count - 1, random);
         });
     }

@@ -47,6 +47,7 @@ mod routing;
 mod schedule;
 mod scheduling;
 mod scripting;
+mod set_up;
 mod settings;
 mod settlement_bank;
 mod steady_leader;

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use heronfield_byzantine::{ByzantineBehavior, ByzantineReplica};
-use heronfield_consensus_stage::{create_voting_record, encode_unused_record};
+use heronfield_consensus_stage::{VotingRecord, create_voting_record, encode_first_append};
 use heronfield_protocol::status::DetailsStatus;
 use heronfield_protocol::{Committee, Now, ReplicaIndex, SigningKey, Timestamp};
 use heronfield_simulated_disk::{DiskSnapshot, SimulatedDisk};
@@ -129,20 +129,21 @@ impl Machine {
         std::mem::replace(&mut self.committee, committee)
     }
 
-    /// Writes the identity and an unused voting record.
-    pub fn create_data_directory(&self, settings: &Settings, keys: &ClusterKeys) {
+    /// Writes the identity and the unused voting record of a founder.
+    fn create_data_directory(&self, settings: &Settings, keys: &ClusterKeys) {
+        let record = VotingRecord::new_unused(&self.committee);
         DataDirectory::create_for_replica(
             &*self.disk.mount_file_system(),
             Path::new(DATA_PATH),
             keys.get_identity(self.directory_index),
-            &encode_unused_record(&self.committee),
+            &encode_first_append(&record),
         )
         .expect("the disk has no faults yet");
         create_voting_record(
             self.disk.mount_file_system(),
             WAL_PATH.as_ref(),
             settings.wal,
-            &self.committee,
+            &record,
         )
         .expect("the disk has no faults yet");
     }

@@ -157,7 +157,7 @@ impl Process {
         };
         let nonce = random.draw_seed();
         let state_config = build_state_config(index, &directory, settings, random);
-        let record = log.get_record().enter_epoch(committee)?;
+        let record = log.get_record().enter_epoch(committee, index)?;
         let core_count = machine
             .hardware
             .map_or(1, |hardware| hardware.core_count as usize);

@@ -268,6 +268,7 @@ impl Simulation {
         }
         for message in persisted.get_messages() {
             let Some(statement) = message.get_statement() else {
+                self.broadcast_message(machine, message);
                 continue;
             };
             tracing::debug!(?statement, "signed");

@@ -54,7 +54,7 @@ impl Simulation {
             &machine.committee,
         )
         .expect("the disk has no faults");
-        log.enter_epoch(&machine.committee)
+        log.enter_epoch(&machine.committee, machine.index)
             .expect("the machine has entered that epoch");
         (wal, log)
     }

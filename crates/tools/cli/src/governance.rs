@@ -232,7 +232,7 @@ fn sign_approval(
         || !is_operator(&committee, key.get_public_key())
         || file.verify_possession(&committee).is_err()
     {
-        committee = update_committee(&committee, &config.list_locations(), &key, &config.key_file);
+        committee = update_committee(&committee, &config.list_locations(), &key, &config.key_file)?;
     }
     ensure!(
         is_operator(&committee, key.get_public_key()),

@@ -41,7 +41,7 @@ impl TrustOptions {
             bail!("epoch_conflict: {conflict}");
         }
         let newest = saved.follow_proofs(proofs)?;
-        let trusted = match self.trusted_epoch {
+        let pinned = match self.trusted_epoch {
             None => &saved,
             Some(fingerprint) => newest.list_committees().find(|committee| committee.get_fingerprint() == fingerprint).with_context(|| {
                 format!(
@@ -51,6 +51,8 @@ impl TrustOptions {
                 )
             })?,
         };
+        // A further option must never accept more.
+        let trusted = std::cmp::max_by_key(&saved, pinned, |committee| committee.get_epoch());
         let Some(certificate) = certificate else {
             return Ok(());
         };

@@ -193,7 +193,7 @@ impl LockedReplica {
             "this replica has yet to store the state that ends epoch {stored_epoch}; run it until `status` shows the next \
              epoch on it, and report again"
         );
-        wal.1.enter_epoch(&committee)?;
+        wal.1.enter_epoch(&committee, keys.index)?;
         Ok(Self {
             index: keys.index,
             replica: StoppedReplica::new(committee, keys.index, keys.consensus_key, wal),

@@ -19,6 +19,7 @@ use heronfield_signer::Signer;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
+use crate::founding_marker::FoundingMarker;
 use crate::hsm_options::HsmOptions;
 use crate::unfinished_run::UnfinishedRun;
 
@@ -101,11 +102,11 @@ impl KeysCommand {
                 if kept_keys.operator_key.is_none() {
                     hsm.create_key_file(&directory.join(OPERATOR_KEY_NAME))?;
                 }
-                (
-                    run,
-                    Descriptor::Replica(generate_proven_keys(&directory, &kept_keys)?.into()),
-                    directory,
-                )
+                let keys = generate_proven_keys(&directory, &kept_keys)?;
+                if kept_keys.consensus_key.is_none() {
+                    FoundingMarker::create_file(&directory, keys.consensus_key)?;
+                }
+                (run, Descriptor::Replica(keys.into()), directory)
             }
             Self::Bank {
                 directory,

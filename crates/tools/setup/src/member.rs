@@ -3,6 +3,7 @@
 mod join;
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
@@ -10,9 +11,10 @@ use heronfield_client::{BankConfig, ReplicaEndpoint};
 use heronfield_console::Output;
 use heronfield_console::TextFormat;
 use heronfield_console::parsers::parse_bank_id;
-use heronfield_protocol::{BankId, Digest, Genesis, ReplicaIndex};
+use heronfield_protocol::{BankId, Committee, Digest, Genesis, ReplicaIndex, SigningKey};
 use heronfield_replica::{
-    ReplicaAddress, ReplicaConfig, initialize_data_directory, verify_unused_directory,
+    ReplicaAddress, ReplicaConfig, initialize_data_directory, query_statuses,
+    verify_unused_directory,
 };
 use heronfield_storage::OsFileSystem;
 use serde_json::json;
@@ -22,15 +24,17 @@ use super::genesis::refuse_existing_file;
 use super::genesis_entry::{
     read_bank_descriptor, verify_bank_entry, verify_replica_entry, verify_settlement_accounts,
 };
-use super::keys::{BANK_KEY_NAME, OPERATOR_KEY_NAME};
+use super::keys::{BANK_KEY_NAME, OPERATOR_KEY_NAME, TLS_KEY_NAME};
 use super::opening_state::{Prefill, compute_opening_root, write_opening_state};
 use crate::accounts_file::read_accounts;
+use crate::founding_marker::FoundingMarker;
 
 const GENESIS_NAME: &str = "genesis.json";
 const ACCOUNTS_NAME: &str = "accounts.csv";
 const REPLICA_CONFIG_NAME: &str = "replica.toml";
 const OPERATOR_CONFIG_NAME: &str = "operator.toml";
 const BANK_CONFIG_NAME: &str = "bank.toml";
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// What every member needs to join.
 #[derive(Debug, Args)]
@@ -116,7 +120,7 @@ impl JoinOptions {
     }
 }
 
-/// Writes a replica's configuration, opening state and empty voting record.
+/// Writes a replica's configuration, opening state and voting record, which is lost without a [`FoundingMarker`].
 pub fn run_replica_init(arguments: &ReplicaInitArguments, output: &Output) -> Result<()> {
     let JoinOptions {
         directory,
@@ -145,7 +149,10 @@ pub fn run_replica_init(arguments: &ReplicaInitArguments, output: &Output) -> Re
     );
     config.monitoring_address.clone_from(&arguments.monitoring);
     let data_path = directory.join(&config.data_directory);
-    verify_unused_directory(&data_path, &genesis.build_committee())?;
+    let (committee, cluster_id) = (genesis.build_committee(), genesis.compute_cluster_id());
+    let was_key_unused = verify_unused_directory(&data_path, &committee)?;
+    let marker =
+        FoundingMarker::find_unused(directory, genesis.replicas[index].consensus_key, cluster_id)?;
 
     let accounts_path = &arguments.accounts_file;
     let accounts = read_accounts(accounts_path, arguments.accounts_format.to_table_options())?;
@@ -159,18 +166,39 @@ pub fn run_replica_init(arguments: &ReplicaInitArguments, output: &Output) -> Re
         consensus_key_file: directory.join(&config.consensus_key_file),
         ..config.clone()
     };
-    let data_directory = initialize_data_directory(&data_config, &genesis.build_committee())?;
+    let is_key_unused = match was_key_unused {
+        Some(is_key_unused) => is_key_unused,
+        None => marker.is_some() && !has_network_started(&arguments.join, &committee)?,
+    };
+    let data_directory = initialize_data_directory(&data_config, &committee, is_key_unused)?;
     opening_state.link_into(&data_directory.get_state_path())?;
+    if let Some(marker) = marker {
+        marker.record_use(directory, cluster_id)?;
+    }
     // `replica.toml` prevents a repetition, so it follows the data directory, which may be unwritable.
     write_replica_configs(directory, &config, &genesis)?;
     data_directory.finish_creation(&OsFileSystem)?;
+    if !is_key_unused {
+        output.print_message(
+            "Nothing shows that the consensus key has never signed in this network, so the replica starts with a lost \
+             voting record, and votes once 2f+1 others commit. To found a network, use the directory that `keys replica` has written.",
+        );
+    }
     output.print_result(
-        &json!({ "index": index, "config_file": config_path }),
+        &json!({ "index": index, "is_record_intact": is_key_unused, "config_file": config_path }),
         format!(
             "Initialized replica {index}. Start it with:\n  heronfield replica run --config {}",
             config_path.display()
         ),
     )
+}
+
+/// Returns whether a founder shows a committed block. The marker may then be a copy, and the network does not need it.
+fn has_network_started(options: &JoinOptions, committee: &Committee) -> Result<bool> {
+    let key = SigningKey::read_file(&options.directory.join(TLS_KEY_NAME))?;
+    let addresses = options.addresses.iter().map(String::as_str);
+    let statuses = query_statuses(committee, addresses, &key, PROBE_TIMEOUT)?;
+    Ok(statuses.iter().flatten().any(|status| status.height.0 > 0))
 }
 
 /// Checks that the `root` which `accounts_path` gives is that of `genesis`.

@@ -1,4 +1,5 @@
-//! The secrets of a bank's encryption keys: one file `encryption-BANK-KEY.key` each, beside its signing key.
+//! The secrets of a bank's encryption keys: one file `encryption-BANK-KEY.key` each, beside its signing key or, if
+//! that is read-only, in `$STATE_DIRECTORY`.
 //!
 //! No file is ever changed or removed, so a rotated key still opens earlier payments. The first key derives
 //! from the signing key, so machines that share only that file agree on it. It has a file too, and so
@@ -8,7 +9,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use heronfield_files::{Access, create_file};
+use heronfield_files::{Access, create_file, find_state_directory, list_state_directories};
 use heronfield_protocol::{BankId, Digest, EncryptionKey, SigningKey};
 use hpke::kem::X25519HkdfSha256;
 use hpke::{Kem, Serializable};
@@ -35,7 +36,7 @@ impl KeyPair {
 
 /// See the module documentation.
 pub struct Keyring {
-    directory: PathBuf,
+    key_file: PathBuf,
     name_prefix: String,
     first_seed: [u8; 32],
     /// Empty until the first use.
@@ -46,11 +47,7 @@ impl Keyring {
     /// Returns the keyring of the bank whose `signing_key` is in `key_file`. Performs no I/O.
     pub fn new(key_file: &Path, bank_id: BankId, signing_key: &SigningKey) -> Self {
         Self {
-            directory: key_file
-                .parent()
-                .filter(|path| !path.as_os_str().is_empty())
-                .unwrap_or(Path::new("."))
-                .into(),
+            key_file: key_file.to_owned(),
             name_prefix: format!("encryption-{bank_id}-"),
             first_seed: Digest::hash_bytes(
                 "heronfield/encryption-seed",
@@ -71,10 +68,17 @@ impl Keyring {
         self.save_key(&KeyPair::from_seed(rand::random()))
     }
 
-    /// Returns the file of `key`.
+    /// Returns the file of `key`, or where it would be saved.
     pub fn get_key_path(&self, key: EncryptionKey) -> PathBuf {
-        self.directory
-            .join(format!("{}{key:.16}.key", self.name_prefix))
+        let name = format!("{}{key:.16}.key", self.name_prefix);
+        let directories = list_state_directories(&self.key_file).into_iter();
+        let saved_path = directories
+            .map(|directory| directory.join(&name))
+            .find(|path| path.exists());
+        saved_path.unwrap_or_else(|| match find_state_directory(&self.key_file) {
+            Ok(directory) => directory.join(&name),
+            Err(_) => self.key_file.with_file_name(&name),
+        })
     }
 
     pub(super) fn derive_first_key(&self) -> Arc<KeyPair> {
@@ -105,17 +109,20 @@ impl Keyring {
             return Ok(Some(value));
         }
         let mut key_pairs = vec![self.derive_first_key()];
-        let result = self.read_files(&mut key_pairs);
+        let mut result = Ok(());
+        for directory in list_state_directories(&self.key_file) {
+            result = result.and(self.read_files(&directory, &mut key_pairs));
+        }
         let value = key_pairs.iter().find_map(try_key);
         *self.key_pairs.lock() = key_pairs;
         value.map_or(result.map(|()| None), |value| Ok(Some(value)))
     }
 
-    fn read_files(&self, key_pairs: &mut Vec<Arc<KeyPair>>) -> io::Result<()> {
-        let entries = self.directory.read_dir();
+    fn read_files(&self, directory: &Path, key_pairs: &mut Vec<Arc<KeyPair>>) -> io::Result<()> {
+        let entries = directory.read_dir();
         let mut result = Ok(());
         for entry in entries
-            .map_err(|error| describe_error("list", &self.directory, error))?
+            .map_err(|error| describe_error("list", directory, error))?
             .flatten()
         {
             let name = entry.file_name().to_string_lossy().into_owned();

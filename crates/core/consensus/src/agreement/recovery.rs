@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use heronfield_protocol::peer_message::{HandshakeResponse, WitnessedVotes};
 use heronfield_protocol::{PeerMessage, ReplicaIndex, View};
-use heronfield_safety::{PendingRecord, Verified};
+use heronfield_safety::{FirstUseClaim, PendingRecord, Verified};
 
 use super::{Agreement, Context};
 use crate::LogEntry;
@@ -74,6 +74,18 @@ impl Agreement {
     /// Lets the signer sign again: above `fence` if the voting record was lost.
     pub(crate) fn complete_handshake(&mut self, fence: View) {
         self.signer.complete_handshake(fence);
+    }
+
+    pub(crate) fn start_claim(&mut self, fresh_nonce: u64) -> Option<FirstUseClaim> {
+        self.signer.start_claim(fresh_nonce)
+    }
+
+    pub(crate) fn accept_claim(&mut self, claim: &FirstUseClaim) -> bool {
+        self.signer.accept_claim(claim)
+    }
+
+    pub(crate) fn witness_claim(&mut self, replica: ReplicaIndex, nonce: u64) {
+        self.signer.witness_claim(replica, nonce);
     }
 
     /// Returns what `peer` may have forgotten.

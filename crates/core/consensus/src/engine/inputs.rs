@@ -174,7 +174,10 @@ impl Consensus {
             PeerMessage::Heartbeat(heartbeat) => self.handle_heartbeat(sender, *heartbeat, now),
             PeerMessage::HeartbeatEcho(sent_at_us) => self.handle_echo(sender, sent_at_us, now),
             // The stage that owns this engine handles these.
-            PeerMessage::Epoch(_) | PeerMessage::EpochProof(_) => {}
+            PeerMessage::Epoch(_)
+            | PeerMessage::EpochProof(_)
+            | PeerMessage::FirstUseClaim { .. }
+            | PeerMessage::FirstUse(_) => {}
             PeerMessage::HandshakeRequest(nonce) => self.serve_handshake(sender, nonce, now),
             PeerMessage::HandshakeResponse(response) => {
                 self.handle_handshake_response(sender, *response, now)

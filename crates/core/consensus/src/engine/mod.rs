@@ -15,7 +15,7 @@ use heronfield_protocol::status::Phase;
 use heronfield_protocol::{
     Committee, EpochConfig, Now, PeerMessage, ReplicaIndex, ReplicaStatus, SigningKey, View,
 };
-use heronfield_safety::{Signer, VotingRecord};
+use heronfield_safety::{FirstUseClaim, Signer, VotingRecord};
 
 pub use self::inputs::HandshakeEvent;
 use self::lag_detector::LagDetector;
@@ -149,6 +149,21 @@ impl Consensus {
     /// See [`Signer::complete_handshake`].
     pub fn complete_handshake(&mut self, fence: View) {
         self.agreement.complete_handshake(fence);
+    }
+
+    /// See [`Signer::start_claim`].
+    pub fn start_claim(&mut self, fresh_nonce: u64) -> Option<FirstUseClaim> {
+        self.agreement.start_claim(fresh_nonce)
+    }
+
+    /// See [`Signer::accept_claim`].
+    pub fn accept_claim(&mut self, claim: &FirstUseClaim) -> bool {
+        self.agreement.accept_claim(claim)
+    }
+
+    /// See [`Signer::witness_claim`].
+    pub fn witness_claim(&mut self, replica: ReplicaIndex, nonce: u64) {
+        self.agreement.witness_claim(replica, nonce);
     }
 
     /// Changes how far the replica takes part, and tells the peers.

@@ -3,6 +3,11 @@ use crate::EpochRefusal;
 
 /// Returns the committee after [`build_committee`]'s, whose seal is of `seal_view`.
 fn build_successor(seal_view: u64) -> Committee {
+    build_successor_with_key(seal_view, &build_key(0))
+}
+
+/// Like [`build_successor`], in which replica 0 has `consensus_key`.
+pub(super) fn build_successor_with_key(seal_view: u64, consensus_key: &SigningKey) -> Committee {
     let build_member = |index| NewMember {
         index: ReplicaIndex(index),
         consensus_key: build_key(index).get_public_key(),
@@ -20,6 +25,7 @@ fn build_successor(seal_view: u64) -> Committee {
     let change = ReplicaChange {
         members: [
             Some(NewMember {
+                consensus_key: consensus_key.get_public_key(),
                 address: "other:7400".parse().unwrap(),
                 ..build_member(0)
             }),
@@ -78,11 +84,11 @@ fn stay_fenced_in_the_next_epoch_unless_the_fence_precedes_the_seal() {
         build_successor(5),
     );
     let expected = Ok(VotingRecord::new_lost(&next));
-    assert_eq!(lost.enter_epoch(&next), expected);
+    assert_eq!(lost.enter_epoch(&next, OWN_INDEX), expected);
     let enter_with_fence = |fence| {
         start_signer(lost.clone(), fence)
             .get_record()
-            .enter_epoch(&next)
+            .enter_epoch(&next, OWN_INDEX)
     };
     assert_eq!(
         enter_with_fence(5),
@@ -98,14 +104,14 @@ fn start_the_next_epoch_in_the_view_of_its_seal_and_never_return() {
     signer.enter_view(&build_view_proof(9, None));
     let record = signer
         .get_record()
-        .enter_epoch(&build_successor(5))
+        .enter_epoch(&build_successor(5), OWN_INDEX)
         .unwrap();
     assert_eq!(
         (record.get_epoch(), record.get_view(), record.is_lost()),
         (Epoch(1), View(5), false)
     );
     assert_eq!(
-        record.enter_epoch(&build_committee()),
+        record.enter_epoch(&build_committee(), OWN_INDEX),
         Err(EpochRefusal::RecordAhead(Epoch(1)))
     );
 }
@@ -114,6 +120,8 @@ fn start_the_next_epoch_in_the_view_of_its_seal_and_never_return() {
 fn refuse_a_proof_from_before_a_view_reset() {
     let mut signer = start_unused_signer();
     signer.enter_view(&build_view_proof(View::for_reset(1).0, None));
-    let result = signer.get_record().enter_epoch(&build_successor(5));
+    let result = signer
+        .get_record()
+        .enter_epoch(&build_successor(5), OWN_INDEX);
     assert_eq!(result, Err(EpochRefusal::OlderReset(Epoch(1))));
 }

@@ -84,7 +84,7 @@ impl EpochStage {
         nonce: u64,
         now: Now,
     ) -> Result<Self, EpochRefusal> {
-        log.enter_epoch(&setup.epoch.committee)?;
+        log.enter_epoch(&setup.epoch.committee, setup.index)?;
         Ok(Self {
             stage: OrderingStage::new(setup.clone(), log, nonce, now),
             newest: setup.epoch.committee.clone(),
@@ -236,6 +236,10 @@ impl EpochStage {
                 }
                 None
             }
+            // `replica join` sends it without a consensus connection.
+            PeerMessage::FirstUseClaim { epoch, .. } => {
+                (epoch == own_epoch).then_some(OrderingInput::Peer { sender, message })
+            }
             message => was_in_epoch.then_some(OrderingInput::Peer { sender, message }),
         }
     }
@@ -255,7 +259,12 @@ impl EpochStage {
         {
             return;
         }
-        if let Err(refusal) = self.stage.consensus.get_record().enter_epoch(&committee) {
+        if let Err(refusal) = self
+            .stage
+            .consensus
+            .get_record()
+            .enter_epoch(&committee, self.setup.index)
+        {
             return tracing::error!(%refusal, "refusing an epoch proof");
         }
         self.newest = committee;
@@ -362,7 +371,12 @@ impl EpochStage {
     fn enter_epoch(&mut self, now: Now, actions: &mut Vec<OrderingAction>) {
         let (previous, committee) = (self.get_committee().clone(), self.newest.clone());
         let (epoch, fingerprint) = (committee.get_epoch(), committee.get_fingerprint());
-        let Ok(record) = self.stage.consensus.get_record().enter_epoch(&committee) else {
+        let Ok(record) = self
+            .stage
+            .consensus
+            .get_record()
+            .enter_epoch(&committee, self.setup.index)
+        else {
             // The record has entered a view reset since the proof was adopted.
             (self.newest, self.step) = (previous, Step::Ordering);
             return;

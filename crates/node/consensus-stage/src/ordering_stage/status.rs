@@ -48,7 +48,13 @@ impl OrderingStage {
         let (fault_limit, quorum_size) = (committee.get_fault_limit(), committee.get_quorum_size());
         let lost_count = 1 + self.handshake.count_lost_records();
         let remedy = "commits resume only with the original disks or after a view reset (heronfield view-reset)";
-        if lost_count > fault_limit {
+        if let Some(claim) = self.first_uses.get_unanswered_claim() {
+            let (answer_count, required_count) = claim.get_progress();
+            format!(
+                "the consensus key is new in this epoch, and signs nothing until {required_count} voters of the previous \
+                 epoch have answered whether it was used before; {answer_count} have answered"
+            )
+        } else if lost_count > fault_limit {
             format!(
                 "{lost_count} replicas report a lost voting record, and at most {fault_limit} can recover; {remedy}"
             )

@@ -1,8 +1,10 @@
 //! The newest status, which the ordering loop publishes and other threads read.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use heronfield_protocol::peer_message::FirstUse;
 use heronfield_protocol::status::DetailsStatus;
 use heronfield_protocol::status::{ArchiveStatus, Phase};
 use heronfield_protocol::{EpochConflict, ReplicaIndex, ReplicaStatus, RulesVersion};
@@ -21,6 +23,8 @@ pub(crate) struct SharedStatus {
     details: Mutex<Option<DetailsStatus>>,
     pub duplicate_peers: Mutex<DuplicatePeers>,
     pub epoch_conflict: OnceLock<EpochConflict>,
+    /// The last durable answer to each new voter's claim.
+    pub first_uses: Mutex<BTreeMap<ReplicaIndex, FirstUse>>,
     pub is_archive_discarded: bool,
 }
 
@@ -40,6 +44,7 @@ impl SharedStatus {
             details: Mutex::default(),
             duplicate_peers: Mutex::default(),
             epoch_conflict: OnceLock::new(),
+            first_uses: Mutex::default(),
             is_archive_discarded: false,
         }
     }

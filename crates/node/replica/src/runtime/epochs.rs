@@ -2,8 +2,9 @@
 
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use heronfield_files::find_state_directory;
 use heronfield_membership::{fetch_committee, save_committee, search_conflict, update_committee};
 use heronfield_protocol::status::Phase;
 use heronfield_protocol::{Committee, Epoch, Genesis, SigningKey};
@@ -17,12 +18,15 @@ use crate::{ConfigError, ReplicaConfig, ReplicaError, ReplicaKeys};
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The peers' proofs are compared with this replica's at the first poll, and then at one in this many.
 const POLLS_PER_SEARCH: u64 = 300;
+/// How long a start waits for a peer with the proofs that the voting record needs.
+const MISSING_PROOF_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Returns the keys and the newest known committee. Keys that none lists may belong to a later one, which is fetched.
 pub(super) fn load_identity(
     config: &ReplicaConfig,
     genesis: &Genesis,
-) -> Result<(ReplicaKeys, Committee), ConfigError> {
+) -> Result<(ReplicaKeys, Committee), ReplicaError> {
+    find_state_directory(&config.tls_key_file).map_err(ReplicaError::SavedProofs)?;
     let mut newest = config.read_committee(genesis);
     if let Err(ConfigError::KeyMismatch { .. } | ConfigError::Index { .. }) =
         config.load_keys_for(&newest)
@@ -33,9 +37,30 @@ pub(super) fn load_identity(
             &config.list_locations(),
             &key,
             &config.tls_key_file,
-        );
+        )
+        .map_err(ReplicaError::SavedProofs)?;
     }
     Ok((config.load_keys_for(&newest)?, newest))
+}
+
+/// Fetches and saves the proofs up to `epoch`, of which both copies are lost. Returns whether a peer has supplied them.
+pub(super) fn fetch_missing_proofs(
+    config: &ReplicaConfig,
+    epoch: Epoch,
+) -> Result<bool, ReplicaError> {
+    let (keys, mut newest) = load_identity(config, &Genesis::read_file(&config.genesis_file)?)?;
+    let (locations, deadline) = (
+        config.list_locations(),
+        Instant::now() + MISSING_PROOF_TIMEOUT,
+    );
+    loop {
+        newest = update_committee(&newest, &locations, &keys.tls_key, &config.tls_key_file)
+            .map_err(ReplicaError::SavedProofs)?;
+        if newest.get_epoch() >= epoch || Instant::now() >= deadline {
+            return Ok(newest.get_epoch() >= epoch);
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
 }
 
 /// The two copies of the proofs. That beside the keys outlives the data directory.
@@ -72,8 +97,7 @@ impl EpochFiles {
     pub fn store_committee(&self, committee: &Committee) -> Result<(), ReplicaError> {
         store_committee(&*self.file_system, &self.state_path, committee)
             .map_err(ReplicaError::EpochFile)?;
-        save_committee(&self.key_file, committee);
-        Ok(())
+        save_committee(&self.key_file, committee).map_err(ReplicaError::SavedProofs)
     }
 }
 

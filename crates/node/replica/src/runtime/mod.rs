@@ -23,6 +23,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::Receiver;
+use heronfield_consensus_stage::EpochRefusal;
 use heronfield_protocol::{Committee, ReplicaStatus, Timestamp};
 use heronfield_storage::{DataDirectory, FileSystem, OsFileSystem, TimeoutFileSystem};
 use heronfield_transport::{Listener, ThreadGuard};
@@ -83,7 +84,14 @@ impl Replica {
         config: &ReplicaConfig,
         environment: Environment,
     ) -> Result<Self, ReplicaError> {
-        startup::start_replica(config, environment)
+        match startup::start_replica(config, environment.clone()) {
+            Err(ReplicaError::Epoch(EpochRefusal::RecordAhead(epoch)))
+                if epochs::fetch_missing_proofs(config, epoch)? =>
+            {
+                startup::start_replica(config, environment)
+            }
+            result => result,
+        }
     }
 
     /// Returns the bound address for peers, banks and status queries.

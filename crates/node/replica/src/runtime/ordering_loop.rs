@@ -38,6 +38,8 @@ pub(super) enum OrderingCommand {
     Verified(VerificationResult),
     State(StateEvent),
     Committee(Committee),
+    /// A message that a peer has sent on a status connection.
+    Peer(ReplicaIndex, PeerMessage),
     Shutdown,
 }
 
@@ -200,6 +202,13 @@ impl Handler for OrderingLoop {
                         self.busy_polling
                             .record_prepare_vote(vote.statement.0.height, connections.get_time());
                     }
+                    if let PeerMessage::FirstUse(answer) = *message {
+                        self.router
+                            .status
+                            .first_uses
+                            .lock()
+                            .insert(answer.replica, answer);
+                    }
                     self.broadcast_message(connections, message);
                 }
                 self.handle_input(OrderingInput::Persisted(persisted));
@@ -217,6 +226,9 @@ impl Handler for OrderingLoop {
             }
             OrderingCommand::Committee(committee) => {
                 self.handle_input(OrderingInput::Committee(committee))
+            }
+            OrderingCommand::Peer(sender, message) => {
+                self.handle_input(OrderingInput::Peer { sender, message })
             }
             OrderingCommand::Shutdown => self.handle_input(OrderingInput::Shutdown),
         }

@@ -6,13 +6,15 @@ use std::time::{Duration, Instant};
 
 use heronfield_admission::PauseSchedule;
 use heronfield_membership::answer_question;
-use heronfield_protocol::{PublicKey, encode_value};
+use heronfield_protocol::{PeerMessage, PublicKey, encode_value};
 use heronfield_transport::{CloseReason, ConnectionId, Connections, Handler, Peer};
 
 use super::announcer::Announcer;
 use super::filtered_io::FilteredIo;
+use super::ordering_loop::OrderingCommand;
 use super::router::Router;
 use crate::Endpoint;
+use crate::first_use::decode_claim;
 
 /// A further connection closes the oldest one.
 const MAX_CONNECTION_COUNT: usize = 128;
@@ -39,6 +41,23 @@ impl StatusLoop {
             announcer,
         }
     }
+
+    /// If `frame` is a claim of a first use, passes it to ordering, and returns the answer that is durable by now.
+    fn answer_claim(&self, frame: &[u8], peer: &Peer) -> Option<Vec<u8>> {
+        let (epoch, nonce) = decode_claim(frame)?;
+        // The key must be the voter's in the epoch of the claim, and not that of its predecessor.
+        let committee = self.router.peers.get_committee();
+        let claimant = committee
+            .find_participant(PublicKey(peer.public_key))
+            .filter(|_| committee.get_epoch() == epoch);
+        let answer = claimant.and_then(|claimant| {
+            let command =
+                OrderingCommand::Peer(claimant, PeerMessage::FirstUseClaim { epoch, nonce });
+            self.router.ordering_loop.send_command(command);
+            self.router.status.first_uses.lock().get(&claimant).copied()
+        });
+        Some(encode_value(&answer))
+    }
 }
 
 impl Handler for StatusLoop {
@@ -64,7 +83,8 @@ impl Handler for StatusLoop {
 
     fn handle_frame(&mut self, connections: &mut Connections, id: ConnectionId, frame: &[u8]) {
         let status = self.router.status.get_status();
-        let answer = answer_question(frame, &self.router.peers.get_committee(), &status);
+        let answer = answer_question(frame, &self.router.peers.get_committee(), &status)
+            .or_else(|| self.answer_claim(frame, connections.get_peer(id)?));
         let is_member = |peer: &Peer| self.router.is_known_key(&PublicKey(peer.public_key));
         if answer.is_none() && !connections.get_peer(id).is_some_and(is_member) {
             return connections.close_connection(id);

@@ -103,7 +103,7 @@ impl SingleReplica {
         build_tls_key(INDEX)
             .write_file(&config.tls_key_file)
             .unwrap();
-        initialize_data_directory(&config, &genesis.build_committee()).unwrap();
+        initialize_data_directory(&config, &genesis.build_committee(), true).unwrap();
         let replica = Replica::start_threads(&config, environment).unwrap();
         Self {
             replica,

@@ -33,7 +33,7 @@ fn replace_replica(cluster: &mut Simulation, machine: NodeId, key: SigningKey) {
 fn keep_promises_across_epochs() {
     let summary = Summary::run_seeds(Profile::Epochs, 0, SEED_COUNT, || {});
     assert!(summary.failed_seeds.is_empty(), "{summary}");
-    for path in ["replica_joined", "key_rotation"] {
+    for path in ["replica_joined", "key_rotation", "claim_repeated"] {
         assert!(
             summary.coverage.get_count(path) > SEED_COUNT / 4,
             "{summary}"

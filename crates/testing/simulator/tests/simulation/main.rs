@@ -7,6 +7,7 @@ mod clocks;
 mod credit;
 mod epochs;
 mod failover;
+mod first_use;
 mod liveness;
 mod load;
 mod power_loss;

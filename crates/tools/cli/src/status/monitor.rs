@@ -9,8 +9,8 @@ use anyhow::{Context, Result};
 use heronfield_client::BankConfig;
 use heronfield_console::progress::start_spinner;
 use heronfield_membership::{
-    Location, list_complete_replicas, read_saved_committee, resolve_locations, search_conflict,
-    update_committee,
+    Location, fetch_committee, list_complete_replicas, read_saved_committee, resolve_locations,
+    save_committee, search_conflict,
 };
 use heronfield_protocol::status::Phase;
 use heronfield_protocol::{Committee, EpochConflict, Genesis, ReplicaIndex, ReplicaStatus};
@@ -117,8 +117,12 @@ impl ClusterMonitor {
     /// Returns whether the replicas have proven a later epoch.
     fn fetch_later_committee(&self) -> bool {
         let committee = self.get_committee();
-        let newest = update_committee(&committee, &self.configured, &self.key, &self.key_file);
+        let newest = fetch_committee(&committee, &self.configured, &self.key);
         let is_later = newest.get_epoch() > committee.get_epoch();
+        // A diagnosis must work on a machine whose disk is full or read-only.
+        if is_later && let Err(error) = save_committee(&self.key_file, &newest) {
+            tracing::warn!("{error}");
+        }
         *self
             .committee
             .lock()

@@ -1,7 +1,9 @@
 //! The procedures of `docs/epochs.md`, and those of the runbook for observers, run as written.
 
+mod first_use;
 mod observers;
 mod resets;
+mod saved_proofs;
 mod trust;
 
 use std::path::Path;

@@ -134,7 +134,7 @@ fn restore_backup_for_owner_of_replica_keys() {
 #[test]
 fn initialize_replica_for_owner_of_its_directory() {
     let root = tempfile::tempdir().unwrap();
-    let options = crate::setup::assemble_genesis(root.path(), 7400);
+    let (options, _ports) = crate::setup::assemble_unstarted_genesis(root.path());
     let directory = root.path().join("replica-0");
     if rustix::process::geteuid().is_root() {
         for path in list_tree(&directory) {

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use heronfield_protocol::Genesis;
 use heronfield_replica::verify_unused_directory;
-use heronfield_setup::cluster::ClusterDirectory;
+use heronfield_setup::cluster::{ClusterDirectory, PortReservation};
 use serde_json::{Value, json};
 
 use crate::support::{TestCluster, list_entries, run_command, wait_until};
@@ -56,6 +56,12 @@ pub fn assemble_genesis(root: &Path, base_port: u16) -> String {
     )
 }
 
+/// Like [`assemble_genesis`], on ports at which `replica init` finds no listener.
+pub fn assemble_unstarted_genesis(root: &Path) -> (String, PortReservation) {
+    let ports = PortReservation::reserve_ports().unwrap();
+    (assemble_genesis(root, ports.get_base_port()), ports)
+}
+
 fn join_members(directory: &ClusterDirectory, base_port: u16) {
     let root = directory.get_root();
     let options = assemble_genesis(root, base_port);
@@ -73,7 +79,7 @@ fn join_members(directory: &ClusterDirectory, base_port: u16) {
 fn write_no_file_when_init_refuses_an_existing_data_directory() {
     let directory = tempfile::tempdir().unwrap();
     let root = directory.path();
-    let options = assemble_genesis(root, 7400);
+    let (options, _ports) = assemble_unstarted_genesis(root);
     let init = format!("replica init replica-0 {options} --accounts-file public/accounts.csv");
     run_command(root, &init).expect_success();
     let paths = ["genesis.json", "replica.toml", "operator.toml"]
@@ -87,7 +93,7 @@ fn write_no_file_when_init_refuses_an_existing_data_directory() {
 fn repeat_an_init_that_could_not_write_the_genesis_file() {
     let directory = tempfile::tempdir().unwrap();
     let root = directory.path();
-    let options = assemble_genesis(root, 7400);
+    let (options, _ports) = assemble_unstarted_genesis(root);
     let init = format!("replica init replica-0 {options} --accounts-file public/accounts.csv");
     let genesis_path = root.join("replica-0/genesis.json");
     fs::create_dir(&genesis_path).unwrap();
@@ -100,7 +106,7 @@ fn repeat_an_init_that_could_not_write_the_genesis_file() {
 fn repeat_an_init_that_could_not_create_the_data_directory() {
     let directory = tempfile::tempdir().unwrap();
     let root = directory.path();
-    let options = assemble_genesis(root, 7400);
+    let (options, _ports) = assemble_unstarted_genesis(root);
     let init = format!("replica init replica-0 {options} --accounts-file public/accounts.csv");
     std::os::unix::fs::symlink(root.join("volume"), root.join("replica-0/data")).unwrap();
     run_command(root, &init).expect_failure("replica-0/data");
@@ -123,7 +129,7 @@ fn kill_at_file_size(root: &Path, command: &str, max_block_count: u32) {
 fn repeat_each_setup_command_after_a_kill() {
     let directory = tempfile::tempdir().unwrap();
     let root = directory.path();
-    let options = assemble_genesis(root, 7400);
+    let (options, _ports) = assemble_unstarted_genesis(root);
     let replica_init =
         format!("replica init replica-0 {options} --accounts-file public/accounts.csv");
     let bank_init = format!("bank init bank-1 {options}");
@@ -262,7 +268,7 @@ fn run_network_assembled_from_descriptors_and_move_replica() {
 fn refuse_mismatched_inputs_and_allow_another_attempt() {
     let directory = tempfile::TempDir::new().unwrap();
     let root = directory.path();
-    let options = assemble_genesis(root, 7400);
+    let (options, ports) = assemble_unstarted_genesis(root);
     fs::write(
         root.join("inflated.csv"),
         ACCOUNTS.replace("100.00", "100.01"),
@@ -285,7 +291,7 @@ fn refuse_mismatched_inputs_and_allow_another_attempt() {
             "has no replica with consensus key",
         ),
         (
-            init.replace(",localhost:7403", ""),
+            init.replace(&format!(",localhost:{}", ports.get_base_port() + 3), ""),
             "--addresses lists 3 replicas",
         ),
         (
@@ -315,7 +321,7 @@ fn refuse_mismatched_inputs_and_allow_another_attempt() {
 fn refuse_genesis_file_that_alters_the_entry_of_the_member() {
     let directory = tempfile::TempDir::new().unwrap();
     let root = directory.path();
-    let options = assemble_genesis(root, 7400);
+    let (options, _ports) = assemble_unstarted_genesis(root);
     let read_json = |name: &str| -> Value {
         serde_json::from_slice(&fs::read(root.join(name)).unwrap()).unwrap()
     };

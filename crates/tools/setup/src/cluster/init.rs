@@ -241,7 +241,7 @@ fn write_cluster(directory: &ClusterDirectory, options: &InitOptions) -> Result<
         .try_for_each(|(index, config)| {
             let config =
                 write_replica_configs(&directory.get_replica_directory(index), config, &genesis)?;
-            let data_directory = initialize_data_directory(&config, &committee)?;
+            let data_directory = initialize_data_directory(&config, &committee, true)?;
             opening_state.link_into(&data_directory.get_state_path())?;
             anyhow::Ok(data_directory.finish_creation(&OsFileSystem)?)
         })?;

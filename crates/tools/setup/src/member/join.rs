@@ -6,12 +6,10 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use heronfield_console::Output;
 use heronfield_membership::{
-    Location, fetch_committee, get_saved_path, read_saved_committee, resolve_locations,
-    save_committee,
+    Location, fetch_committee, read_saved_committee, resolve_locations, save_committee,
 };
-use heronfield_protocol::{Committee, ReplicaIndex, SigningKey};
-use heronfield_replica::{ReplicaConfig, initialize_data_directory};
-use heronfield_storage::OsFileSystem;
+use heronfield_protocol::{ReplicaIndex, SigningKey};
+use heronfield_replica::{ReplicaConfig, claim_first_use};
 use serde_json::json;
 
 use super::{GENESIS_NAME, JoinOptions, REPLICA_CONFIG_NAME, parse_address, write_replica_configs};
@@ -91,25 +89,17 @@ pub fn run_replica_join(arguments: &ReplicaJoinArguments, output: &Output) -> Re
     );
     config.monitoring_address.clone_from(&arguments.monitoring);
     genesis.write_file(&directory.join(GENESIS_NAME))?;
-    save_committee(&key_file, &committee);
-    let data_config = ReplicaConfig {
-        data_directory: directory.join(&config.data_directory),
-        consensus_key_file: directory.join(&config.consensus_key_file),
-        ..config.clone()
-    };
-    // An older key may have voted. Without a voting record it starts as after the loss of its disk.
-    let data_directory = (index.is_observer() || has_new_consensus_key(&committee, index))
-        .then(|| initialize_data_directory(&data_config, &committee))
-        .transpose()?;
-    write_replica_configs(directory, &config, &genesis).with_context(|| {
-        format!(
-            "the proofs must be in {}",
-            get_saved_path(&key_file).display()
-        )
-    })?;
-    data_directory
-        .iter()
-        .try_for_each(|data_directory| data_directory.finish_creation(&OsFileSystem))?;
+    save_committee(&key_file, &committee)?;
+    let config = write_replica_configs(directory, &config, &genesis)?;
+    // An unwritable data directory must not prevent a repetition.
+    let is_record_intact = claim_first_use(&config, &config.load_keys(&genesis)?)
+        .inspect_err(|_| _ = std::fs::remove_file(&config_path))?;
+    if !is_record_intact && !index.is_observer() {
+        output.print_message(
+            "Too few voters have attested that the consensus key has never signed. Unless they do at its start, \
+             the replica starts with a lost voting record, and votes once 2f+1 others commit.",
+        );
+    }
     let (epoch, fingerprint) = (committee.get_epoch(), committee.get_fingerprint());
     let role = if index.is_observer() {
         "observer"
@@ -117,15 +107,10 @@ pub fn run_replica_join(arguments: &ReplicaJoinArguments, output: &Output) -> Re
         "voter"
     };
     output.print_result(
-        &json!({ "index": index, "epoch": epoch, "epoch_fingerprint": fingerprint, "role": role, "config_file": config_path }),
+        &json!({ "index": index, "epoch": epoch, "epoch_fingerprint": fingerprint, "role": role, "is_record_intact": is_record_intact, "config_file": config_path }),
         format!(
             "Joined as {role} {index} of epoch {epoch}, with fingerprint {fingerprint}. Start it with:\n  heronfield replica run --config {}",
             config_path.display()
         ),
     )
-}
-
-fn has_new_consensus_key(committee: &Committee, index: ReplicaIndex) -> bool {
-    let previous = committee.list_committees().nth(1);
-    previous.is_some_and(|previous| previous.get_key(index) != committee.get_key(index))
 }

@@ -75,6 +75,10 @@ fn refuse_superseded_and_forged_epochs_and_report_a_conflict() {
         "--genesis genesis.json --trusted-epoch {}",
         present.get_fingerprint()
     );
+    let pinned_to_first = format!(
+        "--genesis genesis.json --epochs replica-0/epochs.json --trusted-epoch {}",
+        first.get_fingerprint()
+    );
     for (command, expected_error) in [
         (format!("receipt verify new.json {trusted}"), None),
         (format!("audit replica-0/data {trusted}"), None),
@@ -83,6 +87,15 @@ fn refuse_superseded_and_forged_epochs_and_report_a_conflict() {
             Some("superseded"),
         ),
         (format!("audit old-backup {trusted}"), Some("superseded")),
+        (
+            format!("receipt verify old.json {pinned_to_first}"),
+            Some("superseded"),
+        ),
+        (
+            format!("audit old-backup {pinned_to_first}"),
+            Some("superseded"),
+        ),
+        (format!("receipt verify new.json {pinned_to_first}"), None),
         (
             "receipt verify forged.json --genesis genesis.json".to_owned(),
             None,
@@ -133,6 +146,15 @@ fn refuse_superseded_and_forged_epochs_and_report_a_conflict() {
             .run_command("status --config bank-2/bank.toml")
             .expect_success();
         report["replicas"][7]["alarms"]["epoch_conflict"].is_string()
+    });
+
+    // A client searches for a conflict during an outage, and gets the other proof before its next search is due.
+    network.cluster.kill_replicas(0..7);
+    let client = network.cluster.connect_bank(3);
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    network.cluster.start_replicas(0..7);
+    wait_until("the SDK reports the conflict after an outage", || {
+        client.get_epoch_conflict().is_some()
     });
 }
 

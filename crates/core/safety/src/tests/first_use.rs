@@ -1,0 +1,75 @@
+use heronfield_protocol::peer_message::FirstUse;
+
+use super::epochs::build_successor_with_key;
+use super::*;
+
+const NEW_INDEX: ReplicaIndex = ReplicaIndex(0);
+
+fn build_next_committee() -> Committee {
+    build_successor_with_key(5, &build_key(30))
+}
+
+/// Returns the records of the three witnesses.
+fn build_witnesses() -> [VotingRecord; 3] {
+    [(); 3].map(|()| VotingRecord::new_unused(&build_next_committee()))
+}
+
+/// Claims with an empty disk from the witnesses at `offsets`. Returns whether that is answered, and the record complete.
+fn claim_first_use(nonce: u64, witnesses: &mut [VotingRecord], offsets: &[u16]) -> (bool, bool) {
+    let committee = build_next_committee();
+    let mut record = VotingRecord::new_lost(&committee);
+    let mut claim = record.start_claim(&committee, NEW_INDEX, nonce).unwrap();
+    for &offset in offsets {
+        let answer = FirstUse {
+            epoch: Epoch(1),
+            replica: NEW_INDEX,
+            nonce: witnesses[usize::from(offset)].witness_claim(NEW_INDEX, nonce),
+        };
+        claim.record_answer(ReplicaIndex(offset + 1), answer);
+    }
+    assert_eq!(record.accept_claim(&claim), !record.is_lost());
+    (claim.is_answered(), !record.is_lost())
+}
+
+#[test]
+fn grant_no_claim_after_a_witness_quorum_has_answered_another() {
+    let quorums: [&[u16]; 4] = [&[0, 1], &[0, 2], &[1, 2], &[0, 1, 2]];
+    for (first, second) in quorums
+        .iter()
+        .flat_map(|first| quorums.map(|second| (first, second)))
+    {
+        let mut witnesses = build_witnesses();
+        assert_eq!(claim_first_use(1, &mut witnesses, first), (true, true));
+        assert_eq!(claim_first_use(2, &mut witnesses, second), (true, false));
+    }
+}
+
+#[test]
+fn count_a_witness_once_and_never_after_the_loss_of_its_record() {
+    let mut witnesses = build_witnesses();
+    assert_eq!(claim_first_use(1, &mut witnesses, &[0, 0]), (false, false));
+    witnesses[1] = VotingRecord::new_lost(&build_next_committee());
+    assert_eq!(claim_first_use(1, &mut witnesses, &[0, 1]), (true, false));
+    assert_eq!(claim_first_use(1, &mut witnesses, &[0, 1, 2]), (true, true));
+}
+
+#[test]
+fn keep_the_nonce_of_an_interrupted_claim() {
+    let committee = build_next_committee();
+    let mut record = VotingRecord::new_lost(&committee);
+    let [first, second] =
+        [1, 2].map(|nonce| record.start_claim(&committee, NEW_INDEX, nonce).unwrap());
+    assert_eq!(first.get_message(), second.get_message());
+}
+
+#[test]
+fn carry_no_intact_record_over_to_a_new_key() {
+    let (record, committee) = (
+        VotingRecord::new_unused(&build_committee()),
+        build_next_committee(),
+    );
+    let is_lost_for = |replica| record.enter_epoch(&committee, replica).unwrap().is_lost();
+    assert_eq!([NEW_INDEX, OWN_INDEX].map(is_lost_for), [true, false]);
+    let mut lost_record = VotingRecord::new_lost(&committee);
+    assert!(lost_record.start_claim(&committee, OWN_INDEX, 1).is_none());
+}

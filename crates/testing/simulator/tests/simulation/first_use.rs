@@ -1,0 +1,128 @@
+//! New voters whose set-up is repeated after they have signed.
+
+use std::time::Duration;
+
+use heronfield_protocol::{Epoch, PeerMessage, SigningKey};
+use heronfield_simulator::{Crash, NodeId, Settings, Simulation};
+
+use crate::scenario::{SECOND, Scenario, start_cluster_with};
+
+const NEW_MACHINES: [NodeId; 3] = [4, 5, 6];
+
+fn start_small_cluster(spare_count: usize) -> Simulation {
+    let mut settings = Settings::new(4);
+    (settings.spare_count, settings.max_link_delay) = (spare_count, Duration::from_millis(1));
+    start_cluster_with(settings, 1)
+}
+
+fn wait_for_epoch(cluster: &mut Simulation, epoch: u32) {
+    cluster.wait_until(|cluster| (0..4).all(|machine| cluster.get_epoch(machine) == Epoch(epoch)));
+}
+
+fn wait_for_ready_replicas(cluster: &mut Simulation, machines: &[NodeId]) {
+    cluster.wait_until(|cluster| machines.iter().all(|&machine| cluster.is_ready(machine)));
+}
+
+fn admit_observers(cluster: &mut Simulation) {
+    cluster.propose_observers(NEW_MACHINES);
+    wait_for_epoch(cluster, 1);
+    cluster.update_spares();
+    cluster.run_for(2 * SECOND);
+}
+
+/// Replicas 2 and 3 see no vote of the new ones, and are then their only peers.
+#[test]
+fn stop_commits_when_three_new_voters_repeat_their_set_up() {
+    for is_promotion in [false, true] {
+        let mut cluster = start_small_cluster(3);
+        if is_promotion {
+            admit_observers(&mut cluster);
+        }
+        let epoch = cluster.get_newest_committee().get_epoch().get_next();
+        cluster.drop_messages(|sender, receiver, message| {
+            use PeerMessage::{Epoch, FirstUse, FirstUseClaim};
+            [(sender, receiver), (receiver, sender)]
+                .iter()
+                .any(|(old, new)| (2..4).contains(old) && NEW_MACHINES.contains(new))
+                && !matches!(message, Epoch(_) | FirstUseClaim { .. } | FirstUse(_))
+        });
+        cluster.propose_growth();
+        wait_for_epoch(&mut cluster, epoch.0);
+        cluster.partition_machines(&[2, 3]);
+        for (old, new) in [2, 3]
+            .into_iter()
+            .flat_map(|old| NEW_MACHINES.map(|new| (old, new)))
+        {
+            cluster.heal_cuts(|sender, receiver| {
+                [(old, new), (new, old)].contains(&(sender, receiver))
+            });
+        }
+        cluster.update_spares();
+        wait_for_ready_replicas(&mut cluster, &[0, 1, 4, 5, 6]);
+        cluster.run_for(5 * SECOND);
+        assert!(cluster.require_status(0).height > epoch.get_start_height());
+
+        (0..2).for_each(|machine| cluster.crash_replica(machine, Crash::Kill));
+        for machine in NEW_MACHINES {
+            cluster.repeat_set_up(machine, 2..4);
+        }
+        cluster.set_message_filter(None);
+        NEW_MACHINES
+            .into_iter()
+            .for_each(|machine| cluster.start_replica(machine));
+        cluster.run_for(10 * SECOND);
+        cluster.assert_no_violations();
+        assert!(
+            NEW_MACHINES
+                .iter()
+                .all(|&machine| !cluster.is_ready(machine))
+        );
+    }
+}
+
+/// Only one peer has the leader's last proposal and vote, and it is down when the leader returns.
+#[test]
+fn sign_no_second_block_as_a_leader_that_has_repeated_its_set_up() {
+    for keeps_disk in [false, true] {
+        let (mut cluster, leader) = (start_cluster_with(Settings::new(7), 1), 3);
+        let key = SigningKey::from_seed([0xA1; 32]);
+        cluster.propose_replacement(leader, &key);
+        wait_for_epoch(&mut cluster, 1);
+        cluster.drop_messages(move |sender, receiver, message| {
+            let is_vote =
+                message.get_statement().is_some() || matches!(message, PeerMessage::Proposal(_));
+            sender == leader && receiver != 0 && is_vote
+        });
+        cluster.start_successor(leader, key, keeps_disk);
+        wait_for_ready_replicas(&mut cluster, &[leader]);
+        while cluster.get_leader() != leader {
+            let (view, previous_leader) = (cluster.get_view(), cluster.get_leader());
+            cluster.restart_replicas([previous_leader], Crash::Kill);
+            cluster.wait_until(|cluster| {
+                cluster.get_view() > view && (0..7).all(|machine| cluster.is_ready(machine))
+            });
+        }
+        cluster.run_for(Duration::from_millis(100));
+        cluster.crash_replica(0, Crash::Kill);
+        cluster.repeat_set_up(leader, 1..7);
+        cluster.set_message_filter(None);
+        cluster.start_replica(leader);
+        wait_for_ready_replicas(&mut cluster, &[leader]);
+        cluster.end_faults();
+        cluster.verify_promises();
+    }
+}
+
+#[test]
+fn commit_after_promoting_three_observers_that_have_lost_their_disks() {
+    let mut cluster = start_small_cluster(3);
+    admit_observers(&mut cluster);
+    for machine in NEW_MACHINES {
+        cluster.wipe_disk(machine);
+        cluster.start_replica(machine);
+        cluster.run_for(2 * SECOND);
+    }
+    cluster.propose_growth();
+    wait_for_ready_replicas(&mut cluster, &NEW_MACHINES);
+    cluster.verify_promises();
+}

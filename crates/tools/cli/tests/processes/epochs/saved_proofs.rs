@@ -1,0 +1,86 @@
+//! No program runs without a directory for the epoch proofs, and a replica fetches those that it has lost.
+
+use std::os::unix::fs::PermissionsExt;
+
+use super::*;
+
+fn admit_observer(network: &mut Network) {
+    let variables = format!(
+        "NEW=observer INDEX=100 ADDRESS={}",
+        network.format_address(57)
+    );
+    network.enact_section("Admit an observer", "0 1 2", &variables);
+    network.wait_for_epoch(1, 0..4);
+}
+
+/// Runs the program while `key_directory` is read-only, also for root.
+fn run_read_only(
+    root: &Path,
+    key_directory: &str,
+    state_directory: &str,
+    arguments: &str,
+) -> CommandResult {
+    let set_mode = |mode| {
+        fs::set_permissions(root.join(key_directory), fs::Permissions::from_mode(mode)).unwrap()
+    };
+    let mut command = Command::new("setpriv");
+    if rustix::process::geteuid().is_root() {
+        command.arg("--bounding-set=-dac_override");
+    }
+    command
+        .current_dir(root)
+        .env("STATE_DIRECTORY", state_directory)
+        .args([PROGRAM, "--json"])
+        .args(arguments.split_whitespace());
+    set_mode(0o500);
+    let result = BackgroundCommand::start_command(&mut command).wait_for_exit();
+    set_mode(0o700);
+    result
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn save_the_proofs_of_a_read_only_key_in_the_state_directory_or_refuse_to_start() {
+    let mut network = start_small_network();
+    admit_observer(&mut network);
+    network.cluster.stop_replica(3);
+    let root = network.cluster.directory.get_root();
+    let transfer = "transfer --config bank-1/bank.toml --from 1 --to 2 --amount 1";
+    for (key_directory, arguments) in [
+        ("bank-1", transfer),
+        (
+            "bank-1",
+            "gateway --config bank-1/bank.toml --listen 127.0.0.1:0 --token-file token",
+        ),
+        ("replica-3", "replica run --config replica-3/replica.toml"),
+    ] {
+        run_read_only(root, key_directory, "", arguments).expect_failure("set STATE_DIRECTORY");
+    }
+
+    fs::create_dir(root.join("saved")).unwrap();
+    run_read_only(root, "bank-1", "saved", transfer).expect_success();
+    let [saved, expected] = ["saved", "replica-0"]
+        .map(|name| network.cluster.read_file(&format!("{name}/epochs.json")));
+    assert_eq!(saved, expected);
+    let rotation = "payment key rotate --config bank-1/bank.toml";
+    run_read_only(root, "bank-1", "saved", rotation).expect_success();
+    run_read_only(
+        root,
+        "bank-1",
+        "saved",
+        "payment key setup --config bank-1/bank.toml",
+    )
+    .expect_success();
+}
+
+#[test]
+fn fetch_the_proof_of_the_voting_records_epoch_when_both_copies_are_lost() {
+    let mut network = start_small_network();
+    admit_observer(&mut network);
+    let cluster = &mut network.cluster;
+    cluster.kill_replicas([3]);
+    let data_directory = cluster.directory.get_data_directory(3);
+    flip_bit(&data_directory.join("state/epochs"));
+    fs::remove_file(data_directory.with_file_name("epochs.json")).unwrap();
+    cluster.restart_replicas([3]);
+}

@@ -62,7 +62,7 @@ pub struct Action {
     /// The agents that may be the paying bank, in order of precedence.
     payers: Vec<Agent>,
     debtor_agent: Option<AgentKey>,
-    details: EncodedDetails,
+    pub(super) details: EncodedDetails,
 }
 
 impl Action {

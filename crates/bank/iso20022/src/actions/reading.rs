@@ -1,5 +1,6 @@
 //! Reads the transactions of pacs.002, pacs.004, camt.056 and camt.029.
 
+use std::collections::BTreeSet;
 use std::io::BufRead;
 use std::sync::Arc;
 
@@ -12,6 +13,7 @@ use crate::block::Block;
 use crate::conditions::{
     Condition, find_contradiction, find_unsupported_element, read_message_conditions,
 };
+use crate::details::MESSAGE_BLOCKS;
 use crate::document::MessageIdentity;
 use crate::envelope::{MessageReader, get_message_type};
 use crate::fields::Fields;
@@ -71,23 +73,35 @@ pub(crate) fn read_actions(
         reason: None,
     };
     let (first_index, mut block) = (document.actions.len(), Block::default());
+    let (mut header_element, mut control_data) = (header_block.to_element(), None);
+    let mut block_names = BTreeSet::new();
     while reader.read_block(children, &mut block)? {
         let fields = Fields::new(&block, time_zone);
         if block.name.starts_with("TxInf") {
             let action = context.parse_action(document.start_transaction(fields, 0)?)?;
             document.actions.push(action);
-        } else if let Some(violation) = block.violation {
+            continue;
+        }
+        if let Some(violation) = block.violation {
             return Err(IsoError::Inconsistent(violation));
+        }
+        if block.name == "SplmtryData" {
+            continue;
+        }
+        if document.actions.len() > first_index || !block_names.insert(block.name.clone()) {
+            return refuse_message(&format!(
+                "has a second or late {}; expected one, before the transactions",
+                block.name
+            ));
+        }
+        if MESSAGE_BLOCKS.contains(&&*block.name) {
+            header_element.children.push(block.to_element());
+            context.details_prefix =
+                EncodedDetails::encode_header(message_name, header_element.clone());
+        }
+        if block.name == "CtrlData" {
+            control_data = Some(block.clone());
         } else if block.name == "Sts" || block.name.starts_with("OrgnlGrpInf") {
-            if document.actions.len() > first_index
-                || context.original_message.is_some()
-                || context.status.is_some()
-            {
-                return refuse_message(&format!(
-                    "has a second or late {}; expected one, before the transactions",
-                    block.name
-                ));
-            }
             context.status = fields
                 .find_owned_text("GrpSts")?
                 .or(fields.find_owned_text("Conf")?);
@@ -101,13 +115,39 @@ pub(crate) fn read_actions(
     if actions.is_empty() {
         return refuse_message("has no transaction; the ledger stores transactions, not messages");
     }
-    let amounts = Vec::from_iter(actions.iter().filter_map(|action| match action.kind {
-        ActionKind::Return(amount, currency) => Some((amount, currency)),
-        _ => None,
-    }));
-    let inconsistency = find_inconsistency(header, "TtlRtrdIntrBkSttlmAmt", &amounts)?;
+    let inconsistency = match &control_data {
+        Some(block) => find_control_inconsistency(Fields::new(block, time_zone), actions)?,
+        None => {
+            let amounts = Vec::from_iter(actions.iter().filter_map(|action| match action.kind {
+                ActionKind::Return(amount, currency) => Some((amount, currency)),
+                _ => None,
+            }));
+            find_inconsistency(header, "TtlRtrdIntrBkSttlmAmt", &amounts)?
+        }
+    };
     document.inconsistencies.extend(inconsistency);
     Ok(())
+}
+
+/// Compares the `CtrlData` of a camt.056 with its recalls. Its sum is that of the original amounts, which are optional.
+fn find_control_inconsistency(
+    control: Fields,
+    actions: &[Action],
+) -> Result<Option<String>, IsoError> {
+    let amounts = actions.iter().map(|action| action.original_amount);
+    match amounts.collect::<Option<Vec<_>>>() {
+        Some(amounts) => find_inconsistency(control, "CtrlSum", &amounts),
+        None => {
+            let count = control.find_text("NbOfTxs")?;
+            let wrong_count = count.filter(|count| count.parse() != Ok(actions.len()));
+            Ok(wrong_count.map(|count| {
+                format!(
+                    "CtrlData, element NbOfTxs: the value is {count}, but the transactions give {}",
+                    actions.len()
+                )
+            }))
+        }
+    }
 }
 
 fn find_reason(block: &Block) -> Option<&str> {
@@ -125,7 +165,12 @@ impl MessageContext<'_> {
         let (kind, refusal) = self.parse_kind(fields)?;
         let reason = find_reason(fields.block).or(self.reason.as_deref());
         let reason = reason.map_or(Ok(ReasonCode::NOT_SPECIFIED), str::parse);
+        let details = EncodedDetails::new(&self.details_prefix, fields.block);
         let refusals = [
+            // Of a pacs.002, only the status and the reason are sent.
+            details
+                .find_excess()
+                .filter(|_| self.message_type != "pacs.002"),
             find_unsupported_element(fields.block),
             find_contradiction(fields.block, self.header.block),
             references
@@ -160,7 +205,7 @@ impl MessageContext<'_> {
             sender: find_agent(&sources, &["InstgAgt", "Assgnr/Agt"])?,
             payers: addressee.into_iter().chain(debtor_agent).collect(),
             debtor_agent: debtor_key,
-            details: EncodedDetails::new(&self.details_prefix, fields.block),
+            details,
         })
     }
 

@@ -136,7 +136,10 @@ pub(super) const RETURN_MESSAGE: Children = &[
 pub(super) const RECALL_MESSAGE: Children = &[
     ("Assgnmt", ASSIGNMENT),
     ("Case", Repeated(&Informational)),
-    ("CtrlData", Repeated(&Informational)),
+    (
+        "CtrlData",
+        Repeated(&Sequence(&[("NbOfTxs", Text), ("CtrlSum", Text)])),
+    ),
     ("Undrlyg", Container),
     (
         "TxInf",

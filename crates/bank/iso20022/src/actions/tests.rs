@@ -121,6 +121,33 @@ fn refuse_what_cannot_be_honoured() {
             "<Undrlyg><Undrlyg/>",
             "\"Undrlyg\" is not supported",
         ),
+        (
+            RECALL,
+            "</Assgnmt>",
+            "</Assgnmt><CtrlData><NbOfTxs>2</NbOfTxs><CtrlSum>9</CtrlSum></CtrlData>",
+            "recall DUPL, recall FRAD",
+        ),
+        (
+            RECALL,
+            "</Assgnmt>",
+            "</Assgnmt><CtrlData><NbOfTxs>3</NbOfTxs></CtrlData>",
+            "invalid: CtrlData, element NbOfTxs",
+        ),
+        (
+            &RECALL.replace(
+                "<CxlRsnInf>",
+                "<OrgnlIntrBkSttlmAmt Ccy='EUR'>4</OrgnlIntrBkSttlmAmt><CxlRsnInf>",
+            ),
+            "</Assgnmt>",
+            "</Assgnmt><CtrlData><NbOfTxs>2</NbOfTxs><CtrlSum>9</CtrlSum></CtrlData>",
+            "invalid: CtrlData, element CtrlSum",
+        ),
+        (
+            RECALL,
+            "</FIToFIPmtCxlReq>",
+            "<Case><Id>1</Id></Case></FIToFIPmtCxlReq>",
+            "second or late Case",
+        ),
         (RESOLUTION, "RJCR", "CNCL", "expected RJCR, or a pacs.004"),
     ] {
         assert!(text.contains(original), "{original}");

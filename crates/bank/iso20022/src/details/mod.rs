@@ -20,6 +20,8 @@ use super::element::Element;
 const FORMAT_NUMBER: u8 = 1;
 /// Each transaction repeats the header, so this bounds the memory of a document by its size.
 const MAX_PREFIX_BYTES: usize = 2 << 10;
+/// The blocks between a message's header and its transactions. Details carry them as children of the header.
+pub(super) const MESSAGE_BLOCKS: [&str; 4] = ["OrgnlGrpInf", "Case", "RslvdCase", "Sts"];
 
 /// What a payment, a return, a recall or its refusal carries from one bank to the other.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -58,7 +60,10 @@ impl EncodedDetails {
     /// Returns the start of the details of each transaction under `header`. The totals of a batch concern other
     /// banks, so only their names remain, and `NbOfTxs` only if it is 1.
     pub(super) fn encode_prefix(message_name: &str, header: &Block) -> Arc<[u8]> {
-        let mut header = header.to_element();
+        Self::encode_header(message_name, header.to_element())
+    }
+
+    pub(super) fn encode_header(message_name: &str, mut header: Element) -> Arc<[u8]> {
         header
             .children
             .retain(|child| child.name != "NbOfTxs" || child.text == "1");

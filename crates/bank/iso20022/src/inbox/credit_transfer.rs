@@ -53,13 +53,9 @@ pub(super) fn build_message(recorded: &RecordedPayment, members: &Members) -> El
             .map(|(id, _)| Element::from_text("MsgId", id)),
     );
     header.replace_child("NbOfTxs", Some(Element::from_text("NbOfTxs", 1)));
-    if header.find_text("SttlmInf/SttlmMtd") != Some("CLRG") {
-        header.replace_child("SttlmInf", None);
-    }
-    header.children.extend([
-        Element::from_text("CreDtTm", format_time(recorded.created_at)).into_fallback(),
-        Element::from_text("SttlmInf/SttlmMtd", "CLRG").into_fallback(),
-    ]);
+    require_clearing(&mut header);
+    let time = Element::from_text("CreDtTm", format_time(recorded.created_at));
+    header.children.push(time.into_fallback());
 
     let bank_ids = [Some(payment.key.debit_bank_id), payment.credit_bank_id];
     for (name, bank_id) in SETTLING_AGENTS
@@ -94,6 +90,16 @@ pub(super) fn build_message(recorded: &RecordedPayment, members: &Members) -> El
         "FICdtTrf"
     };
     Element::from_children(root_name, [header, transaction])
+}
+
+/// Makes `header` state the only settlement method that the ledger has.
+pub(super) fn require_clearing(header: &mut Element) {
+    if header.find_text("SttlmInf/SttlmMtd") != Some("CLRG") {
+        header.replace_child("SttlmInf", None);
+    }
+    header
+        .children
+        .push(Element::from_text("SttlmInf/SttlmMtd", "CLRG").into_fallback());
 }
 
 /// Removes each account of `transaction` that is marked as another ledger account than its side has.

@@ -6,9 +6,12 @@ use heronfield_protocol::{
     ReasonCode,
 };
 
+use super::credit_transfer::require_clearing;
 use super::identifiers::{Identifiers, format_message_id, get_payment_type};
+use super::members::SETTLING_AGENTS;
 use super::{MessageType, Source};
 use crate::TransactionStatus;
+use crate::details::MESSAGE_BLOCKS;
 use crate::element::Element;
 use crate::record_content::RecordedPayment;
 
@@ -76,8 +79,8 @@ impl FollowUp<'_> {
             ["InstgAgt", "InstdAgt"],
             [ended.offer.credit_bank_id, ended.offer.bank_id],
         );
-        let header =
-            Element::from_children("GrpHdr", self.build_identity("MsgId", MessageType::Status));
+        let mut header = Element::from_children("GrpHdr", []);
+        self.identify_message(&mut header, "MsgId", MessageType::Status);
         Element::from_children("FIToFIPmtStsRpt", [header, transaction])
     }
 
@@ -86,7 +89,9 @@ impl FollowUp<'_> {
         sender_id: BankId,
         payment_return: &PaymentReturn<'_>,
     ) -> Option<Element> {
-        let mut transaction = self.start_transaction("TxInf", "RtrRsnInf", payment_return.reason);
+        let (mut header, mut blocks) = self.split_header("GrpHdr", "MsgId", MessageType::Return);
+        let mut transaction =
+            self.start_transaction("TxInf", "RtrRsnInf", payment_return.reason, &mut blocks);
         let transfer = &payment_return.transfer;
         transaction.replace_amount("RtrdIntrBkSttlmAmt", transfer.amount, transfer.currency?);
         self.name_agents(
@@ -102,72 +107,94 @@ impl FollowUp<'_> {
         transaction
             .children
             .push(Element::from_text("RtrId", return_id.simple()).into_fallback());
-        let others = [
-            Element::from_text("NbOfTxs", 1),
-            Element::from_text("SttlmInf/SttlmMtd", "CLRG"),
-        ];
-        let header = Element::from_children(
-            "GrpHdr",
-            self.build_identity("MsgId", MessageType::Return)
-                .into_iter()
-                .chain(others),
-        );
-        Some(Element::from_children("PmtRtr", [header, transaction]))
+        header.replace_child("NbOfTxs", Some(Element::from_text("NbOfTxs", 1)));
+        require_clearing(&mut header);
+        let bank_ids = [sender_id, self.key.debit_bank_id];
+        for (name, bank_id) in SETTLING_AGENTS.into_iter().zip(bank_ids) {
+            if !header
+                .list_children(name)
+                .all(|agent| self.source.members.names_member(agent, bank_id))
+            {
+                header.replace_child(name, None);
+            }
+        }
+        blocks.extend([header, transaction]);
+        Some(Element::from_children("PmtRtr", blocks))
     }
 
     fn build_notice(self, notice: &Notice) -> Element {
-        let build_assignment = |message_type| {
-            let names = ["Assgnr/Agt", "Assgne/Agt"]
-                .into_iter()
-                .zip(notice.get_sender_and_receiver());
-            let agents =
-                names.map(|(path, bank_id)| self.source.members.build_agent(path, bank_id));
-            Element::from_children(
-                "Assgnmt",
-                self.build_identity("Id", message_type)
-                    .into_iter()
-                    .chain(agents),
-            )
-        };
-        let mut transaction = match notice.kind {
-            NoticeKind::Recall => self.start_transaction("TxInf", "CxlRsnInf", notice.reason),
+        let (message_type, name, reason_name) = match notice.kind {
+            NoticeKind::Recall => (MessageType::Recall, "TxInf", "CxlRsnInf"),
             NoticeKind::RecallRefused => {
-                self.start_transaction("TxInfAndSts", "CxlStsRsnInf", notice.reason)
+                (MessageType::RecallRefusal, "TxInfAndSts", "CxlStsRsnInf")
             }
         };
-        for name in ["Assgnr", "Assgne"] {
+        let (mut assignment, mut blocks) = self.split_header("Assgnmt", "Id", message_type);
+        let mut transaction = self.start_transaction(name, reason_name, notice.reason, &mut blocks);
+        for (name, bank_id) in ["Assgnr", "Assgne"]
+            .into_iter()
+            .zip(notice.get_sender_and_receiver())
+        {
+            let agent = self.source.members.build_agent("Agt", bank_id);
+            assignment.replace_child(name, Some(Element::from_children(name, [agent])));
             transaction.replace_child(name, None);
         }
+        blocks.push(assignment);
         if notice.kind == NoticeKind::Recall {
-            let children = [
-                build_assignment(MessageType::Recall),
-                Element::from_children("Undrlyg", [transaction]),
-            ];
-            return Element::from_children("FIToFIPmtCxlReq", children);
+            blocks.push(Element::from_children("Undrlyg", [transaction]));
+            return Element::from_children("FIToFIPmtCxlReq", blocks);
         }
         transaction.replace_child("TxCxlSts", Some(Element::from_text("TxCxlSts", "RJCR")));
-        Element::from_children(
-            "RsltnOfInvstgtn",
-            [
-                build_assignment(MessageType::RecallRefusal),
-                Element::from_text("Sts/Conf", "RJCR"),
-                Element::from_children("CxlDtls", [transaction]),
-            ],
-        )
+        blocks.push(Element::from_children("CxlDtls", [transaction]));
+        let mut root = Element::from_children("RsltnOfInvstgtn", blocks);
+        root.replace_child("Sts", Some(Element::from_text("Sts/Conf", "RJCR")));
+        root
+    }
+
+    /// Returns the header that the sender has stated, if any, and the other blocks before its transactions.
+    fn split_header(
+        self,
+        name: &'static str,
+        id_name: &'static str,
+        message_type: MessageType,
+    ) -> (Element, Vec<Element>) {
+        let stated = self
+            .source
+            .content
+            .get_details()
+            .map(|details| details.header.clone());
+        let mut header = stated.unwrap_or_default().with_name(name).without_text();
+        let blocks = header
+            .children
+            .extract_if(.., |child| MESSAGE_BLOCKS.contains(&&*child.name));
+        let blocks = Vec::from_iter(blocks.map(Element::without_text));
+        self.identify_message(&mut header, id_name, message_type);
+        (header, blocks)
     }
 
     /// Returns the transaction that the sender has stated, if any, with the original payment and the ledger's `reason`.
+    /// Without reasons of its own, it takes those among the message's `blocks`.
     fn start_transaction(
         self,
         name: &'static str,
         reason_name: &'static str,
         reason: ReasonCode,
+        blocks: &mut [Element],
     ) -> Element {
         let content = self.source.content;
         let stated = content
             .get_details()
             .map(|details| details.transaction.clone());
         let mut transaction = stated.unwrap_or_default().with_name(name).without_text();
+        if transaction.find_element(reason_name).is_none() {
+            for block in blocks {
+                transaction.children.extend(
+                    block
+                        .children
+                        .extract_if(.., |child| child.name == reason_name),
+                );
+            }
+        }
         let original = content.get_original();
         self.describe_original(&mut transaction, original);
         match original
@@ -195,7 +222,9 @@ impl FollowUp<'_> {
     fn describe_original(self, transaction: &mut Element, original: Option<&RecordedPayment>) {
         let identifiers = match original {
             Some(original) if self.key.debit_bank_id == self.source.own_bank_id => {
-                Identifiers::for_payer(original)
+                let identifiers = Identifiers::for_payer(original);
+                identifiers.keep_replaced(original, transaction);
+                identifiers
             }
             Some(original) => Identifiers::for_payee(original),
             None => Identifiers::from_key(self.key),
@@ -215,15 +244,17 @@ impl FollowUp<'_> {
         }
     }
 
-    /// Returns the id and the time of a message. They are the same in each read of the inbox.
-    fn build_identity(self, id_name: &'static str, message_type: MessageType) -> [Element; 2] {
-        [
-            Element::from_text(
-                id_name,
-                format_message_id(self.source.record_index, message_type),
-            ),
-            Element::from_text("CreDtTm", format_time(self.source.record.timestamp)),
-        ]
+    /// Gives `header` an id and a time that are the same in each read of the inbox.
+    fn identify_message(
+        self,
+        header: &mut Element,
+        id_name: &'static str,
+        message_type: MessageType,
+    ) {
+        let id = format_message_id(self.source.record_index, message_type);
+        header.replace_child(id_name, Some(Element::from_text(id_name, id)));
+        let time = Element::from_text("CreDtTm", format_time(self.source.record.timestamp));
+        header.children.push(time.into_fallback());
     }
 }
 

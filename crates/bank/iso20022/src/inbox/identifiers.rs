@@ -9,6 +9,7 @@ use super::MessageType;
 use crate::NOT_PROVIDED;
 use crate::element::Element;
 use crate::record_content::RecordedPayment;
+use crate::shared_ids::derive_agent_id;
 use crate::xml_writer::{MAX_IDENTIFIER_LENGTH, is_valid_uetr};
 
 /// The id of a message that the record at `record_index` causes.
@@ -46,16 +47,20 @@ impl Identifiers {
         Self::default().with_id(key.id)
     }
 
-    /// Returns what the message of the paying bank has stated.
+    /// Returns what the message of the paying bank has stated. A message that repeats them names the payment.
     pub(super) fn for_payer(recorded: &RecordedPayment) -> Self {
-        let identifiers = Self::read_stated(recorded);
-        match (
-            &identifiers.message,
-            &identifiers.transaction_id,
-            identifiers.uetr,
-        ) {
-            (None, None, None) => identifiers.with_id(recorded.payment.key.id),
-            _ => identifiers,
+        let mut identifiers = Self::read_stated(recorded);
+        identifiers.message.take_if(|(id, _)| !fits_schema(id));
+        identifiers.remove_unfit_texts();
+        let (id, derived_id) = (recorded.payment.key.id, identifiers.derive_id());
+        // The bank needs its own `TxId`, and `OrgnlTxRef` has the debtor agent that selects the payment.
+        let debtor_agent = recorded.origin.and_then(|origin| origin.debtor_agent);
+        let agent_id = derived_id
+            .zip(debtor_agent)
+            .map(|(id, key)| derive_agent_id(id, key));
+        match [derived_id, agent_id].contains(&Some(id)) {
+            true => identifiers,
+            false => identifiers.with_id(id),
         }
     }
 
@@ -63,10 +68,12 @@ impl Identifiers {
     pub(super) fn for_payee(recorded: &RecordedPayment) -> Self {
         let (mut identifiers, message_type) =
             (Self::read_stated(recorded), get_payment_type(recorded));
-        // The payments of a batch arrive one by one, and a bank drops a message whose id it has seen.
-        let is_single = recorded
-            .get_details()
-            .is_some_and(|details| details.header.find_text("NbOfTxs") == Some("1"));
+        // A bank drops a message whose id it has seen. The payments of a batch arrive one by one, and the id of a
+        // pain.001 is unique only for its customer.
+        let is_single = recorded.get_details().is_some_and(|details| {
+            details.header.find_text("NbOfTxs") == Some("1")
+                && !details.message_name.starts_with("pain.001")
+        });
         let stated_id = identifiers
             .message
             .take()
@@ -74,25 +81,32 @@ impl Identifiers {
             .filter(|id| is_single && fits_schema(id));
         let message_id = stated_id
             .unwrap_or_else(|| format_message_id(recorded.payment.record_index, message_type));
+        identifiers.remove_unfit_texts();
+        identifiers
+            .end_to_end_id
+            .get_or_insert_with(|| NOT_PROVIDED.into());
+        identifiers.message = Some((message_id, message_type.get_message_name().into()));
+        match recorded.payment.key.id {
+            id if Some(id) == identifiers.derive_id() => identifiers,
+            id => identifiers.with_id(id),
+        }
+    }
+
+    fn remove_unfit_texts(&mut self) {
         for text in [
-            &mut identifiers.instruction_id,
-            &mut identifiers.end_to_end_id,
-            &mut identifiers.transaction_id,
+            &mut self.instruction_id,
+            &mut self.end_to_end_id,
+            &mut self.transaction_id,
         ] {
             text.take_if(|text| !fits_schema(text));
         }
-        let end_to_end_id = identifiers
-            .end_to_end_id
-            .get_or_insert_with(|| NOT_PROVIDED.into());
-        let derived_id = identifiers
-            .uetr
-            .or(identifiers.transaction_id.as_deref().map(derive_id))
-            .unwrap_or_else(|| derive_end_to_end_id(&message_id, end_to_end_id));
-        identifiers.message = Some((message_id, message_type.get_message_name().into()));
-        match recorded.payment.key.id {
-            id if id == derived_id => identifiers,
-            id => identifiers.with_id(id),
-        }
+    }
+
+    fn derive_id(&self) -> Option<OperationId> {
+        let texts = self.message.as_ref().zip(self.end_to_end_id.as_ref());
+        self.uetr
+            .or(self.transaction_id.as_deref().map(derive_id))
+            .or(texts.map(|((message_id, _), text)| derive_end_to_end_id(message_id, text)))
     }
 
     fn read_stated(recorded: &RecordedPayment) -> Self {
@@ -144,6 +158,45 @@ impl Identifiers {
                 name,
                 text.as_ref().map(|text| Element::from_text(name, text)),
             );
+        }
+    }
+
+    /// Adds to `transaction` each identifier that the sender of `recorded` has stated and that these lack, under a
+    /// name that ends in the supplement.
+    pub(super) fn keep_replaced(&self, recorded: &RecordedPayment, transaction: &mut Element) {
+        let Some(details) = recorded.get_details() else {
+            return;
+        };
+        let uetr = self.uetr.map(|uetr| uetr.to_string());
+        let find_text = |path| details.transaction.find_text(path);
+        let elements = [
+            (
+                "OrgnlMsgId[stated]",
+                details.header.find_text("MsgId"),
+                self.message.as_ref().map(|message| &message.0),
+            ),
+            (
+                "OrgnlInstrId[stated]",
+                find_text("PmtId/InstrId"),
+                self.instruction_id.as_ref(),
+            ),
+            (
+                "OrgnlEndToEndId[stated]",
+                find_text("PmtId/EndToEndId"),
+                self.end_to_end_id.as_ref(),
+            ),
+            (
+                "OrgnlTxId[stated]",
+                find_text("PmtId/TxId"),
+                self.transaction_id.as_ref(),
+            ),
+            ("OrgnlUETR[stated]", find_text("PmtId/UETR"), uetr.as_ref()),
+        ];
+        for (name, stated, delivered) in elements {
+            let replaced = stated.filter(|&text| delivered.is_none_or(|other| other != text));
+            transaction
+                .children
+                .extend(replaced.map(|text| Element::from_text(name, text)));
         }
     }
 

@@ -1,14 +1,19 @@
 //! Another bank chooses the details, so each case builds a message from details that contradict the ledger.
 
 use heronfield_formats::identity::derive_id;
-use heronfield_protocol::{AccountId, Currency, OperationId, Payment, Reference, Transfer};
+use heronfield_protocol::record::WriteEvent;
+use heronfield_protocol::{
+    AccountId, Currency, Notice, OperationId, Payment, PaymentReturn, Reference, ResultCode,
+    Transfer,
+};
 
 use super::*;
 use crate::directory::{BankDirectory, Entries};
 use crate::record_content::RecordedPayment;
-use crate::{BusinessTimeZone, Document, PaymentDetails, read_document};
+use crate::{ActionKind, BusinessTimeZone, Document, PaymentDetails, read_document};
 
 const BATCH: &str = include_str!("../../tests/fixtures/pacs.008.xml");
+const RETURN: &str = include_str!("../../tests/fixtures/pacs.004.xml");
 const SINGLE: &str = include_str!("../../tests/fixtures/pacs.008.single.xml");
 
 fn read_text(text: &str) -> Document {
@@ -24,8 +29,8 @@ fn encode_details(text: &str, index: usize) -> Vec<u8> {
         .to_bytes()
 }
 
-/// Returns the message for a payment of 0.07 EUR from account 3 of bank 3 to account 2 of bank 2.
-fn write_payment(id: OperationId, details: &[u8]) -> String {
+/// Returns a payment of 0.07 EUR from account 3 of bank 3 to account 2 of bank 2.
+fn build_payment(id: OperationId, details: &[u8]) -> RecordedPayment {
     let payment = Payment {
         key: PaymentKey {
             debit_bank_id: BankId(3),
@@ -48,13 +53,17 @@ fn write_payment(id: OperationId, details: &[u8]) -> String {
         return_reason: None,
     };
     let details = Some(PaymentDetails::decode_bytes(details).map_err(|error| error.to_string()));
-    let recorded = RecordedPayment {
+    RecordedPayment {
         payment,
         details,
         sequence: 1,
         created_at: Timestamp(1),
         origin: None,
-    };
+    }
+}
+
+fn write_payment(id: OperationId, details: &[u8]) -> String {
+    let recorded = build_payment(id, details);
     let members = Members(BankDirectory::new(Entries::default(), BankId(2)));
     let root = credit_transfer::build_message(&recorded, &members);
     write_message(identifiers::get_payment_type(&recorded), &root).unwrap()
@@ -141,5 +150,139 @@ fn state_the_terms_of_the_ledger_after_any_change_of_one_byte() {
             changed[offset] ^= mask;
             assert_ledger_terms(&write_payment(id, &changed), id);
         }
+    }
+}
+
+fn build_recorded_payment(text: &str) -> RecordedPayment {
+    build_payment(read_text(text).transactions[0].id, &encode_details(text, 0))
+}
+
+#[test]
+fn deliver_no_message_id_of_a_customer() {
+    let order = include_str!("../../tests/fixtures/pain.001.xml");
+    let mut recorded = build_recorded_payment(order);
+    let details = recorded.details.as_mut().unwrap().as_mut().unwrap();
+    details
+        .header
+        .children
+        .push(Element::from_text("NbOfTxs", 1));
+    let text = write_payment(recorded.payment.key.id, &details.encode_bytes());
+    assert!(
+        text.contains("<MsgId>HF-9-pacs.008<") && text.contains("<Val>ORDER-1<"),
+        "{text}"
+    );
+    assert_ledger_terms(&text, recorded.payment.key.id);
+}
+
+/// Returns the message of `record`, which is about `original` and has `details`, as the paying bank receives it.
+fn write_follow_up(command: Command<'_>, original: RecordedPayment, details: &[u8]) -> String {
+    let (key, bank_id) = (original.payment.key, BankId(2));
+    let write = WriteEvent {
+        bank_id,
+        id: key.id,
+        age_us: 0,
+        result: ResultCode::Ok,
+        counterparty_id: Some(key.debit_bank_id),
+        terms_digest: None,
+        details: None,
+        command,
+    };
+    let source = Source {
+        own_bank_id: key.debit_bank_id,
+        record_index: 10,
+        record: &Record {
+            sequence: 2,
+            timestamp: Timestamp(2),
+            event: Event::Write(write),
+        },
+        content: &RecordContent {
+            original: Some(Original::Verified(original.into())),
+            notice_details: Some(Ok(PaymentDetails::decode_bytes(details).unwrap())),
+            ..RecordContent::default()
+        },
+        members: &Members(BankDirectory::new(Entries::default(), key.debit_bank_id)),
+    };
+    let message = source.build_message(source.select_message().unwrap().0, key);
+    message.xml.unwrap()
+}
+
+fn write_action(text: &str, original: RecordedPayment) -> String {
+    let (action, payment) = (&read_text(text).actions[0], &original.payment);
+    let build_notice = |kind| {
+        let (original, credit_bank_id) = (payment.get_ref(), BankId(2));
+        Command::SendNotice(Box::new(Notice {
+            kind,
+            original,
+            credit_bank_id,
+            reason: "AC04".parse().unwrap(),
+        }))
+    };
+    let command = match action.kind {
+        ActionKind::Recall => build_notice(NoticeKind::Recall),
+        ActionKind::RefuseRecall => build_notice(NoticeKind::RecallRefused),
+        _ => Command::ReturnPayment(Box::new(PaymentReturn {
+            transfer: payment.transfer.clone(),
+            original: payment.get_ref(),
+            attempt: 0,
+            reason: "AC04".parse().unwrap(),
+        })),
+    };
+    write_follow_up(command, original, &action.details.to_bytes())
+}
+
+#[test]
+fn name_the_payment_to_its_payer_with_any_identifiers() {
+    let long_id = "M".repeat(36);
+    for (original, replacement, expected) in [
+        ("-4e6a-", "-7e6a-", "3f1c2a9e-7b4d-7e6a-9c1f-5d8e2b7a4c60"),
+        ("UETR", "TxId", "3f1c2a9e-7b4d-4e6a-9c1f-5d8e2b7a4c60"),
+        ("BATCH-1", &long_id, &long_id),
+    ] {
+        let mut text = BATCH.replace(original, replacement);
+        if replacement == long_id {
+            text = text.replace("<UETR>", "<!--").replace("</UETR>", "-->");
+        }
+        let recorded = build_recorded_payment(&text);
+        let id = recorded.payment.key.id;
+        let message = write_action(RETURN, recorded);
+        assert_eq!(read_text(&message).actions[0].id, id, "{message}");
+        assert!(message.contains(&format!(">{expected}<")), "{message}");
+    }
+}
+
+#[test]
+fn deliver_the_blocks_before_the_transaction_of_an_action() {
+    let case = "<Id>CASE-1</Id><Cretr><Pty><Nm>N</Nm></Pty></Cretr>";
+    let group = "<IntrBkSttlmDt>2020-01-02</IntrBkSttlmDt></GrpHdr><OrgnlGrpInf><OrgnlMsgId>M-1</OrgnlMsgId>\
+        <OrgnlMsgNmId>pacs.008</OrgnlMsgNmId><RtrRsnInf><AddtlInf>Group text</AddtlInf></RtrRsnInf></OrgnlGrpInf>";
+    let without_reason = RETURN
+        .replace("<RtrRsnInf>", "<!--")
+        .replace("</RtrRsnInf>", "-->");
+    let [recall, resolution] = [
+        (include_str!("../../tests/fixtures/camt.056.xml"), "Case"),
+        (
+            include_str!("../../tests/fixtures/camt.029.xml"),
+            "RslvdCase",
+        ),
+    ]
+    .map(|(text, name)| text.replace("</Assgnmt>", &format!("</Assgnmt><{name}>{case}</{name}>")));
+    for (text, expected) in [
+        (
+            without_reason.replace("</GrpHdr>", group),
+            ["<IntrBkSttlmDt>2020-01-02<", "<AddtlInf>Group text<"],
+        ),
+        (
+            RETURN.replace("</GrpHdr>", group),
+            ["<Val>RETURN-1<", "<Val>Group text<"],
+        ),
+        (recall, ["<Val>RECALL-1<", "<Id>CASE-1<"]),
+        (resolution, ["<Val>REFUSAL-1<", "<Id>CASE-1<"]),
+    ] {
+        let message = write_action(&text, build_recorded_payment(SINGLE));
+        assert!(
+            expected.iter().all(|text| message.contains(text)),
+            "expected {expected:?} in {message}"
+        );
+        assert_eq!(read_text(&message).actions.len(), 1);
     }
 }

@@ -4,8 +4,8 @@
 //! after a long backward step of a quorum's clocks, so that an expiry is final.
 //!
 //! *Block time* never decreases and expires holds, keys and ids, so it follows the *filtered
-//! clock*: the wall clock without any step that is not yet confirmed. While block time is ahead of the
-//! filtered clock, it runs at half speed.
+//! clocks* of a quorum: their wall clocks without any step that is not yet confirmed. While block time is
+//! ahead of those, it runs at half speed.
 
 #[cfg(test)]
 mod tests;
@@ -23,6 +23,10 @@ use crate::validation::{
 
 /// How far a block's times may be from a voter's clocks. A smaller clock step needs no confirmation.
 pub const MAX_CLOCK_SKEW: Duration = Duration::from_secs(10);
+/// A leader takes block time from its own clock while that is at most this far ahead of a quorum's.
+const MAX_LEADER_LEAD: Duration = Duration::from_millis(100);
+/// A voter waits until block time is at most this far ahead of its own clock, or of f+1 replicas' clocks.
+const MAX_BLOCK_TIME_LEAD: Duration = Duration::from_millis(500);
 /// A leader keeps its parent's calendar time while that is at most this far ahead of the clocks. Voters
 /// allow [`MAX_CLOCK_SKEW`] more, and allow a decrease from as much less.
 const MAX_CALENDAR_LEAD: Duration = MAX_CLOCK_SKEW.saturating_mul(3);
@@ -58,6 +62,8 @@ pub(crate) struct BlockClock {
     /// The longest time for which each peer's last report may have been in transit.
     max_report_delays: BTreeMap<ReplicaIndex, Duration>,
     median_wall: RunningClock,
+    /// The highest filtered clock that f+1 replicas have reached, and so an honest one.
+    confirmed_filtered: RunningClock,
     /// The highest filtered clock that a quorum has reached. It includes f+1 honest replicas, so every
     /// honest leader confirms the same step.
     quorum_filtered: RunningClock,
@@ -79,6 +85,7 @@ impl BlockClock {
             reports: BTreeMap::new(),
             max_report_delays: BTreeMap::new(),
             median_wall: wall,
+            confirmed_filtered: wall,
             quorum_filtered: wall,
             slew_limit: RunningClock(i128::MIN),
         }
@@ -88,6 +95,7 @@ impl BlockClock {
     pub(crate) fn inherit_filter(&mut self, previous: &Self) {
         (self.filtered, self.step) = (previous.filtered, previous.step);
         (self.quorum_filtered, self.slew_limit) = (previous.quorum_filtered, previous.slew_limit);
+        self.confirmed_filtered = previous.confirmed_filtered;
     }
 
     /// Makes the filtered clock follow the wall clock, except across an unconfirmed step.
@@ -123,8 +131,16 @@ impl BlockClock {
     pub(crate) fn record_report(&mut self, sender: ReplicaIndex, report: ClockReport, now: Now) {
         for (index, report) in [(sender, report), (self.own_index, self.build_report(now))] {
             let clocks = [report.wall, report.filtered];
-            let clocks = clocks.map(|time| RunningClock::new(time, now.monotonic));
-            self.reports.insert(index, clocks);
+            let [wall, mut filtered] = clocks.map(|time| RunningClock::new(time, now.monotonic));
+            // A delayed report makes a clock look earlier, so the last reading stays while the delay explains the difference.
+            if let Some([_, previous]) = self.reports.get(&index) {
+                let max_delay = self.max_report_delays.get(&index).copied();
+                let latest = report
+                    .filtered
+                    .saturating_add(max_delay.unwrap_or_default());
+                filtered = (*previous).clamp(filtered, RunningClock::new(latest, now.monotonic));
+            }
+            self.reports.insert(index, [wall, filtered]);
         }
         let [walls, filtered] = [0, 1].map(|kind| {
             let mut clocks = Vec::from_iter(self.reports.values().map(|clocks| clocks[kind]));
@@ -133,13 +149,14 @@ impl BlockClock {
         });
         self.median_wall = walls[walls.len() / 2];
         self.quorum_filtered = filtered[(2 * self.fault_limit).min(filtered.len() - 1)];
+        self.confirmed_filtered = filtered[self.fault_limit.min(filtered.len() - 1)];
         if let Some(&confirmed) = filtered.get(self.fault_limit) {
             let wall = RunningClock::new(now.wall, now.monotonic);
             self.filtered = self.filtered.max(confirmed.min(wall));
         }
     }
 
-    /// Records that the last report of `sender` was in transit for at most `max_delay`.
+    /// Records that the next report of `sender` has been in transit for at most `max_delay`.
     pub(crate) fn record_max_report_delay(&mut self, sender: ReplicaIndex, max_delay: Duration) {
         self.max_report_delays.insert(sender, max_delay);
     }
@@ -178,11 +195,10 @@ impl BlockClock {
         now: Now,
     ) -> Timestamp {
         let quorum_time = self.quorum_filtered.read_time(now.monotonic);
-        self.filtered
-            .read_time(now.monotonic)
-            .max(quorum_time)
+        Some(self.filtered.read_time(now.monotonic))
+            .filter(|time| time.duration_since(quorum_time) <= MAX_LEADER_LEAD)
+            .map_or(quorum_time, |time| time.max(quorum_time))
             .min(self.get_calendar_time(now))
-            .min(quorum_time.saturating_add(MAX_CLOCK_SKEW))
             .max(parent_timestamp.saturating_add(elapsed.min(MAX_CLOCK_SKEW) / 2))
             .max(get_min_timestamp(parent_timestamp))
     }
@@ -203,10 +219,11 @@ impl BlockClock {
         if !is_unchanged && !is_within_skew(block.calendar_time, nearest_time) {
             return Err(InvalidBlock::ClockSkew(block.calendar_time));
         }
-        let max_timestamp = self
-            .build_report(now)
-            .filtered
-            .saturating_add(MAX_CLOCK_SKEW)
+        let own_time = self.build_report(now).filtered;
+        let max_timestamp = own_time
+            .max(self.confirmed_filtered.read_time(now.monotonic))
+            .saturating_add(MAX_BLOCK_TIME_LEAD)
+            .min(own_time.saturating_add(MAX_CLOCK_SKEW))
             .max(self.slew_limit.read_time(get_slewed_monotonic(now)))
             .max(get_min_timestamp(parent.timestamp));
         Ok(block.timestamp <= max_timestamp)

@@ -156,6 +156,30 @@ fn ignore_false_reports_of_two_peers() {
 }
 
 #[test]
+fn vote_for_no_block_time_that_only_two_clocks_have_reached() {
+    let mut replica = TestReplica::new(0);
+    replica.receive_reports(&[1, 2, 3, 4], 0);
+    replica.receive_reports(&[5, 6], 9);
+    replica.commit_block(60);
+    assert!(!replica.accepts_timestamp(build_time(61)));
+    replica.receive_reports(&[4], 9);
+    assert!(replica.accepts_timestamp(build_time(69)));
+}
+
+#[test]
+fn keep_block_time_while_reports_are_delayed() {
+    let mut replica = TestReplica::new(0);
+    let peers = [1, 2, 3, 4, 5, 6];
+    replica.receive_reports(&peers, 0);
+    for peer in peers {
+        (replica.clock).record_max_report_delay(ReplicaIndex(peer), 4 * SECOND);
+    }
+    replica.receive_reports(&peers, -3);
+    replica.commit_block(60);
+    assert_eq!(replica.committed_timestamp, build_time(60));
+}
+
+#[test]
 fn refuse_jump_while_block_time_is_ahead() {
     let mut replica = TestReplica::new(0);
     replica.committed_timestamp = build_time(DAY_SECONDS);

@@ -44,9 +44,9 @@ impl Consensus {
             self.dissemination
                 .repeat_announcements(sender, &mut self.outbox);
         }
-        self.clock.record_report(sender, heartbeat.clocks, now);
         self.clock
             .record_max_report_delay(sender, peer.get_max_transit_time(now.monotonic));
+        self.clock.record_report(sender, heartbeat.clocks, now);
         let is_clock_skewed = self.clock.is_far_from_median(heartbeat.clocks.wall, now);
         peer.record_heartbeat(&heartbeat, is_clock_skewed, now.monotonic);
         self.handle_certificates(sender, heartbeat.certificates, now);

@@ -106,6 +106,25 @@ fn keep_block_time_under_a_leader_that_has_started_with_a_wrong_clock() {
     }
 }
 
+#[test]
+fn keep_block_time_while_the_leader_and_a_follower_have_slightly_fast_clocks() {
+    for offset_us in [400_000, 3_000_000, 9_000_000] {
+        let mut cluster = start_cluster(1);
+        let (leader, view) = (cluster.get_leader(), cluster.get_view());
+        for machine in [leader, (leader + 1) % 7] {
+            cluster.set_clock_offset(machine, offset_us);
+        }
+        for _ in 0..400 {
+            cluster.run_for(SECOND / 100);
+            let lead_us = cluster.get_block_time_offset_us().unwrap();
+            assert!(lead_us <= 0, "offset_us={offset_us}, lead_us={lead_us}");
+        }
+        assert!(get_block_time_offset_s(&cluster) >= -1);
+        assert_eq!(cluster.get_view(), view);
+        cluster.verify_promises();
+    }
+}
+
 /// Checks that banks are served while block time is a day ahead, and that the clocks catch up.
 fn verify_half_speed(cluster: &mut Simulation) {
     cluster.check_commits_resume();

@@ -16,6 +16,8 @@ mod expiry;
 mod genesis_time;
 mod id_import;
 mod links;
+mod offsetting;
+mod offsetting_v4;
 mod plan;
 mod proposals;
 mod queue;
@@ -269,7 +271,7 @@ impl Executor {
             genesis_time::resolve_genesis_time(&mut recorder, &plan, genesis_time, &parameters)?;
         let throttled_bank_ids = std::mem::take(&mut plan.throttled_bank_ids);
         run::run_requests(plan, &mut recorder, &cluster_id, genesis_time)?;
-        queue::settle_queued_transfers(&mut recorder)?;
+        queue::settle_queued_transfers(&mut recorder, context.rules.get_switches())?;
         expiry::expire_segments(&mut recorder, &parameters, context, expiry_start)?;
         Ok(recorder.finish_block(throttled_bank_ids))
     }

@@ -109,6 +109,16 @@ pub struct RuleSwitches {
     pub allows_more_keys: bool,
     /// The revocation of a key also ends the debits that the key may have authorized in advance.
     pub expires_authorizations: bool,
+    /// An account's queue settles nothing while one of its transfers is due but has not been started.
+    pub waits_for_due_transfers: bool,
+    /// Offsetting considers only transfers on cycles, and finds every cycle that can settle by itself.
+    pub offsets_cycles: bool,
+    /// A key can be revoked after it has ended, and so keeps its row.
+    pub revokes_ended_keys: bool,
+    /// A rejection that an expired hold could cause is `throttled` until the blocks have released all of those.
+    pub waits_for_expiries: bool,
+    /// The writes that a failed `RequireWrite` leaves out count as deferred for a `RequireOrder`.
+    pub orders_unexecuted_writes: bool,
     /// The end and the return of a payment have a link record, and a second return is refused.
     pub links_payments: bool,
     /// A short `ReadPage` or `ReadDetails` costs a fraction of a query, like a short `ReadWrites`.
@@ -195,6 +205,11 @@ impl RulesVersion {
             discounts_old_pages: self >= Self::V4,
             allows_more_keys: self >= Self::V4,
             expires_authorizations: self >= Self::V4,
+            waits_for_due_transfers: self >= Self::V5,
+            offsets_cycles: self >= Self::V5,
+            revokes_ended_keys: self >= Self::V5,
+            waits_for_expiries: self >= Self::V5,
+            orders_unexecuted_writes: self >= Self::V5,
             links_payments: self >= Self::V5,
             discounts_short_pages: self >= Self::V5,
             reserves_payment_ids: self >= Self::V5,

@@ -84,7 +84,7 @@ impl LedgerState {
                 (bank.account_quota, bank.hold_quota) =
                     (account_quota as usize, hold_quota as usize);
             }
-            GovernanceAction::RevokeKey(public_key) => self.revoke_key(public_key)?,
+            GovernanceAction::RevokeKey(public_key) => self.revoke_any_key(public_key)?,
             GovernanceAction::ReplaceKeys {
                 bank_id,
                 public_key,

@@ -61,6 +61,9 @@ impl LedgerState {
         permissions: Permissions,
     ) -> Verdict {
         self.require_permissions(permissions)?;
+        if self.rules >= RulesVersion::V5 && self.banks[&bank_id].revoked_keys.len() < 1024 {
+            self.revoke_ended_keys(bank_id);
+        }
         let limit = permissions.max_amount;
         require_condition(limit.is_none_or(|limit| limit.amount.0 >= 1), InvalidAmount)?;
         require_condition(new_key.verify_proof(cluster_id, bank_id), InvalidProof)?;
@@ -127,11 +130,32 @@ impl LedgerState {
         let bank = self.get_bank_mut(bank_id);
         find_key(bank.keys.iter_mut(), public_key)?.is_ended = true;
         if is_permanent {
-            bank.has_revoked_key = true;
+            bank.revoked_keys.push(public_key);
             bank.keys.retain(|key| key.public_key != public_key);
             self.revoked_keys.insert(public_key);
         }
         Ok(())
+    }
+
+    /// From rules 5 on, the operators can also revoke a key that has ended.
+    pub fn revoke_any_key(&mut self, public_key: PublicKey) -> Verdict {
+        for (&bank_id, bank) in &mut self.banks {
+            if self.rules < RulesVersion::V5 || bank_id == BankId::OPERATORS {
+                continue;
+            }
+            if bank.revoked_keys.contains(&public_key) {
+                self.expire_authorizations(bank_id);
+                return Ok(());
+            }
+            for key in bank
+                .keys
+                .iter_mut()
+                .filter(|key| key.public_key == public_key)
+            {
+                key.is_ended = false;
+            }
+        }
+        self.revoke_key(public_key)
     }
 
     /// Ends every debit of `bank_id` that needs no further signature of the bank.
@@ -156,17 +180,21 @@ impl LedgerState {
 
     /// Earlier rules did not tell revoked keys from retired ones, so a bank's first ended keys count as revoked.
     pub fn revoke_first_ended_keys(&mut self, bank_id: BankId) {
-        if self.rules >= RulesVersion::V3
-            && let Some(bank) = self
-                .banks
-                .get_mut(&bank_id)
-                .filter(|bank| !bank.has_revoked_key)
-        {
-            for key in bank.keys.extract_if(.., |key| key.is_ended) {
-                self.revoked_keys.insert(key.public_key);
-                bank.has_revoked_key = true;
-            }
+        let bank = self.banks.get(&bank_id);
+        if self.rules >= RulesVersion::V3 && bank.is_some_and(|bank| bank.revoked_keys.is_empty()) {
+            self.revoke_ended_keys(bank_id);
         }
+    }
+
+    fn revoke_ended_keys(&mut self, bank_id: BankId) {
+        let bank = self.get_bank_mut(bank_id);
+        let ended = Vec::from_iter(
+            bank.keys
+                .extract_if(.., |key| key.is_ended)
+                .map(|key| key.public_key),
+        );
+        bank.revoked_keys.extend(&ended);
+        self.revoked_keys.extend(ended);
     }
 }
 

@@ -23,7 +23,8 @@ pub fn require_condition(condition: bool, rejection: ResultCode) -> Verdict {
 #[derive(Clone, Default)]
 pub struct Bank {
     pub keys: Vec<Key>,
-    pub has_revoked_key: bool,
+    /// The keys that stay known for good. From rules 5 on, retired ones join them when the bank adds a key.
+    pub revoked_keys: Vec<PublicKey>,
     pub is_suspended: bool,
     pub debits_restricted_until: Option<Timestamp>,
     pub credits_restricted_until: Option<Timestamp>,

@@ -12,6 +12,7 @@ mod id_window;
 mod keys;
 mod ledger_state;
 mod listing;
+mod offsetting;
 mod payments;
 mod permissions;
 mod queue;
@@ -183,10 +184,11 @@ impl Model {
                 (_, None) => Err("an outcome".to_owned()),
                 (Ok(_), Some(actual)) if may_have_expired => require_equal(actual, &step_refusal),
                 (Ok(operation), Some(actual)) => {
-                    let is_executed = self.skipped_count == 0;
+                    let is_ordered =
+                        self.skipped_count == 0 || self.state.rules >= RulesVersion::V5;
                     let verdict = self.check_operation(header, operation, actual);
                     self.order
-                        .finish_operation(is_executed.then_some((operation, actual.result)));
+                        .finish_operation(is_ordered.then_some((operation, actual.result)));
                     verdict
                 }
                 (Err(&result), Some(actual)) => require_equal(actual, &Outcome::new(result, 0)),

@@ -8,11 +8,12 @@ use heronfield_protocol::ResultCode::{
 };
 use heronfield_protocol::{
     AccountId, BankId, HoldState, OperationId, PaymentKey, PaymentState, QueueEntry,
-    QueuedTransfer, Timestamp,
+    QueuedTransfer, RulesVersion, Timestamp,
 };
 
 use crate::Model;
 use crate::ledger_state::{LedgerState, Verdict, require_condition};
+use crate::offsetting::{Candidate, select_transfers};
 use crate::payments::OfferState;
 
 const MAX_DURATION_US: u64 = 5 * 86_400 * 1_000_000;
@@ -198,8 +199,33 @@ impl LedgerState {
         )
     }
 
-    /// The limit on the candidates and the overflow of balances are not modelled.
     fn select_offsetting_set(&self) -> Vec<PaymentKey> {
+        if self.rules < RulesVersion::V5 {
+            return self.select_v4_offsetting_set();
+        }
+        let mut candidates = Vec::from_iter(self.list_due().map(|(&key, entry)| Candidate {
+            key,
+            payer: entry.transfer.debit_account,
+            payee: entry.transfer.credit_account,
+            amount: entry.transfer.amount.0.into(),
+            is_urgent: entry.is_urgent,
+            arrival_number: entry.arrival_number,
+        }));
+        let invalid = Vec::from_iter(candidates.extract_if(.., |candidate| {
+            let entry = &self.offers[&candidate.key];
+            entry.get_state(self.now).is_final()
+                || self.check_transfer(&entry.transfer, true).is_err()
+        }));
+        candidates.retain(|candidate| !invalid.iter().any(|other| other.is_blocking(candidate)));
+        let account_ids = candidates
+            .iter()
+            .flat_map(|candidate| [candidate.payer, candidate.payee]);
+        let funds = account_ids.map(|id| (id, self.compute_available(id)));
+        select_transfers(&candidates, funds.collect())
+    }
+
+    /// The limit on the candidates and the overflow of balances are not modelled.
+    fn select_v4_offsetting_set(&self) -> Vec<PaymentKey> {
         let mut selected = Vec::from_iter(self.list_due().filter(|&(key, entry)| {
             let first = self.find_first_due(entry.transfer.debit_account);
             first.is_some_and(|first| first.0 == key || !first.1.is_urgent)

@@ -19,7 +19,7 @@ use heronfield_protocol::{
     PaymentEnd, Permissions, PublicKey, RequestHeader, ResultCode, RuleSwitches, Timestamp, Write,
 };
 
-pub(super) use self::transfers::check_reserved_transfer;
+pub(super) use self::transfers::{check_reserved_transfer, check_unfunded_transfer};
 use crate::Tables;
 use crate::tables::rows::{AccountRow, BankRow};
 

@@ -1,6 +1,6 @@
 //! The events that block time and the growth of the history cause, without any request.
 
-use heronfield_protocol::{BankId, BlockContext, Event, Parameters, Timestamp};
+use heronfield_protocol::{BankId, BlockContext, Event, Parameters, ResultCode, Timestamp};
 
 use super::proposals::copy_proposals;
 use super::recorder::Recorder;
@@ -52,6 +52,18 @@ pub(super) fn expire_holds_and_keys(recorder: &mut Recorder<'_>) -> Result<(), A
         recorder.record_event(event)?;
     }
     Ok(())
+}
+
+/// Returns whether the cause of `rejection` may be a hold, offer or queued transfer that reads as expired
+/// but still has its row, because a block ends only some.
+pub(super) fn may_follow_from_expiry(recorder: &Recorder<'_>, rejection: ResultCode) -> bool {
+    use ResultCode::{AccountNotEmpty, HoldExists, InsufficientFunds, QuotaExceeded};
+    let (tables, timestamp) = (recorder.get_tables(), recorder.timestamp);
+    matches!(
+        rejection,
+        InsufficientFunds | AccountNotEmpty | HoldExists | QuotaExceeded
+    ) && (tables.find_due_expiry(timestamp).is_some()
+        || tables.find_expired_queued(timestamp).is_some())
 }
 
 /// Expires each oldest segment that retention no longer needs, by recording the horizons that rise

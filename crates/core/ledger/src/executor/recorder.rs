@@ -115,8 +115,8 @@ impl<'a> Recorder<'a> {
     }
 
     /// See [`Tables::find_funded_queued`].
-    pub fn find_funded_queued(&mut self) -> Option<PaymentKey> {
-        self.tables.find_funded_queued()
+    pub fn find_funded_queued(&mut self, due_time: Option<Timestamp>) -> Option<PaymentKey> {
+        self.tables.find_funded_queued(due_time)
     }
 
     /// Applies and encodes the record of `event`, and returns its index.

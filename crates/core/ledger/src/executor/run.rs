@@ -233,7 +233,12 @@ impl Runner<'_, '_> {
                     ResultCode::MissingRole => result,
                     _ => ResultCode::Throttled,
                 });
-                (0..skipped_count).for_each(|_| encoder.push_outcome(&skipped));
+                for index in operation_index + 1..=operation_index + skipped_count {
+                    encoder.push_outcome(&skipped);
+                    if rules.orders_unexecuted_writes {
+                        self.update_order(request, index);
+                    }
+                }
                 return Ok(skipped_count);
             }
             Operation::RequireIndex {
@@ -252,15 +257,8 @@ impl Runner<'_, '_> {
                 };
                 encoder.push_outcome(&self.build_outcome(result));
             }
-            Operation::RequireOrder {
-                follows_deferral,
-                dependent_count,
-            } => {
-                let end = operation_index + 1 + later_count.min(dependent_count as usize);
-                self.ordered_end = self.ordered_end.max(end);
-                if follows_deferral {
-                    self.skipped_end = self.skipped_end.max(end);
-                }
+            Operation::RequireOrder { .. } => {
+                self.update_order(request, operation_index);
                 encoder.push_outcome(&self.build_outcome(ResultCode::Ok));
             }
             Operation::Query(query) => {
@@ -274,6 +272,25 @@ impl Runner<'_, '_> {
             }
         }
         Ok(0)
+    }
+
+    /// Applies a [`Operation::RequireOrder`], or the deferral of a write.
+    fn update_order(&mut self, request: &RequestPlan<'_>, operation_index: usize) {
+        match self.operations[operation_index] {
+            Operation::RequireOrder {
+                follows_deferral,
+                dependent_count,
+            } => {
+                let end = (operation_index + 1).saturating_add(dependent_count as usize);
+                let end = end.min(request.operation_indexes.end);
+                self.ordered_end = self.ordered_end.max(end);
+                if follows_deferral {
+                    self.skipped_end = self.skipped_end.max(end);
+                }
+            }
+            Operation::Write(_) => self.skipped_end = self.ordered_end,
+            _ => {}
+        }
     }
 
     fn run_query(

@@ -2,13 +2,16 @@
 //!
 //! An ended key keeps its row, which stops anyone from adding it again, until its bank has
 //! [`MAX_V3_BANK_KEYS`] rows and needs one for a new key. The row of a revoked key stays for good, and is not
-//! one of those.
+//! one of those. From rules 5 on, a retired key is marked like a revoked one, within [`MAX_KEPT_KEY_COUNT`].
 
 use heronfield_protocol::operation::MAX_V3_BANK_KEYS;
 use heronfield_protocol::{BankId, Permissions, PublicKey, Timestamp};
 
 use super::rows::{BankRow, KeyRow};
 use super::{ApplyError, Tables};
+
+/// A bank with this many marked rows marks no further retired key, so that it cannot grow the table without bound.
+const MAX_KEPT_KEY_COUNT: usize = 1024;
 
 impl Tables {
     /// Returns a number that changes whenever [`Self::list_bank_keys`] does.
@@ -67,6 +70,18 @@ impl Tables {
         rows.filter(|key| !has_mark && !key.is_valid())
             .map(|key| PublicKey(key.public_key))
             .collect()
+    }
+
+    /// Returns the bank's ended keys that have no mark. With one, a key keeps its row, by which it can still be revoked.
+    pub(crate) fn list_keys_to_keep(&self, bank_index: u32) -> Vec<PublicKey> {
+        let row_indexes = self.lookups.bank_key_indexes[bank_index as usize].iter();
+        let rows = row_indexes.map(|&index| self.keys.get_row(index));
+        let marked_count = rows.clone().filter(|key| key.is_revoked != 0).count();
+        rows.filter(|key| {
+            marked_count < MAX_KEPT_KEY_COUNT && key.is_revoked == 0 && !key.is_valid()
+        })
+        .map(|key| PublicKey(key.public_key))
+        .collect()
     }
 
     /// Returns the retired key that expires first, if it has expired at `timestamp`.

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use heronfield_protocol::{
-    AccountId, Amount, BankId, HoldState, OperationId, PaymentEnd, PaymentEndEvent, PaymentKey,
-    QueueEntry, QueuedTransfer, Timestamp, WriteEvent,
+    AccountId, Amount, BankId, Digest, HoldState, OperationId, PaymentEnd, PaymentEndEvent,
+    PaymentKey, QueueEntry, QueuedTransfer, Timestamp, WriteEvent,
 };
 
 use super::rows::{AccountRow, OffsettingRow, QueueRow};
@@ -22,11 +22,13 @@ pub(crate) struct QueueIndex {
     expiries: BTreeSet<(u64, u64, u32)>,
     /// The transfers that are not yet due, by `not_before`.
     starts: BTreeSet<(u64, u64, u32)>,
+    /// The same by the row of their debit account, their urgency and `not_before`.
+    account_starts: BTreeSet<(u32, bool, u64, u32)>,
     /// The due ones of each paying bank that has any, by amount.
     by_amount: BTreeMap<BankId, BTreeSet<(i64, u64, u32)>>,
     /// The due ones by the row of their debit account, in the order of settlement. An urgent one has the amount 0.
     by_account: BTreeSet<(u32, i64, u64, u32)>,
-    /// Includes every account whose first transfer has its funds. Replicas may differ in the others,
+    /// Includes every account whose first transfer can settle. Replicas may differ in the others,
     /// so nothing may depend on those.
     pub unchecked_accounts: BTreeSet<(AccountId, u32)>,
 }
@@ -69,7 +71,18 @@ pub(crate) struct QueuedRows<'a> {
     pub credit: &'a AccountRow,
 }
 
+impl QueueRow {
+    /// Returns the key by which an account's due transfers settle, before their record indexes.
+    pub fn get_rank(&self) -> i64 {
+        if self.is_urgent != 0 { 0 } else { self.amount }
+    }
+}
+
 impl QueuedRows<'_> {
+    pub fn is_funded(self) -> bool {
+        self.debit.compute_available() >= self.row.amount.into()
+    }
+
     pub fn get_key(self) -> PaymentKey {
         PaymentKey {
             debit_bank_id: BankId(self.debit.bank_id),
@@ -125,6 +138,31 @@ impl Tables {
         Some(self.get_queued(self.lookups.queue.find_first_row(account_index)?))
     }
 
+    /// Returns the due transfers of `account_index` in the order of settlement.
+    pub(crate) fn iterate_account_queue(
+        &self,
+        account_index: u32,
+    ) -> impl Iterator<Item = QueuedRows<'_>> {
+        let entries = (self.lookups.queue.by_account).range((account_index, 0, 0, 0)..);
+        entries.map_while(move |entry| (entry.0 == account_index).then(|| self.get_queued(entry.3)))
+    }
+
+    /// Returns whether `timestamp` has reached the start of a transfer of `account_index` that no block has started yet.
+    pub(crate) fn has_unstarted_queued(
+        &self,
+        account_index: u32,
+        timestamp: Timestamp,
+        is_urgent_only: bool,
+    ) -> bool {
+        let has_start = |is_urgent| {
+            let last = (account_index, is_urgent, timestamp.0, u32::MAX);
+            let starts = &self.lookups.queue.account_starts;
+            let mut entries = starts.range((account_index, is_urgent, 0, 0)..=last);
+            entries.next().is_some()
+        };
+        has_start(true) || (!is_urgent_only && has_start(false))
+    }
+
     /// Returns the transfer that expires first, if it has expired at `timestamp`.
     pub(crate) fn find_expired_queued(&self, timestamp: Timestamp) -> Option<QueuedRows<'_>> {
         let &(expires_at, _, row_index) = self.lookups.queue.expiries.first()?;
@@ -147,12 +185,13 @@ impl Tables {
     }
 
     /// Returns the first transfer of the account with the lowest id whose first transfer has its funds.
-    /// It changes no row.
-    pub(crate) fn find_funded_queued(&mut self) -> Option<PaymentKey> {
+    /// It skips accounts with an unstarted transfer that is due at `due_time`, and changes no row.
+    pub(crate) fn find_funded_queued(&mut self, due_time: Option<Timestamp>) -> Option<PaymentKey> {
         loop {
             let &(_, account_index) = self.lookups.queue.unchecked_accounts.first()?;
+            let is_waiting = |time| self.has_unstarted_queued(account_index, time, false);
             match self.find_first_queued(account_index) {
-                Some(first) if first.debit.compute_available() >= first.row.amount.into() => {
+                Some(first) if first.is_funded() && !due_time.is_some_and(is_waiting) => {
                     return Some(first.get_key());
                 }
                 _ => self.lookups.queue.unchecked_accounts.pop_first(),
@@ -183,6 +222,36 @@ impl Tables {
             .values()
             .flat_map(move |entries| entries.iter().rev().take(share));
         entries.map(|&(_, _, row_index)| self.get_queued(row_index))
+    }
+
+    /// Returns about `max_count` due transfers. The banks have equal shares of at least 1, and share what some do not use.
+    ///
+    /// A bank with more than its share gets its largest at half of all timestamps. At the others it gets a run
+    /// of similar amounts that depends on `timestamp`, so that each transfer has a turn.
+    pub(crate) fn sample_due_queued(
+        &self,
+        max_count: usize,
+        timestamp: Timestamp,
+    ) -> Vec<QueuedRows<'_>> {
+        let draw_number = |bank_id: BankId| {
+            let digest = Digest::compute_encoded("heronfield/offsetting", &(timestamp, bank_id));
+            usize::from(u16::from_le_bytes([digest.0[0], digest.0[1]]))
+        };
+        let is_rotated = draw_number(BankId::OPERATORS) % 2 == 1;
+        let mut banks = Vec::from_iter(&self.lookups.queue.by_amount);
+        banks.sort_by_key(|(_, entries)| entries.len());
+        let mut sample = Vec::new();
+        for (index, &(&bank_id, entries)) in banks.iter().enumerate() {
+            let share = max_count.saturating_sub(sample.len()) / (banks.len() - index);
+            let share = share.clamp(1, entries.len());
+            let skipped_count = match is_rotated && share < entries.len() {
+                true => draw_number(bank_id) % entries.len(),
+                false => 0,
+            };
+            let run = entries.iter().rev().cycle().skip(skipped_count).take(share);
+            sample.extend(run.map(|&(_, _, row_index)| self.get_queued(row_index)));
+        }
+        sample
     }
 
     pub(crate) fn count_due_queued(&self) -> usize {
@@ -345,13 +414,16 @@ impl Tables {
             is_added,
         );
         if row.not_before != 0 {
+            let (account_index, is_urgent) = (row.account_indexes[0], row.is_urgent != 0);
+            let entry = (account_index, is_urgent, row.not_before, row_index);
+            update_set(&mut index.account_starts, entry, is_added);
             return update_set(
                 &mut index.starts,
                 (row.not_before, row.record_index, row_index),
                 is_added,
             );
         }
-        let rank = if row.is_urgent != 0 { 0 } else { row.amount };
+        let rank = row.get_rank();
         update_set(
             &mut index.by_account,
             (row.account_indexes[0], rank, row.record_index, row_index),

@@ -190,7 +190,7 @@ fn admit_fund_limit_and_suspend_a_bank() {
 }
 
 /// Adds the key `key_number`, with a proof for bank 1.
-fn build_addition(cluster_id: ClusterId, key_number: u32) -> Command<'static> {
+pub fn build_addition(cluster_id: ClusterId, key_number: u32) -> Command<'static> {
     Command::AddKey(NewKey::sign_proof(cluster_id, BankId(1), &build_bank_key(key_number)).into())
 }
 
@@ -264,7 +264,8 @@ fn end_stolen_keys_within_the_block() {
     ledger.expect_governance([
         (RevokeKey(get_bank_key(0)), UnknownKey),
         (RevokeKey(get_bank_key(50)), Ok),
-        (RevokeKey(get_bank_key(50)), UnknownKey),
+        (RevokeKey(get_bank_key(50)), Ok),
+        (RevokeKey(get_bank_key(59)), UnknownKey),
     ]);
     ledger.expect_results([(1, build_addition(CLUSTER_ID, 50), KeyInUse)]);
     let replacement = ReplaceKeys {

@@ -74,6 +74,31 @@ pub fn create_consent_hold(
 }
 
 #[test]
+fn reject_no_transfer_for_a_hold_that_has_expired_but_is_not_yet_released() {
+    let mut ledger = TestLedger::default();
+    for bank_id in [2, 3] {
+        let hold = build_hold(build_transfer(bank_id.into(), 1, 1), TIMEOUT_US, None);
+        let funding = AccountAmount {
+            account_id: AccountId(bank_id.into()),
+            amount: Amount(4000),
+            currency: Currency::EUR,
+        };
+        ledger.expect_governance([(GovernanceAction::Fund(funding), Ok)]);
+        let writes = (0..4000).map(|_| Operation::Write(ledger.build_write(hold.clone())));
+        let writes = Vec::from_iter(writes);
+        assert_eq!(
+            list_results(&ledger.submit_operations(bank_id, &writes)),
+            [Ok; 4000]
+        );
+    }
+    create_hold(&mut ledger, OPENING_BALANCE);
+    ledger.now.0 += 2 * TIMEOUT_US;
+    let write = ledger.build_write(build_transfer_command(1, 2, OPENING_BALANCE));
+    let results = [(); 2].map(|()| ledger.submit_write(1, &write).result);
+    assert_eq!(results, [Throttled, Ok]);
+}
+
+#[test]
 fn reserve_funds_until_a_partial_posting() {
     let mut ledger = TestLedger::default();
     let hold_id = create_hold(&mut ledger, 1000);

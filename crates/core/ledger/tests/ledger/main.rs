@@ -14,6 +14,7 @@ mod key_roles;
 mod links;
 mod listings;
 mod live_feeds;
+mod offsetting;
 mod owners;
 mod parallel_replay;
 mod payments;

@@ -33,6 +33,11 @@ fn agree_with_the_model_under_rules_version_2() {
 }
 
 #[test]
+fn agree_with_the_model_under_rules_version_4() {
+    compare_with_model(RulesVersion::V4);
+}
+
+#[test]
 fn agree_with_the_model_under_rules_version_3() {
     compare_with_model(RulesVersion::V3);
 }

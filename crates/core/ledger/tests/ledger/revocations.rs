@@ -3,6 +3,7 @@
 use heronfield_protocol::ResultCode::{ConsentMissing, Ok, PaymentExpired, Queued};
 use heronfield_protocol::*;
 
+use crate::governance::build_addition;
 use crate::harness::*;
 use crate::holds::{build_group, build_leg, create_consent_hold, create_hold};
 use crate::payments::{start_answering_ledger, submit_offer};
@@ -60,6 +61,25 @@ fn settle_no_offer_consent_or_queued_transfer_from_the_block_of_a_revocation_on(
             list_results(&outcomes.concat()),
             [Ok, PaymentExpired, ConsentMissing]
         );
+        expect_no_debit(ledger);
+    }
+}
+
+#[test]
+fn settle_nothing_of_a_key_that_was_retired_before_its_revocation() {
+    for rotation_count in [1, 8] {
+        let mut ledger = start_answering_ledger();
+        let [acceptance, group] = authorize_debits(&mut ledger);
+        for seed in 50..50 + rotation_count {
+            let retirement = Command::RetireKey {
+                public_key: get_bank_key(seed),
+                overlap_us: 0,
+            };
+            let addition = build_addition(CLUSTER_ID, seed);
+            ledger.expect_results([(1, addition, Ok), (1, retirement, Ok)]);
+        }
+        ledger.expect_governance([(GovernanceAction::RevokeKey(get_bank_key(50)), Ok)]);
+        ledger.expect_results([(2, acceptance, PaymentExpired), (2, group, ConsentMissing)]);
         expect_no_debit(ledger);
     }
 }

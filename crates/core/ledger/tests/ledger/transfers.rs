@@ -6,6 +6,26 @@ use heronfield_protocol::*;
 use crate::harness::*;
 
 #[test]
+fn skip_a_write_behind_one_that_a_failed_requirement_has_deferred() {
+    use ResultCode::{NotFound, Ok, Skipped, Throttled};
+    let build_order = |dependent_count| Operation::RequireOrder {
+        follows_deferral: false,
+        dependent_count,
+    };
+    let build_requirement = |dependent_count| Operation::RequireWrite {
+        id: OperationId::from_u128(777),
+        dependent_count,
+    };
+    let mut ledger = TestLedger::default();
+    let writes =
+        [(); 2].map(|()| Operation::Write(ledger.build_write(build_transfer_command(1, 2, 5))));
+    let operations = [&[build_order(3), build_requirement(1)], &writes[..]].concat();
+    let results = list_results(&ledger.submit_operations(1, &operations));
+    assert_eq!(results, [Ok, NotFound, Throttled, Skipped]);
+    assert_eq!(ledger.get_balance(1), OPENING_BALANCE);
+}
+
+#[test]
 fn record_each_rejection_with_a_sequence_number() {
     let mut ledger = TestLedger::default();
     let in_dollars = Transfer {

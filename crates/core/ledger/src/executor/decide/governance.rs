@@ -51,7 +51,7 @@ impl<'a> Decider<'a> {
             GovernanceAction::RevokeKey(public_key) => self
                 .tables
                 .find_key(public_key)
-                .filter(|(_, key)| key.is_valid())
+                .filter(|(_, key)| key.is_valid() || self.rules.revokes_ended_keys)
                 .map(|(_, key)| BankId(self.tables.get_bank(key.bank_index).bank_id))
                 .filter(|&bank_id| bank_id != BankId::OPERATORS)
                 .ok_or(ResultCode::UnknownKey)?,

@@ -30,8 +30,12 @@ impl Decider<'_> {
             false => MAX_V3_BANK_KEYS,
         };
         require_condition(key_count < max_key_count, ResultCode::QuotaExceeded)?;
+        let revoked_keys = match self.rules.revokes_ended_keys {
+            true => self.tables.list_keys_to_keep(self.sender.bank_index),
+            false => self.list_revoked_keys(self.sender.bank_index, []),
+        };
         Ok(Acceptance {
-            revoked_keys: self.list_revoked_keys(self.sender.bank_index, []),
+            revoked_keys,
             ..Acceptance::default()
         })
     }

@@ -31,15 +31,10 @@ impl<'a> Decider<'a> {
             ResultCode::InvalidTimeout,
         )?;
         queued.not_before.take_if(|time| *time <= self.timestamp);
-        let first = self
-            .tables
-            .find_account(transfer.debit_account)
-            .and_then(|(index, _)| self.tables.find_first_queued(index));
+        let is_blocked = (self.tables.find_account(transfer.debit_account))
+            .is_some_and(|(account_index, _)| self.has_due_urgent_transfer(account_index));
         let (amount, credit_bank_id) = (transfer.amount.0, BankId(credit.bank_id));
-        if queued.not_before.is_none()
-            && first.is_none_or(|first| first.row.is_urgent == 0)
-            && check_funds(debit, amount).is_ok()
-        {
+        if queued.not_before.is_none() && !is_blocked && check_funds(debit, amount).is_ok() {
             return check_overflow(debit, credit, amount).map(|()| (credit_bank_id, true));
         }
         require_condition(
@@ -53,6 +48,13 @@ impl<'a> Decider<'a> {
         };
         require_condition(bank_count < quota, ResultCode::QuotaExceeded)
             .map(|()| (credit_bank_id, false))
+    }
+
+    fn has_due_urgent_transfer(&self, account_index: u32) -> bool {
+        let (tables, first) = (self.tables, self.tables.find_first_queued(account_index));
+        first.is_some_and(|first| first.row.is_urgent != 0)
+            || (self.rules.waits_for_due_transfers
+                && tables.has_unstarted_queued(account_index, self.timestamp, true))
     }
 
     pub(super) fn find_own_queued(&self, id: OperationId) -> Verdict<QueuedRows<'a>> {

@@ -62,6 +62,15 @@ pub fn check_reserved_transfer(
     check_overflow(debit, credit, transfer.amount.0)
 }
 
+/// Checks everything that does not depend on a balance.
+pub fn check_unfunded_transfer(
+    tables: &Tables,
+    transfer: &Transfer<'_>,
+    accounts: [&AccountRow; 2],
+) -> Verdict<()> {
+    check_parties(tables, transfer, accounts.map(Ok)).map(drop)
+}
+
 #[inline(always)]
 fn check_parties<'a>(
     tables: &Tables,

@@ -9,6 +9,7 @@ use super::Runner;
 use crate::ApplyError;
 use crate::executor::decide::{Decider, Sender};
 use crate::executor::decoded_block::Step;
+use crate::executor::expiry::may_follow_from_expiry;
 use crate::executor::proposals::get_earliest_date;
 use crate::executor::recorder::Recorder;
 use crate::executor::repeats::{IdRecord, needs_record, record_tombstone};
@@ -100,6 +101,12 @@ impl Runner<'_, '_> {
                 self.explain_unknown_payment(sender, &write.command, operation_index),
                 Default::default(),
             ),
+            Err(result)
+                if decider.rules.waits_for_expiries
+                    && may_follow_from_expiry(self.recorder, result) =>
+            {
+                (ResultCode::Throttled, Default::default())
+            }
             Err(result) => (result, Default::default()),
         };
         if result.is_recorded() {

@@ -80,6 +80,7 @@ impl Client {
     /// A look-up that is no dependent answers `not_found` only once the ledger's time has reached the start
     /// of this call, so no request that had expired by then can still execute.
     /// A `RequireWrite` whose write has left the retention is `too_old`, and its dependents are not executed.
+    /// A write to a queued transfer says how that has ended, also once the end has left the ledger's state.
     pub async fn execute_batch(&self, operations: &[Operation<'_>]) -> Vec<CallResult> {
         let (client, started_at) = (self.with_shared_timeout(), Timestamp::read_clock());
         let mut results = client.execute_with_retries(operations).await;
@@ -145,6 +146,17 @@ impl Client {
             }
         }
         client.resolve_used_ids(operations, &mut results).await;
+        if let Some(lookups) = client.resolve_unknown_targets(operations, &mut results) {
+            lookups.await;
+        }
+        results
+    }
+
+    /// Sends throttled operations again like [`Self::execute_batch`], but returns the ledger's answers as they are.
+    pub(crate) async fn execute_unresolved(&self, operations: &[Operation<'_>]) -> Vec<CallResult> {
+        let (client, units) = (self.with_shared_timeout(), list_units(operations));
+        let mut results = client.execute_units(operations, &units).await;
+        client.retry_units(operations, units, &mut results).await;
         results
     }
 

@@ -20,11 +20,19 @@
 
 mod details;
 mod encryption;
+mod ends;
 mod error;
 mod keyring;
 mod keys;
 mod lookup;
+mod notices;
+mod originals;
+mod reader;
+mod return_search;
 mod returns;
+mod sender_budget;
+mod settings;
+mod targets;
 
 use std::time::Duration;
 
@@ -34,14 +42,19 @@ pub use error::PaymentError;
 use futures_util::future::join;
 use heronfield_protocol::payment::DEFAULT_OFFER_TIMEOUT_US;
 use heronfield_protocol::{
-    BankId, Command, Digest, Offer, Operation, Outcome, PaymentKey, PaymentState, ReasonCode,
-    ReceivingMode, ResultCode, TermsDigest, Timestamp, Transfer,
+    BankId, Command, Digest, Offer, Operation, Outcome, Payment, PaymentKey, PaymentState,
+    ReasonCode, RefusalReason, ResultCode, TermsDigest, Timestamp, Transfer,
 };
 pub use keyring::Keyring;
+pub use lookup::get_end_result;
+pub use notices::{NewNotice, NoticeOutcome};
+pub use originals::{LinkedPayment, Original, get_linked_payment};
+pub use reader::PaymentRecord;
 pub use returns::{ReturnOptions, ReturnOutcome};
+pub(crate) use sender_budget::SenderBudgets;
 
 use self::encryption::Binding;
-use crate::{Client, WriteId};
+use crate::{Client, ClientError, OutcomeUnknown, QueryError, WriteId};
 
 /// A payment to send.
 #[derive(Clone, Debug)]
@@ -128,10 +141,7 @@ impl Client {
         let mut outcome = answer?;
         if !matches!(&positions[0], Ok(position) if position.sequence < outcome.sequence) {
             let result = client.read_current_result(id, outcome.result).await;
-            outcome.result = result.map_err(|error| match error {
-                PaymentError::Call(error) => error.mark_as_sent().into(),
-                error => error,
-            })?;
+            outcome.result = result.map_err(|error| client.mark_as_sent(error))?;
         }
         Ok(outcome)
     }
@@ -167,7 +177,12 @@ impl Client {
                 ResultCode::PaymentExpired => PaymentState::Expired,
                 ResultCode::PaymentCancelled => PaymentState::Cancelled,
                 ResultCode::AlreadyRefused | ResultCode::UnknownPayment => {
-                    match client.get_incoming_payment(key).await?.state {
+                    let payment = client
+                        .get_payment(key)
+                        .await
+                        .map_err(|error| client.mark_as_sent(error))?;
+                    client.require_credited_bank(&payment)?;
+                    match payment.state {
                         // The offer was executed after the answer.
                         PaymentState::Pending { .. } => continue,
                         PaymentState::Queued { .. } => {
@@ -181,16 +196,53 @@ impl Client {
         }
     }
 
-    /// Selects what happens to later offers to this bank. Pending ones can still be answered.
-    pub async fn set_receiving_mode(&self, mode: ReceivingMode) -> Result<(), PaymentError> {
-        self.execute_setting(Command::SetReceiving(mode)).await
+    /// Fails unless `payment` credits this bank.
+    fn require_credited_bank(&self, payment: &Payment) -> Result<(), PaymentError> {
+        match payment.credit_bank_id == Some(self.get_bank_id()) {
+            true => Ok(()),
+            false => Err(PaymentError::WrongParty("credited")),
+        }
+    }
+}
+
+/// Returns the digest that tells one return or notice of a payment from another.
+fn hash_message_id(message_id: &[u8]) -> TermsDigest {
+    let digest = Digest::hash_bytes("heronfield/message-terms", message_id);
+    TermsDigest::from_bytes(digest.0.as_chunks().0[0])
+}
+
+impl Client {
+    /// Returns `error` for a read that follows a write of the same call. It must not look like a refusal of that write.
+    pub fn mark_as_sent(&self, error: PaymentError) -> PaymentError {
+        let is_unauthorized = match &error {
+            PaymentError::Call(error) => error.get_result_code() == Some(ResultCode::Unauthorized),
+            error => *error == QueryError::Refused(ResultCode::Unauthorized).into(),
+        };
+        match error {
+            _ if is_unauthorized => self.build_timeout(Some(RefusalReason::Unauthorized)).into(),
+            PaymentError::Call(error) => error.mark_as_sent().into(),
+            error => error,
+        }
     }
 
-    async fn execute_setting(&self, command: Command<'_>) -> Result<(), PaymentError> {
-        let write = WriteId::generate_unique().build_write(command);
-        match self.execute_operation(write).await?.result {
-            ResultCode::Ok => Ok(()),
-            result => Err(PaymentError::Rejected(result)),
+    fn build_timeout(&self, last_refusal: Option<RefusalReason>) -> ClientError {
+        ClientError::OutcomeUnknown(OutcomeUnknown::Timeout {
+            timeout: self.get_limits().timeout,
+            connected_count: self.get_connected_count(),
+            last_refusal,
+        })
+    }
+}
+
+/// Converts the failure to read the state of a payment to the answer to a write that concerns it.
+pub fn convert_read_error(client: &Client, error: PaymentError) -> ClientError {
+    match error {
+        PaymentError::Call(error) => error.mark_as_sent(),
+        PaymentError::Query(QueryError::Refused(result)) => {
+            OutcomeUnknown::Indeterminate(result).into()
         }
+        PaymentError::Query(_) => client.build_timeout(None),
+        // The id has left the id window since the ledger answered it.
+        _ => OutcomeUnknown::Indeterminate(ResultCode::TooOld).into(),
     }
 }

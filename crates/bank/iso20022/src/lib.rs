@@ -57,7 +57,7 @@ pub use payment::Payment;
 pub use processing::{LedgerCache, process_document};
 pub use record_content::{
     DetailsResult, Original, RecordContent, RecordedPayment, decode_details, read_contents,
-    split_batches,
+    read_statement_contents, split_batches,
 };
 pub use statement::StatementWriter;
 pub use status::TransactionStatus;

@@ -142,33 +142,23 @@ pub(super) async fn read_offer_states(client: &Client, statuses: &mut [Transacti
     let offers = statuses
         .iter_mut()
         .filter(|status| status.status == WriteStatus::Applied);
-    let mut offers = Vec::from_iter(offers.filter_map(|status| Some((status.offer?, status))));
-    let mut failure = None;
-    for chunk in offers.chunks_mut(CHUNK_LENGTH) {
-        let keys = Vec::<PaymentKey>::from_iter(chunk.iter().map(|(key, _)| *key));
-        let results = match &failure {
-            Some(error) => vec![Err(PaymentError::clone(error)); keys.len()],
-            None => join_all(keys.into_iter().map(|key| client.get_payment(key))).await,
+    let (keys, offers): (Vec<PaymentKey>, Vec<_>) = offers
+        .filter_map(|status| Some((status.offer?, status)))
+        .unzip();
+    for (status, result) in offers
+        .into_iter()
+        .zip(client.get_payment_states(&keys).await)
+    {
+        let state = match result {
+            Ok(state) => TransactionStatus::from_state(state, status.sequence),
+            Err(error) => TransactionStatus::from_unknown(format!(
+                "offered or queued, but its state was not read: {error}"
+            )),
         };
-        // Without a quorum, each further chunk would take another timeout.
-        if results
-            .iter()
-            .all(|result| matches!(result, Err(PaymentError::Call(_))))
-        {
-            failure = results[0].clone().err();
-        }
-        for ((_, status), result) in chunk.iter_mut().zip(results) {
-            let state = match result {
-                Ok(payment) => TransactionStatus::from_state(payment.state, status.sequence),
-                Err(error) => TransactionStatus::from_unknown(format!(
-                    "offered or queued, but its state was not read: {error}"
-                )),
-            };
-            **status = TransactionStatus {
-                repeat_of: status.repeat_of,
-                lacks_details: status.lacks_details,
-                ..state
-            };
-        }
+        *status = TransactionStatus {
+            repeat_of: status.repeat_of,
+            lacks_details: status.lacks_details,
+            ..state
+        };
     }
 }

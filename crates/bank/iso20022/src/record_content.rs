@@ -1,20 +1,16 @@
 //! Reads what a record of the feed lacks: its decrypted details, and the payment that it ends, returns or recalls.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use heronfield_client::payments::PaymentError;
+use futures_util::future::join;
+pub(super) use heronfield_client::payments::get_linked_payment;
+use heronfield_client::payments::{self, PaymentError, PaymentRecord};
 use heronfield_client::{Client, QueryError};
-use heronfield_protocol::activity::{MAX_PAGE_ENTRIES, PageEntries};
-use heronfield_protocol::{
-    BankId, Command, Event, Payment, PaymentRef, Record, ResultCode, Timestamp,
-};
+use heronfield_protocol::{Event, Payment, Record, ResultCode, Timestamp};
 
 use super::PaymentDetails;
 use super::origin::Origin;
-
-/// Originals that are further apart are read by separate queries.
-const MAX_QUERY_SPAN: u64 = 1 << 16;
 
 /// The details of one call of [`read_contents`]. Another bank can make their elements take 40 times as much memory.
 const MAX_BATCH_BYTES: u32 = 512 << 10;
@@ -25,7 +21,7 @@ const ASSUMED_DETAILS_BYTES: u32 = 1 << 10;
 pub type DetailsResult = Result<PaymentDetails, String>;
 
 /// A payment as its write has left it.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct RecordedPayment {
     /// The terms. Those of an offer are `Pending`, whatever has happened since.
     pub payment: Payment,
@@ -37,21 +33,23 @@ pub struct RecordedPayment {
 }
 
 impl RecordedPayment {
+    fn new(record: PaymentRecord, details: Option<DetailsResult>) -> Arc<Self> {
+        Arc::new(Self {
+            origin: Origin::from_digest(record.terms_digest.as_ref()),
+            payment: record.payment,
+            details,
+            sequence: record.sequence,
+            created_at: record.created_at,
+        })
+    }
+
     pub(super) fn get_details(&self) -> Option<&PaymentDetails> {
         self.details.as_ref()?.as_ref().ok()
     }
 }
 
-/// The payment that a return, a recall or its refusal names. The ledger does not check that claim.
-#[derive(Clone, Debug)]
-pub enum Original {
-    /// The payment exists, and the record fits it.
-    Verified(Arc<RecordedPayment>),
-    /// The replicas no longer have its record.
-    Expired,
-    /// The claim is false.
-    Contradicted,
-}
+/// The payment that a return, a recall or its refusal names.
+pub type Original = payments::Original<RecordedPayment>;
 
 /// What belongs to one record.
 #[derive(Clone, Debug, Default)]
@@ -62,8 +60,8 @@ pub struct RecordContent {
     pub original: Option<Original>,
     /// The details of a recall or its refusal.
     pub(super) notice_details: Option<DetailsResult>,
-    /// Whether the record ends an offer whose record the replicas no longer have.
-    pub(super) has_expired_offer: bool,
+    /// Why `payment` is missing, if the record ends an offer.
+    pub(super) offer_error: Option<String>,
 }
 
 impl RecordContent {
@@ -90,17 +88,23 @@ impl RecordContent {
 
     /// Describes what is missing or false.
     pub fn describe_error(&self) -> Option<&str> {
-        match (&self.original, self.get_details_result()) {
-            (Some(Original::Contradicted), _) => {
+        let details_error = self
+            .get_details_result()
+            .and_then(|result| result.as_ref().err());
+        let error = self.describe_original_error();
+        error.or(details_error
+            .or(self.offer_error.as_ref())
+            .map(String::as_str))
+    }
+
+    /// Describes why the original is false, unverified or without its details.
+    pub fn describe_original_error(&self) -> Option<&str> {
+        match self.original.as_ref()? {
+            Original::Contradicted => {
                 Some("the sender names an original payment that does not fit")
             }
-            (_, Some(Err(reason))) => Some(reason),
-            (Some(Original::Expired), _) => {
-                Some("too_old: the replicas no longer have the original payment")
-            }
-            _ => self
-                .has_expired_offer
-                .then_some("too_old: the replicas no longer have the offer"),
+            Original::Unverified(reason) => Some(reason),
+            Original::Verified(original) => Some(original.details.as_ref()?.as_ref().err()?),
         }
     }
 
@@ -118,19 +122,6 @@ impl RecordContent {
                 .filter(|part| !part.is_empty()),
         );
         Some(parts.join(" "))
-    }
-}
-
-/// Returns the payment that `record` ends, returns or recalls.
-pub(super) fn get_linked_payment(record: &Record<'_>) -> Option<PaymentRef> {
-    match &record.event {
-        Event::PaymentEnded(ended) => Some(ended.get_payment_ref()),
-        Event::Write(write) => match &write.command {
-            Command::ReturnPayment(payment_return) => Some(payment_return.original),
-            Command::SendNotice(notice) => Some(notice.original),
-            _ => None,
-        },
-        _ => None,
     }
 }
 
@@ -152,63 +143,50 @@ pub fn split_batches<'a, 'b>(
     })
 }
 
-/// Returns the content of each of `records`, which are from the bank's feed or statements. Plain transfers need no query.
+/// Returns the content of each of `records`, which are from the bank's feed. Plain transfers need no query.
 /// The records of other banks, which a supervisor reads, have no content.
 ///
-/// Details that will stay unreadable are an error of their record alone. After any other error, repeat the call.
+/// Details that will stay unreadable are an error of their record alone. So is an earlier payment that cannot be read, or
+/// not within its sender's [share](Client::read_originals) of the queries. After any other error, repeat the call.
 pub async fn read_contents(
     client: &Client,
     records: &[(u64, Record<'_>)],
 ) -> Result<Vec<RecordContent>, QueryError> {
-    let is_own = |record: &Record<'_>| record.is_visible_to(client.get_bank_id());
-    let own_records = records.iter().filter(|(_, record)| is_own(record));
-    let mut all_records =
-        BTreeMap::from_iter(own_records.clone().map(|(index, record)| (*index, record)));
-    let links = own_records.filter_map(|(index, record)| {
-        Some(get_linked_payment(record)?.record_index).filter(|link| link < index)
-    });
-    let mut missing_indexes =
-        BTreeSet::from_iter(links.filter(|index| !all_records.contains_key(index)));
-    let (pages, expired_indexes) = read_records(client, missing_indexes.clone()).await?;
-    let linked_records = pages.iter().flat_map(PageEntries::iterate_records);
-    let linked_records =
-        Vec::from_iter(linked_records.filter(|(index, _)| missing_indexes.remove(index)));
-    all_records.extend(
-        linked_records
-            .iter()
-            .map(|(index, record)| (*index, record)),
-    );
+    read_batch(client, records, true).await
+}
 
-    let writes = Vec::from_iter(
-        all_records
-            .into_iter()
-            .filter(|(_, record)| matches!(record.event, Event::Write(_))),
-    );
-    let (mut payments, mut notice_details) = (BTreeMap::new(), BTreeMap::new());
-    for (&(index, record), result) in writes.iter().zip(client.read_details(&writes).await) {
+/// Like [`read_contents`], for a statement, which waits for every earlier payment that can be read.
+pub async fn read_statement_contents(
+    client: &Client,
+    records: &[(u64, Record<'_>)],
+) -> Result<Vec<RecordContent>, QueryError> {
+    read_batch(client, records, false).await
+}
+
+async fn read_batch(
+    client: &Client,
+    records: &[(u64, Record<'_>)],
+    limits_senders: bool,
+) -> Result<Vec<RecordContent>, QueryError> {
+    let own_records = records
+        .iter()
+        .filter(|(_, record)| record.is_visible_to(client.get_bank_id()));
+    let own_records = Vec::from_iter(own_records.map(|(index, record)| (*index, record)));
+    let mut writes = own_records.clone();
+    writes.retain(|(_, record)| matches!(record.event, Event::Write(_)));
+    let (details, originals) = join(
+        client.read_details(&writes),
+        client.read_originals(&own_records, limits_senders),
+    )
+    .await;
+    let (mut originals, mut payments, mut notice_details) =
+        (originals?, BTreeMap::new(), BTreeMap::new());
+    for (&(index, record), result) in writes.iter().zip(details) {
         let details = decode_details(result)?;
-        let write = record
-            .clone()
-            .into_recorded_write(index)
-            .expect("the record is a write");
-        let Some(payment) = write.to_payment() else {
-            notice_details.extend(details.map(|details| (index, details)));
-            continue;
-        };
-        let (created_at, origin) = (
-            write.get_created_at(),
-            Origin::from_digest(write.write.terms_digest.as_ref()),
-        );
-        payments.insert(
-            index,
-            Arc::new(RecordedPayment {
-                payment,
-                details,
-                sequence: record.sequence,
-                created_at,
-                origin,
-            }),
-        );
+        match PaymentRecord::from_record(index, record) {
+            Some(record) => drop(payments.insert(index, RecordedPayment::new(record, details))),
+            None => notice_details.extend(details.map(|details| (index, details))),
+        }
     }
     let build_content = |(index, record): &(u64, Record<'_>)| {
         let mut content = RecordContent {
@@ -216,44 +194,35 @@ pub async fn read_contents(
             notice_details: notice_details.remove(index),
             ..RecordContent::default()
         };
-        let Some(link) = get_linked_payment(record).filter(|_| is_own(record)) else {
-            return content;
-        };
-        let linked = payments
-            .get(&link.record_index)
-            .filter(|linked| linked.payment.get_ref() == link);
-        match (&record.event, linked) {
-            (Event::PaymentEnded(_), _) => {
-                (content.payment, content.has_expired_offer) = (linked.cloned(), linked.is_none())
+        let original = originals.remove(index).map(|original| match original {
+            payments::Original::Verified(linked) => {
+                let recorded = payments
+                    .entry(linked.record.payment.record_index)
+                    .or_insert_with(|| {
+                        let details = linked.details.clone().map(|bytes| decode_bytes(&bytes?));
+                        RecordedPayment::new(linked.record.clone(), details)
+                    });
+                Original::Verified(recorded.clone())
             }
-            (Event::Write(write), Some(linked))
-                if link.record_index < *index
-                    && fits_original(write.bank_id, &write.command, &linked.payment) =>
-            {
-                content.original = Some(Original::Verified(linked.clone()));
+            payments::Original::Unverified(reason) => Original::Unverified(reason),
+            payments::Original::Contradicted => Original::Contradicted,
+        });
+        match (&record.event, original) {
+            (Event::PaymentEnded(_), Some(Original::Verified(offer))) => {
+                content.payment = Some(offer)
             }
-            _ if expired_indexes.contains(&link.record_index) => {
-                content.original = Some(Original::Expired)
+            (Event::PaymentEnded(_), Some(Original::Unverified(reason))) => {
+                content.offer_error = Some(reason)
             }
-            _ => content.original = Some(Original::Contradicted),
+            (_, original) => content.original = original,
         }
         content
     };
     Ok(records.iter().map(build_content).collect())
 }
 
-fn fits_original(sender_id: BankId, command: &Command<'_>, original: &Payment) -> bool {
-    match command {
-        Command::ReturnPayment(payment_return) => {
-            let (back, forth) = (&payment_return.transfer, &original.transfer);
-            original.credit_bank_id == Some(sender_id)
-                && (back.debit_account, back.credit_account)
-                    == (forth.credit_account, forth.debit_account)
-                && back.amount <= forth.amount
-        }
-        Command::SendNotice(notice) => original.credit_bank_id == Some(notice.credit_bank_id),
-        _ => false,
-    }
+fn decode_bytes(bytes: &[u8]) -> DetailsResult {
+    PaymentDetails::decode_bytes(bytes).map_err(|error| error.to_string())
 }
 
 /// Separates the errors of one payment's details from those after which the read must be repeated.
@@ -261,8 +230,7 @@ pub fn decode_details(
     result: Result<Option<Vec<u8>>, PaymentError>,
 ) -> Result<Option<DetailsResult>, QueryError> {
     Ok(match result {
-        Ok(bytes) => bytes
-            .map(|bytes| PaymentDetails::decode_bytes(&bytes).map_err(|error| error.to_string())),
+        Ok(bytes) => bytes.map(|bytes| decode_bytes(&bytes)),
         Err(PaymentError::Query(QueryError::Refused(ResultCode::TooOld))) => {
             Some(Err("too_old: the retention of the details has ended".into()))
         }
@@ -272,34 +240,6 @@ pub fn decode_details(
         Err(PaymentError::Query(error)) => return Err(error),
         Err(error) => Some(Err(error.to_string())),
     })
-}
-
-/// Returns pages with the records of the bank's feed at `indexes`, and the indexes that have expired.
-pub(super) async fn read_records(
-    client: &Client,
-    mut indexes: BTreeSet<u64>,
-) -> Result<(Vec<PageEntries>, BTreeSet<u64>), QueryError> {
-    let (mut pages, mut expired_indexes) = (Vec::new(), BTreeSet::new());
-    while let Some(&start_index) = indexes.first() {
-        let last_index = *indexes
-            .range(..=start_index + MAX_QUERY_SPAN)
-            .next_back()
-            .unwrap_or(&start_index);
-        match client
-            .read_page(None, start_index..last_index + 1, MAX_PAGE_ENTRIES)
-            .await
-        {
-            Ok(page) => {
-                indexes = indexes.split_off(&page.end_index.max(start_index + 1));
-                pages.push(page.entries);
-            }
-            Err(QueryError::Refused(ResultCode::TooOld)) => {
-                expired_indexes.extend(indexes.pop_first())
-            }
-            Err(error) => return Err(error),
-        }
-    }
-    Ok((pages, expired_indexes))
 }
 
 #[cfg(test)]

@@ -1,7 +1,7 @@
 //! Adds the details of their payments to the entries of a statement.
 
 use heronfield_client::{Client, QueryError, Statement, StatementEntry};
-use heronfield_iso20022::{RecordContent, read_contents, split_batches};
+use heronfield_iso20022::{RecordContent, read_statement_contents, split_batches};
 use heronfield_protocol::activity::PageEntries;
 
 /// An entry with the details of its payment. Its `reference` includes their remittance information.
@@ -35,7 +35,7 @@ impl DetailedPage {
                 .filter(|(index, _)| *index >= start_index),
         );
         let batch = split_batches(&records).next().unwrap_or_default();
-        let contents = read_contents(client, batch).await?;
+        let contents = read_statement_contents(client, batch).await?;
         let combine = |(mut entry, content): DetailedEntry| {
             if let Some(reference) = content.join_reference() {
                 entry.reference = reference;

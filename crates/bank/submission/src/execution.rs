@@ -2,19 +2,15 @@
 
 mod markers;
 
-use futures_util::future::join_all;
-use heronfield_client::payments::PaymentError;
-use heronfield_client::{CallResult, Client, ClientError, OutcomeUnknown, QueryError};
+use heronfield_client::payments::{convert_read_error, get_end_result};
+use heronfield_client::{CallResult, Client, ClientError};
 pub use heronfield_client::{generate_undated_id, get_result_code};
 use heronfield_protocol::{
-    Detail, Operation, OperationId, Outcome, ResultCode, StoredWrite, Timestamp,
+    Detail, Operation, OperationId, PaymentKey, ResultCode, StoredWrite, Timestamp,
 };
 use serde::Serialize;
 
 pub use self::markers::{Marker, write_markers};
-
-/// How many states of payments are read at once.
-const STATE_READ_COUNT: usize = 4096;
 
 /// What the bank knows about a write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, utoipa::ToSchema)]
@@ -50,53 +46,27 @@ pub async fn update_pending_answers(
     answers: &mut [CallResult],
     get_id: impl Fn(usize) -> OperationId,
 ) {
-    let mut pending = Vec::new();
+    let (debit_bank_id, mut keys, mut pending) = (client.get_bank_id(), Vec::new(), Vec::new());
     for (index, answer) in answers.iter_mut().enumerate() {
-        if let Some(first_result) = get_result_code(answer).filter(|result| result.is_pending()) {
-            pending.push((get_id(index), first_result, answer));
+        if get_result_code(answer).is_some_and(ResultCode::is_pending) {
+            keys.push(PaymentKey {
+                debit_bank_id,
+                id: get_id(index),
+            });
+            pending.push(answer);
         }
     }
-    let mut failure = None;
-    for chunk in pending.chunks_mut(STATE_READ_COUNT) {
-        let mut reads = Vec::new();
-        for &mut (id, first_result, _) in &mut *chunk {
-            reads.push(async move {
-                failure.map_or(Ok(()), Err)?;
-                let result = client.read_current_result(id, first_result).await;
-                result.map_err(|error| convert_read_error(client, error))
-            });
+    for (answer, state) in pending
+        .into_iter()
+        .zip(client.get_payment_states(&keys).await)
+    {
+        match (state, answer) {
+            (Ok(state), Ok(outcome)) => {
+                outcome.result = get_end_result(state).unwrap_or(outcome.result)
+            }
+            (Ok(_), Err(_)) => {}
+            (Err(error), answer) => *answer = Err(convert_read_error(client, error)),
         }
-        let results: Vec<Result<_, ClientError>> = join_all(reads).await;
-        // Without a quorum, each further chunk would take another timeout.
-        if results.iter().all(Result::is_err) {
-            failure = results[0].err();
-        }
-        for ((_, _, answer), result) in chunk.iter_mut().zip(results) {
-            **answer = result.and_then(|result| {
-                Ok(Outcome {
-                    result,
-                    ..answer.clone()?
-                })
-            });
-        }
-    }
-}
-
-/// Converts the failure to read the state of a payment to the answer to its write.
-fn convert_read_error(client: &Client, error: PaymentError) -> ClientError {
-    match error {
-        PaymentError::Call(error) => error.mark_as_sent(),
-        PaymentError::Query(QueryError::Refused(result)) => {
-            OutcomeUnknown::Indeterminate(result).into()
-        }
-        PaymentError::Query(_) => OutcomeUnknown::Timeout {
-            timeout: client.get_limits().timeout,
-            connected_count: client.get_connected_count(),
-            last_refusal: None,
-        }
-        .into(),
-        // The id has left the id window since the ledger answered it.
-        _ => OutcomeUnknown::Indeterminate(ResultCode::TooOld).into(),
     }
 }
 

@@ -59,17 +59,28 @@ impl Client {
         &self,
         payment: &Payment,
     ) -> Result<Option<Vec<u8>>, PaymentError> {
-        let source = payment.details.map(|reference| DetailsSource {
-            record_index: payment.record_index,
-            reference,
-            binding: Binding::new(
-                payment.key.debit_bank_id,
-                payment.key.id,
-                Some(&payment.transfer),
-            ),
-            is_end: false,
-        });
-        self.read_sources(vec![source]).await.remove(0)
+        self.read_payment_details(&[payment]).await.remove(0)
+    }
+
+    /// Like [`Self::get_payment_details`], for payments whose records are close to each other.
+    pub(super) async fn read_payment_details(
+        &self,
+        payments: &[&Payment],
+    ) -> Vec<Result<Option<Vec<u8>>, PaymentError>> {
+        let to_source = |payment: &&Payment| {
+            payment.details.map(|reference| DetailsSource {
+                record_index: payment.record_index,
+                reference,
+                binding: Binding::new(
+                    payment.key.debit_bank_id,
+                    payment.key.id,
+                    Some(&payment.transfer),
+                ),
+                is_end: false,
+            })
+        };
+        self.read_sources(payments.iter().map(to_source).collect())
+            .await
     }
 
     /// Like [`Self::get_payment_details`], but returns the bytes as they were sent.

@@ -34,10 +34,13 @@ pub enum PaymentError {
     /// The payment has this state, so there is nothing to return or recall.
     #[error("the payment is {}, and only a settled one can be returned or recalled", .0.as_str())]
     NotSettled(PaymentState),
+    /// The payment is itself a return.
+    #[error("the payment is a return, which cannot be returned or recalled; send a new payment")]
+    IsReturn,
     /// A return must be positive, and at most the payment's amount, which is given in minor units.
     #[error("the amount of a return must be from 1 to {} minor units", .0.0)]
     ReturnAmount(Amount),
-    /// The payment has been returned with this other amount, in minor units.
+    /// The payment has been returned by another message or with another amount. That is given in minor units.
     #[error("the payment has already been returned, with an amount of {} minor units", .0.0)]
     AlreadyReturned(Amount),
     /// No member has this name.

@@ -1,24 +1,21 @@
-//! Finds a payment and its state: in the ledger's state by its key, or in the history by its record.
+//! Finds payments and their states: in the ledger's state by their keys, or in the history by their records.
 
-use heronfield_protocol::activity::MAX_PAGE_ENTRIES;
+use std::collections::BTreeMap;
+
+use futures_util::{StreamExt, stream};
 use heronfield_protocol::{
-    Detail, Event, Operation, OperationId, Outcome, Payment, PaymentKey, PaymentState, Record,
-    ResultCode,
+    Detail, Operation, OperationId, Outcome, Payment, PaymentKey, PaymentState, ResultCode,
 };
 
 use super::PaymentError;
-use crate::{Client, ClientError, OutcomeUnknown};
+use super::reader::{FeedEntry, PaymentRecord, get_expired_index};
+use crate::Client;
 
-/// What the ledger knows of a key.
-pub(super) enum Lookup {
-    Found(Box<Payment>),
-    /// The id is used, but not by a payment that this bank may read.
-    Hidden,
-    Absent,
-}
+/// The rejected payments whose records are read at once.
+const REJECTED_READ_COUNT: usize = 128;
 
 /// Returns the result of the end of a payment in `state`, or `None` if it has not ended.
-fn get_end_result(state: PaymentState) -> Option<ResultCode> {
+pub fn get_end_result(state: PaymentState) -> Option<ResultCode> {
     match state {
         PaymentState::Pending { .. } | PaymentState::Queued { .. } => None,
         PaymentState::Settled => Some(ResultCode::Ok),
@@ -51,134 +48,121 @@ impl Client {
 
     /// Returns a payment that this bank has sent or received within the id window, with its current state.
     pub async fn get_payment(&self, key: PaymentKey) -> Result<Payment, PaymentError> {
-        match self.look_up_payment(key).await? {
-            Lookup::Found(payment) => Ok(*payment),
-            Lookup::Hidden | Lookup::Absent => Err(PaymentError::UnknownPayment(key)),
+        self.get_payments(&[key]).await.remove(0)
+    }
+
+    /// Like [`Self::get_payment`], for any number of keys. Payments that have left the state share their queries,
+    /// and the call continues while it makes progress.
+    pub async fn get_payments(&self, keys: &[PaymentKey]) -> Vec<Result<Payment, PaymentError>> {
+        let reader = self.build_reader();
+        let lookups = Vec::from_iter(keys.iter().copied().map(Operation::GetPayment));
+        let answers = reader.execute_lookups(&lookups).await;
+        let expired_indexes = answers.iter().filter_map(get_expired_index).collect();
+        let entries = reader.read_entries(expired_indexes).await;
+        let (mut reads, entries) = (Vec::new(), &entries);
+        for (&key, answer) in keys.iter().zip(&answers) {
+            if let Some(record_index) = get_expired_index(answer) {
+                reads.push(async move {
+                    match entries[&record_index].clone()? {
+                        FeedEntry::Payment(record) => Ok(record.payment),
+                        _ => self.read_unlisted_payment(key, record_index).await,
+                    }
+                });
+            }
         }
+        let mut expired = Vec::new();
+        let mut reads = stream::iter(reads).buffered(REJECTED_READ_COUNT);
+        while let Some(result) = reads.next().await {
+            expired.push(result);
+        }
+        reader.update_states(&mut expired).await;
+        let mut expired = expired.into_iter();
+        let to_payment = |(&key, answer): (_, &crate::CallResult)| match answer.clone() {
+            Ok(Outcome {
+                detail: Detail::Payment(payment),
+                ..
+            }) => Ok(*payment),
+            Ok(_) => Err(PaymentError::UnknownPayment(key)),
+            Err(error) => get_expired_index(answer)
+                .and_then(|_| expired.next())
+                .unwrap_or(Err(error.into())),
+        };
+        keys.iter().zip(&answers).map(to_payment).collect()
+    }
+
+    /// A rejected write or a repeat is in no feed, but among its bank's own writes.
+    async fn read_unlisted_payment(
+        &self,
+        key: PaymentKey,
+        record_index: u64,
+    ) -> Result<Payment, PaymentError> {
+        let unknown = PaymentError::UnknownPayment(key);
+        if key.debit_bank_id != self.get_bank_id() {
+            return Err(unknown);
+        }
+        let page = self.read_writes(record_index..record_index + 1, 1).await?;
+        let mut records = page.entries.iterate_records();
+        let record = records.find_map(|(index, record)| PaymentRecord::from_record(index, &record));
+        record.map(|record| record.payment).ok_or(unknown)
     }
 
     /// Like [`Self::get_payment`], but faster for an offer or a queued transfer.
     pub async fn get_payment_state(&self, key: PaymentKey) -> Result<PaymentState, PaymentError> {
-        match self
-            .execute_operation(Operation::GetPaymentState(key))
-            .await?
-            .detail
-        {
-            Detail::Progress(progress) => Ok(progress.state),
-            _ => Ok(self.get_payment(key).await?.state),
-        }
+        self.get_payment_states(&[key]).await.remove(0)
     }
 
-    /// Like [`Self::get_payment`], for a payment that credits this bank.
-    pub(super) async fn get_incoming_payment(
+    /// Like [`Self::get_payment_state`], for any number of keys.
+    pub async fn get_payment_states(
         &self,
-        key: PaymentKey,
-    ) -> Result<Payment, PaymentError> {
-        let payment = self.get_payment(key).await?;
-        match payment.credit_bank_id == Some(self.get_bank_id()) {
-            true => Ok(payment),
-            false => Err(PaymentError::WrongParty("credited")),
-        }
-    }
-
-    pub(super) async fn look_up_payment(&self, key: PaymentKey) -> Result<Lookup, PaymentError> {
-        let outcome = match self.execute_operation(Operation::GetPayment(key)).await {
-            Err(ClientError::OutcomeUnknown(OutcomeUnknown::IdUsed { record_index })) => {
-                return match self.get_payment_at(record_index).await {
-                    Ok(payment) => Ok(Lookup::Found(Box::new(payment))),
-                    Err(PaymentError::UnknownRecord(_))
-                        if key.debit_bank_id == self.get_bank_id() =>
-                    {
-                        self.look_up_rejected_payment(record_index).await
-                    }
-                    Err(PaymentError::UnknownRecord(_)) => Ok(Lookup::Hidden),
-                    Err(error) => Err(error),
-                };
+        keys: &[PaymentKey],
+    ) -> Vec<Result<PaymentState, PaymentError>> {
+        let lookups = Vec::from_iter(keys.iter().copied().map(Operation::GetPaymentState));
+        let answers = self.build_reader().execute_lookups(&lookups).await;
+        let (mut states, mut other_keys) = (BTreeMap::new(), Vec::new());
+        for (&key, answer) in keys.iter().zip(answers) {
+            match answer.map(|outcome| outcome.detail) {
+                Ok(Detail::Progress(progress)) => drop(states.insert(key, Ok(progress.state))),
+                Ok(_) => other_keys.push(key),
+                Err(error) => drop(states.insert(key, Err(error.into()))),
             }
-            result => result?,
-        };
-        Ok(match (outcome.result, outcome.detail) {
-            (_, Detail::Payment(payment)) => Lookup::Found(payment),
-            (ResultCode::ReturnRejected, _) => Lookup::Hidden,
-            _ => Lookup::Absent,
-        })
-    }
-
-    /// A rejected write is in no feed, but among its bank's own writes.
-    async fn look_up_rejected_payment(&self, record_index: u64) -> Result<Lookup, PaymentError> {
-        let page = self.read_writes(record_index..record_index + 1, 1).await?;
-        let payment = page
-            .entries
-            .iterate_records()
-            .find_map(|(index, record)| record.into_recorded_write(index)?.to_payment());
-        Ok(payment.map_or(Lookup::Hidden, |payment| Lookup::Found(Box::new(payment))))
+        }
+        let payments = self.get_payments(&other_keys).await.into_iter();
+        states.extend(
+            other_keys
+                .iter()
+                .copied()
+                .zip(payments.map(|payment| Ok(payment?.state))),
+        );
+        keys.iter().map(|key| states[key].clone()).collect()
     }
 
     /// Returns the payment of this bank whose write or end is the record at `record_index`, however old
     /// it is. A write that the ledger has rejected is not found.
     pub async fn get_payment_at(&self, mut record_index: u64) -> Result<Payment, PaymentError> {
+        let mut end = None;
         let mut payment = loop {
-            let page = self
-                .read_page(None, record_index..record_index.saturating_add(1), 1)
-                .await?;
-            let record = page.entries.iterate_records().next().map(|entry| entry.1);
-            match record {
-                Some(Record {
-                    event: Event::PaymentEnded(ended),
-                    ..
-                }) => record_index = ended.offer_record_index,
-                record => {
-                    let write = record.and_then(|record| record.into_recorded_write(record_index));
-                    break write
-                        .and_then(|write| write.to_payment())
-                        .ok_or(PaymentError::UnknownRecord(record_index))?;
+            match self.read_entry(record_index).await? {
+                FeedEntry::Payment(record) => break record.payment,
+                FeedEntry::End(ended) => {
+                    end = Some((ended.end.into(), Some(record_index)));
+                    record_index = ended.offer_record_index;
                 }
+                FeedEntry::Other => return Err(PaymentError::UnknownRecord(record_index)),
             }
         };
-        if !payment.state.is_final() {
-            match self
-                .execute_operation(Operation::GetPaymentState(payment.key))
-                .await
-            {
-                Ok(Outcome {
-                    detail: Detail::Progress(current),
-                    ..
-                }) if current.record_index == record_index => {
-                    (payment.state, payment.end_record_index) =
-                        (current.state, current.end_record_index)
-                }
-                Err(error)
-                    if error
-                        .get_result_code()
-                        .is_none_or(|result| result == ResultCode::Throttled) =>
-                {
-                    return Err(error.into());
-                }
-                _ => self.find_end_in_history(&mut payment).await?,
-            }
-        }
-        Ok(payment)
+        (payment.state, payment.end_record_index) =
+            end.unwrap_or((payment.state, payment.end_record_index));
+        let mut payments = [Ok(payment)];
+        self.build_reader().update_states(&mut payments).await;
+        let [payment] = payments;
+        payment
     }
 
-    /// Reads the bank's feed from the write to its end, which follows by its expiry or little later.
-    async fn find_end_in_history(&self, payment: &mut Payment) -> Result<(), PaymentError> {
-        let end_index = self.find_range(None, None, None).await?.record_count;
-        let mut start_index = payment.record_index + 1;
-        while start_index < end_index {
-            let page = self
-                .read_page(None, start_index..end_index, MAX_PAGE_ENTRIES)
-                .await?;
-            for (record_index, record) in page.entries.iterate_records() {
-                if let Event::PaymentEnded(ended) = record.event
-                    && ended.offer_record_index == payment.record_index
-                {
-                    (payment.state, payment.end_record_index) =
-                        (ended.end.into(), Some(record_index));
-                    return Ok(());
-                }
-            }
-            start_index = page.end_index;
-        }
-        Ok(())
+    async fn read_entry(&self, record_index: u64) -> Result<FeedEntry, PaymentError> {
+        let entries = self
+            .build_reader()
+            .read_entries([record_index].into())
+            .await;
+        entries[&record_index].clone()
     }
 }

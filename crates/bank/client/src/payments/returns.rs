@@ -1,17 +1,13 @@
-//! Returns and recalls.
-//!
-//! Attempt n of a return has an id that derives from the original and n. Every client sends attempt n only
-//! after it has seen each earlier one rejected, which is final. The ledger executes an id once, so at most
-//! one attempt moves money, whatever the number of clients.
+//! Returns a payment at most once. [`super::return_search`] has the reason why.
 
 use heronfield_protocol::{
-    Amount, Command, Detail, Notice, NoticeKind, Outcome, Payment, PaymentKey, PaymentReturn,
-    PaymentState, ReasonCode, ResultCode, Timestamp, Transfer,
+    Amount, Command, Detail, Outcome, Payment, PaymentKey, PaymentReturn, PaymentState, ReasonCode,
+    ResultCode, TermsDigest, Timestamp, Transfer,
 };
 
-use super::PaymentError;
 use super::encryption::Binding;
-use super::lookup::Lookup;
+use super::return_search::{ReturnLocation, get_return_key};
+use super::{PaymentError, hash_message_id};
 use crate::{Client, WriteId};
 
 /// How to return a payment.
@@ -53,65 +49,120 @@ impl Client {
         options: ReturnOptions<'_>,
     ) -> Result<ReturnOutcome, PaymentError> {
         let client = self.with_shared_timeout();
-        let original = require_settled(client.get_incoming_payment(key).await?)?;
+        let original = client.get_payment(key).await?;
+        client.return_found_payment(&original, options, None).await
+    }
+
+    /// Like [`Self::return_payment`], for a payment that has been looked up.
+    ///
+    /// `message_id` is the bank's identifier of this return, such as `RtrId`. With it, a return that another message has
+    /// made is [`PaymentError::AlreadyReturned`]. Without it, any return of the same amount is a repeat.
+    pub async fn return_found_payment(
+        &self,
+        original: &Payment,
+        options: ReturnOptions<'_>,
+        message_id: Option<&[u8]>,
+    ) -> Result<ReturnOutcome, PaymentError> {
+        let client = self.with_shared_timeout();
+        let terms_digest = message_id.map(hash_message_id);
+        client.require_credited_bank(original)?;
+        require_returnable(original)?;
         let amount = options.amount.unwrap_or(original.transfer.amount);
         if !(Amount(1)..=original.transfer.amount).contains(&amount) {
             return Err(PaymentError::ReturnAmount(original.transfer.amount));
         }
-        let mut attempt = 0;
-        let outcome = loop {
-            match client
-                .try_return(&original, attempt, amount, options)
-                .await?
-            {
-                Some(outcome) => break outcome,
-                None => attempt += 1,
+        let mut last_result = None;
+        loop {
+            let search = client.build_reader().search_return(original, true).await;
+            // Another call has used the id of the last attempt, perhaps for this very return.
+            let search = search.map_err(|error| match last_result {
+                Some(_) => self.mark_as_sent(error),
+                None => error,
+            })?;
+            if let Some(location) = search.location {
+                let result = client
+                    .confirm_repeat(location, amount, options, terms_digest)
+                    .await;
+                return result.map_err(|error| self.mark_as_sent(error));
             }
-        };
-        match outcome.payment.transfer.amount {
-            returned_amount if returned_amount != amount => {
-                Err(PaymentError::AlreadyReturned(returned_amount))
+            let attempt = match (search.unused_attempt, last_result) {
+                (Some(attempt), result) if result != Some(ResultCode::AlreadySettled) => attempt,
+                _ => return Err(PaymentError::Rejected(ResultCode::AlreadySettled)),
+            };
+            let outcome = client
+                .send_return(original, attempt, amount, options, terms_digest.clone())
+                .await?;
+            match (outcome.result, outcome.detail) {
+                (ResultCode::Ok, Detail::None) => {
+                    let payment = client.get_payment(get_return_key(original, attempt)).await;
+                    return Ok(ReturnOutcome {
+                        payment: payment.map_err(|error| self.mark_as_sent(error))?,
+                        is_repeat: false,
+                    });
+                }
+                (result @ (ResultCode::IdConflict | ResultCode::AlreadySettled), _)
+                | (result, Detail::Repeat { .. }) => last_result = Some(result),
+                (result, _) => return Err(PaymentError::Rejected(result)),
             }
-            _ => Ok(outcome),
         }
     }
 
-    /// Returns `None` only if the ledger has shown that the id of `attempt` is used and has returned nothing.
-    async fn try_return(
+    /// Returns the return at `location` if the other arguments ask for that one.
+    async fn confirm_repeat(
         &self,
-        original: &Payment,
-        attempt: u32,
+        location: ReturnLocation,
         amount: Amount,
         options: ReturnOptions<'_>,
-    ) -> Result<Option<ReturnOutcome>, PaymentError> {
-        let key = get_return_key(original, attempt);
-        if let Lookup::Found(payment) = self.look_up_payment(key).await? {
-            return Ok(
-                (payment.state == PaymentState::Settled).then_some(ReturnOutcome {
-                    payment: *payment,
-                    is_repeat: true,
-                }),
-            );
+        terms_digest: Option<TermsDigest>,
+    ) -> Result<ReturnOutcome, PaymentError> {
+        let payment = self.read_return(location).await?;
+        let is_same_message = match terms_digest {
+            None => true,
+            Some(digest) => match self.read_terms_digest(&payment).await? {
+                Some(first_digest) => first_digest.has_same_terms(&digest),
+                // Release 0.4 has stored the identifier only among the details.
+                None => {
+                    options.details.is_some()
+                        && self.get_payment_details(&payment).await?.as_deref() == options.details
+                }
+            },
+        };
+        match is_same_message && payment.transfer.amount == amount {
+            true => Ok(ReturnOutcome {
+                payment,
+                is_repeat: true,
+            }),
+            false => Err(PaymentError::AlreadyReturned(payment.transfer.amount)),
         }
-        let outcome = self.send_return(original, attempt, amount, options).await?;
-        let is_repeat = outcome.result == ResultCode::IdConflict || outcome.detail != Detail::None;
-        if is_repeat {
-            let lookup = WriteId {
-                id: key.id,
-                created_at: Timestamp::read_clock(),
+    }
+
+    async fn read_return(&self, location: ReturnLocation) -> Result<Payment, PaymentError> {
+        // A look-up costs less than a query, but its id may have left the id window meanwhile.
+        if let Some(key) = location.key {
+            match self.get_payment(key).await {
+                Err(PaymentError::UnknownPayment(_)) => {}
+                result => return result,
             }
-            .build_lookup();
-            let first = self.execute_operation(lookup).await?;
-            if matches!(first.detail, Detail::StoredWrite(write) if !write.has_moved_money) {
-                return Ok(None);
-            }
-        } else if outcome.result != ResultCode::Ok {
-            return Err(PaymentError::Rejected(outcome.result));
         }
-        Ok(Some(ReturnOutcome {
-            payment: self.get_payment(key).await?,
-            is_repeat,
-        }))
+        self.get_payment_at(location.record_index).await
+    }
+
+    async fn read_terms_digest(
+        &self,
+        payment: &Payment,
+    ) -> Result<Option<TermsDigest>, PaymentError> {
+        let write_id = WriteId {
+            id: payment.key.id,
+            created_at: payment.timestamp,
+        };
+        match self
+            .execute_operation(write_id.build_lookup())
+            .await?
+            .detail
+        {
+            Detail::StoredWrite(write) => Ok(write.terms_digest),
+            _ => Err(PaymentError::Rejected(ResultCode::BeyondIdWindow)),
+        }
     }
 
     async fn send_return(
@@ -120,6 +171,7 @@ impl Client {
         attempt: u32,
         amount: Amount,
         options: ReturnOptions<'_>,
+        terms_digest: Option<TermsDigest>,
     ) -> Result<Outcome, PaymentError> {
         let transfer = Transfer {
             debit_account: original.transfer.credit_account,
@@ -142,114 +194,41 @@ impl Client {
             id,
             created_at: Timestamp::read_clock(),
         };
+        let write = write_id.build_write(command).with_details(details);
+        let write = write.with_terms_digest(terms_digest);
         // The ledger refuses a return whose id it may have forgotten.
-        Ok(self
-            .execute_operation(write_id.build_write(command).with_details(details))
-            .await?)
+        Ok(self.execute_operation(write).await?)
     }
 
-    /// Returns the return of `original`, if there is one within the id window. Either bank may ask.
+    /// Returns the return of `original`, if there is one. Either bank may ask. If the ledger may have forgotten a return,
+    /// the error is [`PaymentError::Rejected`] with `beyond_id_window`.
     pub async fn find_return(&self, original: &Payment) -> Result<Option<Payment>, PaymentError> {
         if original.state != PaymentState::Settled {
             return Ok(None);
         }
-        for attempt in 0..=u32::MAX {
-            match self
-                .look_up_payment(get_return_key(original, attempt))
-                .await?
-            {
-                Lookup::Absent => break,
-                Lookup::Found(payment) if payment.state == PaymentState::Settled => {
-                    return Ok(Some(*payment).filter(|payment| payment.is_return_of(original)));
-                }
-                Lookup::Found(_) | Lookup::Hidden => {}
-            }
-        }
-        Ok(None)
-    }
-
-    /// Asks the credited bank to return a settled payment of this bank. A repeat with the same `reason`
-    /// sends nothing.
-    pub async fn recall_payment(
-        &self,
-        key: PaymentKey,
-        reason: ReasonCode,
-        details: Option<&[u8]>,
-    ) -> Result<Outcome, PaymentError> {
-        self.send_notice(NoticeKind::Recall, key, reason, details)
-            .await
-    }
-
-    /// Tells the paying bank that this bank will not return a payment. A repeat with the same `reason`
-    /// sends nothing.
-    pub async fn refuse_recall(
-        &self,
-        key: PaymentKey,
-        reason: ReasonCode,
-        details: Option<&[u8]>,
-    ) -> Result<Outcome, PaymentError> {
-        self.send_notice(NoticeKind::RecallRefused, key, reason, details)
-            .await
-    }
-
-    async fn send_notice(
-        &self,
-        kind: NoticeKind,
-        key: PaymentKey,
-        reason: ReasonCode,
-        details: Option<&[u8]>,
-    ) -> Result<Outcome, PaymentError> {
         let client = self.with_shared_timeout();
-        let original = require_settled(client.get_payment(key).await?)?;
-        let notice = Notice {
-            kind,
-            original: original.get_ref(),
-            credit_bank_id: original.credit_bank_id.unwrap_or(key.debit_bank_id),
-            reason,
-        };
-        let [sender_id, receiver_id] = notice.get_sender_and_receiver();
-        if sender_id != client.get_bank_id() {
-            return Err(PaymentError::WrongParty(if kind == NoticeKind::Recall {
-                "paying"
-            } else {
-                "credited"
-            }));
+        let reader = client.build_reader();
+        let search = reader.search_return(original, false).await?;
+        if let Some(location) = search.location {
+            let payment = client.read_return(location).await?;
+            return Ok(Some(payment).filter(|payment| payment.is_return_of(original)));
         }
-        let write_id = WriteId {
-            id: notice.derive_id(),
-            created_at: Timestamp::read_clock(),
+        let is_beyond_window = match reader.get_first_link_index() {
+            Some(_) => search.is_beyond_window,
+            None => reader.may_be_beyond_window(original).await?,
         };
-        let details = client
-            .seal_details(
-                receiver_id,
-                Binding::new(sender_id, write_id.id, None),
-                details,
-            )
-            .await?;
-        let write = write_id.build_write(Command::SendNotice(Box::new(notice)));
-        match client
-            .execute_operation(write.with_details(details))
-            .await?
-        {
-            outcome if outcome.result == ResultCode::Ok => Ok(outcome),
-            outcome => Err(PaymentError::Rejected(outcome.result)),
+        match is_beyond_window {
+            true => Err(PaymentError::Rejected(ResultCode::BeyondIdWindow)),
+            false => Ok(None),
         }
     }
 }
 
-fn require_settled(payment: Payment) -> Result<Payment, PaymentError> {
-    match payment.state {
-        PaymentState::Settled => Ok(payment),
-        state => Err(PaymentError::NotSettled(state)),
-    }
-}
-
-/// `original` must have settled.
-fn get_return_key(original: &Payment, attempt: u32) -> PaymentKey {
-    PaymentKey {
-        debit_bank_id: original
-            .credit_bank_id
-            .unwrap_or(original.key.debit_bank_id),
-        id: original.get_ref().derive_return_id(attempt),
+/// Fails unless `payment` has settled and is no return.
+pub(super) fn require_returnable(payment: &Payment) -> Result<(), PaymentError> {
+    match (payment.state, payment.original) {
+        (PaymentState::Settled, None) => Ok(()),
+        (PaymentState::Settled, Some(_)) => Err(PaymentError::IsReturn),
+        (state, _) => Err(PaymentError::NotSettled(state)),
     }
 }

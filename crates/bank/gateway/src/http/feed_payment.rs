@@ -19,6 +19,12 @@ pub(super) struct OriginalPayment {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     details: Option<DetailsSummary>,
+    /// Whether that payment is known to exist and to fit. Otherwise this is only the sender's claim.
+    is_verified: bool,
+    /// Why the claim is not verified, or the details are missing.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    error: Option<String>,
 }
 
 /// Returns the payment of `record` in the state in which that leaves it, unless it is a transfer without details.
@@ -95,5 +101,7 @@ pub(super) fn describe_original(
         id: Id(key.id),
         reason: reason.to_string(),
         details: details.map(PaymentDetails::to_summary),
+        is_verified: content.get_original().is_some(),
+        error: content.describe_original_error().map(str::to_owned),
     })
 }

@@ -132,6 +132,10 @@ pub struct PaymentView {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     return_id: Option<Id>,
+    /// Set in a look-up instead of `return_id` if the ledger may have forgotten a return: `beyond_id_window`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    return_error: Option<&'static str>,
 }
 
 impl PaymentView {
@@ -148,9 +152,14 @@ impl PaymentView {
                 true => Ok(Some(Err(format!("{error}; read the payment again later")))),
                 false => Err(error),
             })?;
+        let (return_id, return_error) = match payment_return {
+            Err(PaymentError::Rejected(result)) => (None, Some(result.as_str())),
+            result => (result?.map(|payment| Id(payment.key.id)), None),
+        };
         Ok(Self {
             ended_at: end?.map(|end| Time(end.timestamp)),
-            return_id: payment_return?.map(|payment| Id(payment.key.id)),
+            return_id,
+            return_error,
             ..Self::new(payment, details.as_ref())
         })
     }
@@ -188,6 +197,7 @@ impl PaymentView {
             details_error: details.and_then(|details| details.as_ref().err().cloned()),
             return_reason: payment.return_reason.map(|reason| reason.to_string()),
             return_id: None,
+            return_error: None,
         }
     }
 }

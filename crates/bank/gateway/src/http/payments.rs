@@ -6,12 +6,12 @@ use axum::Json;
 use axum::body::Bytes;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
-use heronfield_client::Client;
-use heronfield_client::payments::{NewPayment, PaymentError, ReturnOptions};
+use heronfield_client::payments::{NewNotice, NewPayment, PaymentError, ReturnOptions};
+use heronfield_client::{Client, WriteId};
 use heronfield_iso20022::{DetailsSummary, PaymentDetails};
 use heronfield_protocol::payment::OFFER_TIMEOUTS_US;
 use heronfield_protocol::{
-    BankId, Outcome, PaymentKey, PaymentState, ReasonCode, ReceivingMode, ResultCode,
+    BankId, NoticeKind, PaymentKey, PaymentState, ReasonCode, ReceivingMode, ResultCode,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -64,6 +64,7 @@ impl From<PaymentError> for Problem {
             }
             PaymentError::WrongParty(_) => (StatusCode::CONFLICT, "wrong_party"),
             PaymentError::NotSettled(_) => (StatusCode::CONFLICT, "not_settled"),
+            PaymentError::IsReturn => (StatusCode::CONFLICT, "is_return"),
             PaymentError::AlreadyReturned(_) => (StatusCode::CONFLICT, "already_returned"),
             PaymentError::NoEncryptionKey(_) => {
                 (StatusCode::UNPROCESSABLE_ENTITY, "no_encryption_key")
@@ -180,7 +181,12 @@ pub(super) async fn send_payment(
         Ok(client.execute_operation(write).await?)
     };
     let state = match send_write.await {
-        Ok(outcome) if outcome.result.is_pending() => client.get_payment(key).await?.state,
+        Ok(outcome) if outcome.result.is_pending() => {
+            client.get_payment_state(key).await.map_err(|error| {
+                Problem::from(client.mark_as_sent(error))
+                    .with_write(WriteResult::from_answer(key.id, &Ok(outcome)))
+            })?
+        }
         Ok(outcome) => build_response(write_id, Ok(outcome)).map(|_| PaymentState::Settled)?,
         Err(PaymentError::Call(error)) => {
             return Err(
@@ -273,6 +279,9 @@ pub(super) struct ReturnRequest {
     reason: Option<Reason>,
     /// The part to return, in the payment's currency. The default is all of it; the rest cannot be returned later.
     amount: Option<Decimal>,
+    /// The bank's identifier of this return. With it, a return that another request has made is `already_returned`.
+    /// Without it, any return of the same amount counts as a repeat.
+    message_id: Option<String>,
 }
 
 /// The one return of a payment.
@@ -294,34 +303,63 @@ pub(super) async fn return_payment(
     path: KeyPath,
     Json(request): Json<ReturnRequest>,
 ) -> Result<Json<ReturnResult>, Problem> {
-    let (client, key) = (&gateway.client, get_key(path));
+    let (client, key) = (gateway.client.with_shared_timeout(), get_key(path));
     let mut options = ReturnOptions::from(get_reason(request.reason));
+    let message_id = request.message_id.as_deref().map(str::as_bytes);
+    let original = client.get_payment(key).await?;
     if let Some(amount) = request.amount {
-        let original = client.get_payment(key).await?;
         let currency = original
             .transfer
             .currency
             .ok_or(PaymentError::NotSettled(original.state))?;
         options.amount = Some(amount.to_amount(&CurrencyCode(currency))?);
     }
-    let outcome = client.return_payment(key, options).await?;
+    let outcome = client
+        .return_found_payment(&original, options, message_id)
+        .await?;
     Ok(Json(ReturnResult {
         payment: PaymentView::new(&outcome.payment, None),
         is_repeat: outcome.is_repeat,
     }))
 }
 
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct NoticeRequest {
+    /// The default is `MS03`, no reason given.
+    reason: Option<Reason>,
+    /// The bank's identifier of this message. A request with the `reason` and the `message_id` of an earlier one is a
+    /// repeat, and sends nothing.
+    message_id: Option<String>,
+}
+
 /// A recall or its refusal, which is in the feeds of both banks.
 #[derive(Serialize, ToSchema)]
 pub(super) struct NoticeResult {
-    /// Its position in the ledger's total order. A repeat with the same reason has that of the first.
+    /// Its position in the ledger's total order. A repeat has that of the first.
     sequence: u64,
+    /// Whether an earlier request had sent it.
+    is_repeat: bool,
 }
 
-fn confirm_notice(outcome: Outcome) -> Json<NoticeResult> {
-    Json(NoticeResult {
+async fn send_notice(
+    client: &Client,
+    kind: NoticeKind,
+    path: KeyPath,
+    request: NoticeRequest,
+) -> Result<Json<NoticeResult>, Problem> {
+    let notice = NewNotice {
+        kind,
+        key: get_key(path),
+        reason: get_reason(request.reason),
+        details: None,
+        message_id: request.message_id.as_deref().map(str::as_bytes),
+    };
+    let outcome = client.send_notice(notice).await?;
+    Ok(Json(NoticeResult {
         sequence: outcome.sequence,
-    })
+        is_repeat: outcome.repeat_of.is_some(),
+    }))
 }
 
 /// Ask the credited bank to return a settled payment. It moves no money.
@@ -330,14 +368,9 @@ fn confirm_notice(outcome: Outcome) -> Json<NoticeResult> {
 pub(super) async fn recall_payment(
     State(gateway): SharedGateway,
     path: KeyPath,
-    Json(request): Json<ReasonRequest>,
+    Json(request): Json<NoticeRequest>,
 ) -> Result<Json<NoticeResult>, Problem> {
-    Ok(confirm_notice(
-        gateway
-            .client
-            .recall_payment(get_key(path), get_reason(request.reason), None)
-            .await?,
-    ))
+    send_notice(&gateway.client, NoticeKind::Recall, path, request).await
 }
 
 /// Tell the paying bank that a payment will not be returned.
@@ -346,14 +379,9 @@ pub(super) async fn recall_payment(
 pub(super) async fn refuse_recall(
     State(gateway): SharedGateway,
     path: KeyPath,
-    Json(request): Json<ReasonRequest>,
+    Json(request): Json<NoticeRequest>,
 ) -> Result<Json<NoticeResult>, Problem> {
-    Ok(confirm_notice(
-        gateway
-            .client
-            .refuse_recall(get_key(path), get_reason(request.reason), None)
-            .await?,
-    ))
+    send_notice(&gateway.client, NoticeKind::RecallRefused, path, request).await
 }
 
 /// What happens to a payment to the bank: it settles at once, waits for an answer, or is `receiver_offline`.
@@ -365,10 +393,18 @@ enum ModeName {
     Offline,
 }
 
-#[derive(Deserialize, Serialize, ToSchema)]
-#[serde(deny_unknown_fields)]
+#[derive(Serialize, ToSchema)]
 pub(super) struct ReceivingSetting {
     mode: ModeName,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct ReceivingRequest {
+    mode: ModeName,
+    /// A UUIDv7. All requests with it together take effect at most once. Without it, wait for the response before a
+    /// retry: a request cannot take effect after its response, even a 504.
+    id: Option<Id>,
 }
 
 /// Read how the bank receives payments.
@@ -391,13 +427,20 @@ pub(super) async fn get_receiving_mode(
     responses((status = OK, description = "The setting is in effect.", body = ReceivingSetting)))]
 pub(super) async fn set_receiving_mode(
     State(gateway): SharedGateway,
-    Json(setting): Json<ReceivingSetting>,
+    Json(setting): Json<ReceivingRequest>,
 ) -> Result<Json<ReceivingSetting>, Problem> {
     let mode = match setting.mode {
         ModeName::Automatic => ReceivingMode::Automatic,
         ModeName::Answer => ReceivingMode::Answer,
         ModeName::Offline => ReceivingMode::Offline,
     };
-    gateway.client.set_receiving_mode(mode).await?;
-    Ok(Json(setting))
+    let write_id = setting.id.map_or(Ok(WriteId::generate_unique()), |Id(id)| {
+        WriteId::from_parts(id, None)
+    });
+    let write_id = write_id.map_err(|_| Problem::from_field("id", "expected a UUIDv7"))?;
+    gateway
+        .client
+        .set_receiving_mode_once(write_id, mode)
+        .await?;
+    Ok(Json(ReceivingSetting { mode: setting.mode }))
 }

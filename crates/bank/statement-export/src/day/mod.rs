@@ -13,7 +13,7 @@ use std::collections::{HashMap, VecDeque};
 use futures_util::future::try_join_all;
 use heronfield_client::{Balances, Client, PageReader, QueryError, StatementEntry};
 use heronfield_formats::business_day::{BusinessDay, Date};
-use heronfield_iso20022::{Turnover, get_time_zone, read_contents, split_batches};
+use heronfield_iso20022::{Turnover, get_time_zone, read_statement_contents, split_batches};
 use heronfield_protocol::{AccountId, AccountState, Amount, Currency, Record, Timestamp};
 
 use self::document::Document;
@@ -167,7 +167,7 @@ impl DayExport {
         let records = Vec::from_iter(records.filter(|(_, record)| record.get_movement().is_some()));
         for batch in split_batches(&records) {
             let contents = match self.document.has_entries() {
-                true => read_contents(&self.client, batch).await?,
+                true => read_statement_contents(&self.client, batch).await?,
                 false => Vec::from_iter(batch.iter().map(|_| Default::default())),
             };
             for ((index, record), content) in batch.iter().zip(contents) {

@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, Subcommand};
 use heronfield_client::Client;
-use heronfield_client::payments::{PaymentError, ReturnOptions};
+use heronfield_client::payments::{NewNotice, PaymentError, ReturnOptions};
 use heronfield_console::parsers::parse_id;
 use heronfield_console::{Output, UnknownOutcome};
 use heronfield_gateway::http::{PaymentStatus, PaymentView};
@@ -43,12 +43,12 @@ pub enum PaymentCommand {
     #[command(
         after_help = "Example:\n  heronfield payment recall 01a2b3c4-d5e6-7f80-9a1b-2c3d4e5f6071 --reason DUPL --config bank.toml"
     )]
-    Recall(ReasonArguments),
+    Recall(MessageArguments),
     /// Tell the paying bank that a payment will not be returned
     #[command(
         after_help = "Example:\n  heronfield payment refuse-recall 01a2b3c4-d5e6-7f80-9a1b-2c3d4e5f6071 --from-bank 1 --reason CUST --config bank.toml"
     )]
-    RefuseRecall(ReasonArguments),
+    RefuseRecall(MessageArguments),
     /// Show or select whether payments to the bank settle at once, wait for its answer or are refused
     #[command(after_help = "Example:\n  heronfield payment receiving answer --config bank.toml")]
     Receiving(ReceivingArguments),
@@ -99,11 +99,21 @@ pub struct ReasonArguments {
     reason: ReasonCode,
 }
 
+/// A return, a recall or its refusal.
+#[derive(Debug, Args)]
+pub struct MessageArguments {
+    #[command(flatten)]
+    payment: ReasonArguments,
+    /// The bank's identifier of this message; only a command with the same one is a repeat
+    #[arg(long, value_name = "TEXT")]
+    message_id: Option<String>,
+}
+
 /// The arguments of `payment return`.
 #[derive(Debug, Args)]
 pub struct ReturnArguments {
     #[command(flatten)]
-    payment: ReasonArguments,
+    message: MessageArguments,
     /// The part to return, in major units; the rest cannot be returned later [default: all of it]
     #[arg(long, allow_negative_numbers = true)]
     amount: Option<String>,
@@ -228,35 +238,46 @@ fn answer_payment(target: &Target, refusal: Option<ReasonCode>, output: &Output)
 }
 
 fn return_payment(
-    ReturnArguments { payment, amount }: &ReturnArguments,
+    ReturnArguments { message, amount }: &ReturnArguments,
     output: &Output,
 ) -> Result<()> {
+    let payment = &message.payment;
     payment.target.run_call(async |client, key| {
         let mut options = ReturnOptions::from(payment.reason);
+        let message_id = message.message_id.as_deref().map(str::as_bytes);
+        let original = client.get_payment(key).await?;
         if let Some(text) = amount {
-            let currency = client.get_payment(key).await?.transfer.currency;
+            let currency = original.transfer.currency;
             options.amount = Some(Amount::parse_decimal(
                 text,
                 currency.context("the payment has not settled")?,
             )?);
         }
-        let outcome = client.return_payment(key, options).await?;
+        let outcome = client
+            .return_found_payment(&original, options, message_id)
+            .await?;
         let mut fields = json!(PaymentView::new(&outcome.payment, None));
         fields["is_repeat"] = outcome.is_repeat.into();
         output.print_fields(&fields)
     })
 }
 
-fn send_notice(
-    ReasonArguments { target, reason }: &ReasonArguments,
-    kind: NoticeKind,
-    output: &Output,
-) -> Result<()> {
-    target.run_call(async |client, key| {
-        let outcome = match kind {
-            NoticeKind::Recall => client.recall_payment(key, *reason, None).await?,
-            NoticeKind::RecallRefused => client.refuse_recall(key, *reason, None).await?,
+fn send_notice(arguments: &MessageArguments, kind: NoticeKind, output: &Output) -> Result<()> {
+    arguments.payment.target.run_call(async |client, key| {
+        let notice = NewNotice {
+            kind,
+            key,
+            reason: arguments.payment.reason,
+            details: None,
+            message_id: arguments.message_id.as_deref().map(str::as_bytes),
         };
-        output.print_fields(&json!({ "id": key.id, "notice": kind.as_str(), "result": outcome.result, "sequence": outcome.sequence }))
+        let outcome = client.send_notice(notice).await?;
+        output.print_fields(&json!({
+            "id": key.id,
+            "notice": kind.as_str(),
+            "result": "ok",
+            "sequence": outcome.sequence,
+            "is_repeat": outcome.repeat_of.is_some(),
+        }))
     })
 }

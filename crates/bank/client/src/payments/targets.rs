@@ -1,0 +1,92 @@
+//! Corrects the result of a write whose queued transfer or hold the ledger no longer has in its state.
+
+use futures_util::future::BoxFuture;
+use heronfield_protocol::{Command, Operation, PaymentEnd, PaymentKey, PaymentState, ResultCode};
+
+use super::{PaymentError, convert_read_error};
+use crate::{CallResult, Client, get_result_code};
+
+/// Returns the result of cancelling a transfer in `state`.
+fn get_cancellation_result(state: PaymentState) -> ResultCode {
+    let end = match state {
+        // It has arrived after the cancellation, or is an offer.
+        PaymentState::Pending { .. } | PaymentState::Queued { .. } => {
+            return ResultCode::UnknownPayment;
+        }
+        PaymentState::Settled => PaymentEnd::Settled,
+        PaymentState::Refused(reason) => PaymentEnd::Refused(reason),
+        PaymentState::Rejected(result) => PaymentEnd::Rejected(result),
+        PaymentState::Expired => PaymentEnd::Expired,
+        PaymentState::Cancelled => PaymentEnd::Cancelled,
+    };
+    end.to_result()
+}
+
+impl Client {
+    /// Replaces `unknown_payment` among `answers` with how the transfer has ended, and `unknown_hold` with `too_old` if
+    /// the ledger may have forgotten how the hold has. The box keeps the look-ups out of the future of every call.
+    pub(crate) fn resolve_unknown_targets<'a>(
+        &'a self,
+        operations: &'a [Operation<'_>],
+        answers: &'a mut [CallResult],
+    ) -> Option<BoxFuture<'a, ()>> {
+        let (mut transfers, mut holds) = (Vec::new(), Vec::new());
+        for (operation, answer) in operations.iter().zip(answers) {
+            let Operation::Write(write) = operation else {
+                continue;
+            };
+            match (get_result_code(answer), &write.command) {
+                (
+                    Some(ResultCode::UnknownPayment),
+                    &(Command::CancelQueued(id) | Command::SetUrgent { id, .. }),
+                ) => {
+                    transfers.push((
+                        PaymentKey {
+                            debit_bank_id: self.get_bank_id(),
+                            id,
+                        },
+                        answer,
+                    ));
+                }
+                (Some(ResultCode::UnknownHold), command) => {
+                    holds.extend(
+                        command
+                            .get_hold_id()
+                            .map(|id| (Operation::GetHold(id), answer)),
+                    );
+                }
+                _ => {}
+            }
+        }
+        if transfers.is_empty() && holds.is_empty() {
+            return None;
+        }
+        Some(Box::pin(async move {
+            let (keys, answers): (Vec<_>, Vec<_>) = transfers.into_iter().unzip();
+            for (state, answer) in self
+                .get_payment_states(&keys)
+                .await
+                .into_iter()
+                .zip(answers)
+            {
+                match (state, answer) {
+                    (Ok(state), Ok(outcome)) => outcome.result = get_cancellation_result(state),
+                    (Ok(_) | Err(PaymentError::UnknownPayment(_)), _) => {}
+                    (Err(error), answer) => *answer = Err(convert_read_error(self, error)),
+                }
+            }
+            let (lookups, answers): (Vec<_>, Vec<_>) = holds.into_iter().unzip();
+            for (lookup, answer) in self
+                .build_reader()
+                .execute_lookups(&lookups)
+                .await
+                .into_iter()
+                .zip(answers)
+            {
+                if let Err(error) = lookup {
+                    *answer = Err(error.mark_as_sent());
+                }
+            }
+        }))
+    }
+}

@@ -43,6 +43,14 @@ install_from_git() {
     env -u CARGO_TARGET_DIR cargo install --quiet --locked --git "file://$repository" --root "$1" heronfield
 }
 
+# Builds release 0.4 into the directory $previous_release, unless it is there.
+previous_release=$tools/release-6ef87c41
+install_previous_release() {
+    [[ -x $previous_release/bin/heronfield ]] ||
+        env -u CARGO_TARGET_DIR cargo install --quiet --locked --git "file://$repository" --rev 6ef87c41 \
+            --root "$previous_release" heronfield
+}
+
 # `cargo build` would select other features than the tests do, and so compile most crates again.
 build_program() {
     cargo test --quiet --locked --workspace --test processes --no-run

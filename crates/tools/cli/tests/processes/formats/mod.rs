@@ -3,6 +3,7 @@
 mod fixture;
 mod id_import;
 mod network;
+mod payments;
 
 use std::fs;
 

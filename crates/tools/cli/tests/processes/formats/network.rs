@@ -36,7 +36,14 @@ pub fn copy_network(fixture_name: &str) -> (TestCluster, Value) {
     (cluster, expected)
 }
 
-fn get_list<'a>(expected: &'a Value, name: &str) -> &'a [Value] {
+/// The releases with payments have the id index, and so nothing to import.
+fn import_earlier_ids(cluster: &TestCluster, expected: &Value) {
+    if expected.get("payments").is_none() {
+        import_ids(cluster, "");
+    }
+}
+
+pub fn get_list<'a>(expected: &'a Value, name: &str) -> &'a [Value] {
     let list = expected[name].as_array().unwrap();
     assert!(!list.is_empty(), "name={name}");
     list
@@ -62,7 +69,7 @@ fn assert_fields(actual: &Value, expected: &Value) {
 
 /// Runs each recorded command again, and compares the answers.
 #[track_caller]
-fn repeat_commands(cluster: &TestCluster, calls: &[Value]) {
+pub fn repeat_commands(cluster: &TestCluster, calls: &[Value]) {
     for call in calls {
         let result = cluster.run_command(call["command"].as_str().unwrap());
         assert_fields(&result.expect_success(), &call["answer"]);
@@ -131,7 +138,7 @@ fn keep_answers_from_blocks_beyond_stored_checkpoint(fixture_name: &str) {
     for start_count in 0..2 {
         cluster.restart_replicas(0..4);
         if start_count == 0 {
-            import_ids(&cluster, "");
+            import_earlier_ids(&cluster, &expected);
         }
         repeat_commands(&cluster, get_list(&expected, "reads"));
         assert_balances(&cluster, &expected);
@@ -177,7 +184,7 @@ fn expire_hold_and_key_from_blocks_beyond_stored_checkpoint(fixture_name: &str) 
 fn pay_nothing_for_files_that_were_paid(fixture_name: &str) {
     let (mut cluster, expected) = copy_network(fixture_name);
     cluster.restart_replicas(0..4);
-    import_ids(&cluster, "");
+    import_earlier_ids(&cluster, &expected);
     let commands = get_list(&expected, "writes").iter();
     let commands = commands.map(|write| write["command"].as_str().unwrap());
     let submit_commands = Vec::from_iter(commands.filter(|command| command.starts_with("submit")));
@@ -307,7 +314,7 @@ fn rejoin_from_backup_and_exported_archive(fixture_name: &str) {
     assert_fields(&audit.expect_success(), &expected["offline"][0]["answer"]);
 
     cluster.restart_replicas(0..4);
-    import_ids(&cluster, "");
+    import_earlier_ids(&cluster, &expected);
     // The quorum now needs the restored replica.
     cluster.kill_replicas([2]);
     repeat_commands(&cluster, get_list(&expected, "reads"));
@@ -337,6 +344,11 @@ macro_rules! test_each_release {
             #[test]
             fn open_format_3() {
                 super::$function("format-3-network");
+            }
+
+            #[test]
+            fn open_format_4() {
+                super::$function("format-4-network");
             }
         }
     )*};

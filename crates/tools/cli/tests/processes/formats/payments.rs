@@ -1,0 +1,50 @@
+//! The payments of release 0.4 keep their ends, and each is returned once, before and after rules 5 are activated.
+
+use serde_json::Value;
+
+use super::network::{assert_balances, copy_network, get_list, repeat_commands};
+use crate::support::TestCluster;
+
+fn activate_rules(cluster: &TestCluster) {
+    let run_command = |command: &str| _ = cluster.run_command(command).expect_success();
+    run_command("governance propose rules.json activate-rules --rules-version 5");
+    for index in 0..3 {
+        run_command(&format!(
+            "governance approve rules.json --config replica-{index}/operator.toml --output rules-{index}.json"
+        ));
+    }
+    run_command(
+        "governance submit rules.json rules-0.json rules-1.json rules-2.json --config replica-0/operator.toml",
+    );
+}
+
+/// Returns the payment of `kind` of each period.
+fn return_payments(cluster: &TestCluster, expected: &Value, kind: &str) {
+    for period in ["expired", "retained", "logged"] {
+        let id = expected["payments"][period][kind].as_str().unwrap();
+        let options = "--from-bank 2 --reason AC04 --config bank-1/bank.toml";
+        let result = cluster.run_command(&format!("payment return {id} {options}"));
+        result.expect_success();
+    }
+}
+
+#[test]
+fn return_each_payment_of_format_4_once_across_the_activation() {
+    let (mut cluster, mut expected) = copy_network("format-4-network");
+    cluster.restart_replicas(0..4);
+    return_payments(&cluster, &expected, "returned");
+    activate_rules(&cluster);
+    repeat_commands(&cluster, get_list(&expected, "reads"));
+    return_payments(&cluster, &expected, "returned");
+    assert_balances(&cluster, &expected);
+
+    (0..2).for_each(|_| return_payments(&cluster, &expected, "recalled"));
+    for (account_id, change) in [("5", -90.0), ("10", 90.0)] {
+        let balance = &mut expected["balances"][account_id];
+        let amount: f64 = balance.as_str().unwrap().parse().unwrap();
+        *balance = format!("{:.2}", amount + change).into();
+    }
+    cluster.kill_replicas(0..4);
+    cluster.restart_replicas(0..4);
+    assert_balances(&cluster, &expected);
+}

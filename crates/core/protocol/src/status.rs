@@ -1,11 +1,14 @@
 //! What a replica reports about itself. It contains no bank's data.
 
+mod holdings;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
+pub use self::holdings::{Departure, Holdings, find_endangered_segment};
 use crate::statement::Equivocation;
 use crate::{Checkpoint, Height, ReplicaIndex, RulesVersion, View};
 
@@ -98,13 +101,13 @@ pub struct PeerStatus {
 pub struct ArchiveStatus {
     /// The numbers of the segments that have a file. The last range is the state, and is unbounded.
     pub stored_segments: Vec<Range<u64>>,
-    /// Those of `stored_segments` whose records the running process has verified or written.
+    /// Those of `stored_segments` whose records the running process has verified or written, and if they have expired, their details too.
     pub verified_segments: Vec<Range<u64>>,
     /// The numbers of the expired segments that are damaged, or absent without having been pruned.
     pub missing_segments: Vec<Range<u64>>,
     /// The number of all such segments.
     pub missing_count: u64,
-    /// The number of expired segments that have a file whose records are yet to be verified.
+    /// The number of expired segments that have a file whose records or details are yet to be verified.
     pub unverified_count: u64,
     /// The number of segments that have left the state.
     pub expired_count: u64,
@@ -152,7 +155,7 @@ impl ArchiveStatus {
 /// [`ArchiveStatus::MAX_RANGE_COUNT`] ranges, of which the oldest is extended over any others.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct DetailsStatus {
-    /// The segments in which details are known to be missing or damaged.
+    /// The segments in which details are missing or damaged, and the unverified ones whose records were fetched or that have no details file.
     pub missing_segments: Vec<Range<u64>>,
     /// Those, and the segments whose details the running process has neither verified nor written.
     pub unverified_segments: Vec<Range<u64>>,

@@ -3,6 +3,7 @@
 //! `pruned-segments` lists the segments that `archive export` has left to its store. It lies in the
 //! state directory, so that it outlives a separate disk of the archive.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -30,6 +31,8 @@ pub struct ArchiveInventory {
     pub(crate) expiring: Vec<u64>,
     /// The segments that have a `.partial` file.
     pub(crate) partial: Vec<u64>,
+    /// The segments that have a details file in either directory.
+    pub(crate) details_numbers: BTreeSet<u64>,
     pruned: RangeSet<u64>,
     /// Whether `pruned` was read from an intact file.
     pub(crate) has_pruned_list: bool,
@@ -67,7 +70,13 @@ impl ArchiveInventory {
             StateFile::PartialSegment(number) => Some(number),
             _ => None,
         };
+        let get_details_number = |file: &StateFile| match *file {
+            StateFile::Details(number) => Some(number),
+            _ => None,
+        };
+        let all_files = state_files.iter().chain(&archive_files);
         Ok(Self {
+            details_numbers: all_files.filter_map(get_details_number).collect(),
             state_directory,
             expired_count,
             archived: archive_files

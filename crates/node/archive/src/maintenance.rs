@@ -2,6 +2,7 @@
 //!
 //! A file counts as verified only if this process has hashed or written it, and its length has not
 //! changed since: between two starts the archive may have been copied, or have lost unsynced data.
+//! A segment counts as verified only with its payment details, which the details stage checks after its records.
 //!
 //! The archive is listed every second, or every 90 s at 1 TB, and counts as unavailable if it does not
 //! respond within 5 s. A file that cannot be opened is reported like a gap, but is not replaced. Refilling
@@ -163,7 +164,7 @@ impl ArchiveMaintenance {
             (self.inventory, self.published) = (None, None);
             self.access_check = AccessCheck::default();
             // Another file system may be mounted in its place.
-            self.state.verified_lengths.write().clear();
+            self.store.verdicts.lock().forget_segments(|_| true);
             *self.state.status.write() = None;
             self.state.unobtainable_segments.write().insert(0..u64::MAX);
             let text = format!("{error}; expired segments stay in the state directory");
@@ -202,12 +203,17 @@ impl ArchiveMaintenance {
             self.verifier.skip_segment(number);
             self.absent_segments.remove(&number);
             self.record_result(number, Ok(Some(length)));
+            self.store.verdicts.lock().report_loss(number);
             self.has_refilled = true;
             host.count_refill();
         }
         host.send_requests(now);
+        let pruned = inventory.find_pruned_segments();
+        for numbers in pruned.iter() {
+            self.store.verdicts.lock().drop_details(numbers.clone());
+        }
         self.publish_status(self.build_status(&inventory, summary), host);
-        *self.state.pruned_segments.write() = inventory.find_pruned_segments();
+        *self.state.pruned_segments.write() = pruned;
         *self.state.unobtainable_segments.write() =
             self.find_unobtainable_segments(&inventory, now);
         self.inventory = Some(inventory);
@@ -217,9 +223,11 @@ impl ArchiveMaintenance {
     /// Does one step of the access check, the verifier and the scrubber.
     fn check_segments(&mut self, archived: &RangeSet<u64>, now: Duration) {
         for (number, result) in self.access_check.open_next_files(&self.archive, archived) {
-            let verified_length = self.state.verified_lengths.read().get(&number).copied();
+            let verified_length = self.store.verdicts.lock().get_segment_length(number);
             match result {
-                Ok(length) if verified_length.is_none_or(|expected| expected == length) => {}
+                Ok(length) if verified_length.is_none_or(|expected| expected == length) => {
+                    self.check_details_length(number)
+                }
                 Ok(_) => self.record_result(number, Ok(None)),
                 Err(error) => self.record_result(number, Err(error)),
             }
@@ -235,6 +243,20 @@ impl ArchiveMaintenance {
         }
     }
 
+    /// Withdraws the verdict on the details of segment `number` if their file is gone or has shrunk.
+    fn check_details_length(&self, number: u64) {
+        let Some(expected_length) = self.store.verdicts.lock().get_details_length(number) else {
+            return;
+        };
+        let mut files = self.store.details.list_files(number);
+        if !files.any(|file| {
+            file.get_length()
+                .is_ok_and(|length| length >= expected_length)
+        }) {
+            self.store.verdicts.lock().report_loss(number);
+        }
+    }
+
     fn record_result(&mut self, number: u64, result: ScrubResult) {
         let store = &self.store;
         let damaged_segments = &store.index_files.damaged_segments;
@@ -242,7 +264,7 @@ impl ArchiveMaintenance {
         match result {
             Ok(Some(length)) => {
                 damaged_segments.lock().remove(&number);
-                self.state.verified_lengths.write().insert(number, length);
+                store.verdicts.lock().add_checked_segment(number, length);
                 self.unverified.remove(build_unit_range(number));
             }
             Err(error) if error.is_not_found() => _ = self.absent_segments.insert(number),
@@ -251,7 +273,10 @@ impl ArchiveMaintenance {
             }
             _ => {
                 damaged_segments.lock().insert(number);
-                self.state.verified_lengths.write().remove(&number);
+                store
+                    .verdicts
+                    .lock()
+                    .forget_segments(|other| other == number);
             }
         }
     }
@@ -287,13 +312,17 @@ impl ArchiveMaintenance {
         damaged_segments.append(&mut self.absent_segments);
         damaged_segments.retain(is_archived);
         drop(damaged_segments);
-        let mut verified_lengths = self.state.verified_lengths.write();
-        verified_lengths.retain(|number, _| is_archived(number));
+        let mut verdicts = store.verdicts.lock();
+        verdicts.forget_segments(|number| !is_archived(&number));
         self.unverified = inventory.archived.clone();
-        for &number in verified_lengths.keys() {
+        for number in verdicts.list_verified_segments() {
             self.unverified.remove(build_unit_range(number));
         }
-        drop(verified_lengths);
+        for numbers in self.unverified.iter().chain(inventory.find_gaps().iter()) {
+            verdicts.request_check(numbers.clone());
+        }
+        verdicts.report_absent_files(0..inventory.expired_count, &inventory.details_numbers);
+        drop(verdicts);
         self.rebuild_verification_queue(&inventory, now);
         let store = &self.store;
         let is_unverified = |&number: &u64| {
@@ -362,7 +391,9 @@ impl ArchiveMaintenance {
 
     fn build_status(&self, inventory: &ArchiveInventory, summary: &StateSummary) -> ArchiveStatus {
         let missing = self.find_unusable_segments(inventory);
-        let mut unverified = self.unverified.clone();
+        let mut unverified = self.store.verdicts.lock().list_unverified_details();
+        unverified.remove(inventory.expired_count..u64::MAX);
+        unverified.extend(self.unverified.iter().cloned());
         missing
             .iter()
             .for_each(|range| unverified.remove(range.clone()));

@@ -1,6 +1,5 @@
 //! What a running replica knows about its archive.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use heronfield_ledger::Absence;
@@ -20,8 +19,6 @@ pub struct ArchiveState {
     pub(crate) unobtainable_segments: RwLock<RangeSet<u64>>,
     /// The part of `unobtainable_segments` that an export has pruned.
     pub(crate) pruned_segments: RwLock<RangeSet<u64>>,
-    /// The length of each archived segment that this process has verified or written, by its number.
-    pub(crate) verified_lengths: RwLock<BTreeMap<u64, u64>>,
 }
 
 impl ArchiveState {
@@ -54,18 +51,6 @@ impl ArchiveState {
         } else {
             Absence::Unavailable
         }
-    }
-
-    /// Notes that segment `number` was archived intact, with `length` bytes.
-    pub fn add_verified_segment(&self, number: u64, length: u64) {
-        self.verified_lengths.write().insert(number, length);
-    }
-
-    /// Forgets the verification of the segments from `first_number` on.
-    pub fn truncate_verified_segments(&self, first_number: u64) {
-        self.verified_lengths
-            .write()
-            .retain(|&number, _| number < first_number);
     }
 
     /// Returns `None` for an error that a removal or a hang of the archive has caused. An operator may

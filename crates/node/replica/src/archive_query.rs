@@ -27,6 +27,8 @@ pub(crate) enum ArchiveRequest {
     PageHashes { number: u64 },
     /// The answer is a `Vec<u8>`.
     Chunk { number: u64, offset: u64 },
+    /// Like `Chunk`, for the segment's payment details. A peer of wire version 4 closes the connection.
+    DetailsChunk { number: u64, offset: u64 },
 }
 
 /// Calls `read_chunk` with consecutive byte offsets, up to the first short chunk or error.
@@ -92,6 +94,19 @@ impl PeerArchive {
         number: u64,
     ) -> impl Iterator<Item = Result<Vec<u8>, ArchiveQueryError>> {
         iterate_chunks(move |offset| self.send_request(ArchiveRequest::Chunk { number, offset }))
+    }
+
+    /// Returns up to `length` unverified bytes of the payment details of segment `number`.
+    pub fn read_details(&self, number: u64, length: usize) -> Result<Vec<u8>, ArchiveQueryError> {
+        let chunks = iterate_chunks(|offset| {
+            self.send_request(ArchiveRequest::DetailsChunk { number, offset })
+        });
+        let mut contents = Vec::new();
+        for chunk in chunks.take(length.div_ceil(ARCHIVE_CHUNK_SIZE)) {
+            contents.extend(chunk?);
+        }
+        contents.truncate(length);
+        Ok(contents)
     }
 
     fn send_request<T: BorshDeserialize>(

@@ -9,7 +9,7 @@ mod store;
 
 use std::ops::Range;
 
-pub use file::DetailsFile;
+pub use file::{DetailsFile, Integrity};
 use heronfield_protocol::DetailsRef;
 use heronfield_protocol::record::decode_records;
 pub use store::DetailsStore;

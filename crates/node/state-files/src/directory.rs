@@ -97,10 +97,10 @@ impl StateFile {
     }
 
     /// Returns whether a state that starts at `first_segment`, and whose older image has `first_image`
-    /// records, has left this file behind. Details follow their segment later.
+    /// records, has left this file behind.
     pub fn is_before(self, first_segment: u64, first_image: u64) -> bool {
         match self {
-            Self::Segment(number) => number < first_segment,
+            Self::Segment(number) | Self::Details(number) => number < first_segment,
             Self::Index(span) => span.get_segment_numbers().end <= first_segment,
             Self::Image(count) | Self::PartialImage(count) => count < first_image,
             _ => false,
@@ -249,6 +249,17 @@ impl Directory {
         match self.file_system.open_file(&path, OpenMode::Read) {
             Err(error) if error.is_not_found() || error.is_damage() => Ok(None),
             result => result.map(Some),
+        }
+    }
+
+    /// Returns the length of `file`, or 0 if it is missing or too damaged to open.
+    pub fn get_file_length(&self, file: StateFile) -> Result<u64, IoError> {
+        match self
+            .open_file(file)?
+            .map_or(Ok(0), |handle| handle.get_length())
+        {
+            Err(error) if error.is_damage() => Ok(0),
+            result => result,
         }
     }
 

@@ -18,6 +18,7 @@ pub mod pacer;
 pub mod read_pool;
 pub mod spare_files;
 mod state_store;
+pub mod verdicts;
 
 pub use error::StateError;
 pub use heronfield_ledger::parallel::run_both;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use heronfield_protocol::merkle::{MerkleTree, compute_root};
 use heronfield_protocol::{Parameters, StateSummary};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
 use crate::certified::CertifiedState;
 use crate::details::DetailsStore;
@@ -12,6 +12,7 @@ use crate::directory::Directory;
 use crate::history::{Geometry, HistoryStore, SegmentTarget};
 use crate::ids::{IdGeometry, IdStore};
 use crate::index_file::IndexFiles;
+use crate::verdicts::SegmentVerdicts;
 
 /// Every stage may read it. Only the owner of the [`crate::history::HistoryWriter`] changes the certified
 /// state: recovery during a load, and the history stage afterwards.
@@ -25,6 +26,8 @@ pub struct StateStore {
     pub history: Arc<HistoryStore>,
     /// The payment details of retained and archived segments.
     pub details: DetailsStore,
+    /// Which segments are known to be intact, with their details. It is never locked during I/O.
+    pub verdicts: Arc<Mutex<SegmentVerdicts>>,
     /// The ids of the expired records.
     pub ids: IdStore,
     /// The indexes of retained and archived segments.
@@ -40,9 +43,16 @@ impl StateStore {
     pub fn new(parameters: &Parameters, directory: Directory, archive: Option<Directory>) -> Self {
         let geometry = Geometry::new(parameters);
         let history = Arc::new(HistoryStore::new(geometry, directory.clone()));
+        let verdicts = Arc::default();
         Self {
             geometry,
-            details: DetailsStore::new(geometry, directory.clone(), archive.clone()),
+            details: DetailsStore::new(
+                geometry,
+                directory.clone(),
+                archive.clone(),
+                Arc::clone(&verdicts),
+            ),
+            verdicts,
             ids: IdStore::new(IdGeometry::new(parameters), directory.clone()),
             index_files: IndexFiles::new(
                 geometry,
@@ -81,6 +91,9 @@ impl StateStore {
             .remove_segments(|number| number >= sealed_count);
         self.history.set_sealed_roots(sealed_count as usize, &[]);
         *self.sealed_tree.write() = Arc::default();
+        self.verdicts
+            .lock()
+            .forget_segments(|number| number >= sealed_count);
     }
 
     /// Returns the number of sealed segments in the newest certified state.
@@ -89,6 +102,14 @@ impl StateStore {
             .get_certified()
             .map_or(0, |state| state.summary.record_count);
         self.geometry.get_segment_number(record_count)
+    }
+
+    /// Returns the number of the oldest segment in the newest certified state.
+    pub fn get_first_stored_segment(&self) -> u64 {
+        let first_index = self
+            .get_certified()
+            .map_or(0, |state| state.summary.get_first_stored_index());
+        self.geometry.get_segment_number(first_index)
     }
 
     /// Returns the tree above the first `sealed_count` segments, if their roots are known.

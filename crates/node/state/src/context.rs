@@ -5,6 +5,7 @@
 //! | The certified state in [`StateStore`] | Recovery during a load, then history | Server, query, index |
 //! | The id indexes in [`StateStore`] | Recovery during a load, then execution and ids | Server, recovery |
 //! | [`ArchiveState`] | Recovery | Server, query |
+//! | The verdicts in [`StateStore`] | Recovery, details, and any stage that finds details missing | Recovery, details |
 //! | `images` | Recovery | Server |
 //! | `committee`, `own_index` | Execution | Recovery, details, server, follower |
 //! | [`RecentBlocks`] | Execution | Server |
@@ -22,7 +23,6 @@ use heronfield_protocol::{Checkpoint, Committee, Genesis, ImageRef, Parameters, 
 use heronfield_query::{Indexer, QueryContext, QueryScheduler};
 use heronfield_state_files::block_read_pool::BlockReadPool;
 use heronfield_state_files::bulk_io::IoSize;
-use heronfield_state_files::certified::CertifiedState;
 use heronfield_state_files::directory::Directory;
 use heronfield_state_files::history::{Geometry, HistoryStore};
 use heronfield_state_files::image::ImageLayout;
@@ -205,13 +205,6 @@ impl RecoveryContext {
             has_queued_certificates: Arc::default(),
             config,
         }
-    }
-
-    /// Does [`StateStore::restore_certified`], and forgets what the archive has verified against later roots.
-    pub fn restore_certified(&self, state: Option<Arc<CertifiedState>>) {
-        self.store.restore_certified(state);
-        self.archive
-            .truncate_verified_segments(self.store.get_certified_segment_count());
     }
 
     /// Returns the key of the in-memory hash tables.

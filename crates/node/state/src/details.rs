@@ -2,31 +2,34 @@
 //!
 //! A replica signs a checkpoint only after it has synced the details of the blocks that it has executed.
 //! It lacks those of the records that it has fetched instead, and a disk may lose others. So after a load
-//! this stage verifies, newest first, every segment whose details the process has not written. It fetches
-//! what is missing from the peers, and scrubs once nothing is left. Readiness waits for none of this.
+//! this stage verifies every segment whose details the process has not written: first those that lack details,
+//! and the newest first. It fetches what is missing from the peers, and scrubs once nothing is left. Readiness
+//! waits for none of this. Its findings go into the verdicts that it shares with the archive.
 
 mod check;
 mod fetcher;
 
-use std::ops::Range;
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 pub use fetcher::is_details_request;
 use heronfield_archive::ArchiveReader;
 use heronfield_pipeline::StateEvent;
 use heronfield_protocol::Now;
-use heronfield_protocol::status::{ArchiveStatus, DetailsStatus};
-use heronfield_state_files::details::DetailsFile;
+use heronfield_protocol::status::DetailsStatus;
 use heronfield_state_files::directory::StateFile;
 use heronfield_state_files::pacer::Pacer;
+use heronfield_state_files::verdicts::DetailsVerdict;
 use heronfield_storage::IoError;
 use rangemap::RangeSet;
 
-use self::check::{SegmentCheck, Verdict, is_expired};
+use self::check::{SegmentCheck, is_expired};
 use self::fetcher::Fetcher;
 use crate::context::RecoveryContext;
 use crate::internal::Message;
+use crate::recovery::MAX_EXPIRY_LAG;
 use crate::{
     StageId, StateAction, StateCounter, StateError, StateInput, StateStage, TransferMessage,
 };
@@ -43,20 +46,18 @@ pub struct DetailsStage {
     archive: ArchiveReader,
     fetcher: Fetcher,
     is_loaded: bool,
-    /// The segments that are not known to be complete.
-    unverified: RangeSet<u64>,
-    /// The part of `unverified` that is known to lack details.
-    missing: RangeSet<u64>,
-    /// The part of `missing` that no peer could complete.
-    unobtainable: RangeSet<u64>,
-    /// The current pass over `unverified` has tried the segments from this number on.
-    pass_end: u64,
-    /// Likewise for scrubbing, which passes over all segments with details.
+    /// The unverified segments that the current pass has tried.
+    tried: RangeSet<u64>,
+    /// The current pass of the scrubber has tried the segments from this number on.
     scrub_end: u64,
     /// The expired segments whose details are still in the state directory, newest first.
     expired_numbers: Vec<u64>,
+    /// The newest of `expired_numbers` at an earlier time, and that time, until it has moved.
+    backlog_marker: Option<(u64, Duration)>,
     check: Option<SegmentCheck>,
     pacer: Pacer,
+    /// Whether `pacer` was last charged at the scrubber's rate.
+    is_paced_by_scrub: bool,
     next_poll: Duration,
     published: (Option<DetailsStatus>, Option<String>),
 }
@@ -68,32 +69,37 @@ impl DetailsStage {
             fetcher: Fetcher::new(&context),
             context,
             is_loaded: false,
-            unverified: RangeSet::new(),
-            missing: RangeSet::new(),
-            unobtainable: RangeSet::new(),
-            pass_end: 0,
+            tried: RangeSet::new(),
             scrub_end: 0,
             expired_numbers: Vec::new(),
+            backlog_marker: None,
             check: None,
             pacer: Pacer::default(),
+            is_paced_by_scrub: false,
             next_poll: Duration::ZERO,
             published: (None, None),
         }
     }
 
-    fn handle_message(&mut self, message: Message) {
+    fn handle_message(&mut self, message: Message) -> Result<(), IoError> {
         match message {
             Message::SetLoaded(is_loaded) => {
                 self.is_loaded = is_loaded;
                 self.cancel_check();
+                self.tried.clear();
+                if is_loaded {
+                    self.poll_segments()?;
+                }
+                self.context.store.verdicts.lock().is_current = is_loaded;
             }
             Message::CheckDetails(numbers) if !numbers.is_empty() => {
-                self.unverified.insert(numbers);
-                (self.pass_end, self.pacer) = (u64::MAX, Pacer::default());
+                self.context.store.verdicts.lock().request_check(numbers);
+                self.pacer = Pacer::default();
             }
             Message::CheckDetails(_) => {}
             _ => unreachable!("the message is not for the details stage"),
         }
+        Ok(())
     }
 
     fn cancel_check(&mut self) {
@@ -104,48 +110,90 @@ impl DetailsStage {
     /// Finds new work, and starts the passes again that have ended.
     fn poll_segments(&mut self) -> Result<(), IoError> {
         let store = &self.context.store;
-        for number in store.details.take_suspect_segments() {
-            self.unverified.insert(number..number + 1);
+        let first_stored = store.get_first_stored_segment();
+        // A file is expected only after it was created, so this precedes the listing.
+        let expected_numbers = store.verdicts.lock().list_expected_details(first_stored);
+        let files = BTreeSet::from_iter(store.directory.list_files()?);
+        let file_numbers = BTreeSet::from_iter(files.iter().filter_map(|&file| match file {
+            StateFile::Details(number) => Some(number),
+            _ => None,
+        }));
+        let newest_first = file_numbers.range(..first_stored).rev().copied();
+        // Details leave the directory after their segment, so a copy of it never lacks them.
+        let has_left = |&number: &u64| {
+            is_expired(store, number) && !files.contains(&StateFile::Segment(number))
+        };
+        self.expired_numbers = Vec::from_iter(newest_first.filter(has_left));
+
+        let mut verdicts = store.verdicts.lock();
+        for number in expected_numbers {
+            if !file_numbers.contains(&number) {
+                verdicts.report_loss(number);
+            }
         }
-        if self.find_unverified_segment().is_none() {
-            self.pass_end = u64::MAX;
+        verdicts.report_absent_files(first_stored..u64::MAX, &file_numbers);
+        if self.context.archive.directory.is_none() {
+            verdicts.drop_details(0..first_stored);
+        }
+        drop(verdicts);
+        if self.find_due_segment().is_none() {
+            self.tried.clear();
+        }
+        if self.expired_numbers.is_empty() {
+            self.backlog_marker = None;
         }
         if self.find_scrubbed_segment().is_none() {
             self.scrub_end = u64::MAX;
         }
-        let files = store.directory.list_files()?.into_iter().rev();
-        self.expired_numbers = Vec::from_iter(files.filter_map(|file| match file {
-            StateFile::Details(number) if is_expired(store, number) => Some(number),
-            _ => None,
-        }));
         Ok(())
     }
 
-    fn find_unverified_segment(&self) -> Option<u64> {
-        let range = self.unverified.overlapping(0..self.pass_end).next_back()?;
-        Some(range.end.min(self.pass_end) - 1)
+    fn is_scrubbing(&self) -> bool {
+        let verdicts = &self.context.store.verdicts;
+        let check = self.check.as_ref();
+        check.is_some_and(|check| !verdicts.lock().is_unverified(check.number))
+    }
+
+    fn find_due_segment(&self) -> Option<u64> {
+        let store = &self.context.store;
+        let first_stored = store.get_first_stored_segment();
+        store
+            .verdicts
+            .lock()
+            .find_due_segment(&self.tried, first_stored)
     }
 
     fn find_scrubbed_segment(&self) -> Option<u64> {
-        let numbers = self.context.store.details.get_segment_numbers();
-        (numbers.start..numbers.end.min(self.scrub_end))
-            .next_back()
-            .filter(|_| self.context.config.scrub_bytes_per_second > 0)
+        let store = &self.context.store;
+        let first_stored = store.get_first_stored_segment();
+        let number = store
+            .verdicts
+            .lock()
+            .find_checkable_segment(0..self.scrub_end, first_stored);
+        number.filter(|_| self.context.config.scrub_bytes_per_second > 0)
     }
 
-    /// Moves the details of the expired segment `number` to the archive, or discards them.
-    fn archive_details(&mut self, number: u64) -> Result<(), IoError> {
-        let directory = &self.context.store.directory;
-        let is_moved = match &self.context.archive.directory {
-            Some(archive) => DetailsFile { directory, number }.share_with(archive)?,
-            None => true,
-        };
-        if !is_moved {
-            // A check merges the two files.
-            self.unverified.insert(number..number + 1);
-            return Ok(());
+    /// Moves the oldest expired details out of the state directory, and reports whether those accumulate.
+    fn expire_next_details(&mut self, now: Duration) -> Result<(), IoError> {
+        let (details, archive) = (&self.context.store.details, &self.context.archive);
+        let newest_number = self.expired_numbers.first();
+        self.backlog_marker = self
+            .backlog_marker
+            .or(newest_number.map(|&number| (number, now)));
+        if let Some(number) = self.expired_numbers.pop() {
+            match archive.tolerate_removal(details.expire_details(number))? {
+                Some(_) => _ = self.backlog_marker.take_if(|marker| marker.0 <= number),
+                // The next poll tries again.
+                None => self.expired_numbers.clear(),
+            }
         }
-        directory.remove_file(StateFile::Details(number))
+        let is_lagging = self
+            .backlog_marker
+            .is_some_and(|(_, time)| time + MAX_EXPIRY_LAG <= now);
+        details
+            .is_expiry_lagging
+            .store(is_lagging, Ordering::Relaxed);
+        Ok(())
     }
 
     /// Does one step of the current check, or of a new one. Scrubbing gives way to any other.
@@ -154,23 +202,26 @@ impl DetailsStage {
         now: Duration,
         actions: &mut Vec<StateAction>,
     ) -> Result<(), IoError> {
-        let (unverified_number, config) = (self.find_unverified_segment(), &self.context.config);
-        let is_scrub = |check: &SegmentCheck| !self.unverified.contains(&check.number);
-        if let Some(number) = unverified_number.filter(|_| self.check.as_ref().is_none_or(is_scrub))
+        let (store, config) = (&self.context.store, &self.context.config);
+        if (self.check.is_none() || self.is_scrubbing())
+            && let Some(number) = self.find_due_segment()
         {
-            self.pass_end = number;
-            self.check = Some(SegmentCheck::new(&self.context.store, number));
-        } else if let Some(number) = self
-            .find_scrubbed_segment()
-            .filter(|_| self.check.is_none())
+            self.tried.insert(number..number + 1);
+            // The scrubber's rate must not delay it.
+            if std::mem::take(&mut self.is_paced_by_scrub) {
+                self.pacer = Pacer::default();
+            }
+            self.check = Some(SegmentCheck::new(store, number));
+        } else if self.check.is_none()
+            && let Some(number) = self.find_scrubbed_segment()
         {
             self.scrub_end = number;
-            self.check = Some(SegmentCheck::new(&self.context.store, number));
+            self.check = Some(SegmentCheck::new(store, number));
         }
         let Some(check) = &mut self.check else {
             return Ok(());
         };
-        let numbers = check.number..check.number + 1;
+        let number = check.number;
         if self.pacer.is_due(now) && self.fetcher.has_capacity() && check.has_unread_records() {
             let byte_count =
                 check.verify_next_records(&self.context, &self.archive, &mut self.fetcher)?;
@@ -180,12 +231,12 @@ impl DetailsStage {
                 actions.push(Message::Damaged(file).address_to(StageId::Recovery));
             }
             if !self.fetcher.is_idle() {
-                self.unverified.insert(numbers.clone());
-                self.missing.insert(numbers.clone());
+                store.verdicts.lock().report_gap(number);
             }
-            let rate = match self.unverified.contains(&numbers.start) {
-                true => config.archive_refill_bytes_per_second,
-                false => config.scrub_bytes_per_second,
+            self.is_paced_by_scrub = !store.verdicts.lock().is_unverified(number);
+            let rate = match self.is_paced_by_scrub {
+                true => config.scrub_bytes_per_second,
+                false => config.archive_refill_bytes_per_second,
             };
             self.pacer
                 .charge_work(byte_count.max(MIN_STEP_BYTES), rate, now);
@@ -197,29 +248,14 @@ impl DetailsStage {
         if check.has_unread_records() || !self.fetcher.is_idle() {
             return Ok(());
         }
-        match check.finish_check(&self.context, self.unverified.contains(&numbers.start))? {
-            Verdict::Complete { is_refilled } => {
-                actions.extend(
-                    is_refilled.then_some(StateAction::Count(StateCounter::DetailsRefilled)),
-                );
-                for set in [
-                    &mut self.unverified,
-                    &mut self.missing,
-                    &mut self.unobtainable,
-                ] {
-                    set.remove(numbers.clone());
-                }
-            }
-            Verdict::Incomplete => {
-                for set in [
-                    &mut self.unverified,
-                    &mut self.missing,
-                    &mut self.unobtainable,
-                ] {
-                    set.insert(numbers.clone());
-                }
-            }
-            Verdict::Unknown => self.unverified.insert(numbers),
+        let needs_sync = store.verdicts.lock().is_unverified(number);
+        let verdict = check.finish_check(&self.context, needs_sync)?;
+        let is_complete = matches!(verdict, DetailsVerdict::Complete { .. });
+        if is_complete && check.is_refilled {
+            actions.push(StateAction::Count(StateCounter::DetailsRefilled));
+        }
+        if !store.verdicts.lock().finish_check(number, verdict) || is_complete {
+            self.tried.remove(number..number + 1);
         }
         self.check = None;
         Ok(())
@@ -230,26 +266,25 @@ impl DetailsStage {
             self.next_poll = now + POLL_INTERVAL;
             self.poll_segments()?;
         }
-        if let Some(number) = self.expired_numbers.pop() {
-            self.archive_details(number)?;
-        }
+        self.expire_next_details(now)?;
         self.advance_check(now, actions)
     }
 
     fn publish_changes(&mut self, actions: &mut Vec<StateAction>) {
-        let status = self.is_loaded.then(|| DetailsStatus {
-            missing_segments: list_newest_ranges(&self.missing),
-            unverified_segments: list_newest_ranges(&self.unverified),
-        });
-        let text = self.unobtainable.last().map(|range| {
-            let count: u64 = self.unobtainable.iter().map(|range| range.end - range.start).sum();
+        let verdicts = self.context.store.verdicts.lock();
+        let (status, unobtainable) = (
+            verdicts.build_details_status(),
+            verdicts.get_unobtainable_details(),
+        );
+        let text = unobtainable.last().map(|range| {
+            let count: u64 = unobtainable.iter().map(|range| range.end - range.start).sum();
             format!(
                 "payment details of {count} segments are missing and cannot be refilled now, of which the newest is segment {}",
                 range.end - 1
             )
         });
         if self.published.0 != status {
-            actions.push(StateAction::Details(status.clone()));
+            actions.push(Message::VerdictsChanged.address_to(StageId::Recovery));
         }
         if self.published.1 != text {
             actions.push(StateAction::Event(StateEvent::Alarm {
@@ -259,15 +294,6 @@ impl DetailsStage {
         }
         self.published = (status, text);
     }
-}
-
-fn list_newest_ranges(numbers: &RangeSet<u64>) -> Vec<Range<u64>> {
-    let skipped_count = numbers.len().saturating_sub(ArchiveStatus::MAX_RANGE_COUNT);
-    let mut ranges = Vec::from_iter(numbers.iter().skip(skipped_count).cloned());
-    if let Some((oldest, first)) = ranges.first_mut().zip(numbers.first()) {
-        oldest.start = first.start;
-    }
-    ranges
 }
 
 impl StateStage for DetailsStage {
@@ -295,15 +321,11 @@ impl StateStage for DetailsStage {
                     check.write_fetched_runs(&self.context, &runs)
                 })
             }
-            StateInput::Internal(message) => {
-                self.handle_message(*message.0);
-                Ok(())
-            }
+            StateInput::Internal(message) => self.handle_message(*message.0),
             _ => Ok(()),
         };
+        // The next pass tries the segment again.
         if self.context.archive.tolerate_removal(result)?.is_none() {
-            self.expired_numbers.clear();
-            (self.pass_end, self.scrub_end) = (0, 0);
             self.cancel_check();
         }
         self.publish_changes(actions);
@@ -311,7 +333,15 @@ impl StateStage for DetailsStage {
     }
 
     fn get_deadline(&self) -> Option<Duration> {
-        if !self.is_loaded || self.context.store.details.get_segment_numbers().is_empty() {
+        if !self.is_loaded
+            || self
+                .context
+                .store
+                .verdicts
+                .lock()
+                .get_details_numbers()
+                .is_empty()
+        {
             return None;
         }
         let next_start = self.pacer.get_next_start();
@@ -322,8 +352,8 @@ impl StateStage for DetailsStage {
             }
             Some(_) => self.fetcher.is_idle().then_some(Duration::ZERO),
             None => self
-                .find_unverified_segment()
-                .or(self.find_scrubbed_segment())
+                .find_scrubbed_segment()
+                .or(self.find_due_segment())
                 .map(|_| next_start),
         };
         [

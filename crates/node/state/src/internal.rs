@@ -65,6 +65,8 @@ pub enum Message {
     Queries(View, Vec<PageJob>),
     /// Execution ─► query: a generation has opened or closed, which cancels all queries.
     SetLoaded(bool),
+    /// Details ─► recovery: the verdicts on payment details have changed, and are to be published.
+    VerdictsChanged,
     /// Execution ─► details: a generation has opened, or has its first details. The details of these
     /// segments are to be verified.
     CheckDetails(std::ops::Range<u64>),

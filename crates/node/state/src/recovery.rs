@@ -30,6 +30,7 @@ use std::sync::Arc;
 
 pub use checkpoint_poll::POLL_REQUEST_ID;
 pub use downloads::Downloads;
+pub use expiry::MAX_EXPIRY_LAG;
 use heronfield_protocol::{BlockRef, Digest, StateSummary};
 use heronfield_state_files::certified::{
     CertifiedState, CheckpointWriter, get_expired_checkpoint_path, read_certified_state,
@@ -143,7 +144,7 @@ impl Resources {
         self.dropped_blocks
             .extend(certified.map(|state| state.checkpoint.block));
         self.downloads.cancel_all();
-        self.context.restore_certified(None);
+        self.context.store.restore_certified(None);
         self.context.store.details.forget_coverage();
         self.damaged_files.clear();
         (

@@ -3,16 +3,18 @@
 //! Epoch proofs verify themselves, so they may come from any listener. Each party saves those that it has verified
 //! beside its key or in `$STATE_DIRECTORY`, and so never again trusts the keys that they retire.
 
+mod history;
 mod readiness;
 mod trust;
 
 use std::collections::BTreeSet;
 use std::io;
+use std::ops::Range;
 use std::path::Path;
 use std::time::Duration;
 
 use heronfield_files::{Access, find_state_directory, list_state_directories, replace_file};
-use heronfield_protocol::status::{ArchiveStatus, DetailsStatus};
+use heronfield_protocol::status::Holdings;
 use heronfield_protocol::{
     Committee, Epoch, EpochProof, Member, ReplicaIndex, ReplicaStatus, decode_value, encode_value,
 };
@@ -26,12 +28,16 @@ pub use self::readiness::{ChangeRefusal, OutageAllowance, check_next_voters};
 pub use self::trust::{Confirmation, confirm_committee, search_conflict};
 
 const SAVED_FILE_NAME: &str = "epochs.json";
-/// On a status connection, this byte and an epoch ask for the proofs from that epoch on.
+/// On a status connection, this byte starts no question of this crate, so the answer is the replica's status.
+const STATUS_TAG: u8 = 0;
+/// This byte and an epoch ask for the proofs from that epoch on.
 const PROOFS_TAG: u8 = 1;
 /// This byte and an epoch ask whether the replica is ready in that epoch and has its whole archive, with payment details.
 const COMPLETENESS_TAG: u8 = 2;
 /// This byte and an epoch ask whether the replica is ready in that epoch, and for the newest rules that its program has.
 const READINESS_TAG: u8 = 10;
+/// This byte and an epoch ask whether the replica is ready in that epoch, and for its [`Holdings`]. Release 0.4 lacks it.
+const HOLDINGS_TAG: u8 = 20;
 /// This many proofs of the largest committee fit in a frame.
 const MAX_ANSWER_PROOF_COUNT: usize = 64;
 const LIMITS: ConnectionLimits = ConnectionLimits {
@@ -154,20 +160,28 @@ pub fn update_committee(
     Ok(newest)
 }
 
-/// Returns the replicas of `committee` that state that they are ready in its epoch, and that their archive has no gap.
+/// Returns the replicas of `committee` that state that they are ready in its epoch, have verified their segments
+/// with the payment details, and have no gap that `is_needed`.
 pub fn list_complete_replicas(
     committee: &Committee,
     configured: &[Location],
     key: &impl TlsKey,
+    is_needed: impl Fn(Range<u64>) -> bool,
 ) -> Vec<ReplicaIndex> {
-    let answers =
-        committee
-            .list_replicas()
-            .zip(ask_members(committee, configured, key, COMPLETENESS_TAG));
-    answers
-        .filter(|(_, answer)| *answer == Some(encode_value(&true)))
-        .map(|(index, _)| index)
-        .collect()
+    let answers = ask_members(committee, configured, key, COMPLETENESS_TAG);
+    let holdings = match answers.contains(&Some(encode_value(&false))) {
+        true => ask_members(committee, configured, key, HOLDINGS_TAG),
+        false => vec![None; answers.len()],
+    };
+    let has_needed_segments = |answer: Vec<u8>| {
+        decode_value::<(bool, Holdings)>(&answer)
+            .is_ok_and(|(is_ready, holdings)| is_ready && holdings.is_complete_except(&is_needed))
+    };
+    let verdicts = answers.into_iter().zip(holdings).map(|(answer, holdings)| {
+        answer == Some(encode_value(&true)) || holdings.is_some_and(has_needed_segments)
+    });
+    let replicas = committee.list_replicas().zip(verdicts);
+    Vec::from_iter(replicas.filter_map(|(index, is_complete)| is_complete.then_some(index)))
 }
 
 /// Returns the answer of each replica of `committee`, which must prove its key.
@@ -252,20 +266,13 @@ pub fn answer_question(
             proofs.truncate(MAX_ANSWER_PROOF_COUNT);
             Some(encode_value(&proofs))
         }
-        (COMPLETENESS_TAG, epoch) => {
-            let has_archive = status.is_archive_discarded
-                || status
-                    .archive
-                    .as_ref()
-                    .is_some_and(ArchiveStatus::is_complete);
-            let has_details = status
-                .details
-                .as_ref()
-                .is_some_and(DetailsStatus::is_complete);
-            Some(encode_value(
-                &(is_ready_in(epoch) && has_archive && has_details),
-            ))
-        }
+        (COMPLETENESS_TAG, epoch) => Some(encode_value(
+            &(is_ready_in(epoch) && Holdings::from_status(status).is_complete()),
+        )),
+        (HOLDINGS_TAG, epoch) => Some(encode_value(&(
+            is_ready_in(epoch),
+            Holdings::from_status(status),
+        ))),
         (READINESS_TAG, epoch) => Some(encode_value(&(
             is_ready_in(epoch),
             status.max_rules_version,

@@ -9,6 +9,7 @@ use heronfield_protocol::{
 };
 use heronfield_signer::TlsKey;
 
+use crate::history::{check_history, has_same_keys};
 use crate::{Location, READINESS_TAG, fetch_committee, resolve_member_locations, send_question};
 
 /// How long running voters may take to become ready, as they must after a leader change or the previous change.
@@ -22,6 +23,8 @@ pub struct OutageAllowance {
     pub max_stopped_count: usize,
     /// Whether commits may stop until enough of the next voters are ready.
     pub accepts_outage: bool,
+    /// Whether voters may leave with history that fewer than f+1 of the next voters hold.
+    pub accepts_stranded_history: bool,
 }
 
 /// Why a change of the replicas or the rules is not safe now.
@@ -50,6 +53,17 @@ pub enum ChangeRefusal {
          activate rules version 5 first"
     )]
     NoWitnesses(RulesVersion),
+    /// History would remain only on retired replicas.
+    #[error(
+        "a leaving replica may have segment {segment_number}, which fewer than {required_count} voters of the next epoch \
+         have verified with its payment details. Wait until their `archive status` succeeds, or pass --accept-stranded-history"
+    )]
+    StrandedHistory {
+        /// The oldest such segment.
+        segment_number: u64,
+        /// f+1 of the next epoch.
+        required_count: usize,
+    },
     /// The next epoch could not commit.
     #[error(
         "commits would stop: {ready_count} voters of the next epoch are ready, and {quorum_size} must be; {details}. \
@@ -102,7 +116,7 @@ impl VoterState {
 }
 
 /// Checks that 2f+1 voters of the epoch that `proposal` starts are ready at their addresses in that epoch, and that all
-/// have any rules that it activates. A proposal that starts no epoch, or is already enacted, passes. It blocks while
+/// have any rules that it activates, and that f+1 hold the history of the leaving ones. A proposal that starts no epoch, or is already enacted, passes. It blocks while
 /// enough voters are running but too few are ready.
 pub fn check_next_voters(
     proposal: &Proposal,
@@ -134,8 +148,12 @@ pub fn check_next_voters(
             exclude_new_voters(&committee, &next, &mut states)?;
         }
         let running = states.iter().filter(|state| state.has_rules(rules_version));
-        match check_quorum(&next, &states, rules_version) {
-            _ if allowance.accepts_outage => break,
+        let result = match check_quorum(&next, &states, rules_version) {
+            Err(refusal) if !allowance.accepts_outage => Err(refusal),
+            _ if allowance.accepts_stranded_history => Ok(()),
+            _ => check_history(&committee, &next, configured, key),
+        };
+        match result {
             Err(_) if next.is_quorum(running.count()) && Instant::now() < deadline => {}
             result => return result,
         }
@@ -171,9 +189,9 @@ fn fetch_states(
     key: &impl TlsKey,
 ) -> Vec<VoterState> {
     let is_participant = |member: &Member| {
-        committee.list_participants().any(|(_, other)| {
-            (other.consensus_key, other.tls_key) == (member.consensus_key, member.tls_key)
-        })
+        committee
+            .list_participants()
+            .any(|(_, other)| has_same_keys(member, other))
     };
     let targets = resolve_member_locations(next_members, configured)
         .into_iter()

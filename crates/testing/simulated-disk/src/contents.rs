@@ -36,6 +36,8 @@ impl PowerLoss {
 pub enum ReadFault {
     /// A read of the byte at this offset fails with `EIO`.
     Byte(u64),
+    /// Like [`Self::Byte`], and so does a write of a part of that byte's sector, which must read the rest.
+    Sector(u64),
     /// Opening fails with `EIO`.
     Inode,
     /// Opening fails with `EACCES`.

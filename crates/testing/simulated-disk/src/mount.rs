@@ -270,7 +270,8 @@ impl File for OpenFile {
         let read_bytes = |state: &mut DiskState| {
             state.statistics.read_bytes += buffer.len() as u64;
             let contents = self.get_contents(state);
-            if let Some(ReadFault::Byte(fault_offset)) = contents.read_fault
+            if let Some(ReadFault::Byte(fault_offset) | ReadFault::Sector(fault_offset)) =
+                contents.read_fault
                 && (offset..offset + buffer.len() as u64).contains(&fault_offset)
             {
                 return Err(io::Error::from_raw_os_error(EIO));
@@ -286,9 +287,29 @@ impl File for OpenFile {
 
     fn write_at(&self, offset: u64, data: &[u8]) -> Result<(), IoError> {
         self.mount.state.lock().statistics.written_bytes += data.len() as u64;
-        self.change_contents(IoOperation::Write, offset + data.len() as u64, |contents| {
-            contents.write_at(offset as usize, data);
-        })
+        let (end_offset, sector_size) = (
+            offset + data.len() as u64,
+            heronfield_storage::SECTOR_SIZE as u64,
+        );
+        let mut is_written = false;
+        self.change_contents(IoOperation::Write, end_offset, |contents| {
+            let needs_bad_sector = |bound: u64| {
+                matches!(contents.read_fault, Some(ReadFault::Sector(fault_offset))
+                    if !bound.is_multiple_of(sector_size) && bound / sector_size == fault_offset / sector_size)
+            };
+            is_written = !needs_bad_sector(offset) && !needs_bad_sector(end_offset);
+            if is_written {
+                contents.write_at(offset as usize, data);
+            }
+        })?;
+        let build_error = || {
+            IoError::new(
+                IoOperation::Write,
+                &self.path,
+                io::Error::from_raw_os_error(EIO),
+            )
+        };
+        is_written.then_some(()).ok_or_else(build_error)
     }
 
     fn sync_data(&self) -> Result<(), IoError> {

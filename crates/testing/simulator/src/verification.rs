@@ -12,7 +12,7 @@ use heronfield_protocol::{PeerMessage, SignedStatement, ViewReport, encode_value
 use heronfield_safety::VotingRecord;
 
 use super::cluster_keys::list_opening_accounts;
-use super::machine::WAL_PATH;
+use super::machine::{DATA_PATH, Machine, STATE_PATH, WAL_PATH};
 use super::{NodeId, Simulation};
 
 /// P5: every bank's call is answered within this time once the faults have ended.
@@ -129,37 +129,34 @@ impl Simulation {
         );
     }
 
-    /// Checks that every honest replica ends up with all payment details, unless over f are Byzantine or
-    /// have lost files, which may have destroyed every copy before it was refilled. A replica cannot verify
-    /// the details of damaged records, and it repairs the records of a segment only once that is sealed.
+    /// Checks that every honest replica ends up with all payment details. Once over f replicas are Byzantine or have
+    /// lost files, every copy of a segment may be gone, so it needs those that one honest replica still holds.
     pub fn check_details_complete(&mut self) {
         let indexes = self
             .machines
             .iter()
             .filter(|machine| machine.is_byzantine || machine.has_lost_files);
-        if BTreeSet::from_iter(indexes.map(|machine| machine.index)).len()
-            > self.settings.get_fault_limit()
-        {
-            return;
-        }
+        let may_have_lost_copies = BTreeSet::from_iter(indexes.map(|machine| machine.index)).len()
+            > self.settings.get_fault_limit();
         let is_complete = self.run_until(RECOVERY_TIMEOUT, |cluster| {
-            let mut machines = cluster
+            let machines = cluster
                 .machines
                 .iter()
                 .filter(|machine| !machine.is_byzantine && machine.process.is_some());
-            machines.all(|machine| {
-                let has_damaged_records = machine
-                    .process
-                    .as_ref()
-                    .map(|process| {
-                        process
-                            .ordering
-                            .get_status(machine.read_clocks(cluster.now))
-                    })
-                    .is_some_and(|status| status.alarms.contains_key("state_damaged"));
+            let is_lost = |number| {
+                may_have_lost_copies
+                    && !machines
+                        .clone()
+                        .any(|machine| has_verified_details(machine, number))
+            };
+            machines.clone().all(|machine| {
                 machine.details_status.as_ref().is_some_and(|status| {
-                    status.is_complete()
-                        || (has_damaged_records && status.missing_segments.is_empty())
+                    status
+                        .unverified_segments
+                        .iter()
+                        .cloned()
+                        .flatten()
+                        .all(is_lost)
                 })
             })
         });
@@ -296,4 +293,20 @@ impl Simulation {
             status.alarms.keys(),
         )
     }
+}
+
+/// Returns whether `machine` has a details file of segment `number`, and reports it as verified.
+fn has_verified_details(machine: &Machine, number: u64) -> bool {
+    let is_verified = machine.details_status.as_ref().is_some_and(|status| {
+        !status
+            .unverified_segments
+            .iter()
+            .any(|range| range.contains(&number))
+    });
+    let name = heronfield_admin::format_details_name(number);
+    let has_file = |directory: &str| {
+        let files = machine.disk.list_files(directory.as_ref());
+        files.iter().any(|(path, _)| path.ends_with(&name))
+    };
+    is_verified && (has_file(STATE_PATH) || has_file(&format!("{DATA_PATH}/archive")))
 }

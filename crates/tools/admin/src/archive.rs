@@ -8,6 +8,7 @@ mod details;
 mod export;
 mod overlap;
 mod s3;
+mod source;
 mod store;
 mod store_identity;
 mod verified_objects;
@@ -20,13 +21,14 @@ use anyhow::{Context, Result, ensure};
 use heronfield_storage::{FileSystem, OsFileSystem, is_media_error};
 use serde::Serialize;
 
-use self::details::fetch_details;
+use self::details::{compute_details_length, fetch_details};
 use self::export::update_inventory;
 pub use self::export::{ExportOptions, export_segments};
 pub use self::overlap::ensure_outside;
+pub use self::source::{SegmentSource, StoreSource};
 use self::store::{DirectoryStore, read_prefix};
 pub use self::store::{Store, StoreLocation, restrict_store};
-use crate::{ReplicaFiles, StoredState, format_segment_name, parse_details_name};
+use crate::{ReplicaFiles, StoredState, format_segment_name};
 
 const CLUSTER_ID_NAME: &str = "cluster-id";
 /// About three typical segments. A larger one is read twice.
@@ -61,10 +63,15 @@ impl Summary {
         }
     }
 
-    /// Records that the copy of segment `number` has failed with `error`. Fails instead if `store`
-    /// does not respond at all, because each further segment would then cost a timeout.
-    fn record_error(&mut self, number: u64, error: anyhow::Error, store: &dyn Store) -> Result<()> {
-        if store.open_object(CLUSTER_ID_NAME).is_err() {
+    /// Records that the copy of segment `number` has failed with `error`. Fails instead unless the other side
+    /// `is_responding`, because each further segment would then cost a timeout.
+    fn record_error(
+        &mut self,
+        number: u64,
+        error: anyhow::Error,
+        is_responding: bool,
+    ) -> Result<()> {
+        if !is_responding {
             return Err(error);
         }
         self.failed_segments.push(number);
@@ -116,15 +123,14 @@ pub fn lock_archive(files: &ReplicaFiles) -> Result<File> {
     lock_directory().with_context(|| format!("cannot lock {}", path.display()))
 }
 
-/// Fills the gaps in the archive among `numbers`. `read_source` returns verified segments, from
-/// `store` if there is one. Leaves `low_disk_bytes` free, because a full volume stops the replica.
+/// Fills the gaps in the archive among `numbers` from `source`, and then those in their payment details.
+/// Leaves `low_disk_bytes` free, because a full volume stops the replica.
 pub fn fetch_segments(
     files: &ReplicaFiles,
     numbers: Range<u64>,
     low_disk_bytes: u64,
     start_progress: StartProgress,
-    store: Option<&dyn Store>,
-    mut read_source: impl FnMut(u64) -> Result<Option<Vec<u8>>>,
+    source: &mut dyn SegmentSource,
 ) -> Result<Summary> {
     let archive = DirectoryStore(files.get_archive_path());
     // An expired segment stays in the state directory for a moment, and then moves to the archive.
@@ -140,23 +146,23 @@ pub fn fetch_segments(
         }
     }
     local_numbers.extend(archive.list_segments()?);
-    let mut details_numbers = BTreeSet::new();
-    if let Some(store) = store {
-        store.list_names(&mut |name| {
-            details_numbers
-                .extend(parse_details_name(name).filter(|number| numbers.contains(number)))
-        })?;
-    }
-    let numbers = numbers.filter(|number| !local_numbers.contains(number));
-    let progress = start_progress("Fetching segments", numbers.clone().count() as u64);
-    let mut summary = Summary::default();
-    for number in progress.wrap_iter(numbers) {
-        match (read_source(number), store) {
-            (Err(error), Some(store)) => summary.record_error(number, error, store)?,
-            (Err(error), None) => return Err(error),
-            (Ok(Some(contents)), _) => {
-                summary.store_error =
-                    check_free_space(&archive, number, contents.len(), low_disk_bytes)?;
+    let absent_numbers = numbers
+        .clone()
+        .filter(|number| !local_numbers.contains(number));
+    let progress = start_progress("Fetching segments", absent_numbers.clone().count() as u64);
+    let (mut summary, mut details_bytes) = (Summary::default(), 0);
+    for number in progress.wrap_iter(absent_numbers) {
+        match source.read_segment(&state, number) {
+            Err(error) => summary.record_error(number, error, source.is_responding())?,
+            Ok(Some(contents)) => {
+                // Each segment reserves the space of its details.
+                details_bytes += compute_details_length(&contents);
+                summary.store_error = check_free_space(
+                    &archive,
+                    number,
+                    contents.len() + details_bytes,
+                    low_disk_bytes,
+                )?;
                 if summary.store_error.is_some() {
                     break;
                 }
@@ -166,25 +172,28 @@ pub fn fetch_segments(
                 })?;
                 summary.copied_count += 1;
             }
-            (Ok(None), _) => summary.failed_segments.push(number),
+            Ok(None) => summary.failed_segments.push(number),
         }
     }
-    if let Some(store) = store.filter(|_| !details_numbers.is_empty()) {
-        let progress = start_progress("Fetching payment details", details_numbers.len() as u64);
-        for number in progress.wrap_iter(details_numbers.into_iter().rev()) {
-            if summary.store_error.is_some() {
-                break;
-            }
-            let Some(records) = read_intact_segment(&state, &archive, number)? else {
-                continue;
-            };
-            match check_free_space(&archive, number, 0, low_disk_bytes)? {
-                None => fetch_details(&state, &archive, store, number, &records)
-                    .or_else(|error| summary.record_error(number, error, store))?,
-                shortage => summary.store_error = shortage,
-            }
+    let archived_numbers = archive.list_segments_in(numbers)?;
+    let progress = start_progress("Fetching payment details", archived_numbers.len() as u64);
+    for number in progress.wrap_iter(archived_numbers.into_iter().rev()) {
+        let Some(records) = read_intact_segment(&state, &archive, number)? else {
+            continue;
+        };
+        let missing_count = state.count_missing_details(number, &records)?;
+        if missing_count == 0 {
+            continue;
         }
+        let length = compute_details_length(&records);
+        if let Some(shortage) = check_free_space(&archive, number, length, low_disk_bytes)? {
+            summary.store_error.get_or_insert(shortage);
+            break;
+        }
+        fetch_details(&state, &archive, source, (number, &records), missing_count)
+            .or_else(|error| summary.record_error(number, error, source.is_responding()))?;
     }
+    summary.failed_segments.sort_unstable();
     // A running replica may have expired more segments, and an export may have pruned them.
     update_inventory(files, files.read_archive_state()?.count_expired_segments())?;
     Ok(summary)

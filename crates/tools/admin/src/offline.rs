@@ -12,6 +12,7 @@ mod installation;
 mod inventory;
 mod restore_space;
 mod segment_stream;
+mod unarchived;
 mod verification;
 
 use std::path::{Path, PathBuf};

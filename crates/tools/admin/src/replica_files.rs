@@ -15,7 +15,7 @@ use crate::{OfflineError, StoredState};
 
 /// How often a read is attempted while a running replica replaces the files.
 const ATTEMPT_COUNT: usize = 3;
-const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(5);
 /// There is one marker for each volume that has held a backup or a store.
 const DESTINATION_MARKER_PREFIX: &str = "destination-";
 

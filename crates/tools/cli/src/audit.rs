@@ -1,7 +1,6 @@
 //! `audit`: recomputes the certified state from the files alone.
 
 use std::fmt::{self, Display};
-use std::num::NonZeroUsize;
 use std::ops::Range;
 use std::path::PathBuf;
 
@@ -69,8 +68,6 @@ struct Findings {
     verified_record_count: u64,
     first_replayed_index: u64,
     missing_segments: Vec<Range<u64>>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    missing_details_count: Option<NonZeroUsize>,
     currencies: Vec<CurrencyReport>,
     #[serde(skip_serializing_if = "Option::is_none")]
     matches: Option<Vec<Value>>,
@@ -196,7 +193,6 @@ fn audit_state(
         verified_record_count: report.verified_record_count,
         first_replayed_index: report.first_replayed_index,
         missing_segments: report.missing_segments,
-        missing_details_count: NonZeroUsize::new(report.missing_details_count),
         currencies: currencies.collect(),
         matches: searched_id.map(|_| matches),
     })
@@ -230,12 +226,6 @@ impl Display for Findings {
                 formatter,
                 "Segments {start} to {} are in no archive, and were not searched.",
                 end - 1
-            )?;
-        }
-        if let Some(count) = self.missing_details_count {
-            writeln!(
-                formatter,
-                "The payment details of {count} records are absent or damaged."
             )?;
         }
         let rows = self.currencies.iter().map(|report| {

@@ -28,7 +28,8 @@ const LOCK_NAME: &str = "backup.lock";
 pub enum BackupCommand {
     /// Copy the newest certified checkpoint while the replica runs; over an earlier backup, only the changes
     ///
-    /// `unarchived` in the backup has the expired segments that the archive has not received yet. A newer checkpoint,
+    /// `unarchived` in the backup has the expired segments that the archive has not received yet; a restore gives
+    /// them to it. A newer checkpoint,
     /// another cluster's or a history that a view reset has dropped is never replaced. To replace a backup from
     /// before a reset, its last segment must be in the replica's state or archive.
     #[command(
@@ -66,7 +67,7 @@ impl BackupCommand {
             ..replica.clone()
         };
         let checkpoint = match self {
-            Self::Create(_) => create_backup(&replica, &backup)?,
+            Self::Create(arguments) => create_backup(&replica, &backup, &arguments.config)?,
             Self::Restore(arguments) => restore_backup(&backup, &replica, &arguments.config)?,
         };
         output.print_fields(&json!({
@@ -77,7 +78,17 @@ impl BackupCommand {
     }
 }
 
-fn create_backup(replica: &ReplicaFiles, backup: &ReplicaFiles) -> Result<Checkpoint> {
+/// Returns the path of the replica's archive, if `config` keeps one.
+fn find_archive_path(replica: &ReplicaFiles, config: &ReplicaConfig) -> Option<PathBuf> {
+    (config.archive == ArchivePolicy::Keep).then(|| replica.get_archive_path())
+}
+
+fn create_backup(
+    replica: &ReplicaFiles,
+    backup: &ReplicaFiles,
+    config_path: &Path,
+) -> Result<Checkpoint> {
+    let archive_path = find_archive_path(replica, &ReplicaConfig::read_file(config_path)?);
     let directory = &backup.directory;
     replica.verify_destination_mount(directory)?;
     create_directory_durably(&OsFileSystem, directory)?;
@@ -100,7 +111,8 @@ fn create_backup(replica: &ReplicaFiles, backup: &ReplicaFiles) -> Result<Checkp
     copy_state(replica, |state, report_progress| {
         let result = state.write_backup(&backup.get_state_path(), report_progress);
         if matches!(result, Ok(()) | Err(OfflineError::MissingDetails(_))) {
-            state.copy_unarchived_segments(&backup.get_unarchived_path())?;
+            state
+                .copy_unarchived_segments(&backup.get_unarchived_path(), archive_path.as_deref())?;
         }
         result
     })
@@ -152,7 +164,7 @@ fn restore_backup(
     restrict_backup(backup);
     let config = ReplicaConfig::read_file(config_path)?;
     let _lock = open_data_directory(&OsFileSystem, &config, &replica.committee)?;
-    let archive_path = (config.archive == ArchivePolicy::Keep).then(|| replica.get_archive_path());
+    let archive_path = find_archive_path(replica, &config);
     if archive_path.is_some() {
         replica.verify_archive_mount()?;
     }
@@ -161,7 +173,10 @@ fn restore_backup(
             &replica.get_state_path(),
             archive_path.as_deref(),
             report_progress,
-        )
+        )?;
+        archive_path.iter().try_for_each(|path| {
+            state.restore_unarchived_segments(&backup.get_unarchived_path(), path)
+        })
     })
 }
 

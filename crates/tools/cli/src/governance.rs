@@ -34,6 +34,9 @@ pub struct OutageOptions {
     /// Change the replicas although commits stop until 2f+1 of the next voters are ready
     #[arg(long)]
     accept_outage: bool,
+    /// Change the replicas although fewer than f+1 of the next voters hold some history of the leaving ones
+    #[arg(long)]
+    accept_stranded_history: bool,
 }
 
 impl From<OutageOptions> for OutageAllowance {
@@ -41,6 +44,7 @@ impl From<OutageOptions> for OutageAllowance {
         Self {
             max_stopped_count: options.max_stopped_count,
             accepts_outage: options.accept_outage,
+            accepts_stranded_history: options.accept_stranded_history,
         }
     }
 }

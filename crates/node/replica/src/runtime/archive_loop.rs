@@ -1,4 +1,4 @@
-//! Serves sealed history segments to other operators' `archive fetch`.
+//! Serves sealed history segments and their payment details to other operators' `archive fetch`.
 //!
 //! The loop has a thread of its own, so its disk reads delay nothing else. It sends the bytes as
 //! they are on disk: the receiver verifies each page against its own certified state.
@@ -8,9 +8,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use heronfield_admin::format_segment_name;
 use heronfield_admission::{ARCHIVE_CHUNK_SIZE, PauseSchedule};
 use heronfield_protocol::{Parameters, PublicKey, decode_value, encode_value};
+use heronfield_state_files::directory::StateFile;
 use heronfield_state_files::history::PageHasher;
 use heronfield_storage::{DataDirectory, FileSystem, IoError, OpenMode};
 use heronfield_transport::{CloseReason, ConnectionId, Connections, Handler, Peer};
@@ -51,21 +51,26 @@ impl ArchiveLoop {
 
     /// Returns the encoded answer, and the number of chunks that were read for it.
     fn answer_request(&self, request: ArchiveRequest) -> (Vec<u8>, u32) {
-        let read_chunk = |number, offset| {
-            self.read_chunk(number, offset)
+        let read_chunk = |file, offset| {
+            self.read_chunk(file, offset)
                 .inspect_err(|error| tracing::warn!(%error, "cannot serve an archived segment"))
         };
         match request {
             ArchiveRequest::Chunk { number, offset } => (
-                encode_value(&read_chunk(number, offset).unwrap_or_default()),
+                encode_value(&read_chunk(StateFile::Segment(number), offset).unwrap_or_default()),
+                1,
+            ),
+            ArchiveRequest::DetailsChunk { number, offset } => (
+                encode_value(&read_chunk(StateFile::Details(number), offset).unwrap_or_default()),
                 1,
             ),
             ArchiveRequest::PageHashes { number } => {
                 let mut hasher = PageHasher::new(&self.parameters);
-                let chunk_count = iterate_chunks(|offset| read_chunk(number, offset))
-                    .flatten()
-                    .take_while(|chunk| hasher.append_chunk(chunk))
-                    .count();
+                let chunk_count =
+                    iterate_chunks(|offset| read_chunk(StateFile::Segment(number), offset))
+                        .flatten()
+                        .take_while(|chunk| hasher.append_chunk(chunk))
+                        .count();
                 (
                     encode_value(&hasher.get_page_hashes()),
                     chunk_count.max(1) as u32,
@@ -74,10 +79,10 @@ impl ArchiveLoop {
         }
     }
 
-    /// Returns no bytes if no directory has the segment.
-    fn read_chunk(&self, number: u64, offset: u64) -> Result<Vec<u8>, IoError> {
+    /// Returns no bytes if no directory has `file`.
+    fn read_chunk(&self, file: StateFile, offset: u64) -> Result<Vec<u8>, IoError> {
         for directory in &self.directories {
-            let path = directory.join(format_segment_name(number));
+            let path = directory.join(file.get_name());
             let file = match self.file_system.open_file(&path, OpenMode::Read) {
                 Err(error) if error.is_not_found() => continue,
                 result => result?,

@@ -2,10 +2,9 @@
 
 use std::io::ErrorKind;
 use std::ops::Range;
-use std::sync::Arc;
 
 use heronfield_protocol::DetailsRef;
-use heronfield_storage::{File, IoError, OpenMode};
+use heronfield_storage::{File, IoError, OpenMode, SECTOR_SIZE, is_media_error};
 
 use super::DetailsSpan;
 use crate::directory::{Directory, StateFile};
@@ -13,6 +12,15 @@ use crate::directory::{Directory, StateFile};
 /// The name of a copy until it is complete. One name bounds what crashes leave behind.
 const PARTIAL_NAME: &str = "details.partial";
 const COPY_CHUNK_BYTES: u64 = 1 << 20;
+
+/// Whether a file still has the contents that it had before an operation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Integrity {
+    /// No byte was lost.
+    Preserved,
+    /// It was replaced by a copy that has zeros in place of its unreadable sectors.
+    SectorsLost,
+}
 
 /// The details of one segment in one directory. The file need not exist.
 #[derive(Clone, Copy, Debug)]
@@ -26,6 +34,11 @@ pub struct DetailsFile<'a> {
 impl DetailsFile<'_> {
     fn get_name(self) -> StateFile {
         StateFile::Details(self.number)
+    }
+
+    /// Returns the length of the file, or 0 if it is missing.
+    pub fn get_length(self) -> Result<u64, IoError> {
+        self.directory.get_file_length(self.get_name())
     }
 
     /// Returns the part of `range` that the file has, unverified. A missing file has none.
@@ -69,26 +82,35 @@ impl DetailsFile<'_> {
 
     /// Writes each of `runs` at its offset, and creates the file if that is necessary. They are durable
     /// after [`Self::sync_file`]. Only one thread at a time may write to a directory.
-    pub fn write_runs(self, runs: &[(u64, &[u8])]) -> Result<(), IoError> {
+    pub fn write_runs(self, runs: &[(u64, &[u8])]) -> Result<Integrity, IoError> {
         if runs.is_empty() {
-            return Ok(());
+            return Ok(Integrity::Preserved);
         }
-        let file = self.open_for_writing()?;
-        runs.iter()
-            .try_for_each(|&(offset, bytes)| file.write_at(offset, bytes))
+        let integrity = match self.directory.open_file(self.get_name())? {
+            None => {
+                self.directory.create_file(self.get_name())?;
+                Integrity::Preserved
+            }
+            // The other hard links must keep their contents.
+            Some(file) if file.has_several_links()? => self.replace_with_copy(self)?,
+            Some(_) => Integrity::Preserved,
+        };
+        match self.write_in_place(runs) {
+            // A write of a part of a sector reads the rest. Any other failure is final.
+            Err(error) if is_media_error(&error.cause) => match self.replace_with_copy(self)? {
+                Integrity::Preserved => Err(error),
+                integrity => self.write_in_place(runs).map(|()| integrity),
+            },
+            result => result.map(|()| integrity),
+        }
     }
 
-    /// A file that has other hard links is replaced by a copy first, so that they keep their contents.
-    fn open_for_writing(self) -> Result<Arc<dyn File>, IoError> {
-        match self.directory.open_file(self.get_name())? {
-            None => return self.directory.create_file(self.get_name()),
-            Some(file) if file.has_several_links()? => self.replace_with_copy(self)?,
-            Some(_) => {}
-        }
+    fn write_in_place(self, runs: &[(u64, &[u8])]) -> Result<(), IoError> {
         let path = self.directory.get_path(self.get_name());
-        self.directory
-            .file_system
-            .open_file(&path, OpenMode::ReadWrite)
+        let file_system = &self.directory.file_system;
+        let file = file_system.open_file(&path, OpenMode::ReadWrite)?;
+        runs.iter()
+            .try_for_each(|&(offset, bytes)| file.write_at(offset, bytes))
     }
 
     /// Makes the contents durable, if the file exists. Its directory entry needs [`Directory::sync_entries`].
@@ -97,34 +119,55 @@ impl DetailsFile<'_> {
         file.map_or(Ok(()), |file| file.sync_data())
     }
 
-    /// Durably replaces this file with the readable parts of `source`, which may be this file.
-    pub fn replace_with_copy(self, source: DetailsFile<'_>) -> Result<(), IoError> {
+    /// Durably replaces this file with the readable sectors of `source`, which may be this file.
+    pub fn replace_with_copy(self, source: DetailsFile<'_>) -> Result<Integrity, IoError> {
         let (file_system, path) = (
             &self.directory.file_system,
             self.directory.path.join(PARTIAL_NAME),
         );
         let Some(source) = source.directory.open_file(source.get_name())? else {
-            return Ok(());
+            return Ok(Integrity::Preserved);
         };
         let copy = file_system.open_file(&path, OpenMode::Create)?;
-        for offset in (0..source.get_length()?).step_by(COPY_CHUNK_BYTES as usize) {
-            match read_part(&*source, offset..offset + COPY_CHUNK_BYTES) {
-                Err(error) if error.is_damage() => {}
-                bytes => copy.write_bulk_at(offset, &bytes?)?,
-            }
+        let (length, mut integrity) = (source.get_length()?, Integrity::Preserved);
+        for start in (0..length).step_by(COPY_CHUNK_BYTES as usize) {
+            let range = start..length.min(start + COPY_CHUNK_BYTES);
+            let bytes = match read_part(&*source, range.clone()) {
+                Err(error) if error.is_damage() => {
+                    integrity = Integrity::SectorsLost;
+                    read_intact_sectors(&*source, range)?
+                }
+                bytes => bytes?,
+            };
+            copy.write_bulk_at(start, &bytes)?;
         }
         copy.sync_data()?;
         file_system.rename_file(&path, &self.directory.get_path(self.get_name()))?;
-        self.directory.sync_entries()
+        self.directory.sync_entries().map(|()| integrity)
     }
 
-    /// Durably gives `archive` this file, by a hard link or a copy. Returns false, and changes nothing, if
-    /// it has a file of that name, which may hold details that this one lacks.
-    pub fn share_with(self, archive: &Directory) -> Result<bool, IoError> {
+    /// Durably moves this file to `archive`, by a hard link or a copy, or discards it if there is no archive.
+    /// Returns `None`, and changes nothing, if `archive` has a file of that name, which may hold details that
+    /// this one lacks.
+    pub fn move_to(self, archive: Option<&Directory>) -> Result<Option<Integrity>, IoError> {
+        let integrity = archive.map_or(Ok(Some(Integrity::Preserved)), |archive| {
+            self.share_with(archive)
+        })?;
+        if integrity.is_some() {
+            self.directory.remove_file(self.get_name())?;
+        }
+        Ok(integrity)
+    }
+
+    /// Like [`Self::move_to`], but keeps this file.
+    pub fn share_with(self, archive: &Directory) -> Result<Option<Integrity>, IoError> {
         let [source_path, path] =
             [self.directory, archive].map(|directory| directory.get_path(self.get_name()));
         if archive.open_file(self.get_name())?.is_some() {
-            return Ok(false);
+            return Ok(None);
+        }
+        if self.directory.open_file(self.get_name())?.is_none() {
+            return Ok(Some(Integrity::SectorsLost));
         }
         self.sync_file()?;
         match archive.file_system.create_hard_link(&source_path, &path) {
@@ -134,16 +177,32 @@ impl DetailsFile<'_> {
                     ErrorKind::CrossesDevices | ErrorKind::AlreadyExists
                 ) =>
             {
-                DetailsFile {
+                let copy = DetailsFile {
                     directory: archive,
                     ..self
-                }
-                .replace_with_copy(self)?
+                };
+                copy.replace_with_copy(self).map(Some)
             }
-            result => result.and_then(|()| archive.sync_entries())?,
+            result => result
+                .and_then(|()| archive.sync_entries())
+                .map(|()| Some(Integrity::Preserved)),
         }
-        Ok(true)
     }
+}
+
+/// Returns `range` of `file`, which starts at a sector, with zeros in place of the unreadable sectors.
+fn read_intact_sectors(file: &dyn File, range: Range<u64>) -> Result<Vec<u8>, IoError> {
+    let mut bytes = vec![0; (range.end - range.start) as usize];
+    for (sector, offset) in bytes
+        .chunks_mut(SECTOR_SIZE)
+        .zip(range.step_by(SECTOR_SIZE))
+    {
+        match file.read_at(offset, sector) {
+            Err(error) if error.is_damage() => sector.fill(0),
+            result => result?,
+        }
+    }
+    Ok(bytes)
 }
 
 fn read_part(file: &dyn File, range: Range<u64>) -> Result<Vec<u8>, IoError> {

@@ -1,17 +1,19 @@
 //! The details of a running replica: those that wait for the history stage, and the files.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use heronfield_ledger::DetailsRun;
 use heronfield_protocol::DetailsRef;
 use heronfield_storage::IoError;
 use parking_lot::{Mutex, MutexGuard};
 
-use super::DetailsFile;
+use super::{DetailsFile, Integrity};
 use crate::directory::Directory;
 use crate::history::Geometry;
+use crate::verdicts::SegmentVerdicts;
 
 /// Execution adds details, the history stage writes them, and any stage may read them.
 #[derive(Debug)]
@@ -23,29 +25,33 @@ pub struct DetailsStore {
     unwritten: Mutex<VecDeque<Arc<DetailsRun>>>,
     /// Held during a write to the state directory. It is the last segment whose file has a durable entry.
     write_lock: Mutex<Option<u64>>,
-    coverage: Mutex<Coverage>,
-}
-
-#[derive(Debug, Default)]
-struct Coverage {
-    /// The segments from the first with details to the last.
-    segment_numbers: Range<u64>,
+    verdicts: Arc<Mutex<SegmentVerdicts>>,
     /// This process has written the details of the records before this index, or has queued their verification.
-    checked_end_index: u64,
-    /// The segments in which a read has failed.
-    suspect_numbers: BTreeSet<u64>,
+    checked_end_index: AtomicU64,
+    /// The size of the details that this process has executed.
+    executed_bytes: AtomicU64,
+    /// Whether expired details accumulate in the state directory. The details stage sets it.
+    pub is_expiry_lagging: AtomicBool,
 }
 
 impl DetailsStore {
     /// Performs no I/O.
-    pub fn new(geometry: Geometry, directory: Directory, archive: Option<Directory>) -> Self {
+    pub fn new(
+        geometry: Geometry,
+        directory: Directory,
+        archive: Option<Directory>,
+        verdicts: Arc<Mutex<SegmentVerdicts>>,
+    ) -> Self {
         Self {
             geometry,
             directory,
             archive,
             unwritten: Mutex::default(),
             write_lock: Mutex::default(),
-            coverage: Mutex::default(),
+            verdicts,
+            checked_end_index: AtomicU64::default(),
+            executed_bytes: AtomicU64::default(),
+            is_expiry_lagging: AtomicBool::default(),
         }
     }
 
@@ -60,25 +66,48 @@ impl DetailsStore {
             }
             false => 0..0,
         };
-        let mut coverage = self.coverage.lock();
-        coverage.segment_numbers = list_segments(details_indexes.start);
-        let checked_end_index = std::mem::replace(&mut coverage.checked_end_index, record_count);
+        self.verdicts
+            .lock()
+            .set_details_numbers(list_segments(details_indexes.start));
+        let checked_end_index = self.checked_end_index.swap(record_count, Ordering::SeqCst);
         list_segments(checked_end_index.max(details_indexes.start))
     }
 
     /// Makes the next generation verify all details, because its history may differ.
     pub fn forget_coverage(&self) {
-        self.coverage.lock().checked_end_index = 0;
+        self.record_match(0);
     }
 
     /// Notes that the first `record_count` records, whose details are synced, have matched a certificate.
     pub fn record_match(&self, record_count: u64) {
-        self.coverage.lock().checked_end_index = record_count;
+        self.checked_end_index.store(record_count, Ordering::SeqCst);
     }
 
-    /// Returns the segments from the first with details to the last.
-    pub fn get_segment_numbers(&self) -> Range<u64> {
-        self.coverage.lock().segment_numbers.clone()
+    /// Returns the size of the details that this process has executed.
+    pub fn get_executed_bytes(&self) -> u64 {
+        self.executed_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Has segment `number` checked again, if an operation on its file has not preserved its `integrity`.
+    pub fn record_integrity(&self, number: u64, integrity: Integrity) {
+        if integrity == Integrity::SectorsLost {
+            self.verdicts.lock().report_loss(number);
+        }
+    }
+
+    /// Moves the details of the expired segment `number` to the archive, or discards them. Returns false if the
+    /// archive has a file for them too, with which a check will merge them.
+    pub fn expire_details(&self, number: u64) -> Result<bool, IoError> {
+        let file = DetailsFile {
+            directory: &self.directory,
+            number,
+        };
+        let result = file.move_to(self.archive.as_ref())?;
+        match result {
+            Some(integrity) => self.record_integrity(number, integrity),
+            None => self.verdicts.lock().request_check(number..number + 1),
+        }
+        Ok(result.is_some())
     }
 
     /// Keeps the details of an executed block until they are written. Returns whether they are the first
@@ -88,10 +117,17 @@ impl DetailsStore {
             return false;
         };
         let [start, end] = [first, last].map(|run| self.get_number(run));
+        let byte_count = runs.iter().map(|run| run.bytes.len() as u64).sum();
+        self.executed_bytes.fetch_add(byte_count, Ordering::Relaxed);
         self.unwritten.lock().extend(runs.into_iter().map(Arc::new));
-        let numbers = &mut self.coverage.lock().segment_numbers;
+        let mut verdicts = self.verdicts.lock();
+        let numbers = verdicts.get_details_numbers();
         let is_first = numbers.is_empty();
-        *numbers = if is_first { start } else { numbers.start }..end + 1;
+        if numbers.end != end + 1 {
+            // The segments since the last details have none.
+            verdicts.drop_details(numbers.end..start);
+            verdicts.set_details_numbers(if is_first { start } else { numbers.start }..end + 1);
+        }
         is_first
     }
 
@@ -110,9 +146,18 @@ impl DetailsStore {
                 number: self.get_number(&runs[0]),
             };
             let mut synced_number = self.write_lock.lock();
-            file.write_runs(&Vec::from_iter(
+            let has_hole = file.get_length()? < runs[0].offset;
+            let integrity = file.write_runs(&Vec::from_iter(
                 runs.iter().map(|run| (run.offset, &run.bytes[..])),
             ))?;
+            if has_hole || integrity == Integrity::SectorsLost {
+                self.verdicts.lock().report_loss(file.number);
+                // The file may be a new one.
+                *synced_number = None;
+            }
+            let last_run = &runs[runs.len() - 1];
+            let length = last_run.offset + last_run.bytes.len() as u64;
+            self.verdicts.lock().set_details_length(file.number, length);
             file.sync_file()?;
             if synced_number.replace(file.number) != Some(file.number) {
                 self.directory.sync_entries()?;
@@ -134,7 +179,7 @@ impl DetailsStore {
         directories.map(move |directory| DetailsFile { directory, number })
     }
 
-    /// Returns the verified details of each executed record index. A failure makes its segment suspect.
+    /// Returns the verified details of each executed record index. A failure has its segment checked.
     pub fn read_details(&self, references: &[(u64, DetailsRef)]) -> Vec<Option<Vec<u8>>> {
         let get_number = |entry: &(u64, _)| self.geometry.get_segment_number(entry.0);
         references
@@ -161,7 +206,7 @@ impl DetailsStore {
             }
         }
         if results.contains(&None) {
-            self.coverage.lock().suspect_numbers.insert(number);
+            self.verdicts.lock().request_check(number..number + 1);
         }
         results
     }
@@ -177,10 +222,5 @@ impl DetailsStore {
                 .get(start as usize..(range.end - run.offset) as usize)?
                 .to_vec(),
         )
-    }
-
-    /// Returns the segments in which a read has failed since the last call.
-    pub fn take_suspect_segments(&self) -> BTreeSet<u64> {
-        std::mem::take(&mut self.coverage.lock().suspect_numbers)
     }
 }

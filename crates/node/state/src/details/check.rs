@@ -3,11 +3,11 @@
 use std::ops::Range;
 
 use heronfield_archive::ArchiveReader;
-use heronfield_ledger::Absence;
 use heronfield_state_files::StateStore;
 use heronfield_state_files::details::{DetailsFile, DetailsSpan};
 use heronfield_state_files::directory::StateFile;
 use heronfield_state_files::history::ReadError;
+use heronfield_state_files::verdicts::DetailsVerdict;
 use heronfield_storage::IoError;
 
 use super::fetcher::Fetcher;
@@ -18,21 +18,7 @@ const STEP_RECORD_COUNT: u64 = 1024;
 
 /// Returns whether segment `number` has left the state and the state directory.
 pub fn is_expired(store: &StateStore, number: u64) -> bool {
-    let first_index = store
-        .get_certified()
-        .map_or(0, |state| state.summary.get_first_stored_index());
-    number < store.geometry.get_segment_number(first_index)
-        && store.history.get_segment(number).is_none()
-}
-
-/// What a check has found.
-pub enum Verdict {
-    /// The replica has the details, or keeps neither them nor the segment.
-    Complete { is_refilled: bool },
-    /// Some are missing, and cannot be fetched now.
-    Incomplete,
-    /// The records cannot be read now.
-    Unknown,
+    number < store.get_first_stored_segment() && store.history.get_segment(number).is_none()
 }
 
 pub struct SegmentCheck {
@@ -44,7 +30,9 @@ pub struct SegmentCheck {
     /// Whether the segment in the state directory needs a repair.
     pub has_damaged_records: bool,
     lacks_records: bool,
-    is_refilled: bool,
+    pub is_refilled: bool,
+    /// The offset after the last details of the records that were read.
+    length: u64,
 }
 
 impl SegmentCheck {
@@ -52,6 +40,7 @@ impl SegmentCheck {
         let record_count = store
             .get_certified()
             .map_or(0, |state| state.summary.record_count);
+        store.verdicts.lock().begin_check(number);
         let start_index = number * store.geometry.get_segment_size();
         Self {
             number,
@@ -62,6 +51,7 @@ impl SegmentCheck {
             has_damaged_records: false,
             lacks_records: false,
             is_refilled: false,
+            length: 0,
         }
     }
 
@@ -106,16 +96,28 @@ impl SegmentCheck {
         for mut span in DetailsSpan::list_spans(&records) {
             let range = span.get_byte_range();
             byte_count += (range.end - range.start) as usize;
+            self.length = range.end;
             match file.read_range(range) {
                 // Another write to these sectors may be unreadable too.
                 Err(error) if error.is_damage() => {
                     let _lock = (!self.is_expired).then(|| context.store.details.lock_writes());
-                    file.replace_with_copy(file)?;
+                    let integrity = file.replace_with_copy(file)?;
+                    context
+                        .store
+                        .details
+                        .record_integrity(self.number, integrity);
+                    file.take_intact_details(&mut span, |_| Ok(()))?;
                 }
                 bytes => drop(span.take_intact_runs(&bytes?)),
             }
             if let Some(other_file) = other_file {
-                other_file.take_intact_details(&mut span, |runs| self.write_runs(context, runs))?;
+                // An unavailable archive holds nothing for a retained segment.
+                let result = other_file
+                    .take_intact_details(&mut span, |runs| self.write_runs(context, runs));
+                match self.is_expired {
+                    true => result?,
+                    false => drop(context.archive.tolerate_removal(result)?),
+                }
             }
             if span.is_empty() {
                 continue;
@@ -144,7 +146,12 @@ impl SegmentCheck {
     fn write_runs(&self, context: &RecoveryContext, runs: &[(u64, &[u8])]) -> Result<(), IoError> {
         // The archive may hang, and the history stage must not wait for it.
         let _lock = (!self.is_expired).then(|| context.store.details.lock_writes());
-        self.get_files(context).0.write_runs(runs)
+        let integrity = self.get_files(context).0.write_runs(runs)?;
+        context
+            .store
+            .details
+            .record_integrity(self.number, integrity);
+        Ok(())
     }
 
     /// With `needs_sync`, it makes the file durable, which a killed process may not have done.
@@ -152,19 +159,11 @@ impl SegmentCheck {
         &self,
         context: &RecoveryContext,
         needs_sync: bool,
-    ) -> Result<Verdict, IoError> {
+    ) -> Result<DetailsVerdict, IoError> {
         let ((file, other_file), store) = (self.get_files(context), &context.store);
-        let is_dropped = is_expired(store, self.number)
-            && matches!(
-                context.archive.classify_absence(self.number),
-                Absence::Discarded | Absence::Pruned
-            );
-        if is_dropped && (self.lacks_records || self.has_gap) {
-            return Ok(Verdict::Complete { is_refilled: false });
-        }
         // If the segment has expired meanwhile, its details may be in both files.
         if self.lacks_records || (needs_sync && self.is_expired != is_expired(store, self.number)) {
-            return Ok(Verdict::Unknown);
+            return Ok(DetailsVerdict::Unknown);
         }
         let state_file = other_file.filter(|_| self.is_expired);
         let name = StateFile::Details(self.number);
@@ -176,9 +175,9 @@ impl SegmentCheck {
             state_file.map_or(Ok(()), |file| file.directory.remove_file(name))?;
         }
         Ok(match self.has_gap {
-            true => Verdict::Incomplete,
-            false => Verdict::Complete {
-                is_refilled: self.is_refilled,
+            true => DetailsVerdict::Incomplete,
+            false => DetailsVerdict::Complete {
+                length: self.length,
             },
         })
     }

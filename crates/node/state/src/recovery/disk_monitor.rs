@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use heronfield_pipeline::StateEvent;
 use heronfield_protocol::StateSummary;
+use heronfield_state_files::directory::StateFile;
 use heronfield_storage::IoError;
 
 use crate::StateAction;
@@ -22,21 +23,23 @@ const ID_INDEX_BYTES_PER_RECORD: u64 = 18;
 /// The WAL reuses its files, and needs room only for a burst.
 const MAX_WAL_RESERVE_BYTES: u64 = 256 << 20;
 
-/// Compares the free space with the growth of the history.
+/// Compares the free space with the growth of the history and its payment details.
 #[derive(Debug)]
 pub struct DiskMonitor {
     started_at: Duration,
     start_history_bytes: u64,
+    start_details_bytes: u64,
     next_check: Duration,
     is_alarm_raised: Option<bool>,
     has_archive_space: bool,
 }
 
 impl DiskMonitor {
-    pub fn new(summary: &StateSummary, now: Duration) -> Self {
+    pub fn new(context: &RecoveryContext, summary: &StateSummary, now: Duration) -> Self {
         Self {
             started_at: now,
             start_history_bytes: summary.history_bytes,
+            start_details_bytes: context.store.details.get_executed_bytes(),
             next_check: now,
             is_alarm_raised: None,
             has_archive_space: false,
@@ -68,17 +71,28 @@ impl DiskMonitor {
         }
         // The retention bounds the state, apart from its id index. The archive may share its file system, so it is charged
         // the whole growth.
-        let (reserve, growth) = (
-            context.config.low_disk_bytes,
-            self.predict_growth(summary, now),
+        let reserve = context.config.low_disk_bytes;
+        let details_bytes = context.store.details.get_executed_bytes();
+        let record_growth =
+            self.predict_growth(summary.history_bytes - self.start_history_bytes, now);
+        let details_growth = self.predict_growth(details_bytes - self.start_details_bytes, now);
+        let growth = record_growth + details_growth;
+        let (final_record_bytes, final_details_bytes) =
+            predict_retained_bytes(context, record_growth, details_growth);
+        let retained_record_growth =
+            record_growth.min(final_record_bytes.saturating_sub(summary.history_bytes));
+        let retained_growth = retained_record_growth
+            + match details_growth {
+                0 => 0,
+                _ => details_growth
+                    .min(final_details_bytes.saturating_sub(measure_stored_details(context)?)),
+            };
+        let id_growth = predict_id_growth(
+            context,
+            summary,
+            record_growth,
+            record_growth - retained_record_growth,
         );
-        let retained_growth = growth.min(
-            context
-                .parameters
-                .retention_bytes
-                .saturating_sub(summary.history_bytes),
-        );
-        let id_growth = predict_id_growth(context, summary, growth, growth - retained_growth);
         let state_growth = id_growth + if has_backlog { growth } else { retained_growth };
         let archive_text = match &context.archive.directory {
             Some(archive) => match describe_shortage(context, &archive.path, reserve + growth) {
@@ -111,12 +125,38 @@ impl DiskMonitor {
         Ok(())
     }
 
-    /// Returns the bytes by which the history will grow within [`WARNING_TIME`].
-    fn predict_growth(&self, summary: &StateSummary, now: Duration) -> u64 {
+    /// Returns the growth within [`WARNING_TIME`] of what has grown by `past_growth` bytes since the start.
+    fn predict_growth(&self, past_growth: u64, now: Duration) -> u64 {
         let averaging_time = MIN_AVERAGING_TIME.max(now - self.started_at);
-        let past_growth = (summary.history_bytes - self.start_history_bytes) as f64;
-        (past_growth * WARNING_TIME.div_duration_f64(averaging_time)) as u64
+        (past_growth as f64 * WARNING_TIME.div_duration_f64(averaging_time)) as u64
     }
+}
+
+/// Returns the bytes of records and of details in a full retention, for traffic that adds them in the ratio of
+/// `record_growth` to `details_growth`.
+fn predict_retained_bytes(
+    context: &RecoveryContext,
+    record_growth: u64,
+    details_growth: u64,
+) -> (u64, u64) {
+    let retention_bytes = context.parameters.retention_bytes;
+    if details_growth == 0 {
+        return (retention_bytes, 0);
+    }
+    let counted_growth = record_growth;
+    let scale = retention_bytes as f64 / counted_growth.max(1) as f64;
+    (
+        (record_growth as f64 * scale) as u64,
+        (details_growth as f64 * scale) as u64,
+    )
+}
+
+/// Returns the size of the details in the state directory.
+fn measure_stored_details(context: &RecoveryContext) -> Result<u64, IoError> {
+    let directory = &context.store.directory;
+    let files = directory.list_files()?.into_iter();
+    let details = files.filter(|file| matches!(file, StateFile::Details(_)));
+    details.map(|file| directory.get_file_length(file)).sum()
 }
 
 /// Returns the bytes that the id index will gain within [`WARNING_TIME`], while the history grows by `growth`

@@ -1,6 +1,7 @@
 //! Removes the files that have left the state, and moves their segments to the archive.
 
 use std::collections::VecDeque;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use heronfield_protocol::StateSummary;
@@ -14,7 +15,7 @@ use crate::{StateAction, StateCounter, StateError};
 /// The files that one step removes.
 const BATCH_FILE_COUNT: usize = 8;
 /// A longer backlog raises an alarm.
-const MAX_EXPIRY_LAG: Duration = Duration::from_secs(30);
+pub const MAX_EXPIRY_LAG: Duration = Duration::from_secs(30);
 
 /// Removes what a stored state no longer needs, a delay after it was stored.
 #[derive(Debug, Default)]
@@ -47,14 +48,20 @@ impl Expiry {
     }
 
     /// Returns whether files have been due for [`MAX_EXPIRY_LAG`] or longer.
-    pub fn is_lagging(&self, now: Duration) -> bool {
-        self.get_deadline()
-            .is_some_and(|time| time + MAX_EXPIRY_LAG <= now)
+    pub fn is_lagging(&self, context: &RecoveryContext, now: Duration) -> bool {
+        context
+            .store
+            .details
+            .is_expiry_lagging
+            .load(Ordering::Relaxed)
+            || self
+                .get_deadline()
+                .is_some_and(|time| time + MAX_EXPIRY_LAG <= now)
     }
 
     /// Returns whether expired segments accumulate, because the archive is slow or unavailable.
-    pub fn has_backlog(&self, now: Duration) -> bool {
-        self.is_blocked || self.is_lagging(now)
+    pub fn has_backlog(&self, context: &RecoveryContext, now: Duration) -> bool {
+        self.is_blocked || self.is_lagging(context, now)
     }
 
     /// Removes a few of the files that are due.
@@ -67,7 +74,9 @@ impl Expiry {
         let Some(&(_, summary)) = self.schedule.front().filter(|&&(time, _)| time <= now) else {
             return Ok(());
         };
-        let files = list_expired_files(context, &summary)?;
+        let mut files = list_expired_files(context, &summary)?;
+        // The details stage moves those, because a copy of up to 2 GB must not delay an image.
+        files.retain(|file| !matches!(file, StateFile::Details(_)));
         let removed_count =
             remove_expired_files(context, &summary, &files, FileReuse::AsSpares, actions)?;
         self.is_blocked = removed_count == 0 && !files.is_empty();
@@ -104,7 +113,7 @@ pub fn list_expired_files(
 }
 
 /// Archives and removes the first few of `files`, and returns their count: 0 while the archive is
-/// unavailable. The sealed roots of `summary` must be known.
+/// unavailable. The sealed roots of `summary` must be known. Details follow once `files` has nothing else.
 pub fn remove_expired_files(
     context: &RecoveryContext,
     summary: &StateSummary,
@@ -112,23 +121,20 @@ pub fn remove_expired_files(
     reuse: FileReuse,
     actions: &mut Vec<StateAction>,
 ) -> Result<usize, IoError> {
-    let files = &files[..files.len().min(BATCH_FILE_COUNT)];
-    if let Some(archive) = context
-        .archive
-        .directory
-        .as_ref()
-        .filter(|_| !files.is_empty())
-    {
+    let is_details = |file: &StateFile| matches!(file, StateFile::Details(_));
+    if files.iter().all(is_details) {
+        forget_expired_images(context, summary);
+        return expire_details(context, files);
+    }
+    let batch = files.iter().copied().filter(|file| !is_details(file));
+    let files = &Vec::from_iter(batch.take(BATCH_FILE_COUNT))[..];
+    if let Some(archive) = &context.archive.directory {
         let result = archive_files(context, archive, summary, files);
         if context.archive.tolerate_removal(result)?.is_none() {
             return Ok(0);
         }
     }
-    let (_, first_image) = get_bounds(context, summary);
-    context
-        .images
-        .write()
-        .retain(|image, _| image.record_count >= first_image);
+    forget_expired_images(context, summary);
     for &file in files {
         if let StateFile::Segment(number) = file {
             context
@@ -152,6 +158,29 @@ pub fn remove_expired_files(
     Ok(files.len())
 }
 
+fn forget_expired_images(context: &RecoveryContext, summary: &StateSummary) {
+    let (_, first_image) = get_bounds(context, summary);
+    let mut images = context.images.write();
+    images.retain(|image, _| image.record_count >= first_image);
+}
+
+/// Archives and removes the first few details among `files` that need no merge, and returns their count.
+fn expire_details(context: &RecoveryContext, files: &[StateFile]) -> Result<usize, IoError> {
+    let mut moved_count = 0;
+    for &file in files {
+        if let StateFile::Details(number) = file
+            && moved_count < BATCH_FILE_COUNT
+        {
+            let result = context.store.details.expire_details(number);
+            let Some(is_moved) = context.archive.tolerate_removal(result)? else {
+                break;
+            };
+            moved_count += usize::from(is_moved);
+        }
+    }
+    Ok(moved_count)
+}
+
 /// Returns whether the expiry of the segments among `files` frees their space, which it does not if
 /// the archive is on the same volume. Tries a temporary hard link to find out.
 pub fn probe_segment_expiry(
@@ -163,7 +192,7 @@ pub fn probe_segment_expiry(
     };
     for &file in files
         .iter()
-        .filter(|file| matches!(file, StateFile::Segment(_)))
+        .filter(|file| matches!(file, StateFile::Segment(_) | StateFile::Details(_)))
     {
         match context.store.directory.can_link_file(file, archive) {
             Err(error) if is_unreadable_source(context, file, &error)? => {}
@@ -173,7 +202,7 @@ pub fn probe_segment_expiry(
     Ok(false)
 }
 
-/// Fails if the segments among the expired `files`, which the archive has not accepted, are about to
+/// Fails if the segments and details among the expired `files`, which the archive has not accepted, are about to
 /// fill the state's volume: less is free than they occupy, and than half of `low_disk_bytes`.
 ///
 /// Deleting them could lose history, and a full volume would also stop the WAL and an export.
@@ -190,10 +219,8 @@ pub fn check_backlog(
     }
     let mut backlog_bytes = 0;
     for file in list_files()? {
-        if let StateFile::Segment(_) = file
-            && let Some(handle) = directory.open_file(file)?
-        {
-            backlog_bytes += handle.get_length()?;
+        if let StateFile::Segment(_) | StateFile::Details(_) = file {
+            backlog_bytes += directory.get_file_length(file)?;
         }
     }
     if free_bytes >= backlog_bytes {
@@ -279,6 +306,10 @@ fn archive_file(
         );
     };
     context.store.directory.share_file(file, archive, file)?;
-    context.archive.add_verified_segment(number, length as u64);
+    context
+        .store
+        .verdicts
+        .lock()
+        .add_expired_segment(number, length as u64);
     Ok(())
 }

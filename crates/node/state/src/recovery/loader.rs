@@ -164,7 +164,10 @@ impl Loader {
                 "abandoning a target from before a view reset"
             );
             resources.downloads.cancel_all();
-            resources.context.restore_certified(self.own_state.clone());
+            resources
+                .context
+                .store
+                .restore_certified(self.own_state.clone());
             (self.builder, self.is_blocked) = (None, false);
         }
     }

@@ -88,7 +88,7 @@ impl Maintenance {
             scrubber,
             ids,
             repair,
-            disk_monitor: DiskMonitor::new(&stored.summary, now),
+            disk_monitor: DiskMonitor::new(&context, &stored.summary, now),
             archive: start_archive_maintenance(&context, &stored.summary),
             archive_schedule: ArchiveSchedule::default(),
             matched: stored,
@@ -183,7 +183,7 @@ impl Maintenance {
     ) -> Result<(), StateError> {
         if self.archive_schedule.is_archive_step_next {
             self.advance_archive_jobs(resources, now, actions)?;
-            if self.expiry.has_backlog(now) {
+            if self.expiry.has_backlog(&self.context, now) {
                 let (context, summary) = (&self.context, &self.scrubber.stored_summary);
                 check_backlog(context, || list_expired_files(context, summary))?;
             }
@@ -270,13 +270,16 @@ impl Maintenance {
             archive.restore_directory(now, &mut StageHost { downloads, actions })?;
         }
         self.expiry.remove_files(&self.context, now, actions)?;
-        let has_backlog = self.archive.is_some() && self.expiry.has_backlog(now);
+        let has_backlog = self.archive.is_some() && self.expiry.has_backlog(&self.context, now);
         let result =
             self.disk_monitor
                 .check_space(&self.context, &summary, has_backlog, now, actions);
         self.context.archive.tolerate_removal(result)?;
         if let Some(archive) = &mut self.archive {
-            archive.set_speed(self.archive_schedule.is_slow, self.expiry.is_lagging(now));
+            archive.set_speed(
+                self.archive_schedule.is_slow,
+                self.expiry.is_lagging(&self.context, now),
+            );
             let has_free_space = self.disk_monitor.has_archive_space();
             let host = &mut StageHost {
                 downloads: &mut resources.archive_downloads,

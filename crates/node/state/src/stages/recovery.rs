@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use heronfield_pipeline::{StateCommand, StateEvent};
+use heronfield_protocol::status::DetailsStatus;
 use heronfield_protocol::{BlockRef, Height, Now, ReplicaIndex};
 
 use crate::context::RecoveryContext;
@@ -22,6 +23,7 @@ pub struct RecoveryStage {
     reset_anchor: Option<BlockRef>,
     /// Whether the next suspension is that of a fetched state which a view reset has dropped.
     is_refetch_due: bool,
+    published_details: Option<DetailsStatus>,
 }
 
 enum Mode {
@@ -40,6 +42,7 @@ impl RecoveryStage {
             next_generation: 1,
             reset_anchor: None,
             is_refetch_due: false,
+            published_details: None,
         }
     }
 
@@ -109,6 +112,7 @@ impl RecoveryStage {
                 self.resources.fetched_marker.remove_marker(directory)?;
                 maintenance.set_matched(state);
             }
+            Message::VerdictsChanged => {}
             Message::Damaged(file) => maintenance.add_damaged_file(file, actions),
             Message::SegmentRewritten(number) => maintenance.finish_rewrite(number, actions),
             Message::Suspend(suspension) => {
@@ -132,6 +136,25 @@ impl RecoveryStage {
             _ => unreachable!("the message is not for the recovery stage"),
         }
         Ok(())
+    }
+
+    /// Publishes the verdicts on details before the actions from `action_index` on, so that no status has
+    /// a segment that has arrived without the news that its details have not.
+    fn publish_details(&mut self, action_index: usize, actions: &mut Vec<StateAction>) {
+        let status = match self.mode {
+            Mode::Maintaining(_) => self
+                .resources
+                .context
+                .store
+                .verdicts
+                .lock()
+                .build_details_status(),
+            _ => None,
+        };
+        if self.published_details != status {
+            actions.insert(action_index, StateAction::Details(status.clone()));
+            self.published_details = status;
+        }
     }
 
     fn handle_response(
@@ -169,7 +192,7 @@ impl StateStage for RecoveryStage {
         now: Now,
         actions: &mut Vec<StateAction>,
     ) -> Result<(), StateError> {
-        let now = now.monotonic;
+        let (now, action_index) = (now.monotonic, actions.len());
         match input {
             StateInput::Timer => self.advance_recovery(now, actions)?,
             StateInput::Command(StateCommand::Reset(anchor)) => {
@@ -198,6 +221,7 @@ impl StateStage for RecoveryStage {
             } => self.handle_response(sender, request_id, payload, now),
             _ => {}
         }
+        self.publish_details(action_index, actions);
         Ok(())
     }
 

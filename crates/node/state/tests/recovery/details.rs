@@ -1,5 +1,8 @@
 //! Payment details through power losses, lost disks, damage, faulty peers and backups.
 
+mod tools;
+mod verdicts;
+
 use std::collections::BTreeMap;
 use std::path::Path;
 

@@ -169,7 +169,9 @@ fn replay_a_new_backup_from_genesis_while_expired_segments_await_the_archive() {
         .len() as u64;
     assert!((1..state.get_first_stored_segment()).contains(&archived_count));
     state.write_backup(Path::new("/backup"), |_, _| {}).unwrap();
-    state.copy_unarchived_segments(archive_paths[1]).unwrap();
+    state
+        .copy_unarchived_segments(archive_paths[1], Some(ARCHIVE_PATH.as_ref()))
+        .unwrap();
 
     let audit_backup = |archive_paths| {
         let tables = build_opening_tables(&cluster.genesis.parameters);

@@ -5,19 +5,22 @@ use heronfield_state_files::details::DetailsSpan;
 use heronfield_storage::is_media_error;
 
 use super::store::{DirectoryStore, Store, read_prefix};
-use super::write_verified_object;
+use super::{SegmentSource, write_verified_object};
 use crate::{StoredState, format_details_name};
 
-/// Returns the object with the details of `records`, the verified segment `number`, as far as it can be read.
-fn read_details(store: &dyn Store, number: u64, records: &[u8]) -> Result<Vec<u8>> {
-    let (name, Some(span)) = (
-        format_details_name(number),
-        DetailsSpan::list_spans(records).pop(),
-    ) else {
+/// Returns the length of the details file of `records`, a verified segment.
+pub fn compute_details_length(records: &[u8]) -> usize {
+    let last_span = DetailsSpan::list_spans(records).pop();
+    last_span.map_or(0, |span| span.get_byte_range().end as usize)
+}
+
+/// Returns the first `length` bytes of the object with the details of segment `number`, as far as it can be read.
+pub fn read_details(store: &dyn Store, number: u64, length: usize) -> Result<Vec<u8>> {
+    if length == 0 {
         return Ok(Vec::new());
-    };
+    }
+    let name = format_details_name(number);
     let contents = store.open_object(&name).and_then(|reader| {
-        let length = span.get_byte_range().end as usize;
         reader.map_or(Ok(Vec::new()), |mut reader| {
             read_prefix(&mut reader, &name, length)
         })
@@ -39,7 +42,7 @@ pub fn export_details(
 ) -> Result<()> {
     let (name, mut contents) = (
         format_details_name(number),
-        read_details(store, number, records)?,
+        read_details(store, number, compute_details_length(records))?,
     );
     let (initial_count, missing_count) = state.complete_details(number, records, &mut contents)?;
     if initial_count > missing_count
@@ -51,33 +54,34 @@ pub fn export_details(
     } else if initial_count == 0 && !contents.is_empty() {
         store.sync_object(&name)?;
     }
-    ensure!(
-        missing_count == 0,
-        "{missing_count} payment details of {name} are missing or damaged"
-    );
-    Ok(())
+    check_missing_count(missing_count, &name)
 }
 
-/// Gives `archive` the details of `records`, the verified segment `number`, that only `store` has.
+/// Gives `archive` the details of `records`, the verified segment `number`, that only `source` has. The replica
+/// lacks `missing_count` of them. Fails if it still lacks some.
 pub fn fetch_details(
     state: &StoredState,
     archive: &DirectoryStore,
-    store: &dyn Store,
-    number: u64,
-    records: &[u8],
+    source: &mut dyn SegmentSource,
+    (number, records): (u64, &[u8]),
+    mut missing_count: usize,
 ) -> Result<()> {
-    let (_, local_missing_count) = state.complete_details(number, records, &mut Vec::new())?;
-    if local_missing_count == 0 {
-        return Ok(());
-    }
-    let (name, mut contents) = (
-        format_details_name(number),
-        read_details(store, number, records)?,
-    );
-    let (_, missing_count) = state.complete_details(number, records, &mut contents)?;
-    if missing_count < local_missing_count {
-        write_verified_object(archive, &name, &contents)?;
-    }
+    let name = format_details_name(number);
+    source.read_details(
+        number,
+        compute_details_length(records),
+        &mut |mut contents| {
+            let (_, remaining_count) = state.complete_details(number, records, &mut contents)?;
+            if remaining_count < std::mem::replace(&mut missing_count, remaining_count) {
+                write_verified_object(archive, &name, &contents)?;
+            }
+            Ok(missing_count == 0)
+        },
+    )?;
+    check_missing_count(missing_count, &name)
+}
+
+fn check_missing_count(missing_count: usize, name: &str) -> Result<()> {
     ensure!(
         missing_count == 0,
         "{missing_count} payment details of {name} are missing or damaged"

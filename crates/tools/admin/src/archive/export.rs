@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use heronfield_archive::ArchiveInventory;
@@ -27,6 +27,9 @@ use crate::{StoredState, format_details_name, format_index_name, format_segment_
 /// leaves the rest to the next pass, so that a large store delays no upload and no pruning.
 const MAX_VERIFICATION_TIME: Duration = Duration::from_secs(60);
 
+/// An object may decay without a change of its metadata, so it is read again after this many days.
+const REREAD_DAY_COUNT: u64 = 90;
+
 /// The settings of [`export_segments`].
 #[derive(Debug)]
 pub struct ExportOptions {
@@ -42,6 +45,22 @@ pub struct ExportOptions {
     pub is_repeated: bool,
 }
 
+impl ExportOptions {
+    /// Opens the store for an export of `files`. A pruning export creates none where a volume may be unmounted.
+    pub fn open_store(&self, files: &ReplicaFiles) -> Result<Box<dyn Store>> {
+        self.store.verify_mount(files)?;
+        if self.prune_above.is_some() && !self.read_identity(files)?.is_recorded() {
+            self.store.verify_new_directory()?;
+        }
+        self.store.open_for_export(&files.directory)
+    }
+
+    fn read_identity(&self, files: &ReplicaFiles) -> Result<StoreIdentity> {
+        let location = self.store.normalize_location()?;
+        StoreIdentity::read_ids(&files.get_state_path(), self.replica_index, location)
+    }
+}
+
 /// Makes one pass over the archive of `files` and `store`, which is the opened `options.store`.
 pub fn export_segments(
     files: &ReplicaFiles,
@@ -52,28 +71,32 @@ pub fn export_segments(
     let _lock = lock_archive(files)?;
     options.store.verify_mount(files)?;
     let archive = DirectoryStore(files.get_archive_path());
-    let location = options.store.normalize_location()?;
-    let mut identity =
-        StoreIdentity::read_ids(&files.get_state_path(), options.replica_index, location)?;
+    let mut identity = options.read_identity(files)?;
     if options.prune_above.is_some() {
         ensure_separate_storage(store, &archive)?;
     }
     let state = files.read_archive_state()?;
     let expired_count = state.count_expired_segments();
     let inventory = update_inventory(files, expired_count)?;
-    let store_error = options
-        .prune_above
-        .and_then(|_| identity.verify_store(store).err());
+    let (gaps, pruned) = (inventory.find_gaps(), inventory.find_pruned_segments());
+    // Once segments are pruned, a store that lacks them is told by that.
+    let store_error = options.prune_above.and_then(|_| match pruned.is_empty() {
+        true => identity
+            .verify_store(store)
+            .and_then(|()| identity.verify_location(store))
+            .err(),
+        false => identity.verify_store(store).err(),
+    });
     if store_error.is_none() {
         claim_store(store, files)?;
     }
-    let mut versions = store.list_versions()?;
+    let (mut versions, now) = (store.list_versions()?, SystemTime::now());
     // A lossy view reset changes the certified root of a segment whose object is unchanged.
     for (&number, version) in &mut versions {
         let root = state.get_sealed_root(number).unwrap_or_default();
-        *version = compute_version(&format!("{version} {root}"));
+        let period = compute_reread_period(number, now);
+        *version = compute_version(&format!("{version} {root} {period}"));
     }
-    let (gaps, pruned) = (inventory.find_gaps(), inventory.find_pruned_segments());
     let lost_numbers = pruned.iter().cloned().flatten();
     let initial_summary = Summary {
         failed_segments: Vec::from_iter(
@@ -160,6 +183,14 @@ pub fn export_segments(
     Ok(export.summary)
 }
 
+/// Returns a number that changes every [`REREAD_DAY_COUNT`] days, on another day for the next segment.
+fn compute_reread_period(number: u64, now: SystemTime) -> u64 {
+    let elapsed = now
+        .duration_since(SystemTime::UNIX_EPOCH)
+        .unwrap_or_default();
+    (elapsed.as_secs() / (24 * 3600) + number % REREAD_DAY_COUNT) / REREAD_DAY_COUNT
+}
+
 /// One pass over the archive and the store.
 struct Export<'a> {
     files: &'a ReplicaFiles,
@@ -180,7 +211,7 @@ impl Export<'_> {
     fn copy_segment(&mut self, number: u64) -> Result<bool> {
         self.try_copy_segment(number).or_else(|error| {
             self.summary
-                .record_error(number, error, self.store)
+                .record_error(number, error, self.store.is_responding())
                 .map(|()| false)
         })
     }
@@ -204,9 +235,12 @@ impl Export<'_> {
         };
         match &contents {
             Some(contents) => {
+                // An audit of the store must not find the segment before its details.
+                let result =
+                    export_details(&self.state, &self.archive, self.store, number, contents);
                 write_segment(self.store, number, contents)?;
                 self.summary.copied_count += 1;
-                export_details(&self.state, &self.archive, self.store, number, contents)?;
+                result?;
             }
             None => self.summary.failed_segments.push(number),
         }
@@ -295,27 +329,54 @@ fn claim_store(store: &dyn Store, files: &ReplicaFiles) -> Result<()> {
 }
 
 /// Returns the lowest number from which the segments `numbers` and their details fit in `size_limit`. One that
-/// `archive` lacks will be refilled, and counts as `mean_segment_bytes`.
+/// `archive` lacks will be refilled, and counts as `mean_segment_bytes` with the details of the next newer one.
 fn find_first_kept_segment(
     archive: &Path,
     numbers: &BTreeSet<u64>,
     mean_segment_bytes: u64,
     size_limit: u64,
 ) -> Result<u64> {
-    let mut kept_bytes = 0;
+    let (mut kept_bytes, mut details_bytes) = (0, 0);
     for &number in numbers.iter().rev() {
         let path = archive.join(format_segment_name(number));
         kept_bytes += match path.metadata() {
-            Err(error) if error.kind() == ErrorKind::NotFound => mean_segment_bytes,
+            Err(error) if error.kind() == ErrorKind::NotFound => mean_segment_bytes + details_bytes,
             result => result
                 .with_context(|| format!("cannot read {}", path.display()))?
                 .len(),
         };
-        let details = archive.join(format_details_name(number)).metadata();
-        kept_bytes += details.map_or(0, |metadata| metadata.len());
+        if let Ok(metadata) = archive.join(format_details_name(number)).metadata() {
+            details_bytes = metadata.len();
+            kept_bytes += details_bytes;
+        }
         if kept_bytes > size_limit {
             return Ok(number + 1);
         }
     }
     Ok(0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn read_each_object_again_once_per_period_and_an_equal_share_each_day() {
+        let compute_period = |number, day: u64| {
+            compute_reread_period(
+                number,
+                SystemTime::UNIX_EPOCH + Duration::from_hours(24 * day),
+            )
+        };
+        let mut due_numbers = Vec::new();
+        for day in 20_000..20_000 + REREAD_DAY_COUNT {
+            let is_due =
+                |&number: &u64| compute_period(number, day) != compute_period(number, day + 1);
+            let numbers = Vec::from_iter((0..2 * REREAD_DAY_COUNT).filter(is_due));
+            assert_eq!(numbers.len(), 2, "day={day}");
+            due_numbers.extend(numbers);
+        }
+        due_numbers.sort_unstable();
+        assert!(due_numbers.into_iter().eq(0..2 * REREAD_DAY_COUNT));
+    }
 }

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail, ensure};
 use heronfield_files::{restrict_directory, restrict_files};
 use heronfield_protocol::Digest;
 use heronfield_storage::{FileSystem, OpenMode, OsFileSystem, create_directory_durably};
@@ -48,8 +48,17 @@ pub trait Store {
         let Some(mut reader) = self.open_object(name)? else {
             return Ok(None);
         };
-        let contents = read_prefix(&mut reader, name, expected_contents.len() + 1)?;
-        Ok(Some(contents == expected_contents))
+        for expected_chunk in expected_contents.chunks(super::CHUNK_BYTES) {
+            if read_prefix(&mut reader, name, expected_chunk.len())? != expected_chunk {
+                return Ok(Some(false));
+            }
+        }
+        Ok(Some(read_prefix(&mut reader, name, 1)?.is_empty()))
+    }
+
+    /// Returns whether the store answers at all.
+    fn is_responding(&self) -> bool {
+        self.open_object(super::CLUSTER_ID_NAME).is_ok()
     }
 
     /// Returns the numbers of the objects that are named like segments.
@@ -112,6 +121,30 @@ impl StoreLocation {
             ensure_outside(directory, data_directory)?;
         }
         self.open_store()
+    }
+
+    /// Fails if the store would be a new directory where a volume may be unmounted or the path mistyped: below a
+    /// missing directory, or in or below an empty one that is no mount point.
+    pub fn verify_new_directory(&self) -> Result<()> {
+        let Some(directory) = self.get_directory().map(std::path::absolute).transpose()? else {
+            return Ok(());
+        };
+        let remedy = "mount the volume or correct the path; to create the store there anyway, export once without --prune-above";
+        let Some(existing) = directory.ancestors().take(2).find(|path| path.exists()) else {
+            bail!(
+                "nothing is pruned into {}, because its parent does not exist; {remedy}",
+                directory.display()
+            );
+        };
+        let get_device = |path: &Path| path.metadata().map(|metadata| metadata.dev());
+        let is_mount_point = get_device(existing)? != get_device(&existing.join(".."))?;
+        ensure!(
+            is_mount_point || !OsFileSystem.list_directory(existing)?.is_empty(),
+            "nothing is pruned into {}, because {} is empty and no volume is mounted there; {remedy}",
+            directory.display(),
+            existing.display()
+        );
+        Ok(())
     }
 
     /// Returns the URL or the absolute path, without a trailing separator. Links are not resolved,

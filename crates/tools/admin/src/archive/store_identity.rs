@@ -53,6 +53,25 @@ impl StoreIdentity {
         self.ids_by_location.contains_key(&self.location)
     }
 
+    /// Fails if `store` is new although earlier exports have used another location, as after a typing error.
+    pub fn verify_location(&self, store: &dyn Store) -> Result<()> {
+        let Some(other) = self
+            .ids_by_location
+            .keys()
+            .next()
+            .filter(|_| !self.is_recorded())
+        else {
+            return Ok(());
+        };
+        ensure!(
+            store.open_object(super::CLUSTER_ID_NAME)?.is_some(),
+            "nothing is pruned into the new store {}, because earlier exports have used {other}; correct the \
+             location, or export there once without --prune-above",
+            self.location
+        );
+        Ok(())
+    }
+
     /// Fails if the location has a recorded id that `store` does not hold.
     pub fn verify_store(&self, store: &dyn Store) -> Result<()> {
         let Some(id) = self.ids_by_location.get(&self.location) else {

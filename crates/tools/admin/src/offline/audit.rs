@@ -11,6 +11,7 @@ use heronfield_state_files::history::{Segment, skip_records};
 use heronfield_state_files::image::{import_tables, open_image};
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
+use super::details::has_intact_details;
 use super::{OfflineError, StoredState};
 
 /// The segments that are read and verified at once.
@@ -26,12 +27,10 @@ pub struct AuditReport {
     pub verified_record_count: u64,
     /// The numbers of the expired segments that no archive holds.
     pub missing_segments: Vec<Range<u64>>,
-    /// The number of verified records whose payment details are absent or damaged.
-    pub missing_details_count: usize,
 }
 
 impl StoredState {
-    /// Verifies the id index, the images and every copy of every segment, and replays the segments onto `opening_tables`, which needs a
+    /// Verifies the id index, the images and every copy of every segment with its payment details, and replays the segments onto `opening_tables`, which needs a
     /// complete archive, or else onto the oldest stored image.
     ///
     /// `inspect_records` gets each verified segment with the index of its first record.
@@ -54,7 +53,6 @@ impl StoredState {
             tables,
             verified_record_count: 0,
             missing_segments: Vec::new(),
-            missing_details_count: 0,
         };
         let segment_count = self.get_segment_count();
         for start in (0..segment_count).step_by(BATCH_SEGMENT_COUNT as usize) {
@@ -67,8 +65,6 @@ impl StoredState {
                     .get_record_range(number, self.get_summary().record_count);
                 if let Some(segment) = segment? {
                     inspect_records(indexes.start, &segment.bytes);
-                    report.missing_details_count +=
-                        self.count_missing_details(number, &segment.bytes)?;
                     report.add_records(indexes, &segment.bytes)?;
                 } else if number >= self.get_first_stored_segment() {
                     return Err(self.report_bad_file(StateFile::Segment(number)));
@@ -94,7 +90,7 @@ impl StoredState {
         Ok(report)
     }
 
-    /// Verifies segment `number` in every directory, and returns it if one has it. `listings` has
+    /// Verifies segment `number` and its details in every directory, and returns it if one has it. `listings` has
     /// the files of each archive at the start of the audit.
     fn verify_copies(
         &self,
@@ -107,10 +103,13 @@ impl StoredState {
         if segment.is_none() && self.is_retained(number)? {
             return Err(self.report_bad_file(file));
         }
+        if let Some(segment) = &segment {
+            verify_details(&self.directory, number, segment)?;
+        }
         for (archive, listing) in self.archives.iter().zip(listings) {
             let could_open = archive.open_file(file)?.is_some();
             match self.read_exact_segment(archive, number)? {
-                Some(copy) => segment = Some(copy),
+                Some(copy) => verify_details(archive, number, segment.insert(copy))?,
                 // A file that has left the directory meanwhile was pruned.
                 None if (could_open || listing.contains(&file))
                     && list_existing_files(archive)?.contains(&file) =>
@@ -149,6 +148,23 @@ impl StoredState {
             }
         }
         Err(self.report_bad_file(StateFile::Image(images[0].record_count)))
+    }
+}
+
+/// Fails unless the details of `segment`, which was read from `directory`, are intact beside it.
+fn verify_details(
+    directory: &Directory,
+    number: u64,
+    segment: &Segment,
+) -> Result<(), OfflineError> {
+    // A segment that has left the directory meanwhile was pruned or discarded.
+    match has_intact_details(directory, number, &segment.bytes)?
+        || directory.open_file(StateFile::Segment(number))?.is_none()
+    {
+        true => Ok(()),
+        false => Err(OfflineError::BadFile(
+            directory.get_path(StateFile::Details(number)),
+        )),
     }
 }
 

@@ -1,13 +1,11 @@
 //! Copies one certified checkpoint.
 
-use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 
 use heronfield_protocol::merkle::compute_root;
 use heronfield_protocol::{StateSummary, Statement};
 use heronfield_state_files::certified::{CertifiedState, read_certified_state};
-use heronfield_state_files::details::DetailsFile;
 use heronfield_state_files::directory::{Directory, StateFile};
 use heronfield_state_files::history::Segment;
 use heronfield_state_files::ids::IdManifest;
@@ -64,33 +62,6 @@ impl StoredState {
             0 => Ok(()),
             _ => Err(OfflineError::MissingDetails(missing_count)),
         }
-    }
-
-    /// Makes the directory `path` hold the intact expired segments that the replica has not yet moved to
-    /// its archive, so that a backup and the archive together hold the whole history.
-    pub fn copy_unarchived_segments(&self, path: &Path) -> Result<(), OfflineError> {
-        let destination = Directory::new(Arc::clone(&self.directory.file_system), path);
-        destination.prepare_directory()?;
-        let mut copied_files = BTreeSet::new();
-        for file in self.directory.list_files()? {
-            if let StateFile::Segment(number) = file
-                && number < self.get_first_stored_segment()
-                && let Some(segment) = self.read_exact_segment(&self.directory, number)?
-            {
-                if self.read_exact_segment(&destination, number)?.is_none() {
-                    destination.replace_file(file, &segment.bytes)?;
-                }
-                copied_files.insert(file);
-            } else if let StateFile::Details(number) = file
-                && number < self.get_first_stored_segment()
-            {
-                let [source, copy] = [&self.directory, &destination]
-                    .map(|directory| DetailsFile { directory, number });
-                copy.replace_with_copy(source)?;
-                copied_files.insert(file);
-            }
-        }
-        remove_unneeded_files(&destination, |file| copied_files.contains(&file))
     }
 
     /// Returns whether `file` is a segment, its details or an image of the state with `summary`.

@@ -1,6 +1,8 @@
 //! Copies the payment details to which verified records refer.
 
-use heronfield_state_files::details::{DetailsFile, DetailsSpan};
+use std::sync::Arc;
+
+use heronfield_state_files::details::{DetailsFile, DetailsSpan, Integrity};
 use heronfield_state_files::directory::Directory;
 use heronfield_storage::IoError;
 
@@ -21,11 +23,7 @@ impl StoredState {
     }
 
     /// Returns how many details of `records`, the verified segment `number`, are intact in no directory.
-    pub(super) fn count_missing_details(
-        &self,
-        number: u64,
-        records: &[u8],
-    ) -> Result<usize, IoError> {
+    pub fn count_missing_details(&self, number: u64, records: &[u8]) -> Result<usize, IoError> {
         let spans = DetailsSpan::list_spans(records).into_iter();
         spans
             .map(|mut span| {
@@ -47,13 +45,20 @@ impl StoredState {
             directory: destination,
             number,
         };
-        let mut missing_count = 0;
+        let (mut missing_count, mut has_lost_sectors) = (0, false);
         for mut span in DetailsSpan::list_spans(records) {
             file.take_intact_details(&mut span, |_| Ok(()))?;
-            self.collect_span(number, &mut span, |runs| file.write_runs(runs))?;
+            self.collect_span(number, &mut span, |runs| {
+                has_lost_sectors |= file.write_runs(runs)? == Integrity::SectorsLost;
+                Ok(())
+            })?;
             missing_count += span.count_details();
         }
-        file.sync_file().map(|()| missing_count)
+        file.sync_file()?;
+        match has_lost_sectors {
+            true => self.copy_details(number, records, destination),
+            false => Ok(missing_count),
+        }
     }
 
     /// Completes `contents`, an untrusted copy of the details file of `records`, the verified segment
@@ -85,4 +90,35 @@ impl StoredState {
         }
         Ok((initial_count, missing_count))
     }
+}
+
+/// Returns whether all details of `records`, the verified segment `number`, are intact in `directory`. If that is
+/// a replica's `state` or `archive`, the other one counts too, because a segment and its details move one at a time.
+pub(super) fn has_intact_details(
+    directory: &Directory,
+    number: u64,
+    records: &[u8],
+) -> Result<bool, IoError> {
+    const PAIRED_NAMES: [&str; 2] = ["state", "archive"];
+    let directories = match PAIRED_NAMES
+        .iter()
+        .any(|name| directory.path.ends_with(name))
+    {
+        true => Vec::from_iter(PAIRED_NAMES.map(|name| {
+            Directory::new(
+                Arc::clone(&directory.file_system),
+                &directory.path.with_file_name(name),
+            )
+        })),
+        false => vec![directory.clone()],
+    };
+    for mut span in DetailsSpan::list_spans(records) {
+        for directory in &directories {
+            DetailsFile { directory, number }.take_intact_details(&mut span, |_| Ok(()))?;
+        }
+        if !span.is_empty() {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }

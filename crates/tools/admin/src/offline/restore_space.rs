@@ -1,5 +1,6 @@
 //! Makes room for a restore on a volume that cannot hold the expired state too.
 
+use heronfield_state_files::details::{DetailsFile, MAX_SPAN_BYTES};
 use heronfield_state_files::directory::{Directory, StateFile};
 use heronfield_state_files::history::Segment;
 use heronfield_state_files::ids::IdManifest;
@@ -31,8 +32,11 @@ impl StoredState {
         });
         if let Some(archive) = archive {
             archive.prepare_directory()?;
-            for &file in &files {
-                self.archive_segment(destination, archive, file)?;
+            for file in std::mem::take(&mut files) {
+                files.extend(
+                    self.archive_file(destination, archive, file)?
+                        .then_some(file),
+                );
             }
             archive.sync_entries()?;
         }
@@ -74,8 +78,8 @@ impl StoredState {
                 _ => !self.is_expired(file),
             };
             if is_copied {
-                let length = get_file_length(&self.directory, file)?;
-                let replaced_bytes = get_file_length(destination, file)?.min(length);
+                let length = self.directory.get_file_length(file)?;
+                let replaced_bytes = destination.get_file_length(file)?.min(length);
                 added_bytes += length - replaced_bytes;
                 max_replaced_bytes = replaced_bytes.max(max_replaced_bytes);
             }
@@ -88,15 +92,25 @@ impl StoredState {
         file.is_before(self.get_first_stored_segment(), first_image)
     }
 
-    /// Gives `archive` a copy of `file` if that is a segment, under another name if it is incomplete.
-    fn archive_segment(
+    /// Gives `archive` a copy of `file` if that is a segment or its details, under another name if it is an
+    /// incomplete segment. Returns whether `file` may be removed.
+    fn archive_file(
         &self,
         source: &Directory,
         archive: &Directory,
         file: StateFile,
-    ) -> Result<(), IoError> {
-        let StateFile::Segment(number) = file else {
-            return Ok(());
+    ) -> Result<bool, IoError> {
+        let number = match file {
+            StateFile::Segment(number) => number,
+            StateFile::Details(number) => {
+                let details = DetailsFile {
+                    directory: source,
+                    number,
+                };
+                // If the archive has such a file too, the replica merges the two.
+                return Ok(details.share_with(archive)?.is_some() || is_copy(details, archive)?);
+            }
+            _ => return Ok(true),
         };
         let target = self.get_segment_target(number);
         let name = match Segment::read_file(source, self.geometry, target)?.matches_target(target) {
@@ -105,14 +119,25 @@ impl StoredState {
         };
         match source.share_file(file, archive, name) {
             // The replica fetches it as a gap.
-            Err(error) if error.is_damage() && error.path == source.get_path(file) => Ok(()),
-            result => result,
+            Err(error) if error.is_damage() && error.path == source.get_path(file) => Ok(true),
+            result => result.map(|()| true),
         }
     }
 }
 
-fn get_file_length(directory: &Directory, file: StateFile) -> Result<u64, IoError> {
-    directory
-        .open_file(file)?
-        .map_or(Ok(0), |handle| handle.get_length())
+/// Returns whether `archive` has the contents of `file`, as after a restore that has failed.
+fn is_copy(file: DetailsFile<'_>, archive: &Directory) -> Result<bool, IoError> {
+    let copy = DetailsFile {
+        directory: archive,
+        ..file
+    };
+    for start in (0..file.get_length()?).step_by(MAX_SPAN_BYTES as usize) {
+        let [bytes, copied_bytes] =
+            [file, copy].map(|file| file.read_range(start..start + MAX_SPAN_BYTES));
+        if !matches!((bytes, copied_bytes), (Ok(bytes), Ok(copied_bytes)) if copied_bytes.starts_with(&bytes))
+        {
+            return Ok(false);
+        }
+    }
+    copy.sync_file().map(|()| true)
 }

@@ -11,8 +11,8 @@ use anyhow::Result;
 use bytesize::ByteSize;
 use clap::{Args, Subcommand};
 use heronfield_admin::archive::{
-    ExportOptions, StoreLocation, Summary, export_segments, fetch_segments, lock_archive,
-    read_intact_segment,
+    ExportOptions, StoreLocation, StoreSource, Summary, export_segments, fetch_segments,
+    lock_archive,
 };
 use heronfield_console::Output;
 use heronfield_console::parsers::parse_seconds;
@@ -30,19 +30,20 @@ use crate::replica::locate_replica_files;
 pub enum ArchiveCommand {
     /// Copy the replica's archived segments to a store, and verify the copies
     ///
-    /// The export verifies each object that is new to it or has changed, and replaces a damaged one, so after a disk
+    /// The export verifies each object that is new to it, has changed or was last read 90 days ago, and replaces a damaged one, so after a disk
     /// replacement it reads the whole store. If a segment has no intact copy or cannot be written, it exports the
     /// others and then fails with that one in `failed_segments`.
     ///
     /// It refuses a store that is the archive or lies in the data directory. With --prune-above it refuses a store
     /// without the `store-id-N` of the first export, such as an unmounted one; if you have replaced the store, delete
-    /// `state/export-stores`. It prunes nothing into a new store until you have copied the old one into it.
+    /// `state/export-stores`. It prunes nothing into a new store until you have copied the old one into it. If a new
+    /// directory could be an unmounted volume or a typing error, create it by an export without --prune-above.
     #[command(
         after_help = "Example:\n  heronfield archive export https://s3.example.net/ledger/replica-2 \\\n    \
         --config replica.toml --prune-above 2TB --follow 60"
     )]
     Export(ExportArguments),
-    /// Copy the segments that the replica's archive lacks from a store or from the other replicas
+    /// Copy the segments and payment details that the replica's archive lacks from a store or from the other replicas
     ///
     /// Each replica serves up to 100 MiB/s. To replace a damaged segment that no peer has, delete it and fetch. A
     /// fetch fails before it would leave less than `state.low_disk_bytes` free.
@@ -54,7 +55,7 @@ pub enum ArchiveCommand {
     /// Index the ids that expired before release 0.4, for the proposal `import-ids`; continues an earlier run
     #[command(after_help = "Example:\n  heronfield archive index-ids --config replica.toml")]
     IndexIds(IndexIdsArguments),
-    /// Succeed if the running replica's archive is verified and has no gap
+    /// Succeed if the running replica's archive and payment details are verified and have no gap
     #[command(
         after_help = "Example:\n  heronfield archive status --config replica.toml --wait 86400"
     )]
@@ -148,23 +149,18 @@ fn run_fetch(arguments: &FetchArguments, output: &Output) -> Result<()> {
             numbers,
             low_disk_bytes,
             start_item_progress,
-            None,
-            |number| Ok(peers.read_intact_segment(&state, number)),
+            &mut peers,
         )?;
         return print_summary(&summary, "every reachable peer's archive", output);
     };
     let store = options.to_location().open_store()?;
-    let stored_numbers = store.list_segments_in(numbers.clone())?;
+    let mut source = StoreSource::list_store(&*store, numbers.clone())?;
     let summary = fetch_segments(
         &files,
         numbers,
         low_disk_bytes,
         start_item_progress,
-        Some(&*store),
-        |number| match stored_numbers.contains(&number) {
-            true => read_intact_segment(&state, &*store, number),
-            false => Ok(None),
-        },
+        &mut source,
     )?;
     print_summary(&summary, &options.location, output)
 }
@@ -182,8 +178,7 @@ fn run_export(arguments: &ExportArguments, output: &Output) -> Result<()> {
         prune_above: arguments.prune_above.map(|size| size.as_u64()),
         is_repeated: arguments.follow.is_some(),
     };
-    options.store.verify_mount(&files)?;
-    let store = options.store.open_for_export(&files.directory)?;
+    let store = options.open_store(&files)?;
     let source = format!("{} and in the store", files.get_archive_path().display());
     loop {
         let result = export_segments(&files, &*store, &options, start_item_progress)

@@ -1,10 +1,11 @@
-//! The archives of the other replicas, as a source of segments.
+//! The archives of the other replicas, as a source of segments and their payment details.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use heronfield_admin::StoredState;
+use heronfield_admin::archive::SegmentSource;
 use heronfield_membership::resolve_locations;
 use heronfield_protocol::{Committee, Genesis, ReplicaIndex};
 use heronfield_replica::{ArchiveQueryError, PeerArchive, ReplicaConfig, ReplicaKeys};
@@ -46,17 +47,20 @@ impl PeerSources {
         Ok(Self(peers))
     }
 
-    /// Returns the first copy of segment `number` that matches `state`, or `None` if no peer has one.
-    pub fn read_intact_segment(&mut self, state: &StoredState, number: u64) -> Option<Vec<u8>> {
+    /// Calls `read_peer` with each peer, until it returns a value.
+    fn ask_peers<T>(
+        &mut self,
+        mut read_peer: impl FnMut(ReplicaIndex, &PeerArchive) -> Result<Option<T>, ArchiveQueryError>,
+    ) -> Option<T> {
         for _ in 0..self.0.len() {
             let (index, archive) = self.0.front()?;
             let started_at = Instant::now();
-            match fetch_segment(*index, archive, state, number) {
-                Ok(Some(contents)) => {
+            match read_peer(*index, archive) {
+                Ok(Some(value)) => {
                     if started_at.elapsed() > SLOW_SEGMENT_TIME {
                         self.0.rotate_left(1);
                     }
-                    return Some(contents);
+                    return Some(value);
                 }
                 Ok(None) => self.0.rotate_left(1),
                 Err(error) => {
@@ -66,6 +70,32 @@ impl PeerSources {
             }
         }
         None
+    }
+}
+
+impl SegmentSource for PeerSources {
+    fn read_segment(&mut self, state: &StoredState, number: u64) -> Result<Option<Vec<u8>>> {
+        Ok(self.ask_peers(|index, archive| fetch_segment(index, archive, state, number)))
+    }
+
+    fn read_details(
+        &mut self,
+        number: u64,
+        length: usize,
+        merge_copy: &mut dyn FnMut(Vec<u8>) -> Result<bool>,
+    ) -> Result<()> {
+        let result = self.ask_peers(|_, archive| {
+            Ok(match merge_copy(archive.read_details(number, length)?) {
+                Ok(false) => None,
+                result => Some(result),
+            })
+        });
+        result.transpose().map(drop)
+    }
+
+    /// A peer that has failed is not asked again.
+    fn is_responding(&self) -> bool {
+        true
     }
 }
 

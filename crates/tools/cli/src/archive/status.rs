@@ -8,8 +8,7 @@ use clap::Args;
 use heronfield_console::Output;
 use heronfield_console::parsers::parse_seconds;
 use heronfield_console::progress::start_item_progress;
-use heronfield_protocol::status::{ArchiveStatus, DetailsStatus};
-use heronfield_replica::{ArchivePolicy, ReplicaConfig};
+use heronfield_replica::ReplicaConfig;
 
 use crate::status::{ClusterMonitor, ReplicaReport, StatusReport};
 
@@ -37,66 +36,50 @@ pub fn run_status(arguments: &StatusArguments, output: &Output) -> Result<()> {
             ..ReplicaReport::default()
         })
     };
-    if config.archive == ArchivePolicy::Discard {
-        output.print_result(&ArchiveStatus::default(), "The replica keeps no archive.")?;
-        let is_complete = |report: &StatusReport| {
-            find_own(report)
-                .details
-                .as_ref()
-                .is_none_or(DetailsStatus::is_complete)
-        };
-        return check_details(find_own(&monitor.poll_until(arguments.wait, is_complete)?));
-    }
     let (progress, mut max_pending_count) = (
         start_item_progress("Verifying and refilling segments", 0),
         0,
     );
     let is_complete = |report: &StatusReport| {
         find_own(report)
-            .get_current_archive()
+            .get_holdings()
+            .merge_statuses()
             .is_some_and(|status| {
-                let pending_count = status.missing_count + status.unverified_count;
+                let pending_count = status.missing_count.saturating_add(status.unverified_count);
                 max_pending_count = pending_count.max(max_pending_count);
                 progress.set_length(max_pending_count);
                 progress.set_position(max_pending_count - pending_count);
-                status.is_complete() && find_own(report).has_all_details()
+                status.is_complete()
             })
     };
     let report = monitor.poll_until(arguments.wait, is_complete)?;
     let own = find_own(&report);
     let index = own.index;
     progress.finish_and_clear();
-    let status = own.get_current_archive().with_context(|| {
+    let status = own.get_holdings().merge_statuses().with_context(|| {
         format!(
             "replica {index} is not ready or has not listed its archive: {}",
             report.summarize_readiness()
         )
     })?;
-    let text = format!(
-        "{} segments are missing, and {} await verification.",
+    let counts = format!(
+        "{} segments or their payment details are missing, and {} await verification.",
         status.missing_count, status.unverified_count
     );
-    output.print_result(status, text)?;
+    let text = match own.is_archive_discarded {
+        true => format!("The replica keeps no archive. {counts}"),
+        false => counts,
+    };
+    output.print_result(&status, text)?;
     ensure!(
         status.missing_count == 0,
-        "the archive of replica {index} is incomplete (missing_segments={:?}); `archive fetch STORE` supplies what no peer has",
+        "the archive of replica {index} is incomplete (missing_segments={:?}); pass --wait, and `archive fetch STORE` supplies what no peer has",
         status.missing_segments
     );
     ensure!(
         status.is_complete(),
         "replica {index} has not verified its whole archive since it started (unverified_count={}); pass --wait",
         status.unverified_count
-    );
-    check_details(own)
-}
-
-fn check_details(ReplicaReport { index, details, .. }: ReplicaReport) -> Result<()> {
-    let details = details.unwrap_or_default();
-    ensure!(
-        details.is_complete(),
-        "replica {index} has not verified or refilled all payment details (missing_segments={:?}, unverified_segments={:?}); pass --wait",
-        details.missing_segments,
-        details.unverified_segments
     );
     Ok(())
 }

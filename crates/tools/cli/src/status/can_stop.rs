@@ -1,6 +1,5 @@
 //! `replica can-stop`: whether the other replicas keep a quorum and the history without this one.
 
-use std::ops::Range;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -9,6 +8,7 @@ use clap::Args;
 use heronfield_console::Output;
 use heronfield_console::parsers::parse_seconds;
 use heronfield_protocol::Committee;
+use heronfield_protocol::status::{Departure, find_endangered_segment};
 use heronfield_replica::ReplicaConfig;
 use serde::Serialize;
 
@@ -59,7 +59,7 @@ pub fn run_can_stop(arguments: &CanStopArguments, output: &Output) -> Result<()>
         monitor.is_key_retired() || get_index().is_observer() || evaluate_report(report).can_stop
     })?;
     if monitor.is_key_retired() {
-        return wait_for_handover(&monitor, arguments.spare.into(), deadline, output);
+        return wait_for_handover(&config, &monitor, arguments.spare.into(), deadline, output);
     }
     let index = get_index();
     if index.is_observer() {
@@ -84,7 +84,7 @@ pub fn run_can_stop(arguments: &CanStopArguments, output: &Output) -> Result<()>
     )?;
     if let Some(number) = verdict.endangered_segment {
         bail!(
-            "replica {index} must keep running: too few other replicas hold archived segment {number} or its payment details{gap_text}; {}",
+            "replica {index} must keep running: too few other replicas hold segment {number} with its payment details{gap_text}; {}",
             report.summarize_readiness()
         );
     }
@@ -107,16 +107,22 @@ fn compute_verdict(
         .replicas
         .iter()
         .filter(|replica| replica.index != own_index);
-    let ready_replicas = Vec::from_iter(others.filter(|replica| replica.is_ready()));
+    let ready_replicas = Vec::from_iter(others.clone().filter(|replica| replica.is_ready()));
     let healthy_count = find_largest_clique(&ready_replicas, quorum_size).unwrap_or(0);
     let required_count = quorum_size + spare_count;
-    let endangered_segment = find_endangered_segment(committee, report, own_index, spare_count)
-        .or_else(|| find_endangered_details(committee, report, own_index, spare_count));
+    // Statements need f+1 holders with a verified copy.
+    let endangered_segment = find_endangered_segment(
+        &[report.replicas[own_index].get_holdings()],
+        &Vec::from_iter(others.map(ReplicaReport::get_holdings)),
+        Departure::Stop,
+        committee.get_weak_quorum_size() + spare_count,
+    );
     let has_gap = |replica: &&ReplicaReport| {
-        replica
-            .archive
-            .as_ref()
-            .is_some_and(|archive| archive.missing_count > 0)
+        let status = replica.get_holdings().merge_statuses();
+        status
+            .iter()
+            .chain(&replica.archive)
+            .any(|archive| archive.missing_count > 0)
     };
     Verdict {
         can_stop: healthy_count >= required_count && endangered_segment.is_none(),
@@ -168,93 +174,6 @@ fn find_largest_clique(replicas: &[&ReplicaReport], min_size: usize) -> Option<u
     find_largest_clique(&neighbors, size.map_or(min_size, |size| size + 1)).or(size)
 }
 
-/// Statements need f+1 holders with a verified copy. Only a gap counts, because a refill from this replica closes it:
-/// what the others have pruned is in their stores, and waiting would not bring it back.
-///
-/// A replica without a current listing may hold any segment, and may lack any. That includes an
-/// unreachable one, which may only be paused or restarting.
-fn find_endangered_segment(
-    committee: &Committee,
-    report: &StatusReport,
-    own_index: usize,
-    spare_count: usize,
-) -> Option<u64> {
-    let is_unlisted = |replica: &ReplicaReport| {
-        !replica.is_archive_discarded && replica.get_current_archive().is_none()
-    };
-    let own_replica = &report.replicas[own_index];
-    let own_archive = own_replica.get_current_archive();
-    let others = report
-        .replicas
-        .iter()
-        .filter(|replica| replica.index != own_index);
-    let has_unlisted_peer = others.clone().any(is_unlisted);
-    let archives = Vec::from_iter(others.filter_map(ReplicaReport::get_current_archive));
-    let required_count = committee.get_weak_quorum_size() + spare_count;
-    let listings = || archives.iter().chain(&own_archive);
-    let expired_count = listings().map(|archive| archive.expired_count).max()?;
-    // The holders change only at the bounds of a range.
-    listings()
-        .flat_map(|archive| {
-            let ranges = archive
-                .stored_segments
-                .iter()
-                .chain(&archive.verified_segments)
-                .chain(&archive.missing_segments);
-            ranges
-                .flat_map(|range| [range.start, range.end])
-                .chain([archive.segment_count])
-        })
-        .chain([0])
-        .filter(|&number| number < expired_count)
-        .find(|&number| {
-            let holders = archives
-                .iter()
-                .filter(|archive| archive.has_verified_segment(number));
-            own_archive.map_or(is_unlisted(own_replica), |archive| {
-                archive.has_segment(number)
-            }) && (has_unlisted_peer || archives.iter().any(|archive| archive.is_missing(number)))
-                && holders.count() < required_count
-        })
-}
-
-/// Returns a segment whose payment details this replica has, another one is refilling, and fewer than f+1 of
-/// the others have verified.
-fn find_endangered_details(
-    committee: &Committee,
-    report: &StatusReport,
-    own_index: usize,
-    spare_count: usize,
-) -> Option<u64> {
-    let own_status = report.replicas[own_index].details.as_ref()?;
-    let others = report
-        .replicas
-        .iter()
-        .filter(|replica| replica.index != own_index);
-    let statuses = Vec::from_iter(others.filter_map(|replica| replica.details.as_ref()));
-    let has_number =
-        |ranges: &[Range<u64>], number| ranges.iter().any(|range| range.contains(&number));
-    // The holders change only at the bounds of a range.
-    let ranges = statuses.iter().chain([&own_status]).flat_map(|status| {
-        status
-            .unverified_segments
-            .iter()
-            .chain(&status.missing_segments)
-    });
-    ranges
-        .flat_map(|range| [range.start, range.end])
-        .find(|&number| {
-            let holders = statuses
-                .iter()
-                .filter(|status| !has_number(&status.unverified_segments, number));
-            !has_number(&own_status.missing_segments, number)
-                && statuses
-                    .iter()
-                    .any(|status| has_number(&status.missing_segments, number))
-                && holders.count() < committee.get_weak_quorum_size() + spare_count
-        })
-}
-
 #[cfg(test)]
 mod tests {
     use heronfield_protocol::status::{ArchiveStatus, DetailsStatus, PeerStatus};
@@ -273,6 +192,7 @@ mod tests {
         let build_replica = |index: u16| ReplicaReport {
             index: index.into(),
             state: ReplicaState::Ready,
+            details: Some(DetailsStatus::default()),
             peers: Vec::from_iter((0..7).filter(|&peer| peer != index).map(|peer| PeerStatus {
                 index: ReplicaIndex(peer),
                 is_connected: is_connected(index, peer),
@@ -373,6 +293,54 @@ mod tests {
                 "holder_count={holder_count} own_index={own_index}"
             );
         }
+    }
+
+    #[test]
+    fn count_no_holder_of_details_that_has_pruned_their_segment() {
+        // Only replica 0 keeps segments 0 to 4. Replica 6 has their records, and is refilling their details.
+        let mut report = build_report(|_, _| true);
+        for replica in &mut report.replicas {
+            let first_number = if [0, 6].contains(&replica.index) {
+                0
+            } else {
+                5
+            };
+            let stored = Vec::from_iter(std::iter::once(first_number..u64::MAX));
+            replica.archive = Some(ArchiveStatus {
+                stored_segments: stored.clone(),
+                verified_segments: stored,
+                expired_count: 5,
+                segment_count: 9,
+                ..ArchiveStatus::default()
+            });
+        }
+        assert!(compute_verdict(&report, 0, 0).can_stop);
+        let gaps = Vec::from_iter(std::iter::once(1..3));
+        report.replicas[6].details = Some(DetailsStatus {
+            missing_segments: gaps.clone(),
+            unverified_segments: gaps,
+        });
+        assert_eq!(compute_verdict(&report, 0, 0).endangered_segment, Some(1));
+        assert!(compute_verdict(&report, 1, 0).can_stop);
+    }
+
+    #[test]
+    fn assume_that_a_replica_without_a_status_lacks_details_and_has_them() {
+        let mut report = build_report(|_, _| true);
+        for replica in &mut report.replicas[2..] {
+            let details = replica.details.as_mut().unwrap();
+            details.unverified_segments.push(3..4);
+        }
+        assert!(compute_verdict(&report, 0, 0).can_stop);
+        (report.replicas[6].state, report.replicas[6].details) = (ReplicaState::Unreachable, None);
+        assert_eq!(compute_verdict(&report, 0, 0).endangered_segment, Some(3));
+        report.replicas[5]
+            .details
+            .as_mut()
+            .unwrap()
+            .missing_segments
+            .push(3..4);
+        assert_eq!(compute_verdict(&report, 6, 0).endangered_segment, Some(3));
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! Status queries to all replicas of one cluster.
 
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 use std::time::{Duration, Instant};
@@ -108,10 +109,15 @@ impl ClusterMonitor {
         !has_key(&committee) && committee.list_committees().any(has_key)
     }
 
-    /// Returns the present replicas that are ready and have their whole archive. A retired key may ask for that.
-    pub fn list_successors(&self) -> Vec<ReplicaIndex> {
+    /// Returns the present replicas that are ready and have no gap that `is_needed`. A retired key may ask for that.
+    pub fn list_successors(&self, is_needed: impl Fn(Range<u64>) -> bool) -> Vec<ReplicaIndex> {
         self.fetch_later_committee();
-        list_complete_replicas(&self.get_committee(), &self.configured, &self.key)
+        list_complete_replicas(
+            &self.get_committee(),
+            &self.configured,
+            &self.key,
+            is_needed,
+        )
     }
 
     /// Returns whether the replicas have proven a later epoch.

@@ -5,7 +5,7 @@ use std::fmt::Display;
 
 use heronfield_protocol::statement::Equivocation;
 use heronfield_protocol::status::DetailsStatus;
-use heronfield_protocol::status::{ArchiveStatus, PeerStatus, Phase, RecoveryProgress};
+use heronfield_protocol::status::{ArchiveStatus, Holdings, PeerStatus, RecoveryProgress};
 use heronfield_protocol::{
     Committee, Digest, Epoch, EpochConflict, OBSERVER_INDEXES, ReplicaIndex, ReplicaStatus,
     RulesVersion, encode_value,
@@ -237,20 +237,17 @@ impl ReplicaReport {
         self.state == ReplicaState::Ready
     }
 
-    /// Returns whether the replica is known to have the payment details of every segment that it keeps.
-    pub fn has_all_details(&self) -> bool {
-        self.details
-            .as_ref()
-            .is_some_and(DetailsStatus::is_complete)
-    }
-
-    /// Returns `archive` if the replica is ready or lacks only commits. Any other replica may describe a checkpoint that
-    /// its peers' retention has passed.
-    pub fn get_current_archive(&self) -> Option<&ArchiveStatus> {
-        let phase = self.recovery.map(|progress| progress.phase);
-        self.archive
-            .as_ref()
-            .filter(|_| self.is_ready() || phase == Some(Phase::NoCommits))
+    /// Returns the segments that the replica is known to hold with their payment details.
+    pub fn get_holdings(&self) -> Holdings {
+        Holdings::new(
+            (
+                self.is_ready(),
+                self.recovery.map(|progress| progress.phase),
+            ),
+            self.archive.as_ref(),
+            self.details.as_ref(),
+            self.is_archive_discarded,
+        )
     }
 }
 

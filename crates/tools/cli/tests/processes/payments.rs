@@ -144,7 +144,7 @@ fn keep_all_details_through_key_rotations_and_the_loss_of_all_original_disks() {
             report
                 .replicas
                 .iter()
-                .all(|replica| replica.has_all_details())
+                .all(|replica| replica.get_holdings().is_complete())
         });
     }
     for bank_id in [1, 2] {

@@ -186,6 +186,8 @@ impl StateBuilder {
         let mut tasks = Vec::new();
         for download in resources.downloads.take_segments() {
             actions.push(StateAction::Count(StateCounter::SegmentFetched));
+            let verdicts = &resources.context.store.verdicts;
+            verdicts.lock().report_loss(download.target.number);
             let buffer = self.spare_buffers.pop().unwrap_or_default();
             tasks.push(SegmentTask::Finish(Box::new(download), buffer));
         }

@@ -69,7 +69,7 @@ impl StateBuilder {
         let last_number = context.geometry.get_segment_number(record_count);
         let mut files = directory.list_files()?;
         files.retain(|&file| match file {
-            StateFile::Segment(number) => number > last_number,
+            StateFile::Segment(number) | StateFile::Details(number) => number > last_number,
             StateFile::Index(span) => span.get_segment_numbers().start > last_number,
             StateFile::Image(count) => count > record_count,
             _ => false,

@@ -202,6 +202,33 @@ fn prune_nothing_into_an_unmounted_store() {
 }
 
 #[test]
+fn prune_nothing_into_a_new_store_that_may_be_unmounted_or_mistyped() {
+    let cluster = build_backup_and_store();
+    let (archive, root) = (
+        cluster.directory.get_data_directory(0).join("archive"),
+        cluster.directory.get_root(),
+    );
+    let expected_numbers = list_segment_numbers(&archive);
+    fs::create_dir(root.join("volume")).unwrap();
+    for (store, expected_text) in [
+        ("volume", "no volume is mounted there"),
+        ("volume/store", "no volume is mounted there"),
+        ("volume/ledger/store", "its parent does not exist"),
+        ("stroe", "earlier exports have used"),
+    ] {
+        let command = format!("archive export {store} {CONFIG} --prune-above 0");
+        cluster.run_command(&command).expect_failure(expected_text);
+        assert_eq!(list_segment_numbers(&archive), expected_numbers);
+    }
+    assert_eq!(fs::read_dir(root.join("volume")).unwrap().count(), 0);
+    for options in ["", "--prune-above 0"] {
+        let command = format!("archive export volume/store {CONFIG} {options}");
+        cluster.run_command(&command).expect_success();
+    }
+    assert!(list_segment_numbers(&archive).is_empty());
+}
+
+#[test]
 fn prune_nothing_into_a_mount_point_that_holds_copies_of_the_pruned_segments() {
     let cluster = build_backup_and_store();
     let archive = cluster.directory.get_data_directory(0).join("archive");

@@ -98,16 +98,25 @@ fn return_archived_payments_once_and_export_their_details() {
     );
     run_archive("status --wait 60").expect_success();
 
+    // A stopped replica refills nothing, so the fetch must bring the details, or report that it cannot.
     cluster.kill_replicas([0]);
-    let count_missing_details = || {
-        let findings = cluster
-            .run_command("audit replica-0/data --genesis genesis.json")
-            .expect_success();
-        findings["missing_details_count"].as_u64()
+    let run_archive = |arguments: &str| {
+        cluster.run_command(&format!(
+            "archive {arguments} --config replica-0/replica.toml"
+        ))
     };
-    assert_eq!(count_missing_details(), None);
+    run_archive("export store --prune-above 0").expect_success();
+    fs::remove_file(&object).unwrap();
+    run_archive("fetch store").expect_failure(FIRST_DETAILS_NAME);
+    run_archive("fetch --peers").expect_success();
+    assert_eq!(
+        fs::read(archive.join(FIRST_DETAILS_NAME)).unwrap(),
+        contents
+    );
+    let run_audit = || cluster.run_command("audit replica-0/data --genesis genesis.json");
+    run_audit().expect_success();
     flip_bit(&archive.join(FIRST_DETAILS_NAME));
-    assert_eq!(count_missing_details(), Some(1));
+    run_audit().expect_failure(FIRST_DETAILS_NAME);
 }
 
 #[test]

@@ -34,7 +34,7 @@ pub struct Client {
     /// When the timeout started that all calls of this handle share, by the pool's clock.
     started_at: Option<Arc<Mutex<Duration>>>,
     /// See [`Self::with_bounded_validity`].
-    has_bounded_validity: bool,
+    get_caller_time: Option<fn() -> Timestamp>,
 }
 
 struct ClientState {
@@ -87,7 +87,7 @@ impl Client {
         Self {
             state,
             started_at: None,
-            has_bounded_validity: false,
+            get_caller_time: None,
         }
     }
 
@@ -115,9 +115,12 @@ impl Client {
 
     /// Returns a handle whose writes can execute only within [`REQUEST_LIFETIME`] from the start of their timeout, however
     /// often they are signed. They time out then at the latest. Use it if a caller may stop waiting before the timeout.
-    pub fn with_bounded_validity(&self) -> Self {
+    ///
+    /// `get_caller_time` returns a time at which the caller was still waiting, such as [`Timestamp::read_clock`]. If that is
+    /// earlier, the validity starts then.
+    pub fn with_bounded_validity(&self, get_caller_time: fn() -> Timestamp) -> Self {
         Self {
-            has_bounded_validity: true,
+            get_caller_time: Some(get_caller_time),
             ..self.clone()
         }
     }
@@ -127,7 +130,7 @@ impl Client {
     fn get_validity_deadline(&self, operations: &[Operation<'_>]) -> Option<Timestamp> {
         const SECOND_US: u64 = 1_000_000;
         let is_write = |operation: &Operation<'_>| matches!(operation, Operation::Write(_));
-        self.has_bounded_validity.then(|| {
+        self.get_caller_time.map(|get_caller_time| {
             let mut started_at = Timestamp::read_clock();
             if operations.iter().any(is_write) {
                 let elapsed_time = self
@@ -135,7 +138,9 @@ impl Client {
                     .pool
                     .read_clock()
                     .saturating_sub(self.get_start_time());
-                started_at = started_at.saturating_sub(elapsed_time);
+                started_at = started_at
+                    .saturating_sub(elapsed_time)
+                    .min(get_caller_time());
             }
             Timestamp(started_at.saturating_add(REQUEST_LIFETIME).0 / SECOND_US * SECOND_US)
         })

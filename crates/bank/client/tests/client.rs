@@ -432,7 +432,9 @@ fn read_feed_across_reset(
 fn sign_no_write_that_outlives_the_bounded_validity_of_its_call() {
     let cluster = MockCluster::start_replicas([EchoesExpiry; 7]);
     let client = Client::connect_bank(&cluster.config).unwrap();
-    let client = client.with_bounded_validity().with_shared_timeout();
+    let client = client
+        .with_bounded_validity(heronfield_protocol::Timestamp::read_clock)
+        .with_shared_timeout();
     // The margin covers the interval between the readings of two clocks.
     let max_expiry =
         heronfield_protocol::Timestamp::read_clock().saturating_add(Duration::from_millis(30_500));

@@ -181,7 +181,7 @@ async fn admit_request(
 ) -> Result<Response, Problem> {
     let (mut parts, body) = request.into_parts();
     check_headers(&parts)?;
-    let guard = activity.start_request();
+    let guard = activity.clone().start_request();
     let has_query = parts.uri.query().is_some_and(|query| !query.is_empty());
     let is_write = parts.method == Method::POST;
     let router = match is_write && has_query {
@@ -206,7 +206,21 @@ async fn admit_request(
     }
     let mut request = Request::from_parts(parts, Body::from(contents));
     DefaultBodyLimit::disable().apply(&mut request);
-    let Ok(response) = router.clone().call(request).await;
+    let handler = router.clone().call(request);
+    let Ok(response) = match is_write {
+        true => activity
+            .socket
+            .run_while_connected(handler)
+            .await
+            .ok_or_else(|| {
+                Problem::new(
+                    StatusCode::GATEWAY_TIMEOUT,
+                    "no_reply",
+                    "the caller has closed the connection",
+                )
+            })?,
+        false => handler.await,
+    };
     let mut response = convert_to_problem(response).await;
     // The response to a write is about as large as its request, and must not be refused.
     if !is_write {

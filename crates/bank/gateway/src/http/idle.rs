@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use axum::body::{Body, Bytes};
 use http_body::{Frame, SizeHint};
+use parking_lot::Mutex;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
@@ -20,6 +21,7 @@ use tokio::time::{Instant, Interval, MissedTickBehavior, interval};
 
 use super::anonymous::Authentication;
 use super::connection_limit::ConnectionPermit;
+use super::presence::CallerSocket;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The timeout of a connection that has shown no token, while the limit on connections is reached.
@@ -34,6 +36,7 @@ pub(super) struct ConnectionActivity {
     has_progressed: AtomicBool,
     handler_count: AtomicUsize,
     pub authentication: Arc<Authentication>,
+    pub socket: CallerSocket,
 }
 
 impl ConnectionActivity {
@@ -107,7 +110,7 @@ impl http_body::Body for TrackedBody {
 
 /// A socket whose operations fail once it has made no progress for `timeout`.
 pub(super) struct IdleStream {
-    stream: TcpStream,
+    stream: Arc<Mutex<TcpStream>>,
     activity: Arc<ConnectionActivity>,
     timeout: watch::Receiver<Duration>,
     checks: Interval,
@@ -124,6 +127,8 @@ impl IdleStream {
     ) -> io::Result<Self> {
         SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES as u32)?;
         stream.set_nodelay(true)?;
+        let stream = Arc::new(Mutex::new(stream));
+        activity.socket.0.get_or_init(|| Arc::downgrade(&stream));
         let mut checks = interval(CHECK_INTERVAL);
         checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Ok(Self {
@@ -163,7 +168,7 @@ impl AsyncRead for IdleStream {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let result = Pin::new(&mut self.stream).poll_read(context, buffer);
+        let result = Pin::new(&mut *self.stream.lock()).poll_read(context, buffer);
         self.check_progress(context)?;
         result
     }
@@ -183,20 +188,20 @@ impl AsyncWrite for IdleStream {
         context: &mut Context<'_>,
         buffers: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let result = Pin::new(&mut self.stream).poll_write_vectored(context, buffers);
+        let result = Pin::new(&mut *self.stream.lock()).poll_write_vectored(context, buffers);
         self.check_progress(context)?;
         result
     }
 
     fn is_write_vectored(&self) -> bool {
-        self.stream.is_write_vectored()
+        self.stream.lock().is_write_vectored()
     }
 
-    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_flush(context)
+    fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.stream.lock()).poll_flush(context)
     }
 
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_shutdown(context)
+    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut *self.stream.lock()).poll_shutdown(context)
     }
 }

@@ -31,6 +31,7 @@ mod payment_end;
 mod payment_view;
 mod payments;
 mod permissions;
+mod presence;
 mod problem;
 mod queue;
 mod readiness;
@@ -197,7 +198,7 @@ fn build_router(
         .route("/openapi.json", get(|| async { Json(build_openapi()) }))
         .with_state(Arc::new(Gateway {
             // A caller may give up unnoticed, and relies on the 404 of a look-up 30 s later.
-            client: client.with_bounded_validity(),
+            client: client.with_bounded_validity(presence::get_connected_time),
             can_change_keys,
             ledger_cache,
             stream_permits: Arc::new(Semaphore::new(MAX_STREAM_COUNT)),

@@ -29,6 +29,17 @@ pub struct EncryptionKey(#[serde(with = "hex")] pub [u8; 32]);
 
 implement_compact_newtypes!(EncryptionKey);
 
+impl EncryptionKey {
+    /// Returns whether the order of the point divides 8, on the curve or its twist. Nothing can be encrypted to such a key.
+    pub fn has_small_order(self) -> bool {
+        let cofactor_bits = [true, false, false, false].into_iter();
+        curve25519_dalek::MontgomeryPoint(self.0)
+            .mul_bits_be(cofactor_bits)
+            .0
+            == [0; 32]
+    }
+}
+
 impl fmt::Display for EncryptionKey {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.pad(&hex::encode(self.0))

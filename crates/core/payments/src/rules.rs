@@ -125,6 +125,8 @@ pub struct RuleSwitches {
     pub discounts_short_pages: bool,
     /// A key without the role `pay` cannot use an id that a payment may need.
     pub reserves_payment_ids: bool,
+    /// Every encryption key of small order is `weak_key`, not only the one of zeros.
+    pub refuses_small_order_keys: bool,
 }
 
 impl RulesVersion {
@@ -213,6 +215,7 @@ impl RulesVersion {
             links_payments: self >= Self::V5,
             discounts_short_pages: self >= Self::V5,
             reserves_payment_ids: self >= Self::V5,
+            refuses_small_order_keys: self >= Self::V5,
         }
     }
 }

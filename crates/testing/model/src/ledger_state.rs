@@ -134,7 +134,7 @@ impl LedgerState {
             Command::SendNotice(ref notice) => self.check_notice(bank_id, notice),
             Command::SetEncryptionKey(key) => {
                 self.get_bank_mut(bank_id).encryption_key = Some(key);
-                require_condition(key.0 != [0; 32], ResultCode::WeakKey)
+                require_condition(!is_weak_key(key, self.rules), ResultCode::WeakKey)
             }
             Command::SetReceiving(mode) => {
                 self.get_bank_mut(bank_id).receiving_mode = mode;
@@ -220,4 +220,23 @@ impl LedgerState {
             Command::Govern(ref governance) => self.enact_proposal(cluster_id, write, governance),
         }
     }
+}
+
+/// The encodings of the points of small order on Curve25519 and its twist. X25519 ignores the highest bit.
+pub const SMALL_ORDER_KEYS: [&str; 7] = [
+    "0000000000000000000000000000000000000000000000000000000000000000",
+    "0100000000000000000000000000000000000000000000000000000000000000",
+    "e0eb7a7c3b41b8ae1656e3faf19fc46ada098deb9c32b1fd866205165f49b800",
+    "5f9c95bca3508c24b1d0b1559c83ef5b04445cc4581c8e86d8224eddd09f1157",
+    "ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+    "edffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+    "eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+];
+
+fn is_weak_key(mut key: EncryptionKey, rules: RulesVersion) -> bool {
+    if rules < RulesVersion::V5 {
+        return key.0 == [0; 32];
+    }
+    key.0[31] &= 0x7f;
+    SMALL_ORDER_KEYS.contains(&key.to_string().as_str())
 }

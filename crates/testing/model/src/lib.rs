@@ -35,6 +35,7 @@ use heronfield_protocol::{
 };
 
 pub use self::id_window::IdWindow;
+pub use self::ledger_state::SMALL_ORDER_KEYS;
 use self::ledger_state::{LedgerState, Verdict, require_condition};
 use self::reads::Movements;
 use self::write_order::WriteOrder;

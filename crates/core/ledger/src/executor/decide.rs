@@ -179,7 +179,9 @@ impl<'a> Decider<'a> {
             }
             Command::SendNotice(notice) => self.decide_notice(notice)?.into(),
             Command::SetEncryptionKey(key) => {
-                require_condition(key.0 != [0; 32], ResultCode::WeakKey)?.into()
+                let is_weak = key.0 == [0; 32]
+                    || self.rules.refuses_small_order_keys && key.has_small_order();
+                require_condition(!is_weak, ResultCode::WeakKey)?.into()
             }
             Command::Marker | Command::Tombstone | Command::SetReceiving(_) => ().into(),
             Command::CancelId => return Err(ResultCode::Cancelled),

@@ -322,3 +322,21 @@ fn bound_the_outcome_of_the_largest_payment() {
     };
     assert!(encode_outcomes(&[outcome]).len() <= MAX_OUTCOME_BYTES);
 }
+
+#[test]
+fn refuse_every_encryption_key_of_small_order() {
+    let mut ledger = TestLedger::default();
+    for text in heronfield_model::SMALL_ORDER_KEYS {
+        let mut key = EncryptionKey(std::array::from_fn(|index| {
+            u8::from_str_radix(&text[2 * index..][..2], 16).unwrap()
+        }));
+        for (index, mask, expected) in [
+            (31, 0, ResultCode::WeakKey),
+            (31, 0x80, ResultCode::WeakKey),
+            (9, 1, ResultCode::Ok),
+        ] {
+            key.0[index] ^= mask;
+            ledger.expect_results([(1, Command::SetEncryptionKey(key), expected)]);
+        }
+    }
+}

@@ -1,9 +1,11 @@
 //! New voters whose set-up is repeated after they have signed.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use heronfield_protocol::{Epoch, PeerMessage, SigningKey};
 use heronfield_simulator::{Crash, NodeId, Settings, Simulation};
+use heronfield_state::StageId;
 
 use crate::scenario::{SECOND, Scenario, start_cluster_with};
 
@@ -30,7 +32,18 @@ fn admit_observers(cluster: &mut Simulation) {
     cluster.run_for(2 * SECOND);
 }
 
-/// Replicas 2 and 3 see no vote of the new ones, and are then their only peers.
+/// Lets `machines` exchange nothing with the new voters but their claims.
+fn hide_from_new_voters(cluster: &mut Simulation, machines: Range<NodeId>) {
+    cluster.drop_messages(move |sender, receiver, message| {
+        use PeerMessage::{Epoch, FirstUse, FirstUseClaim};
+        [(sender, receiver), (receiver, sender)]
+            .iter()
+            .any(|(old, new)| machines.contains(old) && NEW_MACHINES.contains(new))
+            && !matches!(message, Epoch(_) | FirstUseClaim { .. } | FirstUse(_))
+    });
+}
+
+/// Replicas 2 and 3 see no vote of the new ones, and are then the only peers that answer their handshakes.
 #[test]
 fn stop_commits_when_three_new_voters_repeat_their_set_up() {
     for is_promotion in [false, true] {
@@ -39,13 +52,7 @@ fn stop_commits_when_three_new_voters_repeat_their_set_up() {
             admit_observers(&mut cluster);
         }
         let epoch = cluster.get_newest_committee().get_epoch().get_next();
-        cluster.drop_messages(|sender, receiver, message| {
-            use PeerMessage::{Epoch, FirstUse, FirstUseClaim};
-            [(sender, receiver), (receiver, sender)]
-                .iter()
-                .any(|(old, new)| (2..4).contains(old) && NEW_MACHINES.contains(new))
-                && !matches!(message, Epoch(_) | FirstUseClaim { .. } | FirstUse(_))
-        });
+        hide_from_new_voters(&mut cluster, 2..4);
         cluster.propose_growth();
         wait_for_epoch(&mut cluster, epoch.0);
         cluster.partition_machines(&[2, 3]);
@@ -62,11 +69,11 @@ fn stop_commits_when_three_new_voters_repeat_their_set_up() {
         cluster.run_for(5 * SECOND);
         assert!(cluster.require_status(0).height > epoch.get_start_height());
 
-        (0..2).for_each(|machine| cluster.crash_replica(machine, Crash::Kill));
         for machine in NEW_MACHINES {
-            cluster.repeat_set_up(machine, 2..4);
+            cluster.repeat_set_up(machine, 0..4);
         }
-        cluster.set_message_filter(None);
+        hide_from_new_voters(&mut cluster, 0..2);
+        (0..2).for_each(|machine| cluster.set_stage_latency(machine, StageId::Server, 10_000 * SECOND));
         NEW_MACHINES
             .into_iter()
             .for_each(|machine| cluster.start_replica(machine));
@@ -91,7 +98,7 @@ fn sign_no_second_block_as_a_leader_that_has_repeated_its_set_up() {
         cluster.drop_messages(move |sender, receiver, message| {
             let is_vote =
                 message.get_statement().is_some() || matches!(message, PeerMessage::Proposal(_));
-            sender == leader && receiver != 0 && is_vote
+            sender == 0 && !matches!(message, PeerMessage::Epoch(_)) || sender == leader && receiver != 0 && is_vote
         });
         cluster.start_successor(leader, key, keeps_disk);
         wait_for_ready_replicas(&mut cluster, &[leader]);
@@ -102,11 +109,14 @@ fn sign_no_second_block_as_a_leader_that_has_repeated_its_set_up() {
                 cluster.get_view() > view && (0..7).all(|machine| cluster.is_ready(machine))
             });
         }
-        cluster.run_for(Duration::from_millis(100));
-        cluster.crash_replica(0, Crash::Kill);
+        cluster.wait_for_path("proposal", 1);
+        [0, leader].into_iter().for_each(|machine| cluster.crash_replica(machine, Crash::PowerLoss));
         cluster.repeat_set_up(leader, 1..7);
-        cluster.set_message_filter(None);
+        // The view lasts until the leader could be ready.
+        cluster.drop_messages(|_, _, message| matches!(message, PeerMessage::Suspect(_)));
         cluster.start_replica(leader);
+        cluster.run_for(3 * SECOND);
+        cluster.set_message_filter(None);
         wait_for_ready_replicas(&mut cluster, &[leader]);
         cluster.end_faults();
         cluster.verify_promises();

@@ -128,7 +128,7 @@ pub enum ConfigError {
     },
     #[error("injected_delay_us={0} exceeds the limit of {MAX_INJECTED_DELAY:?}")]
     InjectedDelay(u64),
-    #[error("key file {} does not hold the key that the genesis file or an epoch proof lists for replica {index}; a newly admitted key needs a running peer, which supplies its proof", path.display())]
+    #[error("key file {} does not hold the key that the genesis file or an epoch proof lists for replica {index}; a newly admitted key needs its proof, from a running peer at a configured address or from a present epochs.json beside the keys", path.display())]
     KeyMismatch { path: PathBuf, index: ReplicaIndex },
     #[error(transparent)]
     KeyFile(io::Error),
@@ -211,7 +211,11 @@ impl ReplicaConfig {
 
     /// Checks `replicas` and `blocked_peers` for the network of `committee`.
     pub(crate) fn check_peers(&self, committee: &Committee) -> Result<(), ConfigError> {
-        let replica_count = committee.get_replica_count();
+        // No proposal may make an unchanged file invalid, so `blocked_peers` need only fit the largest epoch.
+        let counts = committee
+            .list_committees()
+            .map(Committee::get_replica_count);
+        let replica_count = counts.max().unwrap_or_default();
         let expected_count = committee
             .find_committee(Epoch(0))
             .map_or(replica_count, Committee::get_replica_count);

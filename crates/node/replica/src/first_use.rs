@@ -18,7 +18,7 @@ use crate::{ReplicaConfig, ReplicaError, ReplicaKeys, open_data_directory};
 /// On a status connection, this byte and a [`PeerMessage::FirstUseClaim`] ask for an `Option<FirstUse>`, which is `None`
 /// until the witness has synced it.
 const CLAIM_TAG: u8 = 32;
-const CLAIM_TIMEOUT: Duration = Duration::from_secs(5);
+const CLAIM_TIMEOUT: Duration = Duration::from_secs(10);
 const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 

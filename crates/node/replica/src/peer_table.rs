@@ -1,5 +1,7 @@
 //! The keys and addresses of the replicas, which change with the epoch and with the configuration file.
 
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::atomic::{AtomicU16, AtomicU32, Ordering};
 
 use heronfield_membership::{Location, resolve_locations};
@@ -15,6 +17,8 @@ pub(crate) struct PeerTable {
     own_index: AtomicU16,
     /// As the configuration file lists them now.
     pub configured_locations: RwLock<Vec<Location>>,
+    /// Where each peer has last said that it listens. They serve only to fetch epoch proofs.
+    pub hinted_addresses: RwLock<BTreeMap<ReplicaIndex, SocketAddr>>,
 }
 
 impl PeerTable {
@@ -24,6 +28,7 @@ impl PeerTable {
             own_index: own_index.0.into(),
             committee: committee.into(),
             configured_locations: locations.into(),
+            hinted_addresses: RwLock::default(),
         }
     }
 
@@ -50,6 +55,21 @@ impl PeerTable {
     /// Returns where each replica of `committee` is.
     pub fn list_locations(&self, committee: &Committee) -> Vec<Location> {
         resolve_locations(committee, &self.configured_locations.read())
+    }
+
+    /// Returns the configured locations, and then the hinted ones.
+    pub fn list_proof_sources(&self) -> Vec<Location> {
+        let mut locations = self.configured_locations.read().clone();
+        locations.extend(
+            self.hinted_addresses
+                .read()
+                .values()
+                .map(|address| Location {
+                    address: address.to_string(),
+                    ..Location::default()
+                }),
+        );
+        locations
     }
 
     /// Returns the index of the present voter or observer with `tls_key`.

@@ -53,6 +53,8 @@ pub struct FollowerStage {
     /// The voter and the id of each unanswered poll or request for a proof. Other answers cost no verification.
     awaited: BTreeSet<(ReplicaIndex, u64)>,
     demoted_until: BTreeMap<ReplicaIndex, Duration>,
+    /// When each voter has last answered. One that is silent for a timeout is polled, but not asked for blocks.
+    answered_at: BTreeMap<ReplicaIndex, Duration>,
     poll_count: usize,
     next_poll: Duration,
     next_request_id: u64,
@@ -68,6 +70,7 @@ impl FollowerStage {
             failure: None,
             awaited: BTreeSet::new(),
             demoted_until: BTreeMap::new(),
+            answered_at: BTreeMap::new(),
             poll_count: 0,
             next_poll: Duration::ZERO,
             next_request_id: PROOF_REQUEST_ID + 1,
@@ -107,6 +110,7 @@ impl FollowerStage {
         now: Duration,
         actions: &mut Vec<StateAction>,
     ) -> Option<()> {
+        self.answered_at.insert(sender, now);
         if request_id > PROOF_REQUEST_ID {
             let span = self
                 .spans
@@ -170,7 +174,7 @@ impl FollowerStage {
         let (timeout, replica_count) = (self.get_timeout(), committee.get_replica_count());
         let unfinished = self.spans.iter_mut().filter(|span| !span.is_complete());
         for span in unfinished.take(MAX_ACTIVE_SPAN_COUNT) {
-            if let Some(voter) = span.take_overdue_voter(now) {
+            if let Some(voter) = span.take_overdue_voter(now, timeout) {
                 self.demoted_until
                     .insert(voter, now + timeout * DEMOTION_FACTOR);
             }
@@ -188,11 +192,32 @@ impl FollowerStage {
                     (self.next_request_id + u64::from(voter.0)) % replica_count as u64,
                 )
             };
-            let Some(voter) = span.list_untried_voters(committee).min_by_key(get_rank) else {
+            let is_reachable = |voter: &ReplicaIndex| {
+                self.answered_at
+                    .get(voter)
+                    .is_some_and(|&time| now < time + timeout)
+            };
+            let voter = span
+                .list_untried_voters(committee)
+                .filter(is_reachable)
+                .min_by_key(get_rank);
+            // The other voters have one more request timeout to answer a poll.
+            let is_exhausted = voter.is_none()
+                && now >= span.get_request_time() + self.context.config.request_timeout;
+            let refusal_count = span.get_refusal_count();
+            if committee.is_quorum(refusal_count)
+                || is_exhausted && committee.is_weak_quorum(refusal_count)
+            {
                 self.failure = Some(FetchFailure::Unavailable);
                 return;
+            }
+            if is_exhausted {
+                span.clear_attempts();
+            }
+            let Some(voter) = voter else {
+                continue;
             };
-            span.record_request(voter, self.next_request_id, now + timeout);
+            span.record_request(voter, self.next_request_id, now);
             actions.push(build_request(voter, self.next_request_id, request));
             self.next_request_id += 1;
         }

@@ -12,12 +12,14 @@ use heronfield_state_files::epochs::{read_committee, store_committee};
 use heronfield_storage::FileSystem;
 
 use super::ordering_loop::OrderingCommand;
+use super::port_hints::send_hints;
 use super::router::Router;
 use crate::{ConfigError, ReplicaConfig, ReplicaError, ReplicaKeys};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The peers' proofs are compared with this replica's at the first poll, and then at one in this many.
 const POLLS_PER_SEARCH: u64 = 300;
+const POLLS_PER_HINT: u64 = 5;
 /// How long a start waits for a peer with the proofs that the voting record needs.
 const MISSING_PROOF_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -120,12 +122,14 @@ pub(super) fn start_proof_polling(
             false => connected_count < committee.get_quorum_peer_count(),
         };
         if phase == Phase::NoCommits || phase != Phase::Retired && is_isolated {
-            let locations = peers.configured_locations.read().clone();
-            let newest = fetch_committee(&committee, &locations, &tls_key);
+            let newest = fetch_committee(&committee, &peers.list_proof_sources(), &tls_key);
             router
                 .upgrade()?
                 .ordering_loop
                 .send_command(OrderingCommand::Committee(newest));
+        }
+        if !is_isolated && poll_number.is_multiple_of(POLLS_PER_HINT) {
+            send_hints(&status, &peers, &tls_key);
         }
         let locations = peers.configured_locations.read().clone();
         if poll_number.is_multiple_of(POLLS_PER_SEARCH)

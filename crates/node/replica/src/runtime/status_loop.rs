@@ -12,6 +12,7 @@ use heronfield_transport::{CloseReason, ConnectionId, Connections, Handler, Peer
 use super::announcer::Announcer;
 use super::filtered_io::FilteredIo;
 use super::ordering_loop::OrderingCommand;
+use super::port_hints::decode_hint;
 use super::router::Router;
 use crate::Endpoint;
 use crate::first_use::decode_claim;
@@ -82,6 +83,18 @@ impl Handler for StatusLoop {
     }
 
     fn handle_frame(&mut self, connections: &mut Connections, id: ConnectionId, frame: &[u8]) {
+        if let Some(port) = decode_hint(frame)
+            && let Some(peer) = connections.get_peer(id)
+            && let Some(index) = self.router.find_replica(&PublicKey(peer.public_key))
+            && let Some(mut address) = connections.get_remote_address(id)
+        {
+            address.set_port(port);
+            self.router
+                .peers
+                .hinted_addresses
+                .write()
+                .insert(index, address);
+        }
         let status = self.router.status.get_status();
         let answer = answer_question(frame, &self.router.peers.get_committee(), &status)
             .or_else(|| self.answer_claim(frame, connections.get_peer(id)?));

@@ -15,7 +15,6 @@ use crate::recent_blocks::count_block_bytes;
 struct PendingRequest {
     voter: ReplicaIndex,
     request_id: u64,
-    deadline: Duration,
 }
 
 /// See the module documentation.
@@ -27,6 +26,7 @@ pub struct Span {
     /// The height and the digest of the newest block that is missing.
     next: (Height, Digest),
     request: Option<PendingRequest>,
+    requested_at: Duration,
     /// The voters that have been asked for `next`.
     tried_voters: BTreeSet<ReplicaIndex>,
     /// How many of those have answered that they lack it.
@@ -47,6 +47,7 @@ impl Span {
             byte_count: size_of::<Self>(),
             next: (last.height, last.digest),
             request: None,
+            requested_at: discovered_at,
             tried_voters: BTreeSet::new(),
             refusal_count: 0,
         }
@@ -74,30 +75,30 @@ impl Span {
         })
     }
 
-    /// Returns the voters that may still supply the next block. There are none once a quorum lacks it, or once all have
-    /// been asked and an honest one lacks it. After mere timeouts all are asked again.
-    pub fn list_untried_voters(
-        &mut self,
-        committee: &Committee,
-    ) -> impl Iterator<Item = ReplicaIndex> {
-        if self.tried_voters.len() >= committee.get_replica_count()
-            && !committee.is_weak_quorum(self.refusal_count)
-        {
-            (self.tried_voters, self.refusal_count) = Default::default();
-        }
-        let is_available = !committee.is_quorum(self.refusal_count);
-        committee
-            .list_replicas()
-            .filter(move |voter| is_available && !self.tried_voters.contains(voter))
+    /// Returns the voters that have not been asked for the next block.
+    pub fn list_untried_voters(&self, committee: &Committee) -> impl Iterator<Item = ReplicaIndex> {
+        let voters = committee.list_replicas();
+        voters.filter(|voter| !self.tried_voters.contains(voter))
     }
 
-    pub fn record_request(&mut self, voter: ReplicaIndex, request_id: u64, deadline: Duration) {
+    pub fn get_refusal_count(&self) -> usize {
+        self.refusal_count
+    }
+
+    /// Returns when the last voter was asked, or else when the certificate was discovered.
+    pub fn get_request_time(&self) -> Duration {
+        self.requested_at
+    }
+
+    /// Lets all voters be asked again.
+    pub fn clear_attempts(&mut self) {
+        (self.tried_voters, self.refusal_count) = Default::default();
+    }
+
+    pub fn record_request(&mut self, voter: ReplicaIndex, request_id: u64, now: Duration) {
+        self.requested_at = now;
         self.tried_voters.insert(voter);
-        self.request = Some(PendingRequest {
-            voter,
-            request_id,
-            deadline,
-        });
+        self.request = Some(PendingRequest { voter, request_id });
     }
 
     pub fn is_awaiting(&self, sender: ReplicaIndex, request_id: u64) -> bool {
@@ -107,10 +108,10 @@ impl Span {
     }
 
     /// Abandons the request if it is overdue, and returns its voter.
-    pub fn take_overdue_voter(&mut self, now: Duration) -> Option<ReplicaIndex> {
+    pub fn take_overdue_voter(&mut self, now: Duration, timeout: Duration) -> Option<ReplicaIndex> {
         Some(
             self.request
-                .take_if(|request| request.deadline <= now)?
+                .take_if(|_| self.requested_at + timeout <= now)?
                 .voter,
         )
     }
@@ -141,7 +142,7 @@ impl Span {
             };
             self.byte_count += count_block_bytes(&block);
             self.run.blocks.push(block);
-            (self.tried_voters, self.refusal_count) = Default::default();
+            self.clear_attempts();
         }
         self.next.0 < first_height
     }

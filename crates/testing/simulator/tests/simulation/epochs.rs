@@ -240,6 +240,37 @@ fn follow_without_a_state_transfer_while_each_checkpoint_interval_exceeds_the_re
     cluster.verify_promises();
 }
 
+/// The restarted voters have no recent blocks.
+#[test]
+fn transfer_the_state_as_an_observer_without_waiting_for_dead_voters() {
+    let (mut cluster, observer) = (start_observers_with(Settings::new(4), None), 4);
+    for machine in cluster.list_spares() {
+        cluster.crash_replica(machine, Crash::Kill);
+    }
+    cluster.run_for(3 * SECOND);
+    (2..4).for_each(|machine| cluster.crash_replica(machine, Crash::Kill));
+    cluster.restart_replicas(0..2, Crash::Kill);
+    cluster.run_for(SECOND);
+    cluster.start_replica(observer);
+    let started_at = cluster.get_time();
+    cluster.wait_for_path("state_synchronization", 1);
+    let duration = cluster.get_time() - started_at;
+    assert!(duration < 3 * SECOND / 2, "duration={duration:?}");
+}
+
+/// The ledger cannot know which voters run, so it enacts a change that is submitted without the check of the next voters.
+#[test]
+#[should_panic(expected = "CommitStall")]
+fn keep_committing_after_a_change_that_is_submitted_after_a_voter_has_failed() {
+    let mut cluster = start_cluster_with(Settings::new(4), 1);
+    cluster.crash_replica(2, Crash::Kill);
+    cluster.propose_replacement(3, &build_key(1));
+    cluster.wait_until(|cluster| cluster.get_epoch(3) == Epoch(1));
+    cluster.run_for(SECOND);
+    cluster.check_commits_resume();
+    cluster.assert_no_violations();
+}
+
 #[test]
 fn follow_and_promote_without_a_state_transfer_while_a_voter_falsifies_its_answers() {
     let mut cluster = start_observers(ByzantineBehavior::BadState);

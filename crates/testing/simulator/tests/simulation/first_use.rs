@@ -73,7 +73,9 @@ fn stop_commits_when_three_new_voters_repeat_their_set_up() {
             cluster.repeat_set_up(machine, 0..4);
         }
         hide_from_new_voters(&mut cluster, 0..2);
-        (0..2).for_each(|machine| cluster.set_stage_latency(machine, StageId::Server, 10_000 * SECOND));
+        (0..2).for_each(|machine| {
+            cluster.set_stage_latency(machine, StageId::Server, 10_000 * SECOND)
+        });
         NEW_MACHINES
             .into_iter()
             .for_each(|machine| cluster.start_replica(machine));
@@ -98,7 +100,8 @@ fn sign_no_second_block_as_a_leader_that_has_repeated_its_set_up() {
         cluster.drop_messages(move |sender, receiver, message| {
             let is_vote =
                 message.get_statement().is_some() || matches!(message, PeerMessage::Proposal(_));
-            sender == 0 && !matches!(message, PeerMessage::Epoch(_)) || sender == leader && receiver != 0 && is_vote
+            sender == 0 && !matches!(message, PeerMessage::Epoch(_))
+                || sender == leader && receiver != 0 && is_vote
         });
         cluster.start_successor(leader, key, keeps_disk);
         wait_for_ready_replicas(&mut cluster, &[leader]);
@@ -110,7 +113,9 @@ fn sign_no_second_block_as_a_leader_that_has_repeated_its_set_up() {
             });
         }
         cluster.wait_for_path("proposal", 1);
-        [0, leader].into_iter().for_each(|machine| cluster.crash_replica(machine, Crash::PowerLoss));
+        [0, leader]
+            .into_iter()
+            .for_each(|machine| cluster.crash_replica(machine, Crash::PowerLoss));
         cluster.repeat_set_up(leader, 1..7);
         // The view lasts until the leader could be ready.
         cluster.drop_messages(|_, _, message| matches!(message, PeerMessage::Suspect(_)));

@@ -11,7 +11,7 @@ use std::process::Command;
 use std::{env, fs};
 
 use heronfield_protocol::status::Phase;
-use heronfield_protocol::{Epoch, Genesis, ResultCode};
+use heronfield_protocol::{Epoch, Genesis, ReplicaIndex, ResultCode};
 use heronfield_replica::ReplicaConfig;
 use pollster::block_on;
 use serde_json::Value;
@@ -462,6 +462,17 @@ fn grow_to_ten_replicas_shrink_to_seven_and_move_one_under_load() {
     network.enact_section("Remove three replicas", "0 1 2 3 4 5 6", "EPOCH=1");
     network.wait_for_epoch(2, 0..7);
     assert_eq!(network.cluster.fetch_report().replicas.len(), 7);
+    let mut config =
+        ReplicaConfig::read_file(&network.cluster.directory.get_replica_config_path(0)).unwrap();
+    let genesis = Genesis::read_file(&config.genesis_file).unwrap();
+    for (index, is_valid) in [(9, true), (10, false)] {
+        config.blocked_peers = [ReplicaIndex(index)].into();
+        assert_eq!(
+            config.load_keys(&genesis).is_ok(),
+            is_valid,
+            "index={index}"
+        );
+    }
 
     network.write_descriptor("replica-3", 3);
     let address = network.format_address(53);

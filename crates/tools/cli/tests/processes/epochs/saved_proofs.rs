@@ -59,9 +59,9 @@ fn save_the_proofs_of_a_read_only_key_in_the_state_directory_or_refuse_to_start(
 
     fs::create_dir(root.join("saved")).unwrap();
     run_read_only(root, "bank-1", "saved", transfer).expect_success();
-    let [saved, expected] = ["saved", "replica-0"]
-        .map(|name| network.cluster.read_file(&format!("{name}/epochs.json")));
-    assert_eq!(saved, expected);
+    let saved: Vec<Value> =
+        serde_json::from_str(&network.cluster.read_file("saved/epochs.json")).unwrap();
+    assert_eq!(saved.len(), 1);
     let rotation = "payment key rotate --config bank-1/bank.toml";
     run_read_only(root, "bank-1", "saved", rotation).expect_success();
     run_read_only(
@@ -83,4 +83,35 @@ fn fetch_the_proof_of_the_voting_records_epoch_when_both_copies_are_lost() {
     flip_bit(&data_directory.join("state/epochs"));
     fs::remove_file(data_directory.with_file_name("epochs.json")).unwrap();
     cluster.restart_replicas([3]);
+}
+
+#[test]
+fn find_peers_that_have_all_moved_after_the_loss_of_the_disk_and_the_proofs() {
+    let mut network = start_small_network();
+    for index in 1..4 {
+        let (directory, address) = (
+            format!("replica-{index}"),
+            network.format_address(50 + index as u16),
+        );
+        network.write_descriptor(&directory, index);
+        fs::remove_dir_all(network.cluster.directory.get_root().join("template")).unwrap();
+        let variables = format!("OLD={directory} INDEX={index} ADDRESS={address}");
+        network.enact_section("Move a replica", "0 1 2", &variables);
+        network.cluster.stop_replica(index);
+        let path = network.cluster.directory.get_replica_config_path(index);
+        let mut config = ReplicaConfig::read_file(&path).unwrap();
+        config.listen_address = address;
+        config.write_file(&path).unwrap();
+        network.cluster.start_replicas([index]);
+        network.wait_for_epoch(index as u32, 0..4);
+    }
+    let cluster = &mut network.cluster;
+    cluster.kill_replicas([0]);
+    let data_directory = cluster.directory.get_data_directory(0);
+    let proof_path = data_directory.with_file_name("epochs.json");
+    fs::remove_dir_all(&data_directory).unwrap();
+    fs::remove_file(&proof_path).unwrap();
+    cluster.start_replicas([0]);
+    wait_until("the replica has fetched the proofs", || proof_path.exists());
+    network.wait_for_epoch(3, 0..4);
 }

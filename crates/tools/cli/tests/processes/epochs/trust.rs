@@ -2,7 +2,7 @@
 
 use heronfield_membership::read_saved_committee;
 use heronfield_protocol::{
-    ApprovedProposal, Committee, Compact, EpochProof, OperationId, ReplicaIndex, SigningKey,
+    ApprovedProposal, Committee, Compact, EpochProof, OperationId, SigningKey,
 };
 use rustix::fs::{Mode, OFlags, open};
 

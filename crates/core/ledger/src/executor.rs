@@ -262,7 +262,8 @@ impl Executor {
         let expiry_start = expiry::ExpiryClock::before_block(&self.tables, context);
         let mut recorder = Recorder::new(self, context.timestamp, &plan);
         if let Some(reset_number) = context.reset_number {
-            reset::record_reset(&mut recorder, reset_number, reset_requests)?;
+            let rules = context.rules.get_switches();
+            reset::record_reset(&mut recorder, reset_number, reset_requests, rules)?;
         }
         expiry::expire_holds_and_keys(&mut recorder)?;
         queue::advance_queue_time(&mut recorder)?;

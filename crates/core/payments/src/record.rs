@@ -105,6 +105,12 @@ pub enum Event<'a> {
     ViewReset(u32),
     /// That reset imposes a restriction of the history that it has dropped.
     Restricted(Box<ImposedRestriction>),
+    /// That reset may have dropped writes up to this time. See [`Restriction::EndAuthorizations`](crate::Restriction).
+    AuthorizationsEnded(Timestamp),
+    /// That reset repeats a release of this bank's holds. Their ends follow.
+    HoldsExpired(BankId),
+    /// That reset revokes a key that only the dropped history has added, so that nobody adds it again.
+    UnknownKeyRevoked(PublicKey),
     /// An offer is no longer pending, or a transfer no longer queued.
     PaymentEnded(Box<PaymentEndEvent>),
     /// A controller's restriction of these directions has lapsed.
@@ -135,6 +141,9 @@ implement_compact_enum!(<'a> Event<'a> {
     14 => AuthorizationsExpired(bank_id),
     20 => ViewReset(reset_number),
     21 => Restricted(restriction),
+    22 => AuthorizationsEnded(reported_at),
+    23 => HoldsExpired(bank_id),
+    24 => UnknownKeyRevoked(public_key),
     40 => PaymentEnded(ended),
     41 => Link(link_id),
     80 => RestrictionLapsed(restriction),

@@ -6,7 +6,9 @@ use heronfield_primitives::compact::{
 };
 use heronfield_primitives::{BankId, PublicKey, Timestamp};
 
-use crate::{AccountId, BankRestriction, Command, Currency, GovernanceAction, OperationId};
+use crate::{
+    AccountId, BankRestriction, Command, Currency, GovernanceAction, OperationId, RuleSwitches,
+};
 
 /// The most restrictions of one reset. They fit in one request.
 pub const MAX_RESTRICTION_COUNT: usize = 8000;
@@ -54,12 +56,12 @@ impl Compact<'_> for ResetList {
 }
 
 /// The part of a write that withdraws a permission. It never grants one or moves money, and it has no
-/// effect if its key, bank or account does not exist, or belongs to the operators or to another bank.
+/// effect if its bank or account does not exist, or belongs to the operators or to another bank.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
 #[allow(missing_docs)]
 pub enum Restriction {
-    /// Ends a valid key for good.
+    /// Ends a key for good. Before rules 5, only a valid one.
     RevokeKey {
         public_key: PublicKey,
     },
@@ -100,6 +102,15 @@ pub enum Restriction {
         directions: BankRestriction,
         is_confirmed: bool,
     },
+    /// Makes the holds and the queued transfers of a bank expire.
+    ReleaseHolds {
+        bank_id: BankId,
+    },
+    /// Stands for the withdrawals that no disk has. All queued transfers, offers and consents expire, and so does each
+    /// proposal from before `reported_at` that [may grant a permission](GovernanceAction::may_grant_permission).
+    EndAuthorizations {
+        reported_at: Timestamp,
+    },
 }
 
 implement_compact_enum!(<'a> Restriction {
@@ -110,10 +121,44 @@ implement_compact_enum!(<'a> Restriction {
     4 => LimitCredit { account_id, minor_units },
     5 => RetireKey { bank_id, public_key, expires_at },
     6 => BlockAccount { bank_id, account_id, is_debit_blocked, is_credit_blocked },
+    7 => ReleaseHolds { bank_id },
+    8 => EndAuthorizations { reported_at },
     80 => RestrictBank { directions, is_confirmed },
 });
 
+impl GovernanceAction {
+    /// Returns whether the action may add a key of a bank or a delegate, or lift a [`Restriction`].
+    pub fn may_grant_permission(&self) -> bool {
+        match *self {
+            Self::AdmitBank { .. }
+            | Self::ReplaceKeys { .. }
+            | Self::Delegate(_)
+            | Self::SetQuotas { .. }
+            | Self::SetCreditLimit(_) => true,
+            Self::SetSuspended { is_suspended, .. } => !is_suspended,
+            Self::SetRestriction(directions) => !(directions.has_debits && directions.has_credits),
+            Self::RevokeKey(_)
+            | Self::ReleaseHolds(_)
+            | Self::AddCurrency(_)
+            | Self::Fund(_)
+            | Self::Defund(_)
+            | Self::SetDirectoryEntry(_)
+            | Self::ImportIds(_)
+            | Self::ChangeReplicas(_) => false,
+        }
+    }
+}
+
 impl Restriction {
+    /// Returns whether a reset under `rules` can impose this.
+    pub fn is_supported_by(self, rules: RuleSwitches) -> bool {
+        rules.ends_dropped_authorizations
+            || !matches!(
+                self,
+                Self::ReleaseHolds { .. } | Self::EndAuthorizations { .. }
+            )
+    }
+
     /// Returns what `command` withdraws if `bank_id` sends it at the block time `timestamp`.
     pub fn from_command(
         bank_id: BankId,
@@ -185,8 +230,8 @@ impl Restriction {
             GovernanceAction::Delegate(delegation) => Some(Self::RevokeAllKeys {
                 bank_id: delegation.delegate_id,
             }),
+            GovernanceAction::ReleaseHolds(bank_id) => Some(Self::ReleaseHolds { bank_id }),
             GovernanceAction::AdmitBank { .. }
-            | GovernanceAction::ReleaseHolds(_)
             | GovernanceAction::AddCurrency(_)
             | GovernanceAction::Fund(_)
             | GovernanceAction::Defund(_)
@@ -231,5 +276,6 @@ pub struct ImposedRestriction {
 
 implement_compact_struct!(<'a> ImposedRestriction { bank_id, restriction, proposal_id, currency });
 
-/// The payload of the request in a reset's block. A reset without restrictions has no request.
-pub type ResetPayload = BoundedList<CarriedRestriction, MAX_RESTRICTION_COUNT>;
+/// The payload of the request in a reset's block, with room for [`Restriction::EndAuthorizations`]. A reset without
+/// restrictions has no request.
+pub type ResetPayload = BoundedList<CarriedRestriction, { MAX_RESTRICTION_COUNT + 1 }>;

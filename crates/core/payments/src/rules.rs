@@ -94,6 +94,8 @@ pub struct RuleSwitches {
     pub charges_old_pages_by_size: bool,
     /// The block of a view reset records the reset, and imposes the restrictions that it carries.
     pub records_resets: bool,
+    /// A lossy view reset ends every standing authorization, repeats a release of holds, and revokes unknown keys too.
+    pub ends_dropped_authorizations: bool,
     /// An operation on a hold that has ended says how it ended, instead of `unknown_hold`.
     pub reports_hold_ends: bool,
     /// `FindBank` does not resolve another bank's account.
@@ -200,6 +202,7 @@ impl RulesVersion {
             limits_request_copies: self >= Self::V3,
             charges_old_pages_by_size: self >= Self::V3,
             records_resets: self >= Self::V4,
+            ends_dropped_authorizations: self >= Self::V5,
             reports_hold_ends: self >= Self::V4,
             hides_account_owners: self >= Self::V4,
             records_confirmed_time: self >= Self::V4,

@@ -23,6 +23,11 @@ impl LedgerState {
     ) -> Verdict {
         self.check_approvals(cluster_id, write, governance)?;
         require_condition(self.calendar_time <= governance.expires_at, ProposalExpired)?;
+        let is_current = write.created_at >= self.min_grant_time;
+        require_condition(
+            is_current || !governance.action.may_grant_permission(),
+            ProposalExpired,
+        )?;
         self.execute_action(governance.action)
     }
 

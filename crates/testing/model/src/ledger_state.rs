@@ -62,6 +62,8 @@ pub struct LedgerState {
     pub imported_segment: Option<u64>,
     /// From rules version 3, these leave their banks' lists.
     pub revoked_keys: BTreeSet<PublicKey>,
+    /// A proposal from before this time, that of the last lossy view reset, grants no permission.
+    pub min_grant_time: Timestamp,
     pub currencies: BTreeSet<Currency>,
     pub replicas: Replicas,
     /// Those of the current request's key.

@@ -1,6 +1,6 @@
 //! View resets, and the restrictions that they carry.
 
-use heronfield_protocol::{BankId, CarriedRestriction, Restriction, Timestamp};
+use heronfield_protocol::{BankId, CarriedRestriction, Restriction, RulesVersion, Timestamp};
 
 use crate::Model;
 use crate::ledger_state::LedgerState;
@@ -31,7 +31,21 @@ impl LedgerState {
     /// Returns `None` if `restriction` applies to nothing.
     fn impose_restriction(&mut self, restriction: Restriction) -> Option<()> {
         match restriction {
-            Restriction::RevokeKey { public_key } => self.revoke_key(public_key).ok()?,
+            Restriction::RevokeKey { public_key } => {
+                if self.rules >= RulesVersion::V5 && self.find_permissions(public_key).is_none() {
+                    self.revoked_keys.insert(public_key);
+                }
+                self.revoke_any_key(public_key).ok()?
+            }
+            Restriction::ReleaseHolds { .. } | Restriction::EndAuthorizations { .. }
+                if self.rules < RulesVersion::V5 => {}
+            Restriction::ReleaseHolds { bank_id } => self.release_holds(bank_id).ok()?,
+            Restriction::EndAuthorizations { reported_at } => {
+                self.min_grant_time = self.min_grant_time.max(reported_at);
+                for bank_id in Vec::from_iter(self.banks.keys().copied()) {
+                    self.expire_authorizations(bank_id);
+                }
+            }
             Restriction::RevokeAllKeys { bank_id } => {
                 let bank = self
                     .banks

@@ -167,6 +167,9 @@ impl FeedSubject {
             }
             Restriction::RevokeAllKeys { .. } => "revoke_all_keys",
             Restriction::SuspendBank { .. } => "suspend_bank",
+            Restriction::ReleaseHolds { .. } | Restriction::EndAuthorizations { .. } => {
+                "release_holds"
+            }
             Restriction::LimitQuotas {
                 bank_id,
                 account_quota,

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use heronfield_protocol::record::RecordHeader;
-use heronfield_protocol::{Compact, Event, ResetPayload};
+use heronfield_protocol::{Compact, Event, ResetPayload, RuleSwitches};
 
 use super::RequestContent;
 use super::recorder::Recorder;
@@ -14,6 +14,7 @@ pub(super) fn record_reset(
     recorder: &mut Recorder<'_>,
     reset_number: u32,
     requests: &[RequestContent<'_>],
+    rules: RuleSwitches,
 ) -> Result<(), ApplyError> {
     let resets = recorder.get_tables().list_resets().resets;
     // Only the first block of a reset's view is approved. A faulty report could add more to a later plan.
@@ -37,9 +38,9 @@ pub(super) fn record_reset(
             if carried
                 .proposal_id
                 .is_none_or(|id| !decided_ids.contains(&id))
-                && let Some(imposed) = recorder.get_tables().resolve_restriction(*carried)
+                && let Some(event) = recorder.get_tables().build_reset_event(*carried, rules)
             {
-                recorder.record_event(Event::Restricted(Box::new(imposed)))?;
+                recorder.record_event(event)?;
             }
         }
     }

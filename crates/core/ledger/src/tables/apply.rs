@@ -184,6 +184,9 @@ impl Tables {
                 Ok(())
             }
             Event::Restricted(ref imposed) => self.apply_restriction(imposed.restriction),
+            Event::AuthorizationsEnded(reported_at) => self.end_authorizations(reported_at),
+            Event::HoldsExpired(bank_id) => self.release_holds(bank_id),
+            Event::UnknownKeyRevoked(public_key) => self.revoke_unknown_key(public_key),
             Event::HorizonAdvanced { bank_id, horizon } => {
                 let bank = self.get_bank_mut(bank_id)?;
                 bank.min_created_at = bank.min_created_at.max(horizon.0.saturating_add(1));

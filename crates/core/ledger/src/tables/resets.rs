@@ -2,8 +2,8 @@
 
 use heronfield_protocol::reset::{ImposedRestriction, KeyPrefix};
 use heronfield_protocol::{
-    BankId, BankName, CarriedRestriction, DelegateRole, PublicKey, RecordedReset, ResetList,
-    Restriction, Role,
+    BankId, BankName, CarriedRestriction, DelegateRole, Event, PublicKey, RecordedReset, ResetList,
+    Restriction, Role, RuleSwitches, Timestamp,
 };
 
 use super::rows::{KeyRow, ResetRow};
@@ -31,11 +31,58 @@ impl Tables {
         });
     }
 
-    /// Combines `carried` with the present limits and blocks. Returns `None` if it applies to nothing.
-    pub(crate) fn resolve_restriction(
+    /// Returns whether a reset may have dropped a write that was created at `created_at`.
+    pub(crate) fn precedes_lossy_reset(&self, created_at: Timestamp) -> bool {
+        let mut rows = self.resets.iterate_rows();
+        rows.any(|(_, row)| created_at.0 < row.reported_at)
+    }
+
+    /// Applies [`Event::AuthorizationsEnded`], which follows the record of its reset.
+    pub(super) fn end_authorizations(&mut self, reported_at: Timestamp) -> Result<(), ApplyError> {
+        if let Some((row_index, _)) = self.resets.iterate_rows().last() {
+            self.resets.get_row_mut(row_index).reported_at = reported_at.0;
+        }
+        let bank_ids = self.banks.iterate_rows().map(|(_, bank)| bank.bank_id);
+        Vec::from_iter(bank_ids)
+            .into_iter()
+            .try_for_each(|bank_id| self.expire_authorizations(BankId(bank_id)))
+    }
+
+    /// The key's bank may be unknown too, so its row is one of the operators' ended keys.
+    pub(super) fn revoke_unknown_key(&mut self, public_key: PublicKey) -> Result<(), ApplyError> {
+        self.insert_key(self.locate_bank(BankId::OPERATORS)?, public_key)?;
+        self.mark_key_revoked(public_key)?;
+        self.limit_key(public_key, KeyRow::ENDED)
+    }
+
+    /// Returns the event that imposes `carried`, or `None` if it applies to nothing. The events of rules 5 are in no
+    /// feed, which shows the resulting ends instead, so that a bank's program of release 0.4 decodes all of it.
+    pub(crate) fn build_reset_event(
         &self,
         carried: CarriedRestriction,
-    ) -> Option<ImposedRestriction> {
+        rules: RuleSwitches,
+    ) -> Option<Event<'static>> {
+        match carried.restriction {
+            restriction if !restriction.is_supported_by(rules) => return None,
+            Restriction::EndAuthorizations { reported_at } => {
+                return Some(Event::AuthorizationsEnded(reported_at));
+            }
+            Restriction::ReleaseHolds { bank_id } => return Some(Event::HoldsExpired(bank_id)),
+            Restriction::RevokeKey { public_key } => match self.find_key(public_key) {
+                None if rules.ends_dropped_authorizations => {
+                    return Some(Event::UnknownKeyRevoked(public_key));
+                }
+                Some((_, key)) if key.is_valid() || rules.revokes_ended_keys => {}
+                _ => return None,
+            },
+            _ => {}
+        }
+        let imposed = self.resolve_restriction(carried)?;
+        Some(Event::Restricted(Box::new(imposed)))
+    }
+
+    /// Combines `carried` with the present limits and blocks. Returns `None` if it applies to nothing.
+    fn resolve_restriction(&self, carried: CarriedRestriction) -> Option<ImposedRestriction> {
         let (mut restriction, mut currency) = (carried.restriction, None);
         let bank = self.get_bank(self.find_restricted_bank(restriction)?);
         if carried
@@ -75,6 +122,8 @@ impl Tables {
             | Restriction::RevokeAllKeys { .. }
             | Restriction::SuspendBank { .. }
             | Restriction::RestrictBank { .. }
+            | Restriction::ReleaseHolds { .. }
+            | Restriction::EndAuthorizations { .. }
             | Restriction::RetireKey { .. } => {}
         }
         Some(ImposedRestriction {
@@ -173,21 +222,24 @@ impl Tables {
                 account.is_debit_blocked = u8::from(is_debit_blocked);
                 account.is_credit_blocked = u8::from(is_credit_blocked);
             }
+            // These have events of their own.
+            Restriction::ReleaseHolds { .. } | Restriction::EndAuthorizations { .. } => {}
         }
         Ok(())
     }
 
     /// Returns the row index of the member that `restriction` applies to, or `None` if it has no effect.
     fn find_restricted_bank(&self, restriction: Restriction) -> Option<u32> {
-        let find_key_owner = |public_key| {
+        let find_key_owner = |public_key, includes_ended: bool| {
             let (_, key) = self
                 .find_key(public_key)
-                .filter(|(_, key)| key.is_valid())?;
+                .filter(|(_, key)| includes_ended || key.is_valid())?;
             Some(BankId(self.get_bank(key.bank_index).bank_id))
         };
         let find_account_owner = |account_id| Some(self.get_account(account_id)?.0);
         let bank_id = match restriction {
-            Restriction::RevokeKey { public_key } => find_key_owner(public_key),
+            Restriction::RevokeKey { public_key } => find_key_owner(public_key, true),
+            Restriction::ReleaseHolds { .. } | Restriction::EndAuthorizations { .. } => None,
             Restriction::RevokeAllKeys { bank_id }
             | Restriction::SuspendBank { bank_id }
             | Restriction::LimitQuotas { bank_id, .. } => Some(bank_id),
@@ -199,7 +251,7 @@ impl Tables {
                 bank_id,
                 public_key,
                 ..
-            } => find_key_owner(public_key).filter(|&owner_id| owner_id == bank_id),
+            } => find_key_owner(public_key, false).filter(|&owner_id| owner_id == bank_id),
             Restriction::BlockAccount {
                 bank_id,
                 account_id,

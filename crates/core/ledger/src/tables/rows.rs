@@ -184,7 +184,10 @@ pub(crate) struct IssuanceRow {
 pub(crate) struct ResetRow {
     pub record_index: u64,
     pub reset_number: u32,
-    pub reserved: [u8; 20],
+    pub padding: [u8; 4],
+    /// The time of its [`AuthorizationsEnded`](heronfield_protocol::Event::AuthorizationsEnded), or 0.
+    pub reported_at: u64,
+    pub reserved: [u8; 8],
 }
 
 /// The fields of [`ConfirmedTime`](heronfield_protocol::ConfirmedTime).

@@ -22,12 +22,26 @@ pub fn execute_reset(ledger: &mut TestLedger, reset_number: u32, carried: &[Carr
     );
 }
 
+/// Executes a reset that carries only `restriction`.
+pub fn impose_restriction(ledger: &mut TestLedger, restriction: Restriction) {
+    let carried = CarriedRestriction {
+        restriction,
+        proposal_id: None,
+        signer: None,
+    };
+    execute_reset(ledger, 1, &[carried]);
+}
+
 fn generate_restriction(workload: &mut Workload, now: Timestamp) -> CarriedRestriction {
     let random = &mut workload.random;
     let bank_id = BankId(random.random_range(0..=BANK_COUNT + 1));
     let public_key = get_bank_key(random.random_range(0..=BANK_COUNT + 1));
     let account_id = AccountId(random.random_range(0..=ACCOUNT_COUNT));
-    let restriction = match random.random_range(0..14) {
+    let restriction = match random.random_range(0..18) {
+        16.. => Restriction::EndAuthorizations {
+            reported_at: Timestamp(now.0 + random.random_range(0..10_000)),
+        },
+        14.. => Restriction::ReleaseHolds { bank_id },
         12.. => Restriction::RestrictBank {
             directions: BankRestriction {
                 bank_id,
@@ -134,4 +148,41 @@ fn record_no_reset_under_rules_version_3() {
     let mut ledger = TestLedger::new(Parameters::default());
     (ledger.rules, ledger.reset_number) = (RulesVersion::V3, Some(1));
     assert_eq!(ledger.try_execute_block(&[]).unwrap().record_count, 0);
+}
+
+#[test]
+fn refuse_a_revoked_key_that_only_the_dropped_history_has_added() {
+    for (rules, expected) in [
+        (RulesVersion::V4, ResultCode::Ok),
+        (RulesVersion::V5, ResultCode::KeyInUse),
+    ] {
+        let (mut ledger, public_key) = (TestLedger::default(), get_bank_key(60));
+        ledger.rules = rules;
+        impose_restriction(&mut ledger, Restriction::RevokeKey { public_key });
+        ledger.restart_executor(1);
+        let bank_id = BankId(60);
+        let admission = GovernanceAction::AdmitBank {
+            bank_id,
+            public_key,
+        };
+        ledger.expect_governance([(admission, expected)]);
+    }
+}
+
+#[test]
+fn lift_no_restriction_with_approvals_from_before_a_lossy_reset() {
+    let mut ledger = TestLedger::default();
+    let build_action = |is_suspended| GovernanceAction::SetSuspended {
+        bank_id: BankId(1),
+        is_suspended,
+    };
+    let [suspension, lifting] =
+        [true, false].map(|value| ledger.build_proposal(build_action(value)));
+    let reported_at = Timestamp(lifting.created_at.0 + 1);
+    impose_restriction(&mut ledger, Restriction::EndAuthorizations { reported_at });
+    ledger.restart_executor(1);
+    let results = [suspension, lifting]
+        .map(|proposal| ledger.submit_write(0, &approve_proposal(&proposal)).result);
+    assert_eq!(results, [ResultCode::Ok, ResultCode::ProposalExpired]);
+    ledger.expect_governance([(build_action(false), ResultCode::Ok)]);
 }

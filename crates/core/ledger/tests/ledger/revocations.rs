@@ -8,7 +8,7 @@ use crate::harness::*;
 use crate::holds::{build_group, build_leg, create_consent_hold, create_hold};
 use crate::payments::{start_answering_ledger, submit_offer};
 use crate::queue::build_queueing;
-use crate::resets::execute_reset;
+use crate::resets::impose_restriction;
 
 const REVOCATIONS: [fn() -> GovernanceAction; 2] = [
     || GovernanceAction::RevokeKey(get_bank_key(1)),
@@ -93,15 +93,49 @@ fn settle_nothing_of_a_key_whose_revocation_a_view_reset_repeats() {
     ] {
         let mut ledger = start_answering_ledger();
         let [acceptance, group] = authorize_debits(&mut ledger);
-        let carried = CarriedRestriction {
-            restriction,
-            proposal_id: None,
-            signer: None,
-        };
-        execute_reset(&mut ledger, 1, &[carried]);
+        impose_restriction(&mut ledger, restriction);
         ledger.expect_results([(2, acceptance, PaymentExpired), (2, group, ConsentMissing)]);
         expect_no_debit(ledger);
     }
+}
+
+#[test]
+fn settle_nothing_of_a_retired_key_whose_revocation_a_view_reset_repeats() {
+    let (mut ledger, public_key) = (start_answering_ledger(), get_bank_key(1));
+    let [acceptance, group] = authorize_debits(&mut ledger);
+    let restriction = Restriction::RetireKey {
+        bank_id: BankId(1),
+        public_key,
+        expires_at: Timestamp(0),
+    };
+    impose_restriction(&mut ledger, restriction);
+    let carried = CarriedRestriction {
+        restriction: Restriction::RevokeKey { public_key },
+        proposal_id: None,
+        signer: None,
+    };
+    crate::resets::execute_reset(&mut ledger, 2, &[carried]);
+    ledger.expect_results([(2, acceptance, PaymentExpired), (2, group, ConsentMissing)]);
+    expect_no_debit(ledger);
+}
+
+#[test]
+fn settle_no_offer_consent_or_queued_transfer_after_a_lossy_view_reset() {
+    let mut ledger = start_answering_ledger();
+    let [acceptance, group] = authorize_debits(&mut ledger);
+    let reported_at = ledger.now;
+    impose_restriction(&mut ledger, Restriction::EndAuthorizations { reported_at });
+    ledger.expect_results([(2, acceptance, PaymentExpired), (2, group, ConsentMissing)]);
+    expect_no_debit(ledger);
+}
+
+#[test]
+fn repeat_a_release_of_holds_in_a_view_reset() {
+    let (mut ledger, bank_id) = (TestLedger::default(), BankId(1));
+    create_hold(&mut ledger, 40);
+    let release = Restriction::from_action(GovernanceAction::ReleaseHolds(bank_id));
+    impose_restriction(&mut ledger, release.unwrap());
+    assert_eq!(ledger.get_account(1).held.0, 0);
 }
 
 #[test]

@@ -25,8 +25,11 @@ impl<'a> Decider<'a> {
     }
 
     pub(super) fn decide_proposal(&self, proposal: &Proposal) -> Verdict<Acceptance<'static>> {
+        // A dropped history may have enacted it, and then withdrawn the permission.
+        let is_outdated = proposal.action.may_grant_permission()
+            && self.tables.precedes_lossy_reset(proposal.created_at);
         require_condition(
-            self.calendar_time <= proposal.expires_at,
+            self.calendar_time <= proposal.expires_at && !is_outdated,
             ResultCode::ProposalExpired,
         )?;
         let bank_id = match proposal.action {

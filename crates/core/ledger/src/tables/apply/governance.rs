@@ -55,13 +55,15 @@ impl Tables {
             GovernanceAction::SetRestriction(restriction) => {
                 self.replace_restriction(restriction)?
             }
-            GovernanceAction::ReleaseHolds(bank_id) => {
-                self.expire_bank_holds(bank_id, false, |_| true);
-                self.expire_bank_queue(bank_id)?;
-            }
+            GovernanceAction::ReleaseHolds(bank_id) => self.release_holds(bank_id)?,
             GovernanceAction::ChangeReplicas(change) => self.replace_operator_keys(&change)?,
         }
         Ok(())
+    }
+
+    pub(in crate::tables) fn release_holds(&mut self, bank_id: BankId) -> Result<(), ApplyError> {
+        self.expire_bank_holds(bank_id, false, |_| true);
+        self.expire_bank_queue(bank_id)
     }
 
     /// The records before this one have marked the keys of the leaving operators as revoked.

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use futures_executor::block_on;
 use futures_timer::Delay;
 use futures_util::future::{FutureExt, select};
+use heronfield_client::payments::{NewPayment, PaymentError};
 use heronfield_client::{
     Client, ClientError, ConfigError, Limits, OutcomeUnknown, QueryError, WriteId,
 };
@@ -444,5 +445,44 @@ fn sign_no_write_that_outlives_the_bounded_validity_of_its_call() {
     assert!(
         expires_at <= max_expiry.0,
         "expires_at={expires_at} max_expiry={max_expiry:?}"
+    );
+}
+
+#[test]
+fn let_no_setting_outlive_its_call_although_the_bank_clock_is_ahead() {
+    let ledger_time =
+        heronfield_protocol::Timestamp::read_clock().saturating_sub(Duration::from_secs(1));
+    let cluster =
+        MockCluster::start_replicas([LimitsExpiry(ledger_time, Limits::default().timeout); 7]);
+    let client = Client::connect_bank(&cluster.config).unwrap();
+    let mode = heronfield_protocol::ReceivingMode::Automatic;
+    assert_eq!(block_on(client.set_receiving_mode(mode)), Ok(()));
+}
+
+#[test]
+fn report_no_refusal_for_a_read_that_follows_an_executed_payment() {
+    let cluster = MockCluster::start_replicas([QueuesWritesAndRefusesReads; 7]);
+    let client = Client::connect_bank(&cluster.config).unwrap();
+    let transfer = Transfer {
+        debit_account: AccountId(1),
+        credit_account: AccountId(2),
+        amount: Amount(1),
+        currency: None,
+        reference: Reference::default(),
+    };
+    let payment = NewPayment::new(
+        WriteId::generate_unique(),
+        transfer,
+        heronfield_protocol::BankId(2),
+    );
+    let result = block_on(client.send_payment(payment));
+    assert!(
+        matches!(
+            result,
+            Err(PaymentError::Call(ClientError::OutcomeUnknown(
+                OutcomeUnknown::Timeout { .. }
+            )))
+        ),
+        "result={result:?}"
     );
 }

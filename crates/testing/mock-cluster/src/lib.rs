@@ -94,6 +94,8 @@ pub enum Behavior {
     SendsReceiptOfReset(u32),
     /// Has no write, and a calendar time that is this far behind the bank's clock.
     LagsBy(Duration),
+    /// Has this block time, and answers `too_new` to a write whose request expires more than this much later.
+    LimitsExpiry(Timestamp, Duration),
 }
 
 const DAY_US: u64 = 24 * 3600 * 1_000_000;
@@ -212,6 +214,13 @@ impl MockReplica {
                     && let Detail::Page(page) = &mut outcome.detail
                 {
                     page.entries = Default::default();
+                }
+                return outcome;
+            }
+            (Behavior::LimitsExpiry(timestamp, _), &Operation::Query(query)) => {
+                let mut outcome = answer_archive_query(query);
+                if let Detail::Range(range) = &mut outcome.detail {
+                    range.timestamp = timestamp;
                 }
                 return outcome;
             }
@@ -386,6 +395,12 @@ impl Handler for MockReplica {
                 if operation.get_min_rules() > heronfield_protocol::RulesVersion::V3 =>
             {
                 Some(ResultCode::Malformed)
+            }
+            Behavior::LimitsExpiry(time, lifetime)
+                if matches!(operation, Operation::Write(_))
+                    && request.get_header().expires_at > time.saturating_add(lifetime) =>
+            {
+                Some(ResultCode::TooNew)
             }
             Behavior::RefusesRequestOfAccount1
                 if *operation == Operation::GetAccount(AccountId(1)) =>

@@ -1,10 +1,12 @@
 //! Corrects the result of a write whose queued transfer or hold the ledger no longer has in its state.
 
 use futures_util::future::BoxFuture;
-use heronfield_protocol::{Command, Operation, PaymentEnd, PaymentKey, PaymentState, ResultCode};
+use heronfield_protocol::{
+    Command, Detail, Operation, Outcome, PaymentEnd, PaymentKey, PaymentState, ResultCode,
+};
 
 use super::{PaymentError, convert_read_error};
-use crate::{CallResult, Client, get_result_code};
+use crate::{CallResult, Client, OutcomeUnknown, get_result_code};
 
 /// Returns the result of cancelling a transfer in `state`.
 fn get_cancellation_result(state: PaymentState) -> ResultCode {
@@ -22,9 +24,15 @@ fn get_cancellation_result(state: PaymentState) -> ResultCode {
     end.to_result()
 }
 
+/// Returns whether `lookup` has found a write that created a hold before the write at `sequence`.
+fn is_earlier_hold(lookup: &Outcome, sequence: u64) -> bool {
+    lookup.result == ResultCode::Ok
+        && matches!(&lookup.detail, Detail::StoredWrite(write) if write.held_transfer.is_some() && write.sequence < sequence)
+}
+
 impl Client {
     /// Replaces `unknown_payment` among `answers` with how the transfer has ended, and `unknown_hold` with `too_old` if
-    /// the ledger may have forgotten how the hold has. The box keeps the look-ups out of the future of every call.
+    /// the hold may have ended before the retained history. The box keeps the look-ups out of the future of every call.
     pub(crate) fn resolve_unknown_targets<'a>(
         &'a self,
         operations: &'a [Operation<'_>],
@@ -49,11 +57,8 @@ impl Client {
                     ));
                 }
                 (Some(ResultCode::UnknownHold), command) => {
-                    holds.extend(
-                        command
-                            .get_hold_id()
-                            .map(|id| (Operation::GetHold(id), answer)),
-                    );
+                    let hold_id = command.get_hold_id();
+                    holds.extend(hold_id.map(|id| (self.build_lookup(id, None), answer)));
                 }
                 _ => {}
             }
@@ -76,15 +81,15 @@ impl Client {
                 }
             }
             let (lookups, answers): (Vec<_>, Vec<_>) = holds.into_iter().unzip();
-            for (lookup, answer) in self
-                .build_reader()
-                .execute_lookups(&lookups)
-                .await
-                .into_iter()
-                .zip(answers)
-            {
-                if let Err(error) = lookup {
-                    *answer = Err(error.mark_as_sent());
+            let creations = self.execute_batch(&lookups).await;
+            for (creation, answer) in creations.into_iter().zip(answers) {
+                match (creation, &answer) {
+                    (Ok(creation), Ok(outcome))
+                        if !is_earlier_hold(&creation, outcome.sequence) => {}
+                    (Ok(_), _) => {
+                        *answer = Err(OutcomeUnknown::Indeterminate(ResultCode::TooOld).into())
+                    }
+                    (Err(error), _) => *answer = Err(error.mark_as_sent()),
                 }
             }
         }))

@@ -195,6 +195,7 @@ async fn admit_request(
     let (contents, mut permit) = admission.budget.read_body(body, max_bytes).await?;
     if is_write {
         caller.authorize_path(parts.uri.path())?;
+        caller.authorize_id(parts.uri.path(), &contents)?;
         caller.log_write(parts.uri.path(), &contents);
     }
     if parts.uri.path() == super::iso20022::PATH {

@@ -10,6 +10,14 @@ use super::problem::Problem;
 use super::tokens::Caller;
 use super::values::Id;
 
+/// The ids in the body of a write.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Identity {
+    id: Option<Id>,
+    transfers: Vec<Identity>,
+}
+
 /// Returns the roles of a POST to `path`, whose parameters may be placeholders. A path that is not
 /// listed needs all.
 fn get_required_roles(path: &str) -> Roles {
@@ -38,6 +46,24 @@ impl Caller {
         self.require_roles(get_required_roles(path), path)
     }
 
+    /// Fails if a write to an account, whose id the caller chooses in `body`, could take the id of a payment that the
+    /// token may not send. It is the rule of [`Roles::permits_id`].
+    pub(super) fn authorize_id(&self, path: &str, body: &[u8]) -> Result<(), Problem> {
+        if self.roles.includes_roles(Role::Pay) || !path.starts_with("/v1/accounts") {
+            return Ok(());
+        }
+        match serde_json::from_slice(body) {
+            Ok(Identity {
+                id: Some(Id(id)), ..
+            }) if id.get_created_at().is_none() => {
+                let detail =
+                    format!("nothing was sent: id {id} is no UUIDv7, so it needs the role pay");
+                Err(Problem::new(StatusCode::FORBIDDEN, "missing_role", detail))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Fails unless the token may send every message of `document`.
     pub(super) fn authorize_document(&self, document: &Document) -> Result<(), Problem> {
         let transactions = document.transactions.iter();
@@ -64,12 +90,6 @@ impl Caller {
 
     /// Logs a POST of a named token. It precedes the write, so that no disconnection can omit it.
     pub(super) fn log_write(&self, path: &str, body: &[u8]) {
-        #[derive(Default, Deserialize)]
-        #[serde(default)]
-        struct Identity {
-            id: Option<Id>,
-            transfers: Vec<Identity>,
-        }
         if let Some(token) = self.name.as_deref() {
             let Identity { id, transfers } = serde_json::from_slice(body).unwrap_or_default();
             let ids = id

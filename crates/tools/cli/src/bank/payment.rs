@@ -3,8 +3,8 @@
 use anyhow::{Context, Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, Subcommand};
-use heronfield_client::Client;
 use heronfield_client::payments::{NewNotice, PaymentError, ReturnOptions};
+use heronfield_client::{Client, WriteId};
 use heronfield_console::parsers::parse_id;
 use heronfield_console::{Output, UnknownOutcome};
 use heronfield_gateway::http::{PaymentStatus, PaymentView};
@@ -126,6 +126,9 @@ pub struct ReceivingArguments {
     #[arg(value_parser = PossibleValuesParser::new(ReceivingMode::ALL.map(ReceivingMode::as_str))
         .try_map(|name| ReceivingMode::ALL.into_iter().find(|mode| mode.as_str() == name).ok_or("unknown mode")))]
     mode: Option<ReceivingMode>,
+    /// A UUIDv7; all commands with it together take effect at most once, even if one is interrupted
+    #[arg(long, value_name = "UUID", requires = "mode")]
+    id: Option<OperationId>,
     #[command(flatten)]
     connection: ConnectionOptions,
 }
@@ -146,17 +149,23 @@ impl PaymentCommand {
             Self::RefuseRecall(arguments) => {
                 send_notice(&arguments, NoticeKind::RecallRefused, output)
             }
-            Self::Receiving(ReceivingArguments { mode, connection }) => {
-                run_call(&connection, async |client| {
-                    if let Some(mode) = mode {
-                        client.set_receiving_mode(mode).await?;
-                    }
-                    let receiver = client
-                        .get_receiver(BankName::Id(client.get_bank_id()))
-                        .await?;
-                    output.print_fields(&json!({ "mode": receiver.mode.as_str(), "encryption_key": receiver.encryption_key }))
-                })
-            }
+            Self::Receiving(ReceivingArguments {
+                mode,
+                id,
+                connection,
+            }) => run_call(&connection, async |client| {
+                if let Some(mode) = mode {
+                    let write_id = id.map_or(Ok(WriteId::generate_unique()), |id| {
+                        WriteId::from_parts(id, None)
+                    });
+                    let write_id = write_id.ok().context("--id must be a UUIDv7")?;
+                    client.set_receiving_mode_once(write_id, mode).await?;
+                }
+                let receiver = client
+                    .get_receiver(BankName::Id(client.get_bank_id()))
+                    .await?;
+                output.print_fields(&json!({ "mode": receiver.mode.as_str(), "encryption_key": receiver.encryption_key }))
+            }),
             Self::Key(command) => command.run_command(output),
         }
     }

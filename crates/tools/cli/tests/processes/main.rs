@@ -24,6 +24,7 @@ mod monitoring;
 mod payments;
 mod permissions;
 mod reachability;
+mod returns;
 mod runtime;
 mod sdk_calls;
 mod sdk_queries;

@@ -227,6 +227,12 @@ fn enforce_log_and_reload_named_tokens() {
         endings.sort_unstable();
         assert_eq!(endings, expected);
     }
+    // The token is `administer`, which must not take the id of a payment.
+    let uetr = json!({ "id": "8a562c67-ca16-48ba-b074-65581be6f011", "created_at": "2027-01-01T00:00:00Z" });
+    assert_eq!(
+        gateway.post_json("/v1/accounts/1/close", &uetr).1["code"],
+        "missing_role"
+    );
     let payment = IsoPayment::FIRST;
     assert_eq!(
         post_document(&gateway, &tokens[1], &payment.format_payment()).0,

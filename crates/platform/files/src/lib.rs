@@ -4,6 +4,7 @@
 
 mod descriptor;
 mod output_file;
+mod owner;
 mod permissions;
 mod state_directory;
 mod sync;

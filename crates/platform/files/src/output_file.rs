@@ -58,7 +58,14 @@ impl OutputFile {
             .tempfile_in(get_parent(&path))?
             .into_parts();
         let masked_mode = file.metadata()?.permissions().mode() & mode;
-        initialize_entry(&file, &path, masked_mode | PRIVATE_FILE_MODE);
+        // Whoever has read a public file can read its replacement, whatever its owner.
+        let replaced = path.metadata().ok().filter(|_| access == Access::Private);
+        initialize_entry(
+            &file,
+            &path,
+            masked_mode | PRIVATE_FILE_MODE,
+            replaced.as_ref(),
+        )?;
         Ok(Self {
             file,
             path,

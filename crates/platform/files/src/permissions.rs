@@ -1,17 +1,15 @@
-//! Modes and owners.
-//!
-//! What root creates in another user's private directory belongs to that user, so a command run
-//! with `sudo` leaves nothing that the service cannot open.
+//! Private files and directories.
 
 use std::fs::{self, DirBuilder, File, Metadata, OpenOptions, Permissions};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
 
 use rustix::fs::OFlags;
 use tempfile::TempDir;
 
 use crate::get_parent;
+use crate::owner::{STICKY_BIT, assign_owner, copy_owner, is_root};
 use crate::sync::sync_parent;
 
 pub(crate) const PRIVATE_FILE_MODE: u32 = 0o600;
@@ -29,7 +27,7 @@ pub fn build_private_options() -> OpenOptions {
 pub fn create_private_file(path: &Path) -> io::Result<File> {
     let mut options = build_private_options();
     let file = options.read(true).write(true).create_new(true).open(path)?;
-    initialize_entry(&file, path, PRIVATE_FILE_MODE);
+    initialize_entry(&file, path, PRIVATE_FILE_MODE, None)?;
     Ok(file)
 }
 
@@ -39,7 +37,7 @@ pub fn create_private_directory(path: &Path) -> io::Result<()> {
         Err(_) if path.is_dir() => return Ok(()),
         result => result?,
     }
-    initialize_entry(&open_entry(path)?, path, PRIVATE_DIRECTORY_MODE);
+    initialize_entry(&open_entry(path)?, path, PRIVATE_DIRECTORY_MODE, None)?;
     Ok(())
 }
 
@@ -63,7 +61,7 @@ pub fn create_temporary_directory(parent: &Path, prefix: &str) -> io::Result<Tem
         .permissions(Permissions::from_mode(PRIVATE_DIRECTORY_MODE))
         .tempdir_in(parent)?;
     let path = directory.path();
-    initialize_entry(&open_entry(path)?, path, PRIVATE_DIRECTORY_MODE);
+    initialize_entry(&open_entry(path)?, path, PRIVATE_DIRECTORY_MODE, None)?;
     Ok(directory)
 }
 
@@ -72,7 +70,7 @@ pub fn create_temporary_directory(parent: &Path, prefix: &str) -> io::Result<Tem
 /// It skips a directory that is private already, and one with the sticky bit, which users share.
 pub fn restrict_directory(path: &Path) -> io::Result<()> {
     let mode = path.metadata()?.mode();
-    if mode & GROUP_AND_OTHER_BITS == 0 || mode & 0o1000 != 0 {
+    if mode & GROUP_AND_OTHER_BITS == 0 || mode & STICKY_BIT != 0 {
         return Ok(());
     }
     fs::set_permissions(path, Permissions::from_mode(PRIVATE_DIRECTORY_MODE))?;
@@ -111,36 +109,34 @@ fn set_private_file_modes(path: &Path, is_selected: impl Fn(&str) -> bool) -> io
     Ok(())
 }
 
-/// As root, gives root's empty directory `path` to the owner of the file `reference_path`.
+/// As root, gives the empty directory `path` to the owner of the file `reference_path`, if it has the
+/// owner that root's creation leaves.
 pub fn transfer_empty_directory(path: &Path, reference_path: &Path) -> io::Result<()> {
     let metadata = path.symlink_metadata()?;
     let is_empty =
         fs::read_dir(path)?.all(|entry| entry.is_ok_and(|entry| entry.file_name() == "lost+found"));
-    if is_root() && metadata.is_dir() && metadata.uid() == 0 && is_empty {
-        copy_owner(&reference_path.metadata()?, &open_entry(path)?)?;
+    if is_root() && metadata.is_dir() && is_empty {
+        let (reference, parent) = (reference_path.metadata()?, get_parent(path).metadata()?);
+        if metadata.uid() == 0 || (metadata.uid() == parent.uid() && reference.uid() != 0) {
+            copy_owner(&reference, &open_entry(path)?)?;
+        }
     }
     Ok(())
 }
 
-/// Sets the exact `mode` and the owner of `entry`, which was just created at `path`.
-pub(crate) fn initialize_entry(entry: &File, path: &Path, mode: u32) {
-    // Both calls fail on a file system without modes or owners, where they are not needed. The
-    // entry was created with at most `mode`, so a failure exposes nothing.
-    let _ = entry.set_permissions(Permissions::from_mode(mode));
-    if is_root()
-        && let Ok(parent) = get_parent(path).metadata()
-        && parent.mode() & GROUP_AND_OTHER_BITS == 0
-    {
-        let _ = copy_owner(&parent, entry);
-    }
-}
-
-fn copy_owner(source: &Metadata, entry: &File) -> io::Result<()> {
-    fchown(entry, Some(source.uid()), Some(source.gid()))
-}
-
-fn is_root() -> bool {
-    rustix::process::geteuid().is_root()
+/// Sets the exact `mode` and the owner of `entry`, which was just created for `path`, in place of the
+/// private file `replaced`.
+pub(crate) fn initialize_entry(
+    entry: &File,
+    path: &Path,
+    mode: u32,
+    replaced: Option<&Metadata>,
+) -> io::Result<()> {
+    let group_bits = assign_owner(entry, path, replaced)?;
+    // This fails on a file system without modes, where it is not needed. The entry was created with at
+    // most `mode`, so a failure exposes nothing.
+    let _ = entry.set_permissions(Permissions::from_mode(mode | group_bits));
+    Ok(())
 }
 
 /// Refuses a symbolic link, with which a directory's owner could redirect a change made by root.

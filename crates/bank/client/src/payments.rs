@@ -49,7 +49,7 @@ pub use keyring::Keyring;
 pub use lookup::get_end_result;
 pub use notices::{NewNotice, NoticeOutcome};
 pub use originals::{LinkedPayment, Original, get_linked_payment};
-pub use reader::PaymentRecord;
+pub use reader::{FeedEntry, PaymentRecord};
 pub use returns::{ReturnOptions, ReturnOutcome};
 pub(crate) use sender_budget::SenderBudgets;
 

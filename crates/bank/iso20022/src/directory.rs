@@ -12,7 +12,6 @@ use heronfield_protocol::{
 use super::Action;
 use super::document::{Document, Instruction};
 use super::incoming::LOOKUP_CURRENCY;
-use super::party::Agent;
 
 /// How long an entry is used without reading it again, which saves a payment one commit latency.
 const CACHE_LIFETIME: Duration = Duration::from_secs(10);
@@ -134,12 +133,8 @@ pub(super) fn list_keys(document: &Document) -> BTreeSet<(BankName, Currency)> {
             );
         }
     }
-    let agents = document.actions.iter().flat_map(Action::list_agents);
-    keys.extend(
-        agents
-            .flat_map(Agent::list_names)
-            .map(|name| (name, LOOKUP_CURRENCY)),
-    );
+    let names = document.actions.iter().flat_map(Action::list_names);
+    keys.extend(names.map(|name| (name, LOOKUP_CURRENCY)));
     keys
 }
 

@@ -8,7 +8,7 @@ use heronfield_formats::identity::{derive_end_to_end_id, derive_id};
 use heronfield_protocol::{OperationId, Timestamp};
 use heronfield_submission::MAX_TRANSFER_COUNT;
 
-use super::actions::{Action, read_actions};
+use super::actions::{Action, check_unique_actions, read_actions};
 use super::conditions::{Condition, read_processing_time};
 use super::envelope::{MessageReader, get_message_type};
 use super::fields::Fields;
@@ -109,6 +109,7 @@ pub fn read_document(
         }
     }
     check_unique_ids(&document.transactions)?;
+    check_unique_actions(&document.actions)?;
     Ok(document)
 }
 

@@ -5,6 +5,7 @@
 
 use std::collections::HashMap;
 
+use heronfield_client::payments::PaymentError;
 use heronfield_client::{CallResult, Client, QueryError};
 use heronfield_protocol::record::RecordedWrite;
 use heronfield_protocol::{
@@ -17,19 +18,22 @@ use super::fields::Fields;
 use super::offers::treat_as_settled;
 use super::origin::{AgentKey, Origin};
 use super::party::{Agent, find_agent};
+use super::resolver::{
+    Candidate, Comparison, Naming, Requirement, Resolution, read_missing_evidence,
+};
 use super::shared_ids::derive_agent_id;
 use super::{Instruction, IsoError, OriginalTerms, Transaction, TransactionStatus};
 
 /// The directory identifies a member under any currency, and a request need not state one.
 pub(super) const LOOKUP_CURRENCY: Currency = Currency::EUR;
 
-/// The agents that a pacs.028 names.
+/// The agents that a message about an earlier payment names.
 #[derive(Debug)]
 pub(super) struct RequestAgents {
     instructing: Option<Agent>,
     instructed: Option<Agent>,
-    debtor: Option<Agent>,
-    creditor: Option<Agent>,
+    pub(super) debtor: Option<Agent>,
+    pub(super) creditor: Option<Agent>,
 }
 
 impl RequestAgents {
@@ -99,34 +103,63 @@ fn is_own_payment(terms: &OriginalTerms, answer: &CallResult, directory: &BankDi
 struct IncomingRequest<'a> {
     index: usize,
     transaction: &'a Transaction,
-    terms: &'a OriginalTerms,
+    naming: Naming<'a>,
     sender_id: Option<BankId>,
+    /// The first two payments that fit, and the status of the first.
+    matches: Vec<Candidate>,
+    status: Option<TransactionStatus>,
 }
 
 impl IncomingRequest<'_> {
-    /// Returns the status of `recorded` if all that the request states is true of it.
-    fn confirm_payment(&self, recorded: &RecordedWrite<'_>) -> Option<TransactionStatus> {
-        let mut answer = Ok(recorded.answer_lookup(recorded.sequence));
-        let key = PaymentKey {
-            debit_bank_id: recorded.write.bank_id,
-            id: recorded.write.id,
-        };
-        let offer = treat_as_settled(&mut answer).then_some(key);
-        let (write, references) = (get_stored_write(&answer)?, &self.transaction.references);
-        let is_match = self.sender_id.is_none_or(|id| id == recorded.write.bank_id)
-            && self.terms.matches_transfer(write.transfer.as_ref()?)
-            && !self
-                .terms
-                .has_other_date(self.transaction.created_at, write)
-            && self
-                .terms
-                .find_unconfirmed_element(references, write, write)
-                .is_none();
-        is_match.then(|| TransactionStatus {
-            offer,
-            ..TransactionStatus::from_answer(&answer)
-        })
+    /// Returns whether no later record can change the answer. Another member may send the same payment, and a text id
+    /// may be used again after the id window.
+    fn is_resolved(&self) -> bool {
+        let (agents, transaction) = (&self.naming.terms.agents, self.transaction);
+        let sender_id = self
+            .sender_id
+            .or(find_member(&agents.debtor, self.naming.directory));
+        match &self.matches[..] {
+            [] => false,
+            [payment] => {
+                sender_id == Some(payment.key.debit_bank_id)
+                    && (!transaction.has_hashed_id() || transaction.created_at.0 > 0)
+            }
+            _ => true,
+        }
     }
+
+    fn build_status(&self) -> Option<TransactionStatus> {
+        match self
+            .naming
+            .resolve_payment(&self.matches, Requirement::Confirmation)
+        {
+            Resolution::One(_) => self.status.clone(),
+            Resolution::None(_) => None,
+            Resolution::Ambiguous => Some(TransactionStatus::from_ambiguity(
+                None,
+                "several received payments fit; state the sending member in InstgAgt, and OrgnlCreDtTm",
+            )),
+        }
+    }
+}
+
+/// Returns `recorded` with its status, if it is a payment.
+fn build_candidate(recorded: &RecordedWrite<'_>) -> Option<(Candidate, TransactionStatus)> {
+    let mut answer = Ok(recorded.answer_lookup(recorded.sequence));
+    let key = PaymentKey {
+        debit_bank_id: recorded.write.bank_id,
+        id: recorded.write.id,
+    };
+    let offer = treat_as_settled(&mut answer).then_some(key);
+    let write = get_stored_write(&answer).filter(|write| write.transfer.is_some())?;
+    let status = TransactionStatus {
+        offer,
+        ..TransactionStatus::from_answer(&answer)
+    };
+    Some((
+        Candidate::new(key, write.clone(), recorded.write.counterparty_id),
+        status,
+    ))
 }
 
 /// Replaces the answer and the status of each request for another bank's payment.
@@ -163,60 +196,70 @@ pub(super) async fn answer_incoming_requests(
             (is_identified && may_be_received).then_some(IncomingRequest {
                 index,
                 transaction,
-                terms,
+                naming: Naming {
+                    references: &transaction.references,
+                    terms,
+                    directory,
+                },
                 sender_id,
+                matches: Vec::new(),
+                status: None,
             }),
         );
     }
     let timeout = client.get_limits().timeout;
-    let search = tokio::time::timeout(timeout, search_feed(client, &requests, statuses));
-    if let Err(error) = search.await.unwrap_or(Err(QueryError::Timeout(timeout))) {
-        for request in &requests {
-            let status = &mut statuses[request.index];
-            if status.sequence.is_none() {
-                status.reason_code = Some("NARR");
-                status.description =
-                    format!("the search of the feed from OrgnlCreDtTm is incomplete: {error}")
-                        .into();
+    let search = tokio::time::timeout(timeout, search_feed(client, &mut requests));
+    let result = search
+        .await
+        .unwrap_or(Err(QueryError::Timeout(timeout).into()));
+    for request in &requests {
+        let status = &mut statuses[request.index];
+        match (request.build_status(), &result) {
+            (Some(found), _) if result.is_ok() || request.is_resolved() => *status = found,
+            (_, Err(error)) => {
+                *status = TransactionStatus::from_unknown(format!(
+                    "the search of the feed from OrgnlCreDtTm is incomplete: {error}"
+                ))
             }
+            _ => {}
         }
     }
 }
 
 /// Reads the feed from the earliest date of `requests`, or from the oldest retained record if one has no date, and
-/// sets the status of each request whose payment it has.
+/// gives each request the payments that fit it.
 async fn search_feed(
     client: &Client,
-    requests: &[IncomingRequest<'_>],
-    statuses: &mut [TransactionStatus],
-) -> Result<(), QueryError> {
+    requests: &mut [IncomingRequest<'_>],
+) -> Result<(), PaymentError> {
     let dates = requests
         .iter()
         .map(|request| request.transaction.created_at);
     let Some(min_date) = dates.min() else {
         return Ok(());
     };
-    let mut requests_by_id = HashMap::<OperationId, Vec<_>>::new();
-    for request in requests {
+    let mut indexes_by_id = HashMap::<OperationId, Vec<_>>::new();
+    for (index, request) in requests.iter().enumerate() {
         let (id, debtor_key) = (
             request.transaction.id,
-            request.terms.agents.get_debtor_key(),
+            request.naming.terms.agents.get_debtor_key(),
         );
         for id in debtor_key
             .map(|key| derive_agent_id(id, key))
             .into_iter()
             .chain([id])
         {
-            requests_by_id.entry(id).or_default().push(request);
+            indexes_by_id.entry(id).or_default().push(index);
         }
     }
     // The ledger accepts a write that is dated this far ahead of its block.
     let max_lead = client.get_genesis().parameters.get_max_request_lifetime();
     let from = (min_date.0 > 0).then(|| min_date.saturating_sub(max_lead));
     let (range, result) = match client.find_range(None, from, None).await {
-        Err(error @ QueryError::Refused(ResultCode::TooOld | ResultCode::HistoryUnavailable)) => {
-            (client.find_range(None, None, None).await?, Err(error))
-        }
+        Err(error @ QueryError::Refused(ResultCode::TooOld | ResultCode::HistoryUnavailable)) => (
+            client.find_range(None, None, None).await?,
+            Err(error.into()),
+        ),
         range => (range?, Ok(())),
     };
     let mut reader = client.open_page_reader(None, range.start_index..range.end_index);
@@ -227,14 +270,29 @@ async fn search_feed(
         };
         let records = page.entries.iterate_records();
         let writes = records.filter_map(|(index, record)| record.into_recorded_write(index));
+        let mut found = Vec::new();
         for recorded in writes.filter(|recorded| recorded.write.bank_id != client.get_bank_id()) {
-            for request in requests_by_id.get(&recorded.write.id).into_iter().flatten() {
-                if statuses[request.index].sequence.is_none()
-                    && let Some(status) = request.confirm_payment(&recorded)
+            for &index in indexes_by_id.get(&recorded.write.id).into_iter().flatten() {
+                if requests[index]
+                    .sender_id
+                    .is_none_or(|id| id == recorded.write.bank_id)
                 {
-                    statuses[request.index] = status;
-                    remaining_count -= 1;
+                    found.extend(build_candidate(&recorded).map(|entry| (index, entry)));
                 }
+            }
+        }
+        let entries = found
+            .iter_mut()
+            .map(|(index, (candidate, _))| (requests[*index].naming, candidate));
+        read_missing_evidence(client, entries.collect()).await?;
+        for (index, (candidate, status)) in found {
+            let request = &mut requests[index];
+            if !request.is_resolved()
+                && request.naming.compare_payment(&candidate) == Comparison::Confirmed
+            {
+                request.matches.push(candidate);
+                request.status.get_or_insert(status);
+                remaining_count -= usize::from(request.is_resolved());
             }
         }
     }

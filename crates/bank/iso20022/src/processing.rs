@@ -13,9 +13,10 @@ use super::directory::DirectoryCache;
 use super::earlier_releases::EarlierTransfers;
 use super::incoming::answer_incoming_requests;
 use super::offers::{read_offer_states, treat_as_settled};
+use super::outgoing::verify_status_requests;
 use super::passes::{Attempt, SKIPPED, execute_attempts};
 use super::refused_ids::record_refusals;
-use super::reused_ids::{record_reused_ids, verify_status_requests};
+use super::reused_ids::record_reused_ids;
 use super::shared_ids::{prepare_agent_attempts, verify_debtor_agents};
 use super::status::{build_payment_status, build_status};
 use super::{Document, IsoError, Transaction, TransactionStatus};
@@ -110,7 +111,7 @@ pub async fn process_document(
         &mut statuses,
     )
     .await;
-    verify_status_requests(client, transactions, &answers, &mut statuses).await;
+    verify_status_requests(client, &directory, transactions, &answers, &mut statuses).await;
     verify_debtor_agents(client, transactions, &answers, &mut statuses).await;
     read_offer_states(client, &mut statuses).await;
     let report_actions = |count| report_progress(Progress::Submitting(transactions.len() + count));

@@ -33,7 +33,7 @@ pub struct RecordedPayment {
 }
 
 impl RecordedPayment {
-    fn new(record: PaymentRecord, details: Option<DetailsResult>) -> Arc<Self> {
+    pub(super) fn new(record: PaymentRecord, details: Option<DetailsResult>) -> Arc<Self> {
         Arc::new(Self {
             origin: Origin::from_digest(record.terms_digest.as_ref()),
             payment: record.payment,

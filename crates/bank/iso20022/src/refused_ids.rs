@@ -1,6 +1,6 @@
 //! Remembers the payments that were refused under an unused id.
 //!
-//! Another payment may settle under that id later, and a pacs.028 that fits both must not be confirmed.
+//! Another payment may settle under that id later, and a message that fits both names neither.
 //! Each refused payment leaves a marker with its fingerprints, in the first free *slot* of the id.
 
 use heronfield_client::{CallResult, Client};
@@ -10,8 +10,9 @@ use heronfield_protocol::{
 };
 use heronfield_submission::execution::{Marker, get_result_code, get_stored_write, write_markers};
 
-use super::fingerprints::{add_fingerprint, hash_amount};
-use super::{OriginalTerms, Payment, Transaction, TransactionStatus};
+use super::fingerprints::{add_fingerprints, hash_amount};
+use super::resolver::Rival;
+use super::{Payment, Transaction, TransactionStatus};
 
 /// Each status request reads this many markers.
 pub(super) const SLOT_COUNT: usize = 3;
@@ -31,10 +32,10 @@ fn hash_terms(digest: &TermsDigest, amount: Amount, currency: Currency) -> Terms
 }
 
 fn build_marker(id: OperationId, payment: &Payment) -> Marker {
-    let digest = add_fingerprint(
+    let digest = add_fingerprints(
         hash_terms(&payment.terms_digest, payment.amount, payment.currency),
         &payment.terms_digest,
-        hash_amount(payment.amount, payment.currency),
+        &[hash_amount(payment.amount, payment.currency)],
     );
     (id, Some(digest))
 }
@@ -92,16 +93,9 @@ pub(super) async fn record_refusals(
     refusals.into_iter().map(|(index, _)| index).collect()
 }
 
-/// Returns whether `marker` is that of another payment than the settled `write`, and `request` fits it.
-pub(super) fn matches_other_refusal(
-    request: &Transaction,
-    terms: &OriginalTerms,
-    write: &StoredWrite,
-    marker: &StoredWrite,
-) -> bool {
-    let Some(refused) = &marker.terms_digest else {
-        return false;
-    };
+/// Returns the refused payment of `marker`, unless that is the one in `write`.
+pub(super) fn read_refused_rival(write: &StoredWrite, marker: &StoredWrite) -> Option<Rival> {
+    let refused = marker.terms_digest.as_ref()?;
     let settled = write
         .terms_digest
         .as_ref()
@@ -109,14 +103,10 @@ pub(super) fn matches_other_refusal(
         .and_then(|(digest, transfer)| {
             Some(hash_terms(digest, transfer.amount, transfer.currency?))
         });
-    let has_amount = |(amount, currency)| {
-        refused
-            .get_fingerprints()
-            .contains(&hash_amount(amount, currency))
-    };
-    settled.is_none_or(|settled| !settled.has_same_terms(refused))
-        && terms.amount.is_none_or(has_amount)
-        && terms
-            .find_unconfirmed_element(&request.references, write, marker)
-            .is_none()
+    settled
+        .is_none_or(|settled| !settled.has_same_terms(refused))
+        .then(|| Rival {
+            fingerprints: Some(refused.get_fingerprints().to_vec()),
+            is_rejected: false,
+        })
 }

@@ -1,32 +1,40 @@
-//! Decides whether the stored write with an id is the payment that a pacs.028 names.
+//! Remembers the later messages that reuse or repeat the id of a payment.
 //!
-//! The write has the fingerprints of its own message. A later message that reuses or repeats the id
-//! leaves markers, whose ids a request can derive.
+//! The write has the fingerprints of its own message. Each later one leaves markers, whose ids can be derived from a
+//! message that names it.
 
 use std::collections::BTreeSet;
 
-use heronfield_client::{CallResult, Client};
+use heronfield_client::{CallResult, Client, ClientError};
 use heronfield_formats::identity::convert_to_id;
+use heronfield_protocol::operation::Fingerprint;
 use heronfield_protocol::{
-    Amount, Digest, Operation, OperationId, ResultCode, StoredWrite, Timestamp,
+    Amount, Digest, Operation, OperationId, ResultCode, TermsDigest, Timestamp,
 };
 use heronfield_submission::execution::{
     WriteStatus, get_result_code, get_stored_write, write_markers,
 };
 
-use super::refused_ids::{
-    SLOT_COUNT, derive_refusal_id, find_min_payment_date, matches_other_refusal,
+use super::fingerprints::{
+    add_fingerprints, get_element_fingerprints, hash_amount, hash_creation_time,
 };
+use super::refused_ids::{
+    SLOT_COUNT, derive_refusal_id, find_min_payment_date, read_refused_rival,
+};
+use super::resolver::{Candidate, Naming, Rival};
 use super::terms::MICROSECONDS_PER_SECOND;
-use super::{Instruction, OriginalTerms, Transaction, TransactionStatus};
+use super::{Payment, Transaction, TransactionStatus};
 
-/// Returns the id of the marker which says that the message had another payment under a used id.
-fn derive_conflict_id(transaction: &Transaction, end_to_end_id: Option<&str>) -> OperationId {
-    let fields = (
-        transaction.id.0,
-        transaction.get_message_id(),
-        end_to_end_id,
-    );
+/// The look-ups for one message that names a payment.
+const MARKER_COUNT: usize = 4 + SLOT_COUNT;
+
+/// Returns the id of the marker which says that the message `message_id` had another payment under the used `id`.
+fn derive_conflict_id(
+    id: OperationId,
+    message_id: Option<&str>,
+    end_to_end_id: Option<&str>,
+) -> OperationId {
+    let fields = (id.0, message_id, end_to_end_id);
     convert_to_id(Digest::compute_encoded("heronfield/conflict-id", &fields))
 }
 
@@ -40,23 +48,55 @@ fn derive_ambiguity_id(
     convert_to_id(Digest::compute_encoded("heronfield/ambiguity-id", &fields))
 }
 
+/// Returns the id of the marker which says that the marker `conflict_id` stands for more payments than it describes.
+fn derive_overflow_id(conflict_id: OperationId) -> OperationId {
+    convert_to_id(Digest::compute_encoded(
+        "heronfield/overflow-id",
+        &conflict_id.0,
+    ))
+}
+
 /// Returns the id of the marker which says that the message repeated payments, and that all of its
 /// conflicts have markers.
-fn derive_repeat_id(transaction: &Transaction) -> OperationId {
-    let fields = (
-        transaction.get_message_id(),
-        transaction.created_at.0 / MICROSECONDS_PER_SECOND,
-    );
+fn derive_repeat_id(message_id: Option<&str>, created_at: Timestamp) -> OperationId {
+    let fields = (message_id, created_at.0 / MICROSECONDS_PER_SECOND);
     convert_to_id(Digest::compute_encoded("heronfield/repeat-id", &fields))
 }
 
 /// Returns the id of the marker that has the fingerprints of a payment in a message that repeats it.
-fn derive_fingerprints_id(transaction: &Transaction) -> OperationId {
-    let fields = (transaction.id.0, transaction.get_message_id());
+fn derive_fingerprints_id(id: OperationId, message_id: Option<&str>) -> OperationId {
     convert_to_id(Digest::compute_encoded(
         "heronfield/fingerprints-id",
-        &fields,
+        &(id.0, message_id),
     ))
+}
+
+/// Returns the value of a conflict marker's digest. Another payment under that marker's id gets `id_conflict`.
+fn hash_conflict(fingerprints: &[Fingerprint], is_rejected: bool) -> TermsDigest {
+    let status = if is_rejected { "RJCT" } else { "PDNG" };
+    TermsDigest::hash_fields(&[status, &hex::encode(fingerprints.as_flattened())])
+}
+
+pub(super) fn build_conflict_digest(
+    payment: &Payment,
+    created_at: Timestamp,
+    is_rejected: bool,
+) -> TermsDigest {
+    let source = &payment.terms_digest;
+    let others = [
+        hash_amount(payment.amount, payment.currency),
+        hash_creation_time(created_at),
+    ];
+    let digest = hash_conflict(&[source.get_fingerprints(), &others].concat(), is_rejected);
+    add_fingerprints(digest, source, &others)
+}
+
+pub(super) fn read_conflict_digest(digest: &TermsDigest) -> Rival {
+    let fingerprints = digest.get_fingerprints();
+    Rival {
+        fingerprints: Some(fingerprints.to_vec()),
+        is_rejected: digest.has_same_terms(&hash_conflict(fingerprints, true)),
+    }
 }
 
 /// Writes the markers of the payments among `transactions`. A conflict whose marker may be missing
@@ -75,28 +115,37 @@ pub(super) async fn record_reused_ids(
             || unrecorded_indexes.binary_search(&index).is_ok()
     };
     let build_marker = |id| (id, None);
-    let (mut markers, mut repeat_ids) = (Vec::new(), BTreeSet::new());
+    let (mut markers, mut conflict_indexes, mut repeat_ids) =
+        (Vec::new(), Vec::new(), BTreeSet::new());
     for (index, (transaction, status)) in transactions.iter().zip(&*statuses).enumerate() {
         let Some(payment) = transaction.get_payment() else {
             continue;
         };
+        let (id, message_id) = (transaction.id, transaction.get_message_id());
         if is_conflict(index, status) {
-            let end_to_end_ids = [None, transaction.references.end_to_end_id.as_deref()];
-            markers
-                .extend(end_to_end_ids.map(|id| build_marker(derive_conflict_id(transaction, id))));
+            let digest = build_conflict_digest(
+                payment,
+                transaction.created_at,
+                status.status == WriteStatus::Rejected,
+            );
+            let mut add_marker = |id| {
+                conflict_indexes.push(markers.len());
+                markers.push((id, Some(digest.clone())));
+            };
             // A refused announcement shares the UETR of its cover, and is not another payment.
             let is_refused = status.is_refused || payment.get_refusal().is_some();
-            if !is_refused || transaction.references.uetr.is_none() {
-                for amount in [None, Some(payment.amount)] {
-                    let ids =
-                        end_to_end_ids.map(|id| derive_ambiguity_id(transaction.id, id, amount));
-                    markers.extend(ids.map(build_marker));
+            for end_to_end_id in [None, transaction.references.end_to_end_id.as_deref()] {
+                add_marker(derive_conflict_id(id, message_id, end_to_end_id));
+                if !is_refused || transaction.references.uetr.is_none() {
+                    for amount in [None, Some(payment.amount)] {
+                        add_marker(derive_ambiguity_id(id, end_to_end_id, amount));
+                    }
                 }
             }
         } else if status.repeat_of.is_some() {
             let digest = Some(payment.terms_digest.clone());
-            markers.push((derive_fingerprints_id(transaction), digest));
-            repeat_ids.insert(derive_repeat_id(transaction));
+            markers.push((derive_fingerprints_id(id, message_id), digest));
+            repeat_ids.insert(derive_repeat_id(message_id, transaction.created_at));
         }
     }
     if statuses
@@ -105,7 +154,15 @@ pub(super) async fn record_reused_ids(
     {
         markers.extend(repeat_ids.into_iter().map(build_marker));
     }
-    let marker_answers = write_markers(client, &markers, find_min_payment_date(transactions)).await;
+    let min_payment_date = find_min_payment_date(transactions);
+    let mut marker_answers = write_markers(client, &markers, min_payment_date).await;
+    conflict_indexes
+        .retain(|&index| get_result_code(&marker_answers[index]) == Some(ResultCode::IdConflict));
+    let overflow_markers = conflict_indexes
+        .into_iter()
+        .map(|index| build_marker(derive_overflow_id(markers[index].0)));
+    marker_answers
+        .extend(write_markers(client, &Vec::from_iter(overflow_markers), min_payment_date).await);
     if let Some(failure) = marker_answers.iter().find(|answer| answer.is_err()) {
         for (index, (transaction, status)) in transactions.iter().zip(statuses).enumerate() {
             if transaction.get_payment().is_some() && is_conflict(index, status) {
@@ -115,158 +172,71 @@ pub(super) async fn record_reused_ids(
     }
 }
 
-/// Corrects the status of each request whose look-up, in `answers`, may have found another payment.
-pub(super) async fn verify_status_requests(
-    client: &Client,
-    transactions: &[Transaction],
-    answers: &[CallResult],
-    statuses: &mut [TransactionStatus],
-) {
-    /// Bounds the memory of the look-ups.
-    const CHUNK_LENGTH: usize = 16_384;
-    let chunks = transactions
-        .chunks(CHUNK_LENGTH)
-        .zip(answers.chunks(CHUNK_LENGTH));
-    for ((transactions, answers), statuses) in chunks.zip(statuses.chunks_mut(CHUNK_LENGTH)) {
-        verify_chunk(client, transactions, answers, statuses).await;
-    }
-}
-
-async fn verify_chunk(
-    client: &Client,
-    transactions: &[Transaction],
-    answers: &[CallResult],
-    statuses: &mut [TransactionStatus],
-) {
-    let (mut requests, mut lookups) = (Vec::new(), Vec::new());
-    for ((transaction, answer), status) in transactions.iter().zip(answers).zip(statuses) {
-        let (Instruction::StatusRequest(terms), Some(write)) =
-            (&transaction.instruction, get_stored_write(answer))
-        else {
-            continue;
-        };
-        if write
-            .transfer
-            .as_ref()
-            .is_some_and(|transfer| !terms.matches_transfer(transfer))
-        {
-            *status = TransactionStatus::from_conflict(write.sequence);
-        }
-        // Under an id that is used or rejected, every other payment of this bank is rejected.
-        let is_own_payment = terms.agents.has_debtor() || transaction.references.uetr.is_some();
-        if is_own_payment && status.status != WriteStatus::Applied {
-            continue;
-        }
-        let end_to_end_id = transaction.references.end_to_end_id.as_deref();
-        let amount = terms.amount.map(|(amount, _)| amount);
-        let ids = [
-            match transaction.get_message_id() {
-                Some(_) => derive_conflict_id(transaction, end_to_end_id),
-                None => derive_ambiguity_id(transaction.id, end_to_end_id, amount),
-            },
-            derive_repeat_id(transaction),
-            derive_fingerprints_id(transaction),
-        ];
-        let refusal_ids = (0..SLOT_COUNT).map(|index| derive_refusal_id(transaction.id, index));
-        let created_at = Timestamp(u64::MAX);
-        lookups.extend(
-            ids.into_iter()
-                .chain(refusal_ids)
-                .map(|id| Operation::GetTransfer { id, created_at }),
-        );
-        requests.push((transaction, terms, write, status));
-    }
-    let markers = client.execute_in_order(&lookups, |_| {}).await;
-    for ((transaction, terms, write, status), markers) in
-        requests.into_iter().zip(markers.as_chunks().0)
-    {
-        match status.status {
-            WriteStatus::Applied => verify_settlement(transaction, terms, write, markers, status),
-            WriteStatus::Rejected => {
-                verify_rejection(transaction, terms, write, &markers[0], status)
-            }
-            WriteStatus::Unknown => {}
-        }
-    }
-}
-
-/// `request` names no debtor agent, so it may mean an incoming payment with the same text id. Withholds the rejection
-/// in `status` unless this bank has sent a payment that fits: that of `write`, or one that left `conflict_marker`.
-fn verify_rejection(
-    request: &Transaction,
-    terms: &OriginalTerms,
-    write: &StoredWrite,
-    conflict_marker: &CallResult,
-    status: &mut TransactionStatus,
-) {
-    let matches_write = !status.is_conflict
-        && !terms.has_other_date(request.created_at, write)
-        && terms
-            .find_unconfirmed_element(&request.references, write, write)
-            .is_none();
-    if !matches_write && get_stored_write(conflict_marker).is_none() {
-        *status = TransactionStatus::from_ambiguity(
-            status.sequence,
-            "this bank has used this id with other elements; state DbtrAgt under OrgnlTxRef",
-        );
-    }
-}
-
-/// `write` is a settled transfer with the amount and the reference that `request` states.
-fn verify_settlement(
-    request: &Transaction,
-    terms: &OriginalTerms,
-    write: &StoredWrite,
-    [
-        conflict_marker,
-        repeat_marker,
-        fingerprints_marker,
-        refusal_markers @ ..,
-    ]: &[CallResult; 3 + SLOT_COUNT],
-    status: &mut TransactionStatus,
-) {
-    let has_other_date = terms.has_other_date(request.created_at, write);
-    // Unlike a `TxId`, a UETR names one payment in any message.
-    let is_repeat = request.references.uetr.is_some() || get_stored_write(repeat_marker).is_some();
-    let find_element = |source| terms.find_unconfirmed_element(&request.references, write, source);
-    let other_element = find_element(write);
-    let element = match get_stored_write(fingerprints_marker) {
-        Some(marker) if other_element.is_some() => find_element(marker),
-        _ => other_element,
+fn list_marker_ids(naming: &Naming<'_>) -> impl Iterator<Item = OperationId> {
+    let (references, message_id) = (naming.references, naming.get_message_id());
+    let id = references.derive_id().expect("reading has required an id");
+    let end_to_end_id = naming.get_end_to_end_id();
+    let amount = naming.terms.list_amounts().next().map(|(amount, _)| amount);
+    let conflict_id = match message_id {
+        Some(_) => derive_conflict_id(id, message_id, end_to_end_id),
+        None => derive_ambiguity_id(id, end_to_end_id, amount),
     };
-    if let Some(failure) = [conflict_marker]
-        .into_iter()
-        .chain(refusal_markers)
-        .find(|answer| answer.is_err())
-    {
-        *status = TransactionStatus::from_answer(failure);
-        return;
-    }
-    let may_be_refused = refusal_markers
+    let created_at = references
+        .message
+        .as_ref()
+        .and_then(|message| message.created_at);
+    let ids = [
+        conflict_id,
+        derive_overflow_id(conflict_id),
+        derive_repeat_id(message_id, created_at.unwrap_or_default()),
+        derive_fingerprints_id(id, message_id),
+    ];
+    ids.into_iter()
+        .chain((0..SLOT_COUNT).map(move |index| derive_refusal_id(id, index)))
+}
+
+/// Adds to each candidate, which this bank has sent, the rivals and the repeat that its message may mean.
+pub(super) async fn read_markers(
+    client: &Client,
+    entries: &mut [(Naming<'_>, &mut Candidate)],
+) -> Vec<Result<(), ClientError>> {
+    let ids = entries
         .iter()
-        .filter_map(get_stored_write)
-        .any(|marker| matches_other_refusal(request, terms, write, marker));
-    // Earlier releases took each further payment under a placeholder for a repeat.
-    let references = &request.references;
-    let may_be_dropped = (references.may_be_placeholder()
-        && (has_other_date || other_element.is_some()))
-        || (references.find_placeholder().is_some() && request.get_message_id().is_none());
-    let reason = match element.or((has_other_date && !is_repeat).then_some("OrgnlCreDtTm")) {
-        Some(name) => format!("with another {name:.20}"),
-        None if may_be_refused
-            || may_be_dropped
-            || get_result_code(conflict_marker) != Some(ResultCode::NotFound) =>
-        {
-            "for another payment".into()
-        }
-        None => {
-            status.repeat_of =
-                (has_other_date || other_element.is_some()).then_some(write.created_at);
-            return;
-        }
-    };
-    let description = format!(
-        "this id is settled, but possibly {reason}; send the original again for its outcome"
-    );
-    *status = TransactionStatus::from_ambiguity(Some(write.sequence), description);
+        .flat_map(|(naming, _)| list_marker_ids(naming));
+    let created_at = Timestamp(u64::MAX);
+    let lookups = Vec::from_iter(ids.map(|id| Operation::GetTransfer { id, created_at }));
+    let markers = client.execute_in_order(&lookups, |_| {}).await;
+    let entries = entries.iter_mut().zip(markers.as_chunks().0);
+    entries
+        .map(|((_, candidate), markers)| apply_markers(candidate, markers))
+        .collect()
+}
+
+fn apply_markers(
+    candidate: &mut Candidate,
+    markers: &[CallResult; MARKER_COUNT],
+) -> Result<(), ClientError> {
+    if let Some(error) = markers.iter().find_map(|answer| answer.as_ref().err()) {
+        return Err(*error);
+    }
+    let [conflict, overflow, repeat, fingerprints, refusals @ ..] = markers;
+    let is_used = |marker| get_result_code(marker) != Some(ResultCode::NotFound);
+    if is_used(conflict) {
+        // The markers of release 0.4 have no digest.
+        let digest = get_stored_write(conflict).and_then(|marker| marker.terms_digest.as_ref());
+        candidate
+            .rivals
+            .push(digest.map_or_else(Rival::default, read_conflict_digest));
+    }
+    candidate
+        .rivals
+        .extend(is_used(overflow).then(Rival::default));
+    let refusals = refusals.iter().filter_map(get_stored_write);
+    candidate
+        .rivals
+        .extend(refusals.filter_map(|marker| read_refused_rival(&candidate.write, marker)));
+    candidate.allows_other_date |= get_stored_write(repeat).is_some();
+    candidate.repeat_fingerprints =
+        get_stored_write(fingerprints).map(|marker| get_element_fingerprints(marker).to_vec());
+    Ok(())
 }

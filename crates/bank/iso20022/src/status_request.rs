@@ -7,7 +7,6 @@ use super::block::Block;
 use super::document::{MessageIdentity, References};
 use super::envelope::MessageReader;
 use super::fields::Fields;
-use super::fingerprints::hash_message;
 use super::payment::check_header_size;
 use super::schema::STATUS_REQUEST_MESSAGE;
 use super::{BusinessTimeZone, Document, Instruction, IsoError, OriginalTerms};
@@ -42,7 +41,7 @@ pub(super) fn read_status_requests(
             let fields = document.start_transaction(fields, requests.len())?;
             requests.push((
                 parse_references(fields)?,
-                OriginalTerms::parse_fields(fields, Fields::new(&header, time_zone))?,
+                OriginalTerms::parse_fields(fields, Fields::new(&header, time_zone), "ClrSysRef")?,
             ));
         }
     }
@@ -52,11 +51,7 @@ pub(super) fn read_status_requests(
         ));
     }
     // A group applies to the transactions before it too.
-    let messages = Arc::from_iter(
-        groups
-            .iter()
-            .map(|group| (hash_message(group).1, group.created_at)),
-    );
+    let messages = Arc::from(&groups[..]);
     for (mut references, mut terms) in requests {
         match (&references.message, &groups[..]) {
             (None, [group]) => references.message = Some(group.clone()),

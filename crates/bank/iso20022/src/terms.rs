@@ -5,17 +5,15 @@
 
 use std::sync::Arc;
 
-use heronfield_protocol::operation::{Fingerprint, MAX_REFERENCE_BYTES, MAX_V3_REFERENCE_BYTES};
-use heronfield_protocol::{Amount, Currency, Reference, StoredWrite, Timestamp, Transfer};
+use heronfield_protocol::operation::{MAX_REFERENCE_BYTES, MAX_V3_REFERENCE_BYTES};
+use heronfield_protocol::{Amount, Currency, Reference, StoredWrite, Transfer};
 
-use super::IsoError;
 use super::block::Block;
-use super::document::References;
+use super::document::MessageIdentity;
 use super::fields::Fields;
-use super::fingerprints::{
-    get_element_fingerprints, hash_references, hash_settlement, hash_status_request,
-};
+use super::fingerprints::{StatedElement, get_element_fingerprints, hash_stated_elements};
 use super::incoming::RequestAgents;
+use super::{BusinessTimeZone, IsoError};
 
 pub(super) const MICROSECONDS_PER_SECOND: u64 = 1_000_000;
 
@@ -109,37 +107,55 @@ pub(super) fn truncate_reference(mut text: String) -> Reference<'static> {
     Reference::new(text).expect("the text was shortened to the limit")
 }
 
-pub(super) type ListedMessage = (Fingerprint, Option<Timestamp>);
+/// Returns whether the message `name` has the type `message_type`. Senders write `pacs.009.001.08`, `PACS.009` or `pacs009`.
+pub(super) fn is_message_type(name: &str, message_type: &str) -> bool {
+    let normalize = |text: &str| {
+        text.replace(|character: char| !character.is_ascii_alphanumeric(), "")
+            .to_lowercase()
+    };
+    normalize(name).contains(&normalize(message_type))
+}
 
-/// What a pacs.028 states about the payment.
+/// What a message states about an earlier payment, beside its identifiers.
 #[derive(Debug)]
 pub struct OriginalTerms {
-    pub(super) amount: Option<(Amount, Currency)>,
-    /// The start of the payment's reference. A request may omit the remittance information.
+    /// `OrgnlIntrBkSttlmAmt`, and the amount under `OrgnlTxRef`.
+    amounts: [Option<(Amount, Currency)>; 2],
+    /// The start of the payment's reference. A message may omit the remittance information.
     reference_prefix: Option<Reference<'static>>,
     /// The whole reference of a payment with details, whose remittance information has only a fingerprint.
     end_to_end_id: Option<Box<str>>,
-    /// The name and fingerprint of each other element, except for the identifiers.
-    elements: Vec<(Box<str>, Fingerprint)>,
-    /// If the request lists several messages for all its transactions, the fingerprint and the
-    /// `OrgnlCreDtTm` of each. The payment must be of one of them.
-    pub(super) messages: Option<Arc<[ListedMessage]>>,
+    pub(super) elements: Box<[StatedElement]>,
+    /// Set if a request lists several messages for all its transactions. The payment must be of one of them.
+    pub(super) messages: Option<Arc<[Arc<MessageIdentity>]>>,
+    /// Whether `OrgnlGrpInf` may name the recall that the message answers, instead of the payment's message.
+    pub(super) may_name_recall: bool,
     pub(super) agents: Box<RequestAgents>,
+    /// The zone of the stated dates.
+    pub(super) time_zone: BusinessTimeZone,
 }
 
 impl OriginalTerms {
-    pub(super) fn parse_fields(fields: Fields, header: Fields) -> Result<Self, IsoError> {
+    /// `reference_path` is the element with the payment's `ClrSysRef`.
+    pub(super) fn parse_fields(
+        fields: Fields,
+        header: Fields,
+        reference_path: &str,
+    ) -> Result<Self, IsoError> {
         let build_prefix =
             |id| truncate_reference(join_reference(fields.block, Some(id), "OrgnlTxRef/RmtInf"));
         Ok(Self {
-            amount: fields.find_amount("OrgnlTxRef/IntrBkSttlmAmt")?,
+            amounts: [
+                fields.find_amount("OrgnlIntrBkSttlmAmt")?,
+                fields.find_amount("OrgnlTxRef/IntrBkSttlmAmt")?,
+            ],
             reference_prefix: fields.find_text("OrgnlEndToEndId")?.map(build_prefix),
             end_to_end_id: fields.find_owned_text("OrgnlEndToEndId")?,
-            elements: hash_status_request(fields.block)
-                .map(|(name, fingerprint)| (name.into(), fingerprint))
-                .collect(),
+            elements: hash_stated_elements(fields.block, reference_path).into(),
             messages: None,
+            may_name_recall: false,
             agents: Box::new(RequestAgents::read_fields(fields, header)?),
+            time_zone: fields.time_zone.clone(),
         })
     }
 
@@ -147,99 +163,39 @@ impl OriginalTerms {
     pub(super) fn has_stored_agent(&self, names: [&str; 2], write: &StoredWrite) -> bool {
         names
             .into_iter()
-            .find_map(|name| self.elements.iter().find(|element| *element.0 == *name))
-            .is_some_and(|(_, fingerprint)| get_element_fingerprints(write).contains(fingerprint))
+            .find_map(|name| self.elements.iter().find(|element| *element.name == *name))
+            .is_some_and(|element| get_element_fingerprints(write).contains(&element.fingerprint))
     }
 
-    /// Returns whether the request, whose `OrgnlCreDtTm` is `created_at` or 0, states another date than `write` has.
-    pub(super) fn has_other_date(&self, created_at: Timestamp, write: &StoredWrite) -> bool {
-        // A request may drop the fraction of a second.
-        let truncated_time = write.created_at.0 - write.created_at.0 % MICROSECONDS_PER_SECOND;
-        let is_other_date =
-            |time: Timestamp| ![0, write.created_at.0, truncated_time].contains(&time.0);
-        let stored = get_element_fingerprints(write);
-        is_other_date(created_at)
-            || self.messages.as_ref().is_some_and(|messages| {
-                messages
-                    .iter()
-                    .filter(|(fingerprint, _)| stored.is_empty() || stored.contains(fingerprint))
-                    .all(|&(_, created_at)| created_at.is_some_and(is_other_date))
-            })
+    pub(super) fn list_amounts(&self) -> impl Iterator<Item = (Amount, Currency)> {
+        self.amounts.into_iter().flatten()
     }
 
-    /// Returns whether `transfer` has the amount and the reference that the request states.
-    pub fn matches_transfer(&self, transfer: &Transfer<'_>) -> bool {
-        let has_amount = |(amount, currency)| {
+    pub(super) fn has_amount(&self, transfer: &Transfer<'_>) -> bool {
+        self.list_amounts().all(|(amount, currency)| {
             amount == transfer.amount && transfer.currency.is_none_or(|other| other == currency)
-        };
-        let has_prefix = |prefix: &Reference| {
-            transfer
-                .reference
-                .as_str()
+        })
+    }
+
+    pub(super) fn is_whole_reference(&self, transfer: &Transfer<'_>) -> bool {
+        let prefix = self.reference_prefix.as_ref();
+        prefix.is_some_and(|prefix| is_same_reference(prefix, &transfer.reference))
+    }
+
+    pub(super) fn matches_reference(&self, transfer: &Transfer<'_>) -> bool {
+        let reference = transfer.reference.as_str();
+        self.reference_prefix.as_ref().is_none_or(|prefix| {
+            reference
                 .strip_prefix(prefix.as_str())
                 .is_some_and(|suffix| suffix.starts_with(' '))
-                || is_same_reference(prefix, &transfer.reference)
-                || self.end_to_end_id.as_deref() == Some(transfer.reference.as_str())
-        };
-        self.amount.is_none_or(has_amount) && self.reference_prefix.as_ref().is_none_or(has_prefix)
+                || self.is_whole_reference(transfer)
+                || self.end_to_end_id.as_deref() == Some(reference)
+        })
     }
 
-    /// Returns the name of a stated element that the settled `write` is not known to have.
-    /// `message_write` is `write`, or the marker of its repetition in the message that is named.
-    pub(super) fn find_unconfirmed_element(
-        &self,
-        references: &References,
-        write: &StoredWrite,
-        message_write: &StoredWrite,
-    ) -> Option<&str> {
-        let stored = get_element_fingerprints(message_write);
-        // Without fingerprints, as from release 0.1, an identifier that the ledger stores must do.
-        let is_identified = stored.is_empty()
-            && (references.uetr.is_some()
-                || references.end_to_end_id.is_some()
-                || references
-                    .message
-                    .as_ref()
-                    .is_none_or(|message| message.created_at.is_some()));
-        let known = Vec::from_iter(hash_settlement(write).chain(stored.iter().copied()));
-        let is_unknown = |fingerprint| !known.contains(&fingerprint);
-        let identifier =
-            hash_references(references).find(|element| !is_identified && is_unknown(element.1));
-        // Nothing else shows where the `EndToEndId` in such a reference ends, unless the id is its hash.
-        let has_hashed_id = references.uetr.is_none() && references.transaction_id.is_none();
-        let is_whole_reference = write
-            .transfer
-            .as_ref()
-            .zip(self.reference_prefix.as_ref())
-            .is_some_and(|(transfer, prefix)| is_same_reference(prefix, &transfer.reference));
-        if stored.is_empty()
-            && !(has_hashed_id || is_whole_reference)
-            && references
-                .end_to_end_id
-                .as_ref()
-                .is_some_and(|id| id.contains(' '))
-        {
-            return Some("OrgnlEndToEndId");
-        }
-        let is_message = |&(fingerprint, created_at): &ListedMessage| match stored {
-            [] => {
-                created_at.is_some()
-                    || references.uetr.is_some()
-                    || references.end_to_end_id.is_some()
-            }
-            _ => stored.contains(&fingerprint),
-        };
-        if self
-            .messages
-            .as_ref()
-            .is_some_and(|messages| !messages.iter().any(is_message))
-        {
-            return Some("OrgnlGrpInf");
-        }
-        let element = self.elements.iter().find(|element| is_unknown(element.1));
-        identifier
-            .map(|(name, _)| name)
-            .or(element.map(|(name, _)| &**name))
+    /// Returns whether `transfer` has the amount and the reference that the message states.
+    pub fn matches_transfer(&self, transfer: &Transfer<'_>) -> bool {
+        self.has_amount(transfer) && self.matches_reference(transfer)
     }
 }
 

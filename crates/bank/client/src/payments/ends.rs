@@ -91,7 +91,7 @@ impl Reader<'_> {
             .await
         {
             let end = entry.and_then(|entry| match entry {
-                FeedEntry::End(ended) => Ok((ended.end.into(), Some(end_index))),
+                FeedEntry::End { ended, .. } => Ok((ended.end.into(), Some(end_index))),
                 _ => Err(PaymentError::UnknownRecord(end_index)),
             });
             ends.insert(end_indexes[&end_index], end);

@@ -143,7 +143,7 @@ impl Client {
         let mut payment = loop {
             match self.read_entry(record_index).await? {
                 FeedEntry::Payment(record) => break record.payment,
-                FeedEntry::End(ended) => {
+                FeedEntry::End { ended, .. } => {
                     end = Some((ended.end.into(), Some(record_index)));
                     record_index = ended.offer_record_index;
                 }

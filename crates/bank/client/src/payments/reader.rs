@@ -59,10 +59,19 @@ impl PaymentRecord {
 }
 
 /// What the bank's feed has at one index.
-#[derive(Clone)]
-pub(super) enum FeedEntry {
+#[derive(Clone, Debug)]
+pub enum FeedEntry {
+    /// The write of a payment.
     Payment(Box<PaymentRecord>),
-    End(Box<PaymentEndEvent>),
+    /// The end of an offer or a queued transfer.
+    End {
+        /// Its event.
+        ended: Box<PaymentEndEvent>,
+        /// The sequence of the last write before it.
+        sequence: u64,
+        /// The timestamp of its block.
+        timestamp: Timestamp,
+    },
     /// Any other record, or one that is not in the feed.
     Other,
 }
@@ -70,7 +79,11 @@ pub(super) enum FeedEntry {
 impl FeedEntry {
     pub(super) fn from_record(record_index: u64, record: &Record<'_>) -> Self {
         match &record.event {
-            Event::PaymentEnded(ended) => Self::End(ended.clone()),
+            Event::PaymentEnded(ended) => Self::End {
+                ended: ended.clone(),
+                sequence: record.sequence,
+                timestamp: record.timestamp,
+            },
             _ => PaymentRecord::from_record(record_index, record)
                 .map_or(Self::Other, |payment| Self::Payment(Box::new(payment))),
         }
@@ -98,6 +111,22 @@ pub(super) struct Reader<'a> {
 }
 
 impl Client {
+    /// Returns the entry of the bank's feed at each of `indexes`, or why it cannot be read. Neighbours share a query.
+    pub async fn read_feed_entries(
+        &self,
+        indexes: BTreeSet<u64>,
+    ) -> BTreeMap<u64, Result<FeedEntry, PaymentError>> {
+        self.build_reader().read_entries(indexes).await
+    }
+
+    /// Returns the decrypted details of those of `payments` that have any. The key of each is its record index.
+    pub async fn read_feed_details(
+        &self,
+        payments: &BTreeMap<u64, &Payment>,
+    ) -> Vec<(u64, Result<Option<Vec<u8>>, PaymentError>)> {
+        self.build_reader().read_details(payments).await
+    }
+
     pub(super) fn build_reader(&self) -> Reader<'_> {
         Reader {
             client: self,

@@ -1,21 +1,25 @@
-//! Executes the actions of a document. Each is safe to repeat, and none depends on another.
+//! Executes the actions of a document. Each is safe to repeat, and those about one payment keep their order.
+
+use std::collections::BTreeMap;
 
 use futures_util::future::join_all;
 use heronfield_client::Client;
-use heronfield_client::payments::{PaymentError, ReturnOptions};
-use heronfield_protocol::{Outcome, Payment, PaymentKey, PaymentState, ResultCode, Timestamp};
+use heronfield_client::payments::{NewNotice, PaymentError, ReturnOptions};
+use heronfield_protocol::{NoticeKind, Outcome, Payment, PaymentState, Timestamp};
 use heronfield_submission::execution::WriteStatus;
 
+use super::resolution::{Failure, resolve_actions};
 use super::{Action, ActionKind};
 use crate::TransactionStatus;
 use crate::decision::{check_conditions, refuse_payment};
 use crate::directory::BankDirectory;
 use crate::incoming::find_member;
-use crate::shared_ids::resolve_own_id;
 use crate::status::Acknowledgement;
 
-/// The actions in flight. Each takes up to four round trips, and a few look-ups of the read budget.
+/// The actions in flight. Each takes a few round trips, and a few look-ups of the read budget.
 const CHUNK_LENGTH: usize = 512;
+
+type ActionResult = Result<TransactionStatus, Failure>;
 
 pub(crate) async fn execute_actions(
     client: &Client,
@@ -25,29 +29,85 @@ pub(crate) async fn execute_actions(
 ) -> Vec<TransactionStatus> {
     let mut statuses = Vec::with_capacity(actions.len());
     for chunk in actions.chunks(CHUNK_LENGTH) {
-        let results = join_all(
-            chunk
-                .iter()
-                .map(|action| execute_action(client, directory, action)),
-        )
-        .await;
-        let failure = results
+        let results = execute_chunk(client, directory, chunk).await;
+        let has_failed = results
             .iter()
-            .all(|result| matches!(result, Err(PaymentError::Call(_))))
-            .then(|| results[0].clone());
-        statuses.extend(
-            results
-                .into_iter()
-                .map(|result| result.unwrap_or_else(describe_error)),
-        );
+            .all(|result| matches!(result, Err(Failure::Error(PaymentError::Call(_)))));
+        statuses.extend(results.into_iter().map(|result| match result {
+            Ok(status) => status,
+            Err(Failure::Refused(status)) => *status,
+            Err(Failure::Error(error)) => describe_error(error),
+        }));
         // Without a quorum, each further chunk would take another timeout.
-        if let Some(Err(error)) = failure {
-            statuses.resize(actions.len(), describe_error(error));
+        if has_failed {
+            statuses.resize(actions.len(), statuses[statuses.len() - 1].clone());
             break;
         }
         report_progress(statuses.len());
     }
     statuses
+}
+
+async fn execute_chunk(
+    client: &Client,
+    directory: &BankDirectory,
+    actions: &[Action],
+) -> Vec<ActionResult> {
+    let (mut results, mut indexes) = (BTreeMap::new(), Vec::new());
+    for (index, action) in actions.iter().enumerate() {
+        match check_action(directory, action) {
+            Ok(()) => indexes.push(index),
+            Err(status) => drop(results.insert(index, Ok(status))),
+        }
+    }
+    let checked_actions = Vec::from_iter(indexes.iter().map(|&index| &actions[index]));
+    let resolutions = resolve_actions(client, directory, &checked_actions).await;
+    let mut groups = BTreeMap::<_, (Payment, Vec<usize>)>::new();
+    for (index, resolution) in indexes.into_iter().zip(resolutions) {
+        match resolution {
+            Ok(payment) => groups
+                .entry(payment.key)
+                .or_insert((payment, Vec::new()))
+                .1
+                .push(index),
+            Err(failure) => drop(results.insert(index, Err(failure))),
+        }
+    }
+    let mut executions = Vec::new();
+    for (payment, indexes) in groups.into_values() {
+        executions.push(execute_group(client, actions, indexes, payment));
+    }
+    results.extend(join_all(executions).await.into_iter().flatten());
+    results.into_values().collect()
+}
+
+/// Executes the actions at `indexes`, which all name `payment`, one after the other.
+async fn execute_group(
+    client: &Client,
+    actions: &[Action],
+    indexes: Vec<usize>,
+    mut payment: Payment,
+) -> Vec<(usize, ActionResult)> {
+    let mut results = Vec::<(usize, ActionResult)>::new();
+    for index in indexes {
+        let result = match results.last() {
+            // That action may still take effect, and each further one would take another timeout.
+            Some((_, failure @ Err(Failure::Error(PaymentError::Call(_))))) => failure.clone(),
+            _ => execute_action(client, &actions[index], &payment)
+                .await
+                .map_err(Into::into),
+        };
+        let is_answer = matches!(actions[index].kind, ActionKind::Accept | ActionKind::Reject);
+        if is_answer
+            && result
+                .as_ref()
+                .is_ok_and(|status| status.status == WriteStatus::Applied)
+        {
+            payment.state = PaymentState::Settled;
+        }
+        results.push((index, result));
+    }
+    results
 }
 
 fn describe_error(error: PaymentError) -> TransactionStatus {
@@ -73,67 +133,27 @@ fn describe_error(error: PaymentError) -> TransactionStatus {
     }
 }
 
-async fn execute_action(
-    client: &Client,
-    directory: &BankDirectory,
-    action: &Action,
-) -> Result<TransactionStatus, PaymentError> {
-    if let Err(status) = check_conditions(&action.conditions, Timestamp::read_clock()) {
-        return Ok(status);
-    }
+fn check_action(directory: &BankDirectory, action: &Action) -> Result<(), TransactionStatus> {
+    check_conditions(&action.conditions, Timestamp::read_clock())?;
     let own_bank_id = directory.own_bank_id;
-    if action
-        .sender
-        .as_ref()
-        .and_then(|agent| find_member(agent, directory))
-        .is_some_and(|id| id != own_bank_id)
-    {
-        return Ok(refuse_payment(
+    match find_member(&action.sender, directory) {
+        Some(sender_id) if sender_id != own_bank_id => Err(refuse_payment(
             "DNOR",
             &format!("the sender of the message is not this bank (member id {own_bank_id})"),
-        ));
+        )),
+        _ => Ok(()),
     }
-    let key = if action.kind == ActionKind::Recall {
-        let id = match action.references.uetr {
-            Some(uetr) => Some(uetr),
-            None => resolve_own_id(client, action.id, action.debtor_agent).await?,
-        };
-        let Some(id) = id else {
-            return Ok(refuse_payment(
-                "AM05",
-                "several debtor agents have used this id; state DbtrAgt under OrgnlTxRef",
-            ));
-        };
-        PaymentKey {
-            debit_bank_id: own_bank_id,
-            id,
-        }
-    } else {
-        let Some(debit_bank_id) = action
-            .payers
-            .iter()
-            .find_map(|agent| find_member(agent, directory))
-        else {
-            return Ok(refuse_payment(
-                "NARR",
-                "neither InstdAgt, Assgne nor OrgnlTxRef/DbtrAgt names the paying member",
-            ));
-        };
-        PaymentKey {
-            debit_bank_id,
-            id: action.id,
-        }
-    };
-    if action.original_amount.is_some() || matches!(action.kind, ActionKind::Return(..)) {
-        let payment = client.get_payment(key).await?;
-        if let Some(refusal) = compare_amounts(action, &payment) {
-            return Ok(refusal);
-        }
-    }
+}
+
+async fn execute_action(
+    client: &Client,
+    action: &Action,
+    payment: &Payment,
+) -> Result<TransactionStatus, PaymentError> {
     let details = action.details.to_bytes();
-    match send_action(client, action, key, Some(&details)).await {
+    match send_action(client, action, payment, Some(&details)).await {
         Err(PaymentError::NoEncryptionKey(_)) => {
-            let status = send_action(client, action, key, None).await?;
+            let status = send_action(client, action, payment, None).await?;
             Ok(TransactionStatus {
                 lacks_details: true,
                 ..status
@@ -143,38 +163,30 @@ async fn execute_action(
     }
 }
 
-fn compare_amounts(action: &Action, payment: &Payment) -> Option<TransactionStatus> {
-    let (amount, currency) = (payment.transfer.amount, payment.transfer.currency?);
-    let has_other_currency =
-        matches!(action.kind, ActionKind::Return(_, returned) if returned != currency);
-    (has_other_currency
-        || action
-            .original_amount
-            .is_some_and(|stated| stated != (amount, currency)))
-    .then(|| {
-        refuse_payment(
-            "AM09",
-            &format!(
-                "the payment with this id is of {} {currency}",
-                amount.format_decimal(currency)
-            ),
-        )
-    })
-}
-
 async fn send_action(
     client: &Client,
     action: &Action,
-    key: PaymentKey,
+    payment: &Payment,
     details: Option<&[u8]>,
 ) -> Result<TransactionStatus, PaymentError> {
+    let (key, message_id) = (payment.key, Some(&action.message_id.0[..]));
     let (reason, settled) = (
         action.reason,
         TransactionStatus::from_state(PaymentState::Settled, None),
     );
-    let confirm_notice = |outcome: Outcome| TransactionStatus {
-        acknowledgement: Some(Acknowledgement::Delivered),
-        ..TransactionStatus::from_answer(&Ok(Outcome::new(ResultCode::Ok, outcome.sequence)))
+    let send_notice = async |kind| {
+        let notice = NewNotice {
+            kind,
+            key,
+            reason,
+            details,
+            message_id,
+        };
+        let outcome = client.send_found_notice(payment, notice).await?;
+        Ok::<_, PaymentError>(TransactionStatus {
+            acknowledgement: Some(Acknowledgement::Delivered),
+            ..TransactionStatus::from_answer(&Ok(outcome.into()))
+        })
     };
     Ok(match action.kind {
         ActionKind::Accept => {
@@ -193,24 +205,20 @@ async fn send_action(
             }
         }
         ActionKind::Return(amount, _) => {
+            let options = ReturnOptions {
+                reason,
+                amount: Some(amount),
+                details,
+            };
             let outcome = client
-                .return_payment(
-                    key,
-                    ReturnOptions {
-                        reason,
-                        amount: Some(amount),
-                        details,
-                    },
-                )
+                .return_found_payment(payment, options, message_id)
                 .await?;
             TransactionStatus {
                 repeat_of: outcome.is_repeat.then_some(outcome.payment.timestamp),
                 ..settled
             }
         }
-        ActionKind::Recall => confirm_notice(client.recall_payment(key, reason, details).await?),
-        ActionKind::RefuseRecall => {
-            confirm_notice(client.refuse_recall(key, reason, details).await?)
-        }
+        ActionKind::Recall => send_notice(NoticeKind::Recall).await?,
+        ActionKind::RefuseRecall => send_notice(NoticeKind::RecallRefused).await?,
     })
 }

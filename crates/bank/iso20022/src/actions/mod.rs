@@ -3,19 +3,19 @@
 
 mod execution;
 mod reading;
+mod resolution;
 mod schema;
 #[cfg(test)]
 mod tests;
 
-use heronfield_protocol::{Amount, Currency, OperationId, ReasonCode};
+use heronfield_protocol::{Amount, BankName, Currency, Digest, OperationId, ReasonCode};
 
 pub(super) use self::execution::execute_actions;
-pub(super) use self::reading::read_actions;
-use super::EncodedDetails;
+pub(super) use self::reading::{check_unique_actions, read_actions};
 use super::conditions::Condition;
 use super::document::References;
-use super::origin::AgentKey;
 use super::party::Agent;
+use super::{EncodedDetails, OriginalTerms};
 
 /// What an [`Action`] asks for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,19 +55,24 @@ pub struct Action {
     pub(super) references: References,
     pub(super) conditions: Vec<Condition>,
     reason: ReasonCode,
-    /// The amount of the payment, if it is stated.
-    original_amount: Option<(Amount, Currency)>,
+    /// What it states about the payment.
+    pub(super) terms: OriginalTerms,
+    /// Tells a repeat of this transaction from another one about the same payment.
+    message_id: Digest,
     /// The bank that sends the message.
     sender: Option<Agent>,
-    /// The agents that may be the paying bank, in order of precedence.
-    payers: Vec<Agent>,
-    debtor_agent: Option<AgentKey>,
+    /// The bank to which it is addressed.
+    addressee: Option<Agent>,
     pub(super) details: EncodedDetails,
 }
 
 impl Action {
-    pub(super) fn list_agents(&self) -> impl Iterator<Item = &Agent> {
-        self.sender.iter().chain(&self.payers)
+    /// Returns the directory keys of all agents.
+    pub(super) fn list_names(&self) -> impl Iterator<Item = BankName> {
+        let agents = self.sender.iter().chain(&self.addressee);
+        agents
+            .flat_map(Agent::list_names)
+            .chain(self.terms.agents.list_names())
     }
 
     /// Returns why this action is never executed, whatever the time and the ledger's state are.

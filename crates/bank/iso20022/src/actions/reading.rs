@@ -1,11 +1,11 @@
 //! Reads the transactions of pacs.002, pacs.004, camt.056 and camt.029.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::BufRead;
 use std::sync::Arc;
 
 use heronfield_formats::text::Quoted;
-use heronfield_protocol::ReasonCode;
+use heronfield_protocol::{Digest, ReasonCode};
 
 use super::schema::{RECALL_MESSAGE, RESOLUTION_MESSAGE, RETURN_MESSAGE, STATUS_MESSAGE};
 use super::{Action, ActionKind};
@@ -17,10 +17,10 @@ use crate::details::MESSAGE_BLOCKS;
 use crate::document::MessageIdentity;
 use crate::envelope::{MessageReader, get_message_type};
 use crate::fields::Fields;
-use crate::party::find_agent;
+use crate::party::{Agent, find_agent};
 use crate::payment::{check_header_size, find_inconsistency};
 use crate::status_request::{parse_original_message, parse_references};
-use crate::{BusinessTimeZone, Document, EncodedDetails, IsoError};
+use crate::{BusinessTimeZone, Document, EncodedDetails, IsoError, OriginalTerms, is_not_provided};
 
 /// The statuses with which the credited bank takes a payment.
 const ACCEPTANCE_CODES: [&str; 5] = ["ACCP", "ACSP", "ACSC", "ACCC", "ACWP"];
@@ -134,7 +134,9 @@ fn find_control_inconsistency(
     control: Fields,
     actions: &[Action],
 ) -> Result<Option<String>, IsoError> {
-    let amounts = actions.iter().map(|action| action.original_amount);
+    let amounts = actions
+        .iter()
+        .map(|action| action.terms.list_amounts().next());
     match amounts.collect::<Option<Vec<_>>>() {
         Some(amounts) => find_inconsistency(control, "CtrlSum", &amounts),
         None => {
@@ -148,6 +150,44 @@ fn find_control_inconsistency(
             }))
         }
     }
+}
+
+/// Refuses a document that has one return twice, or both accepts and rejects one payment.
+pub(crate) fn check_unique_actions(actions: &[Action]) -> Result<(), IsoError> {
+    let mut first_actions = BTreeMap::new();
+    for (number, action) in (1_usize..).zip(actions) {
+        let return_id = match action.kind {
+            ActionKind::Accept | ActionKind::Reject => None,
+            ActionKind::Return(..) => Some(action.message_id),
+            ActionKind::Recall | ActionKind::RefuseRecall => continue,
+        };
+        let debtor_key = action
+            .terms
+            .agents
+            .get_debtor_key()
+            .filter(|_| action.references.uetr.is_none());
+        let payer = action
+            .addressee
+            .as_ref()
+            .or(action.terms.agents.debtor.as_ref());
+        let payer_name = payer.into_iter().flat_map(Agent::list_names).next();
+        let key = (
+            action.id,
+            debtor_key.map(|key| key.hash),
+            payer_name,
+            return_id,
+        );
+        let (first_number, first_kind) = *first_actions.entry(key).or_insert((number, action.kind));
+        let relation = match return_id {
+            Some(_) if first_number != number => "repeats the return of",
+            None if first_kind != action.kind => "contradicts the answer of",
+            _ => continue,
+        };
+        return Err(IsoError::Inconsistent(format!(
+            "action {number} {relation} action {first_number} for the same payment"
+        )));
+    }
+    Ok(())
 }
 
 fn find_reason(block: &Block) -> Option<&str> {
@@ -190,23 +230,49 @@ impl MessageContext<'_> {
             ));
         }
         let sources = [fields, self.header];
-        let debtor_agent = find_agent(&[fields], &["OrgnlTxRef/DbtrAgt", "OrgnlTxRef/Dbtr/Agt"])?;
-        let debtor_key = debtor_agent.as_ref().and_then(|agent| agent.key);
-        let addressee = find_agent(&sources, &["InstdAgt", "Assgne/Agt"])?;
+        let mut terms = OriginalTerms::parse_fields(fields, self.header, "OrgnlClrSysRef")?;
+        terms.may_name_recall = matches!(kind, ActionKind::Return(..) | ActionKind::RefuseRecall);
         Ok(Action {
             kind,
             id,
             references,
             conditions,
             reason: reason.unwrap_or(ReasonCode::NOT_SPECIFIED),
-            original_amount: fields
-                .find_amount("OrgnlIntrBkSttlmAmt")?
-                .or(fields.find_amount("OrgnlTxRef/IntrBkSttlmAmt")?),
+            terms,
+            message_id: self.derive_message_id(fields, kind)?,
             sender: find_agent(&sources, &["InstgAgt", "Assgnr/Agt"])?,
-            payers: addressee.into_iter().chain(debtor_agent).collect(),
-            debtor_agent: debtor_key,
+            addressee: find_agent(&sources, &["InstdAgt", "Assgne/Agt"])?,
             details,
         })
+    }
+
+    /// A return is identified by its `RtrId`. Any other transaction is a repeat only with the same content too, and
+    /// without an id of its own only in the same message.
+    fn derive_message_id(&self, fields: Fields, kind: ActionKind) -> Result<Digest, IsoError> {
+        let name = match kind {
+            ActionKind::Accept | ActionKind::Reject => "StsId",
+            ActionKind::Return(..) => "RtrId",
+            ActionKind::Recall => "CxlId",
+            ActionKind::RefuseRecall => "CxlStsId",
+        };
+        let own_id = fields
+            .find_text(name)?
+            .filter(|text| !is_not_provided(text));
+        let message_id = self
+            .header
+            .find_text("MsgId")?
+            .or(self.header.find_text("Id")?);
+        let has_return_id = name == "RtrId" && own_id.is_some();
+        let content = Vec::from_iter(fields.block.list_leaves().filter(|_| !has_return_id));
+        let reason = self.reason.as_deref().filter(|_| !has_return_id);
+        let parts = (
+            name,
+            own_id,
+            message_id.filter(|_| own_id.is_none()),
+            reason,
+            content,
+        );
+        Ok(Digest::compute_encoded("heronfield/action-id", &parts))
     }
 
     /// Also returns why the stated status asks for nothing that the ledger can do.

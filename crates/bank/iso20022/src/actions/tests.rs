@@ -71,6 +71,18 @@ fn refuse_what_cannot_be_honoured() {
             "",
             "invalid: transaction 1, element TxSts",
         ),
+        (
+            STATUS,
+            "<OrgnlEndToEndId>E-3</OrgnlEndToEndId>",
+            "<OrgnlUETR>3f1c2a9e-7b4d-4e6a-9c1f-5d8e2b7a4c60</OrgnlUETR>",
+            "invalid: action 2 contradicts the answer of action 1",
+        ),
+        (
+            &RETURN.replace("<NbOfTxs>1</NbOfTxs>", ""),
+            "</PmtRtr>",
+            &RETURN[RETURN.find("<TxInf>").unwrap()..RETURN.find("</Document>").unwrap()],
+            "invalid: action 2 repeats the return of action 1",
+        ),
         (STATUS, "AC04", "AC 4", "refused: reason"),
         (
             RETURN,

@@ -1,6 +1,8 @@
 use heronfield_formats::time::parse_time;
-use heronfield_protocol::{AccountId, StoredWrite, Transfer, WriteKind};
+use heronfield_protocol::{AccountId, BankId, PaymentKey, StoredWrite, Transfer, WriteKind};
 
+use crate::directory::{BankDirectory, Entries};
+use crate::resolver::{Candidate, Comparison, Naming};
 use crate::{BusinessTimeZone, Instruction, Transaction, read_document};
 
 const PAYMENT: &str = "<FIToFICstmrCdtTrf>
@@ -61,7 +63,19 @@ fn expect_unconfirmed(request: &str, write: &StoredWrite, expected_name: Option<
     let Instruction::StatusRequest(terms) = &transaction.instruction else {
         panic!("expected a status request");
     };
-    let name = terms.find_unconfirmed_element(&transaction.references, write, write);
+    let naming = Naming {
+        references: &transaction.references,
+        terms,
+        directory: &BankDirectory::new(Entries::default(), BankId(1)),
+    };
+    let key = PaymentKey {
+        debit_bank_id: BankId(1),
+        id: transaction.id,
+    };
+    let name = match naming.compare_payment(&Candidate::new(key, write.clone(), None)) {
+        Comparison::Confirmed => None,
+        Comparison::Unverifiable(name) | Comparison::Contradicted(name) => Some(name),
+    };
     assert_eq!(name, expected_name, "{request}");
 }
 

@@ -17,6 +17,13 @@ pub(crate) fn format_message_id(record_index: u64, message_type: MessageType) ->
     format!("HF-{record_index}-{}", message_type.as_str())
 }
 
+/// Returns the record index in a result of [`format_message_id`].
+pub(crate) fn parse_record_index(message_id: &str) -> Option<u64> {
+    let (index, message_type) = message_id.strip_prefix("HF-")?.split_once('-')?;
+    message_type.parse::<MessageType>().ok()?;
+    index.parse().ok()
+}
+
 pub(crate) fn get_payment_type(recorded: &RecordedPayment) -> MessageType {
     let is_customer_payment = match recorded.get_details() {
         Some(details) => !details.message_name.starts_with("pacs.009"),
@@ -31,13 +38,13 @@ pub(crate) fn get_payment_type(recorded: &RecordedPayment) -> MessageType {
 }
 
 #[derive(Default)]
-pub(super) struct Identifiers {
+pub(crate) struct Identifiers {
     /// `MsgId` and the name of the message.
-    pub(super) message: Option<(String, String)>,
+    pub(crate) message: Option<(String, String)>,
     created_at: Option<Element>,
-    pub(super) instruction_id: Option<String>,
-    pub(super) end_to_end_id: Option<String>,
-    pub(super) transaction_id: Option<String>,
+    pub(crate) instruction_id: Option<String>,
+    pub(crate) end_to_end_id: Option<String>,
+    pub(crate) transaction_id: Option<String>,
     pub(super) uetr: Option<OperationId>,
 }
 
@@ -65,7 +72,7 @@ impl Identifiers {
     }
 
     /// Returns what the inbox of the credited bank has. An answer that repeats them derives the payment's id.
-    pub(super) fn for_payee(recorded: &RecordedPayment) -> Self {
+    pub(crate) fn for_payee(recorded: &RecordedPayment) -> Self {
         let (mut identifiers, message_type) =
             (Self::read_stated(recorded), get_payment_type(recorded));
         // A bank drops a message whose id it has seen. The payments of a batch arrive one by one, and the id of a
@@ -109,7 +116,7 @@ impl Identifiers {
             .or(texts.map(|((message_id, _), text)| derive_end_to_end_id(message_id, text)))
     }
 
-    fn read_stated(recorded: &RecordedPayment) -> Self {
+    pub(crate) fn read_stated(recorded: &RecordedPayment) -> Self {
         let Some(details) = recorded.get_details() else {
             return Self::default();
         };

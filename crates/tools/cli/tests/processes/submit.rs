@@ -7,6 +7,7 @@ mod iso20022;
 mod iso_agents;
 mod iso_dates;
 mod iso_ids;
+mod iso_originals;
 mod iso_payments;
 mod iso_statements;
 mod iso_statuses;

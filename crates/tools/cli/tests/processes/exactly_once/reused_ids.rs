@@ -98,7 +98,15 @@ fn confirm_only_the_settled_payment_to_status_request() {
         "<OrgnlTxRef><DbtrAgt><FinInstnId><ClrSysMmbId><MmbId>1</MmbId></ClrSysMmbId>\
          </FinInstnId></DbtrAgt></OrgnlTxRef></TxInf>",
     );
-    cluster.expect_status_report(&request, 1, &["RJCT", "AM05"]);
+    // No payment with these elements was rejected, until it is sent.
+    cluster.expect_status_report(&request, 3, &["PDNG", "AM05"]);
+    let payment = IsoPayment {
+        end_to_end_id: "E-3",
+        ..unsent
+    };
+    for text in [payment.format_payment(), request] {
+        cluster.expect_status_report(&text, 1, &["RJCT", "AM05"]);
+    }
 
     let opening = IsoPayment {
         identifier: ("UETR", ID),
@@ -110,7 +118,11 @@ fn confirm_only_the_settled_payment_to_status_request() {
             "account open 1001 --currency EUR --id {ID} --created-at {created_at} {CONFIG}"
         ))
         .expect_success();
-    cluster.expect_status_report(&opening.format_status_request(true), 1, &["RJCT", "AM05"]);
+    let request = opening.format_status_request(true);
+    cluster.expect_status_report(&request, 3, &["PDNG", "AM05"]);
+    for text in [opening.format_payment(), request] {
+        cluster.expect_status_report(&text, 1, &["RJCT", "AM05"]);
+    }
 }
 
 #[test]

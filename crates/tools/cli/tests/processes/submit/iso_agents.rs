@@ -5,7 +5,7 @@ use crate::gateway::roles::add_key;
 use crate::support::{IsoPayment, TestCluster};
 
 /// `identifier` is a BIC or a member id.
-fn format_agent(name: &str, identifier: &str) -> String {
+pub(super) fn format_agent(name: &str, identifier: &str) -> String {
     let content = match identifier.parse::<u32>() {
         Ok(number) => format!("<ClrSysMmbId><MmbId>{number}</MmbId></ClrSysMmbId>"),
         Err(_) => format!("<BICFI>{identifier}</BICFI>"),
@@ -27,7 +27,7 @@ fn format_payment(payment: IsoPayment, debtor_agent: &str, creditor_agent: &str)
 }
 
 /// Returns a payment to bank 2 that bank 1 sends for `debtor_agent`.
-fn format_sponsored_payment(debtor_agent: &str, amount: &'static str) -> String {
+pub(super) fn format_sponsored_payment(debtor_agent: &str, amount: &'static str) -> String {
     format_payment(
         IsoPayment {
             amount,

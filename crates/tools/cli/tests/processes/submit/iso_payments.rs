@@ -49,7 +49,7 @@ fn format_return(transaction_id: &str, amount: &str) -> String {
 }
 
 /// Submits `text` as `bank_id`, and returns the exit code, the statuses and the reason codes.
-fn submit_document(cluster: &TestCluster, bank_id: u32, text: &str) -> String {
+pub(super) fn submit_document(cluster: &TestCluster, bank_id: u32, text: &str) -> String {
     write_file(cluster, "message.xml", text);
     let result = cluster.run_command(&format!(
         "submit message.xml --config bank-{bank_id}/bank.toml"
@@ -75,7 +75,7 @@ fn read_inbox(cluster: &TestCluster, bank_id: u32, types: &str) -> Vec<Value> {
 }
 
 /// Returns the values of the elements `names` in each of the bank's messages of `message_type`.
-fn list_inbox_values(
+pub(super) fn list_inbox_values(
     cluster: &TestCluster,
     bank_id: u32,
     message_type: &str,

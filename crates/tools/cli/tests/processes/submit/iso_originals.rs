@@ -1,0 +1,266 @@
+//! A message about an earlier payment acts on, and reports, only that payment.
+
+use heronfield_protocol::ReceivingMode;
+use pollster::block_on;
+
+use super::format_balance;
+use super::iso_agents::{format_agent, format_sponsored_payment};
+use super::iso_payments::{list_inbox_values, submit_document};
+use crate::support::{IsoPayment, TestCluster};
+
+const UETR: &str = "3f1c2a9e-7b4d-4e6a-9c1f-5d8e2b7a4c60";
+const TRANSACTION_ID: &str = "<OrgnlTxId>TILL01</OrgnlTxId>";
+
+fn format_return(original: &str) -> String {
+    format!(
+        "<PmtRtr><GrpHdr><MsgId>R</MsgId>{}</GrpHdr><TxInf>{original}\
+         <RtrdIntrBkSttlmAmt Ccy='EUR'>1.00</RtrdIntrBkSttlmAmt></TxInf></PmtRtr>",
+        format_agent("InstdAgt", "1")
+    )
+}
+
+fn format_recall(original: &str) -> String {
+    format!(
+        "<FIToFIPmtCxlReq><Assgnmt><Id>C</Id></Assgnmt><Undrlyg><TxInf>{original}</TxInf></Undrlyg></FIToFIPmtCxlReq>"
+    )
+}
+
+fn format_request(original: &str) -> String {
+    format!("<FIToFIPmtStsReq><TxInf>{original}</TxInf></FIToFIPmtStsReq>")
+}
+
+fn format_group(message_id: &str, name: &str) -> String {
+    format!(
+        "<OrgnlGrpInf><OrgnlMsgId>{message_id}</OrgnlMsgId><OrgnlMsgNmId>{name}</OrgnlMsgNmId></OrgnlGrpInf>"
+    )
+}
+
+fn format_terms(content: &str) -> String {
+    format!("<OrgnlTxRef>{content}</OrgnlTxRef>")
+}
+
+#[test]
+fn return_only_the_payment_that_has_all_stated_elements() {
+    let cluster = TestCluster::start_cluster("");
+    for agent in ["AAAADEFF", "BBBBDEFF"] {
+        let text = format_sponsored_payment(agent, "8.50").replace("E-1", agent);
+        assert_eq!(submit_document(&cluster, 1, &text), "0 ACSC");
+    }
+    let earlier_date = "<OrgnlCreDtTm>2026-11-19T09:00:00Z</OrgnlCreDtTm></OrgnlGrpInf>";
+    for element in [
+        "<OrgnlEndToEndId>BBBBDEFF</OrgnlEndToEndId>".into(),
+        "<OrgnlIntrBkSttlmDt>2026-11-19</OrgnlIntrBkSttlmDt>".into(),
+        format_group("M-0", "pacs.008.001.08"),
+        format_group("M-1", "pacs.003.001.08"),
+        format_group("M-1", "pacs.008.001.08").replace("</OrgnlGrpInf>", earlier_date),
+        format_terms("<Dbtr><Pty><Nm>Earlier customer</Nm></Pty></Dbtr>"),
+        format_terms(&format_agent("DbtrAgt", "CCCCDEFF")),
+    ] {
+        let text = format_return(&format!("{TRANSACTION_ID}{element}"));
+        assert_eq!(submit_document(&cluster, 2, &text), "1 PDNG AG09", "{text}");
+    }
+    // The credited bank adds to what it has received.
+    let terms =
+        format_agent("DbtrAgt", "BBBBDEFF") + "<CdtrAcct><Id><IBAN>DE89</IBAN></Id></CdtrAcct>";
+    let text = format_return(&format!("{TRANSACTION_ID}{}", format_terms(&terms)));
+    assert_eq!(submit_document(&cluster, 2, &text), "0 ACSC");
+    assert_eq!(
+        list_inbox_values(&cluster, 1, "pacs.004", &["OrgnlEndToEndId"]),
+        ["BBBBDEFF"]
+    );
+    assert_eq!(cluster.read_balance(2), format_balance(1600));
+}
+
+#[test]
+fn recall_no_payment_that_has_taken_the_id_of_the_named_one() {
+    let cluster = TestCluster::start_cluster("");
+    let first = IsoPayment::FIRST.format_payment();
+    let second = IsoPayment::REGENERATED
+        .format_payment()
+        .replace("M-2", "M-1")
+        .replace("Customer", "Second");
+    assert_eq!(submit_document(&cluster, 1, &first), "0 ACSC");
+    assert_eq!(submit_document(&cluster, 1, &second), "1 RJCT AM05");
+    let recall_payment = |debtor: &str| {
+        let terms = format_terms(&format!("<Dbtr><Pty><Nm>{debtor}</Nm></Pty></Dbtr>"));
+        submit_document(
+            &cluster,
+            1,
+            &format_recall(&format!("{TRANSACTION_ID}{terms}")),
+        )
+    };
+    assert_eq!(recall_payment("Second"), "1 PDNG AG09");
+    assert_eq!(recall_payment("NOTPROVIDED"), "1 PDNG AM05");
+    assert_eq!(recall_payment("Customer"), "0 RCVD");
+    // A marker describes one payment, so a further one may have any debtor.
+    assert_eq!(
+        submit_document(
+            &cluster,
+            1,
+            &second.replace("Second", "Customer").replace("Two", "Six")
+        ),
+        "1 RJCT AM05"
+    );
+    assert_eq!(recall_payment("Customer"), "1 PDNG AM05");
+    assert_eq!(
+        list_inbox_values(&cluster, 2, "camt.056", &["Nm"]),
+        ["Customer, Shop Two"]
+    );
+}
+
+#[test]
+fn report_a_rejection_only_of_the_named_payment() {
+    let cluster = TestCluster::start_cluster("");
+    let payment = IsoPayment {
+        identifier: ("UETR", UETR),
+        end_to_end_id: "Müller-1",
+        ..IsoPayment::FIRST
+    };
+    let original = format!("<OrgnlUETR>{UETR}</OrgnlUETR>");
+    assert_eq!(
+        submit_document(&cluster, 1, &payment.format_payment()),
+        "0 ACSC"
+    );
+    let converted = IsoPayment {
+        end_to_end_id: "Mueller-1",
+        ..payment
+    };
+    assert_eq!(
+        submit_document(&cluster, 1, &converted.format_payment()),
+        "3 PDNG AM05"
+    );
+    let other = IsoPayment {
+        end_to_end_id: "E-2",
+        amount: "9.00",
+        ..payment
+    };
+    assert_eq!(
+        submit_document(&cluster, 1, &other.format_payment()),
+        "1 RJCT AM05"
+    );
+    for (end_to_end_id, expected) in [
+        ("Müller-1", "0 ACSC"),
+        ("Mueller-1", "3 PDNG AM05"),
+        ("Muller-1", "3 PDNG AM05"),
+        ("E-2", "1 RJCT AM05"),
+    ] {
+        let text = format_request(&format!(
+            "<OrgnlEndToEndId>{end_to_end_id}</OrgnlEndToEndId>{original}"
+        ));
+        assert_eq!(submit_document(&cluster, 1, &text), expected, "{text}");
+    }
+
+    // Bank 2 refuses a payment from bank 1, and accepts it from bank 3.
+    block_on(
+        cluster
+            .connect_bank(2)
+            .set_receiving_mode(ReceivingMode::Answer),
+    )
+    .unwrap();
+    let uetr = UETR.replace("3f1c", "0000");
+    let original = format!("<OrgnlUETR>{uetr}</OrgnlUETR>");
+    let terms = format_terms(&format_agent("DbtrAgt", "INDIDEFF"));
+    for (bank_id, answer) in [(1, "RJCT"), (3, "ACCP")] {
+        let [instructing, instructed] =
+            ["InstgAgt", "InstdAgt"].map(|name| format_agent(name, &bank_id.to_string()));
+        let text = format_sponsored_payment("INDIDEFF", "1.00")
+            .replace("<TxId>TILL01</TxId>", &format!("<UETR>{uetr}</UETR>"))
+            .replace(&format_agent("InstgAgt", "1"), &instructing);
+        submit_document(&cluster, bank_id, &text);
+        let format_answer = |group: &str| {
+            format!(
+                "<FIToFIPmtStsRpt><GrpHdr><MsgId>A</MsgId></GrpHdr><TxInfAndSts>{group}{original}<TxSts>{answer}</TxSts>\
+                 {instructed}</TxInfAndSts></FIToFIPmtStsRpt>"
+            )
+        };
+        let text = format_answer(&format_group("Q-1", "pacs.028.001.03"));
+        assert_eq!(submit_document(&cluster, 2, &text), "1 PDNG AG09");
+        let status = submit_document(&cluster, 2, &format_answer(""));
+        let text = format_request(&format!("{original}{instructing}{terms}"));
+        assert_eq!(submit_document(&cluster, 2, &text)[2..], status[2..]);
+    }
+    assert_eq!(
+        submit_document(&cluster, 2, &format_request(&(original + &terms))),
+        "3 PDNG AM05"
+    );
+}
+
+#[test]
+fn accept_the_identifiers_that_the_inbox_has_delivered() {
+    let cluster = TestCluster::start_cluster("");
+    let order = include_str!("../../../../../bank/iso20022/tests/fixtures/pain.001.xml");
+    assert_eq!(submit_document(&cluster, 1, order), "0 ACSC ACSC ACSC");
+    let transfer = "transfer --from 1 --to 2 --to-bank 2 --amount 8.50 --debtor-name Erika --config bank-1/bank.toml";
+    cluster.run_command(transfer).expect_success();
+    let names = ["MsgId", "EndToEndId", "TxId", "UETR"];
+    let values = names.map(|name| list_inbox_values(&cluster, 2, "pacs.008", &[name]));
+    assert_eq!(values[0].len(), 4);
+    for (index, message_id) in values[0].iter().enumerate() {
+        let identifiers = (1..names.len()).map(|column| {
+            format!(
+                "<Orgnl{0}>{1}</Orgnl{0}>",
+                names[column], values[column][index]
+            )
+        });
+        let original =
+            format_group(message_id, "pacs.008.001.08") + &String::from_iter(identifiers);
+        let request = format_request(&format!("{original}{}", format_agent("InstgAgt", "1")));
+        for text in [request, format_return(&original)] {
+            assert_eq!(submit_document(&cluster, 2, &text), "0 ACSC", "{text}");
+        }
+    }
+}
+
+#[test]
+fn execute_the_actions_of_one_payment_in_order() {
+    let cluster = TestCluster::start_cluster("");
+    block_on(
+        cluster
+            .connect_bank(2)
+            .set_receiving_mode(ReceivingMode::Answer),
+    )
+    .unwrap();
+    submit_document(&cluster, 1, &IsoPayment::FIRST.format_payment());
+    let answer = format!(
+        "<FIToFIPmtStsRpt><GrpHdr><MsgId>A</MsgId>{}</GrpHdr><TxInfAndSts>{TRANSACTION_ID}<TxSts>ACCP</TxSts>\
+         <OrgnlIntrBkSttlmAmt Ccy='EUR'>8.50</OrgnlIntrBkSttlmAmt></TxInfAndSts></FIToFIPmtStsRpt>",
+        format_agent("InstdAgt", "1")
+    );
+    let [first, second] =
+        ["2.00", "3.00"].map(|amount| format_return(TRANSACTION_ID).replace("1.00", amount));
+    let statuses = submit_document(&cluster, 2, &format!("<E>{answer}{first}{second}</E>"));
+    // An offer expires after 20 s, which a saturated machine may need.
+    if !statuses.contains("AB05") {
+        assert_eq!(statuses, "1 ACSC ACSC PDNG ARDT");
+        assert_eq!(cluster.read_balance(2), format_balance(650));
+    }
+}
+
+#[test]
+fn take_only_the_same_return_or_recall_for_a_repeat() {
+    let cluster = TestCluster::start_cluster("");
+    assert_eq!(
+        submit_document(&cluster, 1, &IsoPayment::FIRST.format_payment()),
+        "0 ACSC"
+    );
+    for (id, is_repeat) in [("C-1", false), ("C-2", false), ("C-1", true)] {
+        let text = format_recall(&format!("<CxlId>{id}</CxlId>{TRANSACTION_ID}"));
+        cluster.expect_status_report(&text, 0, &["RCVD"]);
+        assert_eq!(
+            cluster
+                .read_file("message.xml.pacs.002.xml")
+                .contains("duplicate:"),
+            is_repeat,
+            "id={id}"
+        );
+    }
+    assert_eq!(
+        list_inbox_values(&cluster, 2, "camt.056", &["CxlId"]),
+        ["C-1", "C-2"]
+    );
+    for (id, expected) in [("R-1", "0 ACSC"), ("R-2", "1 PDNG ARDT"), ("R-1", "0 ACSC")] {
+        let text = format_return(&format!("<RtrId>{id}</RtrId>{TRANSACTION_ID}"));
+        assert_eq!(submit_document(&cluster, 2, &text), expected, "id={id}");
+    }
+    assert_eq!(cluster.read_balance(2), format_balance(750));
+}

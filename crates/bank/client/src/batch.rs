@@ -3,9 +3,9 @@
 use std::ops::Range;
 
 use futures_util::future::{join, join_all};
-use heronfield_protocol::{Operation, ResultCode, Timestamp};
+use heronfield_protocol::{Operation, OperationId, ResultCode, Timestamp};
 
-use crate::{CallResult, Client, ClientError, OutcomeUnknown, WriteId};
+use crate::{CallResult, Client, ClientError, OutcomeUnknown};
 
 /// This many operations always fit in a request.
 const CHUNK_OPERATION_COUNT: usize = 32;
@@ -57,12 +57,11 @@ fn is_absent_write(operation: &Operation<'_>, result: &CallResult) -> bool {
 
 /// If `operation` is a `RequireWrite` and `result` is `not_found`, returns the id to look up. The requirement
 /// has no date, so the ledger answers an unused id and an expired one alike.
-fn find_absent_requirement(operation: &Operation<'_>, result: &CallResult) -> Option<WriteId> {
+fn find_absent_requirement(operation: &Operation<'_>, result: &CallResult) -> Option<OperationId> {
     let (&Operation::RequireWrite { id, .. }, Ok(outcome)) = (operation, result) else {
         return None;
     };
-    let created_at = id.get_created_at().unwrap_or_else(Timestamp::read_clock);
-    (outcome.result == ResultCode::NotFound).then_some(WriteId { id, created_at })
+    (outcome.result == ResultCode::NotFound).then_some(id)
 }
 
 impl Client {
@@ -128,8 +127,8 @@ impl Client {
         let mut results = client.execute_units(operations, &units).await;
         let client = &client;
         let checks = Vec::from_iter((0..operations.len()).filter_map(|index| {
-            let write_id = find_absent_requirement(&operations[index], &results[index])?;
-            Some(async move { (index, client.check_not_expired(write_id).await) })
+            let id = find_absent_requirement(&operations[index], &results[index])?;
+            Some(async move { (index, client.check_not_expired(id).await) })
         }));
         // The retries may take the whole timeout, so the checks run beside them.
         let retries = client.retry_units(operations, units, &mut results);
@@ -160,9 +159,10 @@ impl Client {
         results
     }
 
-    /// Fails with `too_old` or `id_used` if `write_id` may belong to a write that has left the ledger's state.
-    async fn check_not_expired(&self, write_id: WriteId) -> Result<(), ClientError> {
-        let results = self.execute_submission(&[write_id.build_lookup()], None);
+    /// Fails with `too_old` or `id_used` if `id` may belong to a write that has left the ledger's state.
+    async fn check_not_expired(&self, id: OperationId) -> Result<(), ClientError> {
+        let created_at = id.get_created_at().is_none().then(Timestamp::read_clock);
+        let results = self.execute_submission(&[self.build_lookup(id, created_at)], None);
         results.await.remove(0).map(drop)
     }
 

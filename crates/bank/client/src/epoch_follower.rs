@@ -112,8 +112,10 @@ impl EpochFollower {
     }
 
     fn add_confirmation(&self, confirmation: Confirmation) {
-        let mut latest = self.confirmation.lock();
-        *latest = std::cmp::max_by_key(*latest, confirmation, |confirmation| confirmation.time);
+        let (mut latest, now) = (self.confirmation.lock(), Timestamp::read_clock());
+        *latest = std::cmp::min_by_key(*latest, confirmation, |confirmation| {
+            confirmation.get_age(now)
+        });
     }
 
     /// Returns whether a new connection may be used.

@@ -56,7 +56,7 @@ mod write_id;
 pub use client::Client;
 pub use config::{BankConfig, ConfigError, CsvSettings, ReplicaEndpoint};
 pub use error::{CallResult, ClientError, NotSent, OutcomeUnknown, get_result_code};
-pub use governance::ProposalRefusal;
+pub use governance::{EpochTimeout, ProposalRefusal};
 pub use heronfield_membership::{ChangeRefusal, OutageAllowance};
 pub use heronfield_signer::{Pkcs11Settings, Signer, SigningDevice};
 pub use pool::ClientPool;

@@ -125,6 +125,8 @@ pub(crate) struct NetworkThread {
     timers: BTreeSet<(Duration, u32)>,
     /// When and where to resend each refused query, earliest first.
     query_resends: VecDeque<(Duration, ConnectionId, Digest)>,
+    /// When the age of the confirmation of the epoch is next checked.
+    next_renewal_at: Duration,
     actions: Vec<Action<Callback>>,
     /// That of the client that last completed a request.
     base_latency: Duration,
@@ -149,6 +151,7 @@ impl NetworkThread {
             clients: HashMap::new(),
             timers: BTreeSet::new(),
             query_resends: VecDeque::new(),
+            next_renewal_at: Duration::ZERO,
             actions: Vec::new(),
             base_latency: Duration::ZERO,
         }
@@ -450,6 +453,7 @@ impl Handler for NetworkThread {
             self.apply_input(connections, client_index, Input::Tick);
         }
         self.resend_refused_queries(connections, now);
+        self.renew_confirmation(now);
         let deadlines = [
             self.timers.first().map(|timer| timer.0),
             self.query_resends.front().map(|resend| resend.0),

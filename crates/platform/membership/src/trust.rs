@@ -55,7 +55,8 @@ impl Confirmation {
         let saved = list_state_directories(key_file)
             .into_iter()
             .filter_map(read_directory);
-        saved.max_by_key(|confirmation| confirmation.time)
+        let now = Timestamp::read_clock();
+        saved.min_by_key(|confirmation| confirmation.get_age(now))
     }
 
     /// Saves it for the holder of `key_file`. Without the file that asks the replicas again, so a failure is only reported.
@@ -69,14 +70,22 @@ impl Confirmation {
         }
     }
 
+    /// Returns its age at `now`. One that is far ahead of `now` comes from a wrong clock, and may be of any age.
+    pub fn get_age(self, now: Timestamp) -> Duration {
+        match self.time.duration_since(now) > RENEWAL_AGE {
+            true => Duration::MAX,
+            false => now.duration_since(self.time),
+        }
+    }
+
     /// Returns whether replies of f+1 voters of this epoch, or of a later one, count at `now`.
     pub fn is_trusted(self, now: Timestamp) -> bool {
-        now.duration_since(self.time) < TRUSTING_PERIOD
+        self.get_age(now) < TRUSTING_PERIOD
     }
 
     /// Returns whether a new confirmation is due at `now`.
     pub fn needs_renewal(self, now: Timestamp) -> bool {
-        now.duration_since(self.time) >= RENEWAL_AGE
+        self.get_age(now) >= RENEWAL_AGE
     }
 }
 

@@ -1,29 +1,30 @@
 //! `governance`: one operator proposes, 2f+1 approve, and any of them submits.
 
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use heronfield_client::{BankConfig, Client, WriteId};
-use heronfield_console::Output;
 use heronfield_console::json_file::{create_json_file, read_json_file};
 use heronfield_console::parsers::parse_seconds;
+use heronfield_console::{Output, UnknownOutcome};
 use heronfield_files::Access;
-use heronfield_formats::governance::{Action, ProposalFile, build_approved_write, is_operator};
+use heronfield_formats::governance::{
+    Action, ApprovedWrite, ProposalFile, bind_proposal, build_approved_write, is_operator,
+};
 use heronfield_formats::time::format_time;
 use heronfield_membership::{
     OutageAllowance, check_next_voters, read_saved_committee, update_committee,
 };
-use heronfield_protocol::{Approval, BankId, Genesis, GovernanceAction, Proposal};
+use heronfield_protocol::{Approval, BankId, Committee, Genesis, GovernanceAction, Proposal};
 use heronfield_signer::Signer;
+use pollster::block_on;
 use serde_json::json;
 
 use crate::bank::{ConnectionOptions, execute_write};
 use crate::replica::locate_replica_files;
 use crate::view_reset::saved_approvals::save_approval;
-
-const EPOCH_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// What an operator accepts from a change of the replicas or the rules.
 #[derive(Clone, Copy, Debug, Args)]
@@ -84,7 +85,7 @@ pub enum GovernanceCommand {
         /// For import-ids: the replica that must hold the index [default: replica.toml beside --config]
         #[arg(long, value_name = "FILE")]
         replica_config: Option<PathBuf>,
-        /// Approve a change of the replicas or the rules without asking the voters; check `status` elsewhere first
+        /// Approve a change of the replicas or the rules without asking the voters; check `status` elsewhere first, and copy its epochs.json beside the key
         #[arg(long, conflicts_with = "OutageOptions")]
         offline: bool,
         /// The harm that the approval accepts.
@@ -171,53 +172,62 @@ impl GovernanceCommand {
                 let approvals = read_approvals(&approval_files)?;
                 let committee = connection.client.fetch_current_committee();
                 file.verify_possession(&committee)?;
-                let write = build_approved_write(&proposal, approvals.clone(), &committee)?;
-                connection.client.check_proposal(&proposal, outage.into())?;
+                let approved = check_submission(
+                    &connection.client,
+                    &proposal,
+                    &approvals,
+                    &committee,
+                    outage,
+                )?;
                 for (_, approval) in &approvals {
                     save_approval(&config_path, &file, approval);
                 }
+                let Proposal { id, created_at, .. } = proposal;
                 execute_write(
                     &connection,
-                    WriteId {
-                        id: write.id,
-                        created_at: write.created_at,
-                    },
-                    write.command,
+                    WriteId { id, created_at },
+                    approved.write.command,
                     output,
                 )?;
-                wait_for_epoch(&connection.client, &proposal)
+                let result = connection.client.wait_for_epoch(&approved.proposal);
+                result.map_err(|timeout| anyhow::Error::msg(UnknownOutcome(timeout.to_string())))
             }
         }
     }
 }
 
-/// Waits until the epoch has begun that the accepted `proposal` starts, if any. The reply precedes that epoch's proof,
-/// which the next step of each procedure needs.
-fn wait_for_epoch(client: &Client, proposal: &Proposal) -> Result<()> {
-    if !matches!(proposal.action, GovernanceAction::ChangeReplicas(_)) {
-        return Ok(());
+/// Returns the write to send. No refusal is final before the ledger has answered that it does not know the proposal.
+fn check_submission(
+    client: &Client,
+    proposal: &Proposal,
+    approvals: &[(String, Approval)],
+    committee: &Committee,
+    outage: OutageOptions,
+) -> Result<ApprovedWrite> {
+    let (approved, refusal) = match build_approved_write(proposal, approvals.to_vec(), committee) {
+        Err(error) => (None, anyhow::Error::from(error)),
+        Ok(mut approved) => match approved.refusal.take() {
+            Some(error) => (Some(approved), error.into()),
+            None => match client.check_proposal(&approved.proposal, outage.into()) {
+                Ok(()) => return Ok(approved),
+                Err(error) => (Some(approved), error.into()),
+            },
+        },
+    };
+    let id = proposal.id;
+    match (block_on(client.find_proposal_result(proposal)), approved) {
+        (Ok(None), _) => Err(refusal),
+        (Ok(Some(_)), Some(approved)) => Ok(approved),
+        (Ok(Some(result)), None) => Err(refusal.context(format!(
+            "nothing was sent, but an earlier submission of id {id} has the result {result}"
+        ))),
+        (Err(error), _) => Err(refusal.context(UnknownOutcome(format!(
+            "an earlier submission of id {id} may have been applied, and its look-up has failed: {error}"
+        )))),
     }
-    let (digest, timeout, started_at) = (
-        proposal.compute_digest(),
-        client.get_limits().timeout,
-        Instant::now(),
-    );
-    while client
-        .get_current_committee()
-        .find_enactment(digest)
-        .is_none()
-    {
-        ensure!(
-            started_at.elapsed() < timeout,
-            "the ledger has accepted the proposal, but its epoch has not begun within {timeout:?}; \
-             repeat this command before the next step"
-        );
-        std::thread::sleep(EPOCH_POLL_INTERVAL);
-    }
-    Ok(())
 }
 
-/// The approval of a change attests that its voters could commit, unless `allowance` is `None`.
+/// The approval of a change attests that its voters could commit in the present epoch, unless `allowance` is `None`.
 fn sign_approval(
     file: &ProposalFile,
     config_path: &Path,
@@ -244,6 +254,7 @@ fn sign_approval(
         config.key_file.display()
     );
     file.verify_possession(&committee)?;
+    let proposal = bind_proposal(&proposal, &committee);
     if let Some(allowance) = allowance {
         check_next_voters(
             &proposal,

@@ -1,10 +1,14 @@
 //! Moves the connections, the session and the queries of a client to a later committee.
 
+use std::time::Duration;
+
 use heronfield_protocol::{Epoch, EpochProof, Now};
 use heronfield_transport::{CloseReason, ConnectionId, Connections, DialOptions};
 
 use super::{ConnectionError, NetworkThread, build_tag, split_tag};
 use crate::session::Input;
+
+const RENEWAL_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 impl NetworkThread {
     pub(super) fn handle_proof(
@@ -30,6 +34,21 @@ impl NetworkThread {
             self.follower.start_fetch(&client.shared.targets);
         }
         self.follower.is_trusted()
+    }
+
+    /// Starts a renewal that has become due while the connections last. Their keep-alive frames wake this thread.
+    pub(super) fn renew_confirmation(&mut self, now: Duration) {
+        if now < self.next_renewal_at {
+            return;
+        }
+        self.next_renewal_at = now + RENEWAL_CHECK_INTERVAL;
+        let mut clients = self.clients.values().map(|client| &client.shared);
+        if self.follower.needs_confirmation()
+            && let Some(client) =
+                clients.find(|client| client.connection_errors.lock().iter().any(Option::is_none))
+        {
+            self.follower.start_fetch(&client.targets);
+        }
     }
 
     pub(super) fn describe_closure(&self, reason: &CloseReason) -> String {

@@ -4,17 +4,20 @@
 //! takes effect.
 
 mod action;
+mod approvals;
 mod delegation;
 mod replica_keys;
 mod replicas;
 
 use heronfield_protocol::money::MoneyError;
-use heronfield_protocol::operation::compute_approval_quorum;
-use heronfield_protocol::{Approval, Committee, OperationId, Proposal, PublicKey, Write};
+use heronfield_protocol::{Committee, OperationId, Proposal};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 pub use self::action::{Action, DecimalAmount};
+pub use self::approvals::{
+    ApprovalError, ApprovedWrite, bind_proposal, build_approved_write, is_operator,
+};
 pub use self::replica_keys::{ReplicaKeys, UnprovenKey};
 use crate::time::{TimeError, parse_time};
 
@@ -62,22 +65,6 @@ pub enum ProposalError {
     ObserverIndex(u16),
 }
 
-/// Why approvals do not enact a proposal.
-#[derive(Debug, thiserror::Error)]
-pub enum ApprovalError {
-    /// The named approval has an invalid signature, or a key that is not an operator's.
-    #[error("{0} is not an operator's approval of this proposal")]
-    Invalid(String),
-    /// Fewer than 2f+1 operators have approved.
-    #[error("{approval_count} different operators have approved, {quorum_size} are required")]
-    NoQuorum {
-        /// The number of different operators that have approved.
-        approval_count: usize,
-        /// 2f+1.
-        quorum_size: usize,
-    },
-}
-
 impl ProposalFile {
     /// Fails if the action gives a replica a key that is new to `committee`, without a proof of possession.
     pub fn verify_possession(&self, committee: &Committee) -> Result<(), UnprovenKey> {
@@ -102,48 +89,4 @@ impl ProposalFile {
             action: self.action.to_governance_action()?,
         })
     }
-}
-
-/// Verifies every approval, and builds the write that enacts `proposal` with exactly a quorum of
-/// them. Each approval comes with the name by which an error refers to it.
-pub fn build_approved_write(
-    proposal: &Proposal,
-    named_approvals: impl IntoIterator<Item = (String, Approval)>,
-    newest: &Committee,
-) -> Result<Write<'static>, ApprovalError> {
-    // An enacted change of the replicas may be submitted again, although it has retired some of its approvers.
-    let (cluster_id, digest) = (newest.get_cluster_id(), proposal.compute_digest());
-    let committee = newest.find_enactment(digest).unwrap_or(newest);
-    let mut approvals = Vec::new();
-    for (name, approval) in named_approvals {
-        if !is_operator(committee, approval.public_key)
-            || !proposal.verify_approval(cluster_id, &approval)
-        {
-            return Err(ApprovalError::Invalid(name));
-        }
-        approvals.push(approval);
-    }
-    approvals.sort_by_key(|approval| approval.public_key);
-    approvals.dedup_by_key(|approval| approval.public_key);
-    let quorum_size = compute_approval_quorum(committee.get_replica_count());
-    if approvals.len() < quorum_size {
-        return Err(ApprovalError::NoQuorum {
-            approval_count: approvals.len(),
-            quorum_size,
-        });
-    }
-    approvals.truncate(quorum_size);
-    Ok(proposal.build_write(
-        approvals
-            .try_into()
-            .expect("a quorum is at most MAX_APPROVALS"),
-    ))
-}
-
-/// Returns whether `public_key` is an operator key of `committee`.
-pub fn is_operator(committee: &Committee, public_key: PublicKey) -> bool {
-    committee
-        .get_members()
-        .iter()
-        .any(|replica| replica.operator_key == public_key)
 }

@@ -63,7 +63,7 @@ pub struct Replacement {
     #[arg(long, value_name = "HOST:PORT")]
     #[schema(value_type = String)]
     address: HostAddress,
-    /// The only epoch in which the proposal can be enacted [default: any]
+    /// The only epoch in which the proposal can be enacted [default: that of its approvals]
     #[arg(long)]
     epoch: Option<u32>,
 }

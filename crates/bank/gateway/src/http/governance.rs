@@ -1,14 +1,17 @@
 //! Governance, on an operator's gateway. The gateway relays approvals and never signs one.
 
+use std::fmt::Display;
+
 use axum::Json;
 use axum::extract::State;
 use axum::http::StatusCode;
-use heronfield_client::{OutageAllowance, WriteId};
-use heronfield_formats::governance::{ProposalFile, build_approved_write};
+use heronfield_client::{Client, OutageAllowance, WriteId};
+use heronfield_formats::governance::{ApprovedWrite, ProposalFile, build_approved_write};
 use heronfield_formats::versioned_file::VersionedFile;
 use heronfield_protocol::genesis::MAX_REPLICA_COUNT;
-use heronfield_protocol::{Approval, BankId};
+use heronfield_protocol::{Approval, BankId, GovernanceAction, Proposal};
 use serde::Deserialize;
+use tokio::task::spawn_blocking;
 use utoipa::openapi::{ArrayBuilder, ObjectBuilder};
 use utoipa::{PartialSchema, ToSchema};
 
@@ -79,35 +82,63 @@ pub(super) async fn submit_proposal(
         .iter()
         .enumerate()
         .map(|(index, file)| (format!("approvals[{index}]"), file.content));
-    let write = build_approved_write(&proposal, named_approvals, &client.get_current_committee())
-        .map_err(|error| {
-        Problem::new(StatusCode::UNPROCESSABLE_ENTITY, "not_approved", error)
-    })?;
-    let checking_client = client.clone();
-    tokio::task::spawn_blocking(move || {
-        checking_client.check_proposal(&proposal, OutageAllowance::default())
-    })
-    .await
-    .expect("the check does not panic")
-    .map_err(|refusal| {
-        Problem::new(
-            StatusCode::UNPROCESSABLE_ENTITY,
-            "proposal_refused",
-            refusal,
-        )
-    })?;
-    // The check has fetched the newest committee.
-    let possession = request
-        .proposal
-        .content
-        .verify_possession(&client.get_current_committee());
-    possession.map_err(|error| Problem::from_field("proposal", error))?;
     let write_id = WriteId {
-        id: write.id,
-        created_at: write.created_at,
+        id: proposal.id,
+        created_at: proposal.created_at,
     };
-    let answer = client
-        .execute_operation(write_id.build_write(write.command))
-        .await;
-    build_response(write_id, answer)
+    let (file, approvals) = (request.proposal.content, Vec::from_iter(named_approvals));
+    let checking_client = client.clone();
+    let check = move || check_submission(&checking_client, &file, &proposal, approvals);
+    let approved = match spawn_blocking(check)
+        .await
+        .expect("the check does not panic")
+    {
+        (Some(approved), None) => approved,
+        // No refusal is final before the ledger has answered that it does not know the proposal.
+        (approved, refusal) => match (client.find_proposal_result(&proposal).await, approved) {
+            (Err(error), _) => return build_response(write_id, Err(error)),
+            (Ok(Some(_)), Some(approved)) => approved,
+            (Ok(_), _) => return Err(refusal.expect("a check without a write is a refusal")),
+        },
+    };
+    let write = write_id.build_write(approved.write.command);
+    let response = build_response(write_id, client.execute_operation(write).await)?;
+    let waiting_client = client.clone();
+    spawn_blocking(move || waiting_client.wait_for_epoch(&approved.proposal))
+        .await
+        .expect("the wait does not panic")
+        .map_err(|timeout| Problem::new(StatusCode::GATEWAY_TIMEOUT, "no_reply", timeout))?;
+    Ok(response)
+}
+
+/// Returns the write, if the operators of any epoch have approved it, and why it must not take effect now. It blocks
+/// while it asks the replicas.
+fn check_submission(
+    client: &Client,
+    file: &ProposalFile,
+    proposal: &Proposal,
+    approvals: Vec<(String, Approval)>,
+) -> (Option<ApprovedWrite>, Option<Problem>) {
+    let build_problem =
+        |code, error: &dyn Display| Problem::new(StatusCode::UNPROCESSABLE_ENTITY, code, error);
+    let committee = match proposal.action {
+        GovernanceAction::ChangeReplicas(_) => client.fetch_current_committee(),
+        _ => client.get_current_committee(),
+    };
+    let approved = match build_approved_write(proposal, approvals, &committee) {
+        Ok(approved) => approved,
+        Err(error) => return (None, Some(build_problem("not_approved", &error))),
+    };
+    let refusal = if let Some(error) = &approved.refusal {
+        Some(build_problem("not_approved", error))
+    } else if let Err(error) = client.check_proposal(&approved.proposal, OutageAllowance::default())
+    {
+        Some(build_problem("proposal_refused", &error))
+    } else {
+        let possession = file.verify_possession(&committee);
+        possession
+            .err()
+            .map(|error| Problem::from_field("proposal", error))
+    };
+    (Some(approved), refusal)
 }

@@ -14,7 +14,9 @@ use heronfield_membership::{
     save_committee, search_conflict,
 };
 use heronfield_protocol::status::Phase;
-use heronfield_protocol::{Committee, EpochConflict, Genesis, ReplicaIndex, ReplicaStatus};
+use heronfield_protocol::{
+    Committee, EpochConflict, Genesis, PublicKey, ReplicaIndex, ReplicaStatus, SigningKey,
+};
 use heronfield_replica::{
     ReplicaConfig, STATUS_TIMEOUT, StatusQueryError, find_leader_index, query_observers,
     query_statuses,
@@ -35,6 +37,8 @@ pub struct ClusterMonitor {
     key_file: PathBuf,
     /// Used once `key` has retired.
     fallback_key: Option<Signer>,
+    /// That of a replica's configuration, unless it is unreadable. A successor may keep the TLS key.
+    consensus_key: Option<PublicKey>,
 }
 
 impl ClusterMonitor {
@@ -64,11 +68,15 @@ impl ClusterMonitor {
 
     /// Monitors the cluster of the replica `config`.
     pub fn open_replica(config: &ReplicaConfig) -> Result<Self> {
-        Self::read_files(
-            &config.genesis_file,
-            &config.tls_key_file,
-            config.list_locations(),
-        )
+        let consensus_key = SigningKey::read_file(&config.consensus_key_file);
+        Ok(Self {
+            consensus_key: consensus_key.ok().map(|key| key.get_public_key()),
+            ..Self::read_files(
+                &config.genesis_file,
+                &config.tls_key_file,
+                config.list_locations(),
+            )?
+        })
     }
 
     fn read_files(genesis_path: &Path, key_file: &Path, configured: Vec<Location>) -> Result<Self> {
@@ -85,6 +93,7 @@ impl ClusterMonitor {
             key: Signer::open_file(key_file)?,
             key_file: key_file.to_owned(),
             fallback_key: None,
+            consensus_key: None,
         })
     }
 
@@ -102,11 +111,18 @@ impl ClusterMonitor {
             .find_participant(self.key.get_public_key())
     }
 
-    /// Returns whether the key has been a replica's TLS key, and is not one in the newest known epoch.
+    /// Returns whether the TLS key or the consensus key has been a replica's, and is not one in the newest known epoch.
     pub fn is_key_retired(&self) -> bool {
-        let (committee, key) = (self.get_committee(), self.key.get_public_key());
-        let has_key = |committee: &Committee| committee.find_participant(key).is_some();
-        !has_key(&committee) && committee.list_committees().any(has_key)
+        let (committee, tls_key) = (self.get_committee(), self.key.get_public_key());
+        let has_keys = |committee: &Committee| {
+            committee.list_participants().any(|(_, member)| {
+                member.tls_key == tls_key
+                    && self
+                        .consensus_key
+                        .is_none_or(|key| key == member.consensus_key)
+            })
+        };
+        !has_keys(&committee) && committee.list_committees().any(has_keys)
     }
 
     /// Returns the present replicas that are ready and have no gap that `is_needed`. A retired key may ask for that.

@@ -1,5 +1,6 @@
 //! The procedures of `docs/epochs.md`, and those of the runbook for observers, run as written.
 
+mod approvals;
 mod first_use;
 mod observers;
 mod resets;

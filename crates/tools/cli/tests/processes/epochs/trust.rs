@@ -1,8 +1,8 @@
 //! What protects a verifier whose keys of an earlier epoch have leaked.
 
-use heronfield_membership::read_saved_committee;
+use heronfield_membership::{Confirmation, read_saved_committee};
 use heronfield_protocol::{
-    ApprovedProposal, Committee, Compact, EpochProof, OperationId, SigningKey,
+    ApprovedProposal, Committee, Compact, EpochProof, OperationId, SigningKey, Timestamp,
 };
 use rustix::fs::{Mode, OFlags, open};
 
@@ -225,4 +225,37 @@ fn save_the_proof_of_an_epoch_before_using_its_replicas() {
         client.get_current_committee().get_epoch() == Epoch(1)
     });
     assert!(path.is_file());
+}
+
+#[test]
+fn renew_a_confirmation_from_a_fast_clock_or_one_that_ages_while_connected() {
+    let network = start_small_network();
+    let key_file = network
+        .cluster
+        .directory
+        .get_bank_directory(1)
+        .join("bank.key");
+    fs::remove_file(
+        network
+            .cluster
+            .directory
+            .get_root()
+            .join("epoch-confirmed.json"),
+    )
+    .unwrap();
+    const DAY_US: i64 = 86_400_000_000;
+    for offset_us in [365 * DAY_US, 2_000_000 - DAY_US] {
+        let started_at = Timestamp::read_clock();
+        let time = Timestamp(started_at.0.saturating_add_signed(offset_us));
+        Confirmation {
+            epoch: Epoch(0),
+            time,
+        }
+        .save_file(&key_file);
+        let _client = network.cluster.connect_bank(1);
+        wait_until("the client has renewed the confirmation", || {
+            let time = Confirmation::read_file(&key_file).map(|saved| saved.time);
+            time.is_some_and(|time| (started_at..=Timestamp::read_clock()).contains(&time))
+        });
+    }
 }

@@ -5,12 +5,13 @@ use std::collections::BTreeMap;
 use futures_util::future::join_all;
 use heronfield_client::Client;
 use heronfield_client::payments::{NewNotice, PaymentError, ReturnOptions};
-use heronfield_protocol::{NoticeKind, Outcome, Payment, PaymentState, Timestamp};
+use heronfield_protocol::{NoticeKind, Outcome, Payment, PaymentState};
 use heronfield_submission::execution::WriteStatus;
 
 use super::resolution::{Failure, resolve_actions};
 use super::{Action, ActionKind};
 use crate::TransactionStatus;
+use crate::clocks::{ClockReadings, read_clocks};
 use crate::decision::{check_conditions, refuse_payment};
 use crate::directory::BankDirectory;
 use crate::incoming::find_member;
@@ -53,9 +54,17 @@ async fn execute_chunk(
     directory: &BankDirectory,
     actions: &[Action],
 ) -> Vec<ActionResult> {
+    let mut conditions = Vec::new();
+    for action in actions {
+        conditions.extend(&action.conditions);
+    }
+    let now = match read_clocks(client, conditions.into_iter()).await {
+        Ok(now) => now,
+        Err(error) => return vec![Err(Failure::Error(error.mark_as_sent().into())); actions.len()],
+    };
     let (mut results, mut indexes) = (BTreeMap::new(), Vec::new());
     for (index, action) in actions.iter().enumerate() {
-        match check_action(directory, action) {
+        match check_action(directory, action, now) {
             Ok(()) => indexes.push(index),
             Err(status) => drop(results.insert(index, Ok(status))),
         }
@@ -112,9 +121,7 @@ async fn execute_group(
 
 fn describe_error(error: PaymentError) -> TransactionStatus {
     match error {
-        PaymentError::Call(_) | PaymentError::Query(_) => {
-            TransactionStatus::from_unknown(error.to_string())
-        }
+        error if error.is_outcome_unknown() => TransactionStatus::from_unknown(error.to_string()),
         // A later attempt may settle, so this is no `RJCT`.
         PaymentError::Rejected(result) => {
             let status = TransactionStatus::from_answer(&Ok(Outcome::new(result, 0)));
@@ -133,8 +140,12 @@ fn describe_error(error: PaymentError) -> TransactionStatus {
     }
 }
 
-fn check_action(directory: &BankDirectory, action: &Action) -> Result<(), TransactionStatus> {
-    check_conditions(&action.conditions, Timestamp::read_clock())?;
+fn check_action(
+    directory: &BankDirectory,
+    action: &Action,
+    now: ClockReadings,
+) -> Result<(), TransactionStatus> {
+    check_conditions(&action.conditions, now)?;
     let own_bank_id = directory.own_bank_id;
     match find_member(&action.sender, directory) {
         Some(sender_id) if sender_id != own_bank_id => Err(refuse_payment(

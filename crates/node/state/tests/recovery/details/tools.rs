@@ -95,7 +95,7 @@ fn keep_an_unarchived_segment_until_the_archive_has_it_and_restore_it() {
 }
 
 /// Returns idle replicas, of which number 1 has stopped before the retained history, and the name of the
-/// oldest details file in its state directory.
+/// newest details file in its state directory.
 fn start_cluster_after_outage() -> (Cluster, String) {
     let mut cluster = start_small_cluster();
     cluster.run_blocks(60);
@@ -104,7 +104,8 @@ fn start_cluster_after_outage() -> (Cluster, String) {
     stop_load(&mut cluster);
     let (path, _) = cluster.replicas[1]
         .list_files(STATE_PATH, "details-")
-        .remove(0);
+        .pop()
+        .unwrap();
     (cluster, path.file_name().unwrap().to_str().unwrap().into())
 }
 

@@ -34,9 +34,11 @@ fn wait_for_complete_status(cluster: &mut Cluster) {
 
 fn remove_files(cluster: &Cluster, directory: &str, prefix: &str) {
     let replica = &cluster.replicas[1];
+    let file_system = replica.disk.mount_file_system();
     for (path, _) in replica.list_files(directory, prefix) {
-        replica.disk.mount_file_system().remove_file(&path).unwrap();
+        file_system.remove_file(&path).unwrap();
     }
+    file_system.sync_directory(directory.as_ref()).unwrap();
 }
 
 #[test]
@@ -70,6 +72,7 @@ fn refill_the_details_of_a_pruned_segment_that_returns() {
     let store_path = archive_path.join("stored");
     file_system.rename_file(&segment_path, &store_path).unwrap();
     file_system.remove_file(&details_path).unwrap();
+    file_system.sync_directory(archive_path).unwrap();
     cluster.run_blocks(220);
     assert!(has_all_details(&cluster, 1));
     file_system.rename_file(&store_path, &segment_path).unwrap();

@@ -1,6 +1,7 @@
 # What the operator's tools cannot know
 
-Four leads of the last review have no fix, because the wrong case and a right one give the program the same input.
+Four leads of the last review had no fix, because the wrong case and a right one seemed to give the program the same input.
+The first two were [fixed later](../bugs/first-prune-into-unmounted-store.md).
 
 | Lead | Why it stays |
 |---|---|

@@ -77,6 +77,11 @@ impl HistoryIndex {
         self.summaries.get_byte_count()
     }
 
+    /// Returns the size of the payment details of the retained records.
+    pub fn get_retained_details_bytes(&self) -> u64 {
+        self.summaries.get_details_bytes()
+    }
+
     /// Forgets the records before `first_retained_index`, which is the start of a segment.
     pub fn expire_records(&mut self, first_retained_index: u64) {
         self.first_retained_index = first_retained_index;

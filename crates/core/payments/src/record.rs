@@ -329,6 +329,8 @@ pub struct RecordHeader {
     pub is_payment_end: bool,
     /// The content of an [`Event::RequestCharged`].
     pub charged_request: Option<DigestPrefix>,
+    /// The size of the details that the record adds to its segment's details file.
+    pub details_length: u32,
     /// The content of an [`Event::Link`].
     pub link_id: Option<OperationId>,
 }
@@ -347,10 +349,18 @@ impl RecordHeader {
         decode_record_length(input)?;
         let (_sequence, timestamp) = (u64::decode_from(input)?, Timestamp::decode_from(input)?);
         let tag = u8::decode_from(input)?;
+        let mut details_length = 0;
         let write = match tag {
             WRITE_TAG => {
                 let (bank_id, id) = (Compact::decode_from(input)?, Compact::decode_from(input)?);
                 let created_at = subtract_age(timestamp, Compact::decode_from(input)?);
+                let _result_and_counterparty = (
+                    ResultCode::decode_from(input)?,
+                    Option::<BankId>::decode_from(input)?,
+                );
+                TermsDigest::decode_prefix(input)?;
+                details_length =
+                    DetailsRef::decode_prefix(input)?.map_or(0, |details| details.length);
                 Some((bank_id, id, created_at))
             }
             REPEAT_TAG => {
@@ -363,6 +373,7 @@ impl RecordHeader {
         Ok(Self {
             timestamp,
             write,
+            details_length,
             is_repeat: tag == REPEAT_TAG,
             is_payment_end: tag == PAYMENT_ENDED_TAG,
             ended_write: match tag {
@@ -444,6 +455,7 @@ impl Record<'_> {
         RecordHeader {
             timestamp: self.timestamp,
             write,
+            details_length: self.get_details_ref().map_or(0, |details| details.length),
             is_repeat: matches!(self.event, Event::Repeat(_)),
             is_payment_end: matches!(self.event, Event::PaymentEnded(_)),
             ended_write: match &self.event {

@@ -111,6 +111,8 @@ pub struct RuleSwitches {
     pub allows_more_keys: bool,
     /// The revocation of a key also ends the debits that the key may have authorized in advance.
     pub expires_authorizations: bool,
+    /// Payment details count toward `retention_bytes`, and large ones shorten the interval between images.
+    pub counts_details_in_retention: bool,
     /// An account's queue settles nothing while one of its transfers is due but has not been started.
     pub waits_for_due_transfers: bool,
     /// Offsetting considers only transfers on cycles, and finds every cycle that can settle by itself.
@@ -210,6 +212,7 @@ impl RulesVersion {
             discounts_old_pages: self >= Self::V4,
             allows_more_keys: self >= Self::V4,
             expires_authorizations: self >= Self::V4,
+            counts_details_in_retention: self >= Self::V5,
             waits_for_due_transfers: self >= Self::V5,
             offsets_cycles: self >= Self::V5,
             revokes_ended_keys: self >= Self::V5,

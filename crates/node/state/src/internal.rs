@@ -111,6 +111,8 @@ pub struct PendingCheckpoint {
     pub is_corrupt: bool,
     /// Whether the replica was ready. Until then, it may need to match exactly this checkpoint.
     pub is_skippable: bool,
+    /// Whether payment details take so much of the retention that they shorten the interval between images.
+    pub has_large_details: bool,
     /// Present if a base image is cut at this checkpoint.
     pub image: Option<NewImage>,
 }

@@ -69,7 +69,7 @@ pub(super) fn may_follow_from_expiry(recorder: &Recorder<'_>, rejection: ResultC
 /// Expires each oldest segment that retention no longer needs, by recording the horizons that rise
 /// and then the new start of the history.
 ///
-/// The state keeps at least `retention_bytes` and at least `min_retention_us` of history, apart from the
+/// The state keeps at least `retention_bytes` and at least `min_retention_us` of history with its details, apart from the
 /// operators' records, which never leave. While an import of ids is pending, only the limit of its size applies.
 pub(super) fn expire_segments(
     recorder: &mut Recorder<'_>,
@@ -113,7 +113,11 @@ pub(super) fn expire_segments(
                 .sum(),
             false => 0,
         };
-        let is_surplus = (summaries.get_byte_count() - oldest.byte_count)
+        let details_bytes = match rules.counts_details_in_retention {
+            true => summaries.get_details_bytes() - oldest.details_bytes,
+            false => 0,
+        };
+        let is_surplus = (summaries.get_byte_count() - oldest.byte_count + details_bytes)
             .checked_sub(parameters.retention_bytes)
             .is_some_and(|surplus_bytes| surplus_bytes >= count_permanent_bytes())
             && age_us >= parameters.min_retention_us

@@ -35,6 +35,7 @@ pub(crate) struct Horizon {
 pub(crate) struct SegmentSummary {
     record_count: u64,
     pub byte_count: u64,
+    pub details_bytes: u64,
     page_byte_counts: Box<[u32]>,
     pub last_timestamp: Timestamp,
     /// The horizons, until the segment is complete.
@@ -73,6 +74,7 @@ struct Run {
     record_indexes: Range<u64>,
     page_end_index: u64,
     byte_count: u64,
+    details_bytes: u64,
     last_timestamp: Timestamp,
     bank_id: Option<BankId>,
     max_created_at: Timestamp,
@@ -86,6 +88,7 @@ pub(crate) struct SegmentSummaries {
     page_record_count: u64,
     segments: BTreeMap<u64, SegmentSummary>,
     byte_count: u64,
+    details_bytes: u64,
     /// The encoded writes and repeats of the operators, by record index. Each needs a quorum.
     operator_records: BTreeMap<u64, Box<[u8]>>,
     pub charged_requests: ChargedRequests,
@@ -104,6 +107,7 @@ impl SegmentSummaries {
             charged_requests: ChargedRequests::default(),
             run: Run::default(),
             byte_count: 0,
+            details_bytes: 0,
         }
     }
 
@@ -114,6 +118,11 @@ impl SegmentSummaries {
     /// Returns the total size of the records.
     pub fn get_byte_count(&self) -> u64 {
         self.byte_count
+    }
+
+    /// Returns the total size of the records' payment details, those of an unfinished run included.
+    pub fn get_details_bytes(&self) -> u64 {
+        self.details_bytes + self.run.details_bytes
     }
 
     pub fn get_oldest_segment(&self) -> Option<&SegmentSummary> {
@@ -183,6 +192,7 @@ impl SegmentSummaries {
         let run = &mut self.run;
         run.record_indexes.end += 1;
         run.byte_count += encoded.len() as u64;
+        run.details_bytes += u64::from(record.details_length);
         run.last_timestamp = run.last_timestamp.max(record.timestamp);
         if let Some((_, _, created_at)) = record.write {
             run.max_created_at = run.max_created_at.max(created_at);
@@ -212,7 +222,7 @@ impl SegmentSummaries {
         self.update_segment(
             segment_number,
             end - start,
-            run.byte_count,
+            (run.byte_count, run.details_bytes),
             run.last_timestamp,
             |segment| {
                 segment.page_byte_counts[page_index] += run.byte_count as u32;
@@ -232,13 +242,14 @@ impl SegmentSummaries {
                 && !self.segments.contains_key(&number)
             {
                 self.byte_count += part.byte_count;
+                self.details_bytes += part.details_bytes;
                 self.segments.insert(number, part);
                 continue;
             }
             self.update_segment(
                 number,
                 part.record_count,
-                part.byte_count,
+                (part.byte_count, part.details_bytes),
                 part.last_timestamp,
                 |segment| {
                     for (sum, count) in segment
@@ -261,11 +272,12 @@ impl SegmentSummaries {
         &mut self,
         segment_number: u64,
         record_count: u64,
-        byte_count: u64,
+        (byte_count, details_bytes): (u64, u64),
         timestamp: Timestamp,
         add_details: impl FnOnce(&mut SegmentSummary),
     ) {
         self.byte_count += byte_count;
+        self.details_bytes += details_bytes;
         let page_count = self.get_page_index(self.segment_record_count - 1) + 1;
         let segment = match self.segments.last_entry() {
             Some(entry) if *entry.key() == segment_number => entry.into_mut(),
@@ -275,6 +287,7 @@ impl SegmentSummaries {
                 .or_insert_with(|| SegmentSummary {
                     record_count: 0,
                     byte_count: 0,
+                    details_bytes: 0,
                     page_byte_counts: vec![0; page_count].into(),
                     last_timestamp: timestamp,
                     open_horizons: self.seed.build_map(),
@@ -283,6 +296,7 @@ impl SegmentSummaries {
         };
         segment.record_count += record_count;
         segment.byte_count += byte_count;
+        segment.details_bytes += details_bytes;
         segment.last_timestamp = timestamp.max(segment.last_timestamp);
         add_details(segment);
         if segment.record_count == self.segment_record_count {
@@ -297,6 +311,7 @@ impl SegmentSummaries {
         let expired_numbers = ..first_retained_index / self.segment_record_count;
         for (_, segment) in self.segments.extract_if(expired_numbers, |_, _| true) {
             self.byte_count -= segment.byte_count;
+            self.details_bytes -= segment.details_bytes;
         }
     }
 

@@ -269,6 +269,42 @@ fn locate_details_by_segment_and_keep_none_of_a_rejection_or_a_repeat() {
 }
 
 #[test]
+fn count_details_toward_the_retention_from_rules_5_on() {
+    for (rules, expected_retained_counts) in
+        [(RulesVersion::V4, 200..201), (RulesVersion::V5, 12..32)]
+    {
+        let mut ledger = TestLedger::new(Parameters {
+            segment_record_count: 4,
+            retention_bytes: 12 * MAX_DETAILS_BYTES as u64,
+            min_retention_us: 0,
+            ..Parameters::default()
+        });
+        ledger.rules = rules;
+        for number in 0..200 {
+            let write = Write {
+                details: Some(Details::new(vec![number; MAX_DETAILS_BYTES]).unwrap()),
+                ..ledger.build_write(build_transfer_command(1, 2, 1))
+            };
+            assert_eq!(ledger.submit_write(1, &write).result, ResultCode::Ok);
+            if number % 7 == 0 {
+                let byte_count = ledger.executor.get_index().get_retained_details_bytes();
+                ledger.restart_executor(number);
+                assert_eq!(
+                    ledger.executor.get_index().get_retained_details_bytes(),
+                    byte_count
+                );
+            }
+        }
+        let retained_count =
+            ledger.executor.get_index().get_retained_details_bytes() / MAX_DETAILS_BYTES as u64;
+        assert!(
+            expected_retained_counts.contains(&retained_count),
+            "rules={rules} retained_count={retained_count}"
+        );
+    }
+}
+
+#[test]
 fn refuse_details_on_other_writes_and_under_earlier_rules() {
     let mut ledger = TestLedger::default();
     for (command, rules) in [

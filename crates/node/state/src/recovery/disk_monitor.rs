@@ -143,7 +143,10 @@ fn predict_retained_bytes(
     if details_growth == 0 {
         return (retention_bytes, 0);
     }
-    let counted_growth = record_growth;
+    let rules = context.get_committee().get_rules_version();
+    let counts_details =
+        rules.require_support().is_ok() && rules.get_switches().counts_details_in_retention;
+    let counted_growth = record_growth + if counts_details { details_growth } else { 0 };
     let scale = retention_bytes as f64 / counted_growth.max(1) as f64;
     (
         (record_growth as f64 * scale) as u64,

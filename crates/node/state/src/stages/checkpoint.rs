@@ -82,7 +82,14 @@ impl CheckpointStage {
         if checkpoint.is_corrupt {
             return;
         }
-        let interval = compute_image_interval(&self.context.parameters, mirror.get_account_count());
+        let mut interval =
+            compute_image_interval(&self.context.parameters, mirror.get_account_count());
+        if checkpoint.has_large_details {
+            // The state also stores all records since its older image, which must not far exceed the retention.
+            let retained_count = mirror.get_record_count() - mirror.get_first_retained_index();
+            interval =
+                interval.min((retained_count / 2).max(self.context.geometry.get_segment_size()));
+        }
         let is_image_due = mirror.get_record_count() - self.images[0].record_count >= interval;
         let has_backlog = self.queue.len() >= MAX_BACKLOG_COUNT;
         let is_mandatory = is_image_due || checkpoint.number.is_multiple_of(MANDATORY_STRIDE);

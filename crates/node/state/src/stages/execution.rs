@@ -347,6 +347,13 @@ impl Execution {
                 tables_checksum: self.executor.get_tables().compute_checksum(finished.number),
                 is_corrupt: false,
                 is_skippable: committed.replier.is_some() && self.seal.is_none(),
+                has_large_details: committed
+                    .block
+                    .rules
+                    .get_switches()
+                    .counts_details_in_retention
+                    && self.executor.get_index().get_retained_details_bytes()
+                        >= parameters.retention_bytes / 2,
                 image: None,
             }),
         };

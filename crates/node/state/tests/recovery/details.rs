@@ -31,6 +31,14 @@ fn start_cluster(replica_count: usize, block_count: u64) -> Cluster {
     cluster
 }
 
+/// Like [`start_cluster`] with rules 4, under which details do not shorten the 600 retained records.
+fn start_retaining_cluster(block_count: u64) -> Cluster {
+    let mut cluster = start_cluster(4, 0);
+    cluster.chain.rules = RulesVersion::V4;
+    cluster.run_blocks(block_count);
+    cluster
+}
+
 /// Stops the load once a checkpoint covers every record.
 fn stop_load(cluster: &mut Cluster) {
     cluster.has_load = false;
@@ -198,7 +206,7 @@ fn refill_two_lost_disks_from_one_honest_holder() {
 
 #[test]
 fn refill_the_details_of_records_that_a_state_transfer_has_skipped() {
-    let mut cluster = start_cluster(4, 30);
+    let mut cluster = start_retaining_cluster(30);
     cluster.replicas[1].is_connected = false;
     cluster.run_blocks(50);
     cluster.replicas[1].is_connected = true;
@@ -377,7 +385,7 @@ fn repair_the_open_segment_and_refill_its_details_without_any_load() {
 
 #[test]
 fn omit_damaged_details_and_raise_the_alarm_until_a_peer_has_them() {
-    let mut cluster = start_cluster(4, 20);
+    let mut cluster = start_retaining_cluster(20);
     stop_load(&mut cluster);
     let (path, length) = cluster.replicas[1]
         .list_files(STATE_PATH, "details-")

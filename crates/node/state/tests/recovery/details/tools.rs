@@ -102,6 +102,7 @@ fn start_cluster_after_outage() -> (Cluster, String) {
     cluster.replicas[1].kill_process();
     cluster.run_blocks(100);
     stop_load(&mut cluster);
+    cluster.run_until(|cluster| has_archived_all_details(cluster, 0));
     let (path, _) = cluster.replicas[1]
         .list_files(STATE_PATH, "details-")
         .pop()
@@ -147,6 +148,28 @@ fn archive_the_expired_details_when_a_restore_is_short_of_space() {
         .restore_state(STATE_PATH.as_ref(), Some(ARCHIVE_PATH.as_ref()), |_, _| {})
         .unwrap();
     expect_archived_file(&cluster, &name);
+}
+
+#[test]
+fn bound_the_stored_details_whatever_the_interval_between_images() {
+    let parameters = Parameters {
+        image_record_count: 1 << 20,
+        ..crate::workload::build_parameters()
+    };
+    let mut cluster = Cluster::start_with(4, parameters, 0);
+    cluster.chain.has_details = true;
+    for _ in 0..3 {
+        cluster.has_load = true;
+        cluster.run_blocks(100);
+        stop_load(&mut cluster);
+        cluster.run_until(|cluster| has_archived_all_details(cluster, 1));
+        let files = cluster.replicas[1].list_files(STATE_PATH, "details-");
+        let byte_count: u64 = files.iter().map(|file| file.1).sum();
+        assert!(
+            byte_count < 2 * parameters.retention_bytes,
+            "byte_count={byte_count}"
+        );
+    }
 }
 
 #[test]

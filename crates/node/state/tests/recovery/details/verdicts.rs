@@ -81,7 +81,7 @@ fn refill_the_details_of_a_pruned_segment_that_returns() {
 
 #[test]
 fn report_all_absent_details_as_missing_from_the_load_on() {
-    let mut cluster = start_cluster(4, 30);
+    let mut cluster = start_retaining_cluster(30);
     stop_load(&mut cluster);
     let file_count = cluster.replicas[0].list_files(STATE_PATH, "details-").len() as u64;
     cluster.replicas[1].replace_disk();

@@ -13,7 +13,7 @@ use heronfield_protocol::{
 use parking_lot::Mutex;
 
 use crate::network_thread::{Command, SharedSession};
-use crate::payments::{Encryption, Keyring};
+use crate::payments::{Encryption, Keyring, PaymentReads};
 use crate::query::{QueryCommand, QueryLimiter, RenewalTimer};
 use crate::session::{Batchable, REQUEST_LIFETIME};
 use crate::{
@@ -49,6 +49,7 @@ struct ClientState {
     query_limiter: QueryLimiter,
     known_cursor: Mutex<Option<u64>>,
     encryption: Encryption,
+    payment_reads: PaymentReads,
 }
 
 impl Drop for ClientState {
@@ -83,6 +84,7 @@ impl Client {
             subscription_timer: Mutex::default(),
             query_limiter: QueryLimiter::default(),
             known_cursor: Mutex::default(),
+            payment_reads: PaymentReads::default(),
         });
         Self {
             state,
@@ -264,6 +266,10 @@ impl Client {
 
     pub(crate) fn get_targets(&self) -> &crate::targets::ReplicaTargets {
         &self.state.shared.targets
+    }
+
+    pub(crate) fn get_payment_reads(&self) -> &PaymentReads {
+        &self.state.payment_reads
     }
 
     pub(crate) fn get_encryption(&self) -> &Encryption {

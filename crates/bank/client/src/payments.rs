@@ -49,9 +49,9 @@ pub use keyring::Keyring;
 pub use lookup::get_end_result;
 pub use notices::{NewNotice, NoticeOutcome};
 pub use originals::{LinkedPayment, Original, get_linked_payment};
+pub(crate) use reader::PaymentReads;
 pub use reader::{FeedEntry, PaymentRecord};
 pub use returns::{ReturnOptions, ReturnOutcome};
-pub(crate) use sender_budget::SenderBudgets;
 
 use self::encryption::Binding;
 use crate::{Client, ClientError, OutcomeUnknown, QueryError, WriteId};

@@ -6,11 +6,16 @@ use heronfield_protocol::{
     Detail, Event, LinkKind, Operation, Outcome, Payment, PaymentLink, PaymentState,
 };
 
+use parking_lot::Mutex;
+
 use super::PaymentError;
 use super::reader::{FeedEntry, OVER_BUDGET, Reader, is_outage};
 
 /// The most pages that are scanned, one after the other, on the budget of a sender.
 const MAX_SENDER_PAGE_COUNT: usize = 8;
+
+/// Bounds the memory of [`EndScans`].
+const MAX_SAVED_POSITION_COUNT: usize = 1 << 16;
 
 /// A state, and the index of the record that proves it.
 type EndResult = Result<(PaymentState, Option<u64>), PaymentError>;
@@ -101,15 +106,24 @@ impl Reader<'_> {
 
     /// Finds the ends that have no link, in one pass over the bank's feed from each write to its end.
     async fn scan_ends(self, mut open: BTreeMap<u64, PaymentLink>) -> BTreeMap<u64, EndResult> {
-        let (mut ends, mut start_index, mut page_count) = (BTreeMap::new(), 0, 0);
-        while let Some(&first_index) = open.keys().next() {
-            start_index = start_index.max(first_index + 1);
+        let (mut ends, mut page_count) = (BTreeMap::new(), 0);
+        let (scans, get_reset_number) = (&self.client.get_payment_reads().scans, || {
+            self.client.get_query_reset_number()
+        });
+        let mut reset_number = get_reset_number();
+        let mut positions = scans.list_positions(reset_number, open.keys());
+        while let Some(&start_index) = open.keys().map(|index| &positions[index]).min() {
             page_count += 1;
             let result = match self.sender_id {
                 Some(_) if page_count > MAX_SENDER_PAGE_COUNT => Err(OVER_BUDGET),
                 _ => self.read_page(start_index..u64::MAX).await,
             };
             match result {
+                _ if reset_number != get_reset_number() => {
+                    reset_number = get_reset_number();
+                    positions = scans.list_positions(reset_number, open.keys());
+                }
+                // No record has ended them, so they are open.
                 Ok(page) if page.end_index <= start_index => break,
                 Ok(page) => {
                     for (record_index, record) in page.entries.iterate_records() {
@@ -120,18 +134,57 @@ impl Reader<'_> {
                                 ended.offer_record_index,
                                 Ok((ended.end.into(), Some(record_index))),
                             );
+                            positions.insert(ended.offer_record_index, record_index);
                         }
                     }
-                    start_index = page.end_index;
+                    for index in open.keys() {
+                        positions.insert(*index, page.end_index.max(positions[index]));
+                    }
+                    scans.save_positions(reset_number, &positions);
+                    positions.retain(|index, _| open.contains_key(index));
                 }
                 Err(error) => {
                     // A later payment may follow the gap.
-                    let failed =
-                        open.extract_if(.., |&index, _| index < start_index || is_outage(&error));
+                    let failed = open.extract_if(.., |index, _| {
+                        positions[index] == start_index || is_outage(&error)
+                    });
                     ends.extend(failed.map(|(index, _)| (index, Err(error.clone()))));
                 }
             }
         }
         ends
+    }
+}
+
+/// Where the scans for ends stand, so that the retry of a call that has timed out continues.
+#[derive(Default)]
+pub(super) struct EndScans(Mutex<BTreeMap<(u64, u64), u64>>);
+
+impl EndScans {
+    /// Returns, for the write at each of `indexes` in the history after `reset_number`, the first record that may end it.
+    fn list_positions<'a>(
+        &self,
+        reset_number: u64,
+        indexes: impl Iterator<Item = &'a u64>,
+    ) -> BTreeMap<u64, u64> {
+        let saved = self.0.lock();
+        let get_position = |index: u64| {
+            saved
+                .get(&(reset_number, index))
+                .map_or(index + 1, |&position| position)
+        };
+        indexes.map(|&index| (index, get_position(index))).collect()
+    }
+
+    fn save_positions(&self, reset_number: u64, positions: &BTreeMap<u64, u64>) {
+        let mut saved = self.0.lock();
+        if saved.len() > MAX_SAVED_POSITION_COUNT {
+            saved.clear();
+        }
+        saved.extend(
+            positions
+                .iter()
+                .map(|(&index, &position)| ((reset_number, index), position)),
+        );
     }
 }

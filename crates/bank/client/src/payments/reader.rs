@@ -12,6 +12,8 @@ use heronfield_protocol::{
 };
 
 use super::PaymentError;
+use super::ends::EndScans;
+use super::sender_budget::SenderBudgets;
 use crate::{CallResult, Client, ClientError, OutcomeUnknown, QueryError};
 
 /// The error of a read that its sender's budget does not allow.
@@ -101,6 +103,13 @@ pub(super) fn is_outage(error: &PaymentError) -> bool {
     }
 }
 
+/// What the readers of one client share.
+#[derive(Default)]
+pub(crate) struct PaymentReads {
+    senders: SenderBudgets,
+    pub(super) scans: EndScans,
+}
+
 /// Each query and each chunk of look-ups has its own timeout, unless the client shares one. So a read of any size
 /// continues while it makes progress.
 #[derive(Clone, Copy)]
@@ -182,7 +191,7 @@ impl Reader<'_> {
         let Some(sender_id) = self.sender_id else {
             return Ok(query.await);
         };
-        let (budgets, started_at) = (&self.client.get_query_limiter().senders, Instant::now());
+        let (budgets, started_at) = (&self.client.get_payment_reads().senders, Instant::now());
         if !budgets.has_budget(sender_id, started_at) {
             return Err(OVER_BUDGET);
         }

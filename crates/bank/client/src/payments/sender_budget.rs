@@ -15,7 +15,7 @@ const MAX_DEBT_FACTOR: u32 = 2;
 
 /// A token bucket per sender, as the time at which it is full again.
 #[derive(Default)]
-pub(crate) struct SenderBudgets(Mutex<HashMap<BankId, Instant>>);
+pub(super) struct SenderBudgets(Mutex<HashMap<BankId, Instant>>);
 
 impl SenderBudgets {
     pub(super) fn has_budget(&self, sender_id: BankId, now: Instant) -> bool {

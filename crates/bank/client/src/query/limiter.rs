@@ -22,7 +22,6 @@ pub(crate) struct QueryLimiter {
     throttled_at: Mutex<Option<Instant>>,
     /// Each round of a page reader in flight holds a clone.
     round_token: Arc<()>,
-    pub(crate) senders: crate::payments::SenderBudgets,
 }
 
 impl QueryLimiter {

@@ -1,9 +1,10 @@
 //! Returns, recalls and ends of payments whose ids others have taken, whose senders lie, or whose records have expired.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use heronfield_client::payments::{NewNotice, Original, PaymentError, ReturnOptions};
-use heronfield_client::{CallResult, Client, WriteId, get_result_code};
+use heronfield_client::{BankConfig, CallResult, Client, Limits, WriteId, get_result_code};
 use heronfield_protocol::*;
 use heronfield_submission::execution::update_pending_answers;
 use pollster::block_on;
@@ -338,6 +339,25 @@ fn find_an_expired_end_without_reading_the_feed_before_it() {
 }
 
 #[test]
+fn continue_the_scan_for_an_end_without_a_link_where_the_last_call_has_left_it() {
+    let mut cluster = TestCluster::start_cluster(&format!("--rules-version 4 {SMALL_RETENTION}"));
+    let payer = cluster.connect_bank(1);
+    let key = send_payment(&payer, build_queueing(2 * OPENING_BALANCE)).key;
+    send_filler(&payer, 1024);
+    execute_writes(&payer, &[build_write(Command::CancelQueued(key.id)).1]);
+    expire_all_records(&payer);
+    assert_eq!(
+        block_on(payer.get_payment_state(key)),
+        Ok(PaymentState::Cancelled)
+    );
+    remove_segment(&mut cluster, &payer, 1);
+    assert_eq!(
+        block_on(payer.get_payment_state(key)),
+        Ok(PaymentState::Cancelled)
+    );
+}
+
+#[test]
 fn deliver_records_whose_originals_no_archive_has() {
     let mut cluster = TestCluster::start_cluster(SMALL_RETENTION);
     let [payer, payee, other] = [1, 2, 3].map(|bank_id| cluster.connect_bank(bank_id));
@@ -375,7 +395,13 @@ fn limit_the_queries_for_the_claims_of_one_sender() {
     let options =
         "--rules-version 4 --parameter segment_record_count=16 --parameter old_read_cost_us=2000";
     let cluster = TestCluster::start_cluster(options);
-    let [payer, payee, other] = [1, 2, 3].map(|bank_id| cluster.connect_bank(bank_id));
+    let [payee, other] = [2, 3].map(|bank_id| cluster.connect_bank(bank_id));
+    let config = BankConfig::load_file(cluster.directory.get_bank_config_path(1)).unwrap();
+    let limits = Limits {
+        timeout: Duration::from_secs(60),
+        ..Limits::default()
+    };
+    let payer = Client::connect_with_limits(&config, limits).unwrap();
     let original = send_transfer(&payer).get_ref();
     send_filler(&payer, 16 * 200);
     let start_index = read_range(&payer).record_count;

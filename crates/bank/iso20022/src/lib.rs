@@ -18,6 +18,7 @@ mod earlier_releases;
 mod element;
 mod entry_details;
 mod envelope;
+mod expiry;
 mod fields;
 mod fingerprints;
 mod grammar;

@@ -11,6 +11,7 @@ use heronfield_protocol::{
 use heronfield_submission::execution::WriteStatus;
 
 use super::decision::refuse_payment;
+use super::expiry::read_expiry_causes;
 use super::{Payment, TransactionStatus};
 
 /// The calls in flight.
@@ -142,11 +143,11 @@ pub(super) async fn read_offer_states(client: &Client, statuses: &mut [Transacti
     let offers = statuses
         .iter_mut()
         .filter(|status| status.status == WriteStatus::Applied);
-    let (keys, offers): (Vec<PaymentKey>, Vec<_>) = offers
+    let (keys, mut offers): (Vec<PaymentKey>, Vec<_>) = offers
         .filter_map(|status| Some((status.offer?, status)))
         .unzip();
     for (status, result) in offers
-        .into_iter()
+        .iter_mut()
         .zip(client.get_payment_states(&keys).await)
     {
         let state = match result {
@@ -155,10 +156,11 @@ pub(super) async fn read_offer_states(client: &Client, statuses: &mut [Transacti
                 "offered or queued, but its state was not read: {error}"
             )),
         };
-        *status = TransactionStatus {
+        **status = TransactionStatus {
             repeat_of: status.repeat_of,
             lacks_details: status.lacks_details,
             ..state
         };
     }
+    read_expiry_causes(client, keys.into_iter().zip(offers).collect()).await;
 }

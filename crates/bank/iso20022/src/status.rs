@@ -42,6 +42,8 @@ pub struct TransactionStatus {
     pub(super) receiver_reason: Option<ReasonCode>,
     /// Set while an `ACSC` only means that this offer was made.
     pub(super) offer: Option<PaymentKey>,
+    /// Whether the payment has expired. Its records show why.
+    pub(super) is_expired: bool,
     /// Whether the other bank gets no details.
     pub(super) lacks_details: bool,
     pub(super) acknowledgement: Option<Acknowledgement>,
@@ -113,9 +115,13 @@ impl TransactionStatus {
                 receiver_reason: Some(reason),
                 ..Self::reject_payment("NARR", "the credited bank has rejected it".into())
             },
-            PaymentState::Expired => {
-                Self::reject_payment("AB05", "the credited bank has not answered in time".into())
-            }
+            PaymentState::Expired => Self {
+                is_expired: true,
+                ..Self::reject_payment(
+                    "NARR",
+                    "expired: the payment has not settled in time".into(),
+                )
+            },
         };
         Self { sequence, ..status }
     }
@@ -132,6 +138,7 @@ impl TransactionStatus {
             is_conflict: false,
             receiver_reason: None,
             offer: None,
+            is_expired: false,
             lacks_details: false,
             acknowledgement: None,
         }
@@ -187,6 +194,7 @@ fn get_reason_code(result: ResultCode) -> Option<&'static str> {
         ResultCode::IdConflict => "AM05",
         ResultCode::NotFound => "AG09",
         ResultCode::ReceiverOffline => "AB08",
+        ResultCode::PaymentExpired => "TM01",
         _ => "NARR",
     })
 }

@@ -14,6 +14,7 @@ use crate::TransactionStatus;
 use crate::clocks::{ClockReadings, read_clocks};
 use crate::decision::{check_conditions, refuse_payment};
 use crate::directory::BankDirectory;
+use crate::expiry::read_expiry_causes;
 use crate::incoming::find_member;
 use crate::status::Acknowledgement;
 
@@ -82,11 +83,18 @@ async fn execute_chunk(
             Err(failure) => drop(results.insert(index, Err(failure))),
         }
     }
-    let mut executions = Vec::new();
+    let (keys, mut executions) = (Vec::from_iter(groups.keys().copied()), Vec::new());
     for (payment, indexes) in groups.into_values() {
         executions.push(execute_group(client, actions, indexes, payment));
     }
-    results.extend(join_all(executions).await.into_iter().flatten());
+    let (mut group_results, mut statuses) = (join_all(executions).await, Vec::new());
+    for (key, group) in keys.into_iter().zip(&mut group_results) {
+        for (_, result) in group {
+            statuses.extend(result.as_mut().ok().map(|status| (key, status)));
+        }
+    }
+    read_expiry_causes(client, statuses).await;
+    results.extend(group_results.into_iter().flatten());
     results.into_values().collect()
 }
 

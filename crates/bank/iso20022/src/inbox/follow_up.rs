@@ -13,6 +13,7 @@ use super::{MessageType, Source};
 use crate::TransactionStatus;
 use crate::details::MESSAGE_BLOCKS;
 use crate::element::Element;
+use crate::expiry::set_expiry_cause;
 use crate::record_content::RecordedPayment;
 
 /// The children of `CdtTrfTxInf` that `OrgnlTxRef` repeats. The parties among them are wrapped in a choice.
@@ -59,7 +60,10 @@ impl FollowUp<'_> {
         } = self.source;
         let mut transaction = Element::from_children("TxInfAndSts", []);
         self.describe_original(&mut transaction, content.payment.as_deref());
-        let status = TransactionStatus::from_state(ended.end.into(), None);
+        let mut status = TransactionStatus::from_state(ended.end.into(), None);
+        if let Some(offer) = content.payment.as_ref().filter(|_| status.is_expired) {
+            set_expiry_cause(&mut status, offer, ended);
+        }
         transaction
             .children
             .push(Element::from_text("TxSts", status.get_status_code()));

@@ -1,12 +1,16 @@
 //! A message about an earlier payment acts on, and reports, only that payment.
 
-use heronfield_protocol::ReceivingMode;
+use std::time::Duration;
+
+use heronfield_formats::time::format_time;
+use heronfield_protocol::{ReceivingMode, Timestamp};
 use pollster::block_on;
 
 use super::format_balance;
 use super::iso_agents::{format_agent, format_sponsored_payment};
 use super::iso_payments::{list_inbox_values, submit_document};
-use crate::support::{IsoPayment, TestCluster};
+use crate::membership::enact_action;
+use crate::support::{IsoPayment, TestCluster, wait_until};
 
 const UETR: &str = "3f1c2a9e-7b4d-4e6a-9c1f-5d8e2b7a4c60";
 const TRANSACTION_ID: &str = "<OrgnlTxId>TILL01</OrgnlTxId>";
@@ -263,4 +267,68 @@ fn take_only_the_same_return_or_recall_for_a_repeat() {
         assert_eq!(submit_document(&cluster, 2, &text), expected, "id={id}");
     }
     assert_eq!(cluster.read_balance(2), format_balance(750));
+}
+
+#[test]
+fn report_the_cause_of_each_expiry() {
+    let cluster = TestCluster::start_cluster("");
+    block_on(
+        cluster
+            .connect_bank(2)
+            .set_receiving_mode(ReceivingMode::Answer),
+    )
+    .unwrap();
+    let wait_for_rejection = |request: &str| {
+        let mut status = String::new();
+        wait_until("the payment has expired", || {
+            status = submit_document(&cluster, 1, request);
+            status.contains("RJCT")
+        });
+        status
+    };
+    let offer_transfer = |timeout_s: u32| {
+        let command = format!(
+            "transfer --from 1 --to 2 --to-bank 2 --amount 1 --answer-timeout {timeout_s} --config bank-1/bank.toml"
+        );
+        let id = cluster.run_command(&command).parse_json()["id"].take();
+        format!("<OrgnlUETR>{}</OrgnlUETR>", id.as_str().unwrap())
+    };
+    assert_eq!(
+        wait_for_rejection(&format_request(&offer_transfer(1))),
+        "1 RJCT AB05"
+    );
+
+    let deadline = format_time(Timestamp::read_clock().saturating_add(Duration::from_secs(2)));
+    let text = IsoPayment::FIRST.format_payment().replace(
+        "<ChrgBr>",
+        &format!("<XpryDtTm>{deadline}</XpryDtTm><ChrgBr>"),
+    );
+    // On a saturated machine, the deadline may pass before the offer.
+    if submit_document(&cluster, 1, &text) == "3 PDNG NARR" {
+        assert_eq!(
+            wait_for_rejection(&format_request(TRANSACTION_ID)),
+            "1 RJCT TM01"
+        );
+    }
+
+    let original = offer_transfer(60);
+    let public_key = cluster
+        .run_command("keys show bank-1/bank.key")
+        .expect_success()["public_key"]
+        .take();
+    enact_action(
+        &cluster,
+        "revoke",
+        &format!("revoke-key --public-key {}", public_key.as_str().unwrap()),
+    );
+    let answer = format!(
+        "<FIToFIPmtStsRpt><GrpHdr><MsgId>A</MsgId>{}</GrpHdr><TxInfAndSts>{original}<TxSts>ACCP</TxSts></TxInfAndSts></FIToFIPmtStsRpt>",
+        format_agent("InstdAgt", "1")
+    );
+    assert_eq!(submit_document(&cluster, 2, &answer), "1 RJCT DS02");
+    let reasons = list_inbox_values(&cluster, 2, "pacs.002", &["Cd"]).join(" ");
+    assert!(
+        ["AB05 TM01 DS02", "AB05 DS02"].contains(&&*reasons),
+        "reasons={reasons}"
+    );
 }

@@ -1,20 +1,24 @@
 //! Refuses a file that may repeat a payment [under another text id](heronfield_submission::duplicates).
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::OnceLock;
 
 use heronfield_client::{Client, QueryError};
 use heronfield_formats::text::Quoted;
-use heronfield_protocol::{AccountId, Amount, Command, OperationId, ResultCode};
+use heronfield_protocol::{AccountId, Amount, Command, OperationId, ResultCode, Timestamp};
 use heronfield_submission::Progress;
 use heronfield_submission::duplicates::{NewPayment, find_duplicates, hash_id_pattern};
 use heronfield_submission::execution::{get_result_code, look_up_ids};
+use heronfield_submission::spelling_markers::{
+    OwnSpellings, derive_spelling_id, has_earlier_releases,
+};
 
+use super::converted_ids::find_converted_rows;
 use super::file_lock::FileLock;
 use super::{SubmissionError, TransferFile, TransferRow};
 
 /// The debited account, the credited account and the amount.
-type Movement = (AccountId, AccountId, Amount);
+pub(super) type Movement = (AccountId, AccountId, Amount);
 
 /// The rows of a file by their ids. It is built on first use.
 pub(super) struct RowIndex<'a> {
@@ -84,15 +88,9 @@ impl TransferFile {
         else {
             return Ok(None);
         };
-        let row_index = RowIndex::new(rows);
-        let duplicates = find_duplicates(client, &payments, None, |recorded| {
-            !matches!(&recorded.write.command, Command::Transfer(paid)
-                if row_index.contains_payment(recorded.write.id, (paid.debit_account, paid.credit_account, paid.amount)))
-        }, report_progress)
-        .await;
-        drop(row_index);
-        match duplicates {
-            Ok(duplicates) if duplicates.is_empty() => {
+        let new_rows = Vec::from_iter(indexes.iter().map(|&index| &rows[index]));
+        match explain_duplicates(client, rows, &new_rows, &payments, report_progress).await {
+            Ok(reasons) if reasons.is_empty() => {
                 let lock = FileLock::acquire_lock(client, rows, indexes, &payments).await?;
                 if lock.is_some() {
                     return Ok(lock);
@@ -101,21 +99,17 @@ impl TransferFile {
                               under other ids, or was interrupted";
                 self.refuse_duplicate(earliest_index, reason);
             }
-            Ok(duplicates) => {
-                for (payment_index, sequence) in duplicates {
-                    let reason = format!(
-                        "a transfer with its accounts, amount and created_at is already paid \
-                         under another id (sequence {sequence})"
-                    );
+            Ok(reasons) => {
+                for (payment_index, reason) in reasons {
                     self.refuse_duplicate(indexes[payment_index], &reason);
                 }
             }
-            Err(QueryError::Refused(ResultCode::TooOld)) => {
+            Err(SubmissionError::Query(QueryError::Refused(ResultCode::TooOld))) => {
                 let reason =
-                    "the replicas no longer have all transfers of the minute of its created_at";
+                    "the replicas no longer have all transfers with which it must be compared";
                 self.refuse_duplicate(earliest_index, reason);
             }
-            Err(error) => return Err(error.into()),
+            Err(error) => return Err(error),
         }
         Ok(None)
     }
@@ -129,4 +123,48 @@ impl TransferFile {
         );
         self.errors.push_error(row.create_error("id", message));
     }
+}
+
+/// Maps the index of each of `new_rows` that may be paid already to the reason. `payments` has their content, and `rows`
+/// is the whole file.
+async fn explain_duplicates(
+    client: &Client,
+    rows: &[TransferRow],
+    new_rows: &[&TransferRow],
+    payments: &[NewPayment],
+    report_progress: impl Fn(Progress),
+) -> Result<BTreeMap<usize, String>, SubmissionError> {
+    let row_index = RowIndex::new(rows);
+    let mut content = "accounts, amount and created_at";
+    let mut duplicates = find_duplicates(client, payments, None, |recorded| {
+        !matches!(&recorded.write.command, Command::Transfer(paid)
+            if row_index.contains_payment(recorded.write.id, (paid.debit_account, paid.credit_account, paid.amount)))
+    }, &report_progress)
+    .await?;
+    if duplicates.is_empty() {
+        content = "accounts and amount";
+        duplicates = find_converted_rows(client, new_rows, &row_index, report_progress).await?;
+    }
+    let describe_transfer = |(index, sequence)| {
+        let reason = format!(
+            "a transfer with its {content} is already paid under another id (sequence {sequence})"
+        );
+        (index, reason)
+    };
+    if !duplicates.is_empty() || !has_earlier_releases(client) {
+        return Ok(duplicates.into_iter().map(describe_transfer).collect());
+    }
+    let marker_ids = new_rows.iter().zip(payments).map(|(row, payment)| {
+        (
+            derive_spelling_id(&row.source_id, payment),
+            Timestamp(u64::MAX),
+        )
+    });
+    let markers = look_up_ids(client, Vec::from_iter(marker_ids)).await?;
+    let own_spellings = OwnSpellings::new(rows.iter().map(|row| &row.source_id));
+    let indexes =
+        (0..markers.len()).filter(|&index| own_spellings.is_other_marker(&markers[index]));
+    let reason =
+        "its accounts and amount were submitted under an id that differs only in diacritics";
+    Ok(indexes.map(|index| (index, reason.into())).collect())
 }

@@ -113,7 +113,11 @@ impl TransferFile {
             let is_conflict = |answer| get_result_code(answer) == Some(ResultCode::IdConflict);
             if !answers.iter().any(is_conflict) {
                 return Ok(EarlierOutcomes::Complete(
-                    answers.iter().map(RowResult::from_answer).collect(),
+                    self.rows
+                        .iter()
+                        .zip(&answers)
+                        .map(|(row, answer)| row.build_result(answer))
+                        .collect(),
                 ));
             }
         }

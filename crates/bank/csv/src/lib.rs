@@ -1,6 +1,7 @@
 //! CSV files of transfers: `id,created_at,debit_account,credit_account,amount,currency,reference`.
 
 mod amount;
+mod converted_ids;
 mod duplicate_check;
 mod earlier_submissions;
 mod file_lock;

@@ -76,9 +76,18 @@ impl TransferRow {
             })
     }
 
+    /// The first write of an earlier release has other fingerprints, and so is a repeat under the row's own date too.
+    pub(super) fn build_result(&self, answer: &CallResult) -> RowResult {
+        let result = RowResult::from_answer(answer);
+        RowResult {
+            repeat_of: result.repeat_of.filter(|&first| first != self.created_at),
+            ..result
+        }
+    }
+
     /// An id without a serial number, such as `rent` or `N/A`, may name another payment on another date.
     fn convert_answer(&self, answer: &CallResult) -> RowResult {
-        let result = RowResult::from_answer(answer);
+        let result = self.build_result(answer);
         let is_redated = result
             .repeat_of
             .is_some_and(|first| !is_same_time(first, self.created_at));

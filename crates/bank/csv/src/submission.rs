@@ -8,9 +8,9 @@ use heronfield_protocol::{
     AccountId, Command, Currency, Detail, Operation, Reference, ResultCode, Timestamp, Transfer,
 };
 use heronfield_submission::Progress;
-use heronfield_submission::duplicates::{build_row_digest, hash_id_pattern};
 use heronfield_submission::execution::get_stored_write;
 
+use super::converted_ids::{hash_text_id, record_convertible_ids};
 use super::results::resolve_answers;
 use super::{ControlTotals, RowAmount, RowResult, TransferFile, TransferRow};
 
@@ -73,6 +73,13 @@ impl TransferFile {
         let lock = match has_only_new_payments || self.get_errors().is_some() {
             true => Ok(None),
             false => self.check_duplicates(client, &report_progress).await,
+        };
+        let lock = match lock {
+            Ok(lock) if self.get_errors().is_none() => {
+                let result = record_convertible_ids(client, &self.rows).await;
+                result.map(|()| lock).map_err(SubmissionError::from)
+            }
+            lock => lock,
         };
         let answers = match lock {
             Ok(_) if self.get_errors().is_some() => return Ok(None),
@@ -160,7 +167,6 @@ fn build_operation(row: &TransferRow) -> Operation<'_> {
         currency: Some(currency),
         reference: Reference::new(row.reference.as_str()).expect("the length was checked"),
     };
-    let id_pattern = row.has_text_id().then(|| hash_id_pattern(&row.source_id));
     Operation::build_write(row.id, row.created_at, Command::Transfer(transfer))
-        .with_terms_digest(id_pattern.flatten().map(build_row_digest))
+        .with_terms_digest(row.has_text_id().then(|| hash_text_id(&row.source_id)))
 }

@@ -2,6 +2,7 @@
 //!
 //! Those releases accepted ids in any script, and a program may have converted such an id to ASCII since. So new
 //! payments are [compared by content](heronfield_submission::duplicates) with the transfers that have no [origin](super::origin).
+//! Under another date, the [markers](heronfield_submission::spelling_markers) of those releases show a conversion.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -9,23 +10,100 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, Weak};
 
 use heronfield_client::{Client, ClientError, QueryError};
 use heronfield_protocol::record::RecordedWrite;
-use heronfield_protocol::{OperationId, ResultCode, Timestamp};
+use heronfield_protocol::{Operation, OperationId, ResultCode, Timestamp};
 use heronfield_submission::Progress;
 use heronfield_submission::duplicates::{
     DuplicateFinder, MINUTE_US, NewPayment, is_row_digest, read_paid_transfers, truncate_time,
 };
 use heronfield_submission::execution::get_result_code;
+use heronfield_submission::spelling_markers::{
+    OwnSpellings, derive_spelling_id, has_earlier_releases,
+};
 
-use super::TransactionStatus;
 use super::decision::{refuse_payment, resolve_transfer};
 use super::directory::BankDirectory;
 use super::origin::Origin;
 use super::passes::Attempt;
+use super::{Transaction, TransactionStatus};
 
 /// Maps the index of each payment that equals an earlier transfer to the sequence number of that transfer.
 type Duplicates = BTreeMap<usize, u64>;
 /// The duplicates of each comparison of a batch, and a value for [`EarlierTransfers::date_limit_us`].
 type ReadResult = Result<(Vec<Duplicates>, u64), QueryError>;
+
+/// Returns the content of `transaction`, if it is a payment under a text id.
+fn build_new_payment(transaction: &Transaction, directory: &BankDirectory) -> Option<NewPayment> {
+    let payment = transaction
+        .get_payment()
+        .filter(|_| transaction.has_hashed_id())?;
+    let transfer = resolve_transfer(payment, directory)?;
+    Some(NewPayment {
+        created_at: transaction.created_at,
+        debit_account: transfer.debit_account,
+        credit_account: transfer.credit_account,
+        amount: transfer.amount,
+        id_pattern: None,
+    })
+}
+
+/// Returns the text from which the markers of an id are derived.
+fn join_id_texts(transaction: &Transaction) -> Option<String> {
+    let references = &transaction.references;
+    match references.transaction_id.as_deref() {
+        Some(text) => Some(text.into()),
+        None => Some(format!(
+            "{}\0{}",
+            transaction.get_message_id()?,
+            references.end_to_end_id.as_deref()?
+        )),
+    }
+}
+
+/// Returns the index and the status of each payment that an earlier release may have settled under a richer spelling of its id.
+pub(super) async fn find_respelled_payments(
+    client: &Client,
+    directory: &BankDirectory,
+    transactions: &[Transaction],
+) -> Result<Vec<(usize, TransactionStatus)>, ClientError> {
+    if !has_earlier_releases(client) {
+        return Ok(Vec::new());
+    }
+    let build_lookup = |(index, transaction)| {
+        let payment = build_new_payment(transaction, directory)?;
+        let id = derive_spelling_id(&join_id_texts(transaction)?, &payment);
+        Some((
+            index,
+            Operation::GetTransfer {
+                id,
+                created_at: Timestamp(u64::MAX),
+            },
+        ))
+    };
+    let (indexes, lookups): (Vec<_>, Vec<_>) = transactions
+        .iter()
+        .enumerate()
+        .filter_map(build_lookup)
+        .unzip();
+    let own_spellings = OwnSpellings::new(transactions.iter().filter_map(join_id_texts));
+    let mut statuses = Vec::new();
+    for (index, answer) in indexes
+        .into_iter()
+        .zip(client.execute_in_order(&lookups, |_| {}).await)
+    {
+        let reason = "may repeat an id with diacritics; a new payment needs a UETR";
+        match (get_result_code(&answer), &answer) {
+            _ if own_spellings.is_other_marker(&answer) => {
+                statuses.push((index, refuse_payment("AM05", reason)))
+            }
+            (Some(ResultCode::IndexBehind), _) => {
+                statuses.push((index, TransactionStatus::from_answer(&answer)))
+            }
+            (_, Ok(_)) => {}
+            (_, Err(error)) => return Err(*error),
+        }
+    }
+    Ok(statuses)
+}
 
 /// The new payments of one document.
 #[derive(Debug, Default)]
@@ -73,17 +151,8 @@ impl EarlierTransfers {
     ) -> Result<(), ClientError> {
         let build_candidate = |(index, attempt): (usize, &Attempt)| {
             let transaction = attempt.transaction;
-            let payment = transaction.get_payment().filter(|_| {
-                transaction.has_hashed_id() && self.may_have_date(transaction.created_at)
-            })?;
-            let transfer = resolve_transfer(payment, directory)?;
-            let payment = NewPayment {
-                created_at: transaction.created_at,
-                debit_account: transfer.debit_account,
-                credit_account: transfer.credit_account,
-                amount: transfer.amount,
-                id_pattern: None,
-            };
+            let payment = build_new_payment(transaction, directory)
+                .filter(|_| self.may_have_date(transaction.created_at))?;
             Some(((index, payment), attempt.build_lookup()))
         };
         let (candidates, lookups): (Vec<_>, Vec<_>) = attempts

@@ -2,10 +2,13 @@
 //!
 //! The envelope's own elements are skipped, but never one that belongs to a message.
 
+mod early_versions;
+
 use std::io::BufRead;
 
 use heronfield_formats::text::Quoted;
 
+use self::early_versions::upgrade_element;
 use super::block::Block;
 use super::conditions::{find_unsupported_header, is_advice};
 use super::schema::{
@@ -30,6 +33,8 @@ pub(super) struct MessageReader<R> {
     namespace: Option<String>,
     /// The depth of the children of the current message's root.
     message_depth: usize,
+    /// Whether that root is named after its message.
+    is_early_version: bool,
     /// The number of start and end tags of [`Content::Container`] elements so far.
     pub(super) container_boundary_count: usize,
     previous_message: Option<PreviousMessage>,
@@ -80,6 +85,7 @@ impl<R: BufRead> MessageReader<R> {
             header_terms: Vec::new(),
             namespace: None,
             message_depth: 0,
+            is_early_version: false,
             container_boundary_count: 0,
             previous_message: None,
             misplaced_header: None,
@@ -125,6 +131,7 @@ impl<R: BufRead> MessageReader<R> {
             }
             let name = self.reader.tag.name.clone();
             if let Some((_, default_name)) = MESSAGE_ROOTS.iter().find(|root| root.0 == name) {
+                self.is_early_version = name == *default_name;
                 return self.start_message(default_name).map(Some);
             }
             match parent_name.take() {
@@ -168,7 +175,10 @@ impl<R: BufRead> MessageReader<R> {
                 Token::Start
                     if reader.depth == self.message_depth + 1
                         && self.namespace.is_some()
-                        && children.iter().any(is_container) => {}
+                        && children.iter().any(is_container) =>
+                {
+                    check_attributes(reader)?
+                }
                 Token::Start => break,
                 Token::End if reader.depth == self.message_depth => {}
                 Token::End | Token::EndOfDocument => return Ok(false),
@@ -190,7 +200,13 @@ impl<R: BufRead> MessageReader<R> {
         let namespace = self
             .namespace
             .get_or_insert_with(|| reader.tag.namespace.clone());
+        let needs_upgrade = self.is_early_version && reader.tag.namespace == *namespace;
         block.read_content(reader, content, Some(namespace))?;
+        if needs_upgrade {
+            let mut element = block.to_element();
+            upgrade_element(&mut element);
+            *block = Block::from_element(&element, content)?;
+        }
         Ok(true)
     }
 
@@ -206,12 +222,7 @@ impl<R: BufRead> MessageReader<R> {
                 self.describe_message(&tag.name),
             ));
         }
-        if let Some(attribute) = &tag.unknown_attribute {
-            let (name, attribute) = (&tag.name, Quoted(attribute));
-            return Err(self.reader.create_error(format_args!(
-                "{name} has the unsupported attribute {attribute}"
-            )));
-        }
+        check_attributes(&self.reader)?;
         (self.namespace, self.message_depth) = (None, self.reader.depth);
         self.check_header_positions(default_name);
         self.previous_message = Some(PreviousMessage {
@@ -416,6 +427,20 @@ impl<R: BufRead> MessageReader<R> {
             false => Ok(()),
         }
     }
+}
+
+/// Fails if the start tag that `reader` has just read has an attribute that no schema allows.
+fn check_attributes(reader: &XmlReader<impl BufRead>) -> Result<(), IsoError> {
+    reader
+        .tag
+        .unknown_attribute
+        .as_ref()
+        .map_or(Ok(()), |attribute| {
+            let (name, attribute) = (&reader.tag.name, Quoted(attribute));
+            Err(reader.create_error(format_args!(
+                "{name} has the unsupported attribute {attribute}"
+            )))
+        })
 }
 
 /// Returns the element of an application header that the envelope's element or attribute `name` states.

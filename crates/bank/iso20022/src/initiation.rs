@@ -1,6 +1,7 @@
 //! Reads pain.001, a customer's order, by rewriting each transaction as the `CdtTrfTxInf` of a pacs.008.
 //!
-//! The result passes the checks of that message, so an element without a counterpart there is refused.
+//! A customer has written it, so it may have only the elements of pain.001 and cannot select the debited account. The result
+//! also passes the checks of pacs.008, so an element without a counterpart there is refused.
 
 use std::io::BufRead;
 
@@ -10,14 +11,56 @@ use super::element::Element;
 use super::envelope::MessageReader;
 use super::fields::Fields;
 use super::payment::{PaymentHeader, check_header_size, find_inconsistency, list_amounts};
-use super::schema::Content::{Container, Informational, Repeated, Sequence, Text};
+use super::schema::Content::{Choice, Container, Informational, Money, Repeated, Sequence, Text};
 use super::schema::{CREDIT_TRANSFER, Children, Content, GROUP_HEADER, SUPPLEMENTARY_DATA};
-use super::{BusinessTimeZone, Document, IsoError};
+use super::{BusinessTimeZone, Document, Instruction, IsoError, Transaction};
 
 /// Each transaction repeats what its `PmtInf` and `InitgPty` state.
 const MAX_SHARED_BYTES: usize = 4 << 10;
 const ANY: Content = Repeated(&Informational);
 const TEXT: Content = Repeated(&Text);
+
+/// Unlike a party of pacs.009, it names no bank.
+const CUSTOMER: Content = Sequence(&[
+    ("Nm", Text),
+    ("PstlAdr", Informational),
+    ("Id", Informational),
+    ("CtryOfRes", Text),
+    ("CtctDtls", Informational),
+]);
+
+/// The content of each `Informational` child is checked after the conversion.
+const ORDER_TRANSACTION: Content = Sequence(&[
+    (
+        "PmtId",
+        Sequence(&[("InstrId", Text), ("EndToEndId", Text), ("UETR", Text)]),
+    ),
+    ("PmtTpInf", Informational),
+    // The other choice, `EqvtAmt`, needs an exchange rate.
+    ("Amt", Choice(&[("InstdAmt", Money)])),
+    ("ChrgBr", Text),
+    ("MndtRltdInf", Informational),
+    ("UltmtDbtr", CUSTOMER),
+    ("IntrmyAgt1", Informational),
+    ("IntrmyAgt1Acct", Informational),
+    ("IntrmyAgt2", Informational),
+    ("IntrmyAgt2Acct", Informational),
+    ("IntrmyAgt3", Informational),
+    ("IntrmyAgt3Acct", Informational),
+    ("CdtrAgt", Informational),
+    ("CdtrAgtAcct", Informational),
+    ("Cdtr", CUSTOMER),
+    ("CdtrAcct", Informational),
+    ("UltmtCdtr", CUSTOMER),
+    ("InstrForCdtrAgt", ANY),
+    ("InstrForDbtrAgt", Informational),
+    ("Purp", Informational),
+    ("RgltryRptg", ANY),
+    ("Tax", Informational),
+    ("RltdRmtInf", ANY),
+    ("RmtInf", Informational),
+    ("SplmtryData", ANY),
+]);
 
 /// The children of the root and of `PmtInf`.
 const INITIATION_MESSAGE: Children = &[
@@ -28,6 +71,7 @@ const INITIATION_MESSAGE: Children = &[
             ("CreDtTm", Text),
             ("NbOfTxs", Text),
             ("CtrlSum", Text),
+            ("BtchBookg", Text),
             ("InitgPty", Informational),
             ("FwdgAgt", Informational),
             ("InitnSrc", Informational),
@@ -42,8 +86,8 @@ const INITIATION_MESSAGE: Children = &[
     ("PmtTpInf", ANY),
     ("PoolgAdjstmntDt", ANY),
     ("ChrgBr", ANY),
-    ("UltmtDbtr", ANY),
-    ("Dbtr", ANY),
+    ("UltmtDbtr", Repeated(&CUSTOMER)),
+    ("Dbtr", Repeated(&CUSTOMER)),
     ("DbtrAcct", ANY),
     ("DbtrAgt", ANY),
     ("DbtrAgtAcct", ANY),
@@ -52,7 +96,7 @@ const INITIATION_MESSAGE: Children = &[
     ("ReqdAdvcTp", ANY),
     ("ChrgsAcct", ANY),
     ("ChrgsAcctAgt", ANY),
-    ("CdtTrfTxInf", ANY),
+    ("CdtTrfTxInf", Repeated(&ORDER_TRANSACTION)),
     ("SplmtryData", SUPPLEMENTARY_DATA),
 ];
 
@@ -75,6 +119,8 @@ struct PaymentGroup {
     number: usize,
     /// Its children apart from the transactions.
     terms: Element,
+    /// Describes the first content of `terms` that the schema does not allow.
+    violation: Option<String>,
     byte_count: usize,
     /// The index of its first transaction in the document.
     first_index: usize,
@@ -115,6 +161,7 @@ pub(super) fn read_initiation(
         let group = current_group.get_or_insert_with(|| PaymentGroup {
             number,
             terms: Element::from_children("PmtInf", []),
+            violation: None,
             byte_count: header_bytes,
             first_index: document.transactions.len(),
         });
@@ -126,13 +173,12 @@ pub(super) fn read_initiation(
             let refusal = block
                 .violation
                 .take()
-                .or(group.find_refusal())
+                .or(group.find_refusal(Fields::new(&converted, time_zone))?)
                 .map(Condition::from);
             let fields = document.start_transaction(Fields::new(&converted, time_zone), 0)?;
-            document
-                .transactions
-                .push(header.parse_payment(fields, refusal)?);
-        } else if let Some(violation) = block.violation {
+            let transaction = restore_names(header.parse_payment(fields, refusal))?;
+            document.transactions.push(transaction);
+        } else if let Some(violation) = block.violation.take_if(|_| block.name == "SplmtryData") {
             return Err(IsoError::Inconsistent(violation));
         } else if group.first_index < document.transactions.len()
             || group.terms.find_element(&block.name).is_some()
@@ -142,6 +188,7 @@ pub(super) fn read_initiation(
                 block.name
             ));
         } else {
+            group.violation = group.violation.take().or(block.violation.take());
             group.terms.children.push(block.to_element());
             group.byte_count += block.encoder.bytes.len();
             if group.byte_count > MAX_SHARED_BYTES {
@@ -155,10 +202,40 @@ pub(super) fn read_initiation(
     header.check_totals(document, first_index)
 }
 
+/// Replaces the names of pacs.008 in the conditions or the error of a converted transaction with those of pain.001.
+fn restore_names(result: Result<Transaction, IsoError>) -> Result<Transaction, IsoError> {
+    let mut transaction = result.map_err(|mut error| {
+        if let IsoError::Element { path, .. } = &mut error {
+            *path = path
+                .replace("IntrBkSttlmAmt", "Amt/InstdAmt")
+                .replace("IntrBkSttlmDt", "ReqdExctnDt");
+        }
+        error
+    })?;
+    if let Instruction::Payment(payment) = &mut transaction.instruction {
+        for condition in &mut payment.conditions {
+            if let Condition::NotBefore(name @ "IntrBkSttlmDt", _) = condition {
+                *name = "ReqdExctnDt";
+            }
+        }
+    }
+    Ok(transaction)
+}
+
 impl PaymentGroup {
-    fn find_refusal(&self) -> Option<String> {
-        (self.terms.find_text("PmtMtd") != Some("TRF"))
-            .then(|| "PmtMtd is not TRF, a credit transfer".into())
+    /// `fields` are those of a converted transaction of this group.
+    fn find_refusal(&self, fields: Fields) -> Result<Option<String>, IsoError> {
+        if self.terms.find_text("PmtMtd") != Some("TRF") {
+            return Ok(Some("PmtMtd is not TRF, a credit transfer".into()));
+        }
+        for name in ["DbtrAgtAcct", "DbtrAcct"] {
+            if fields.find_ledger_account(name)?.is_some() {
+                return Ok(Some(format!(
+                    "{name} names a ledger account, but the settlement account pays a pain.001"
+                )));
+            }
+        }
+        Ok(self.violation.clone())
     }
 
     fn convert_transaction(
@@ -170,8 +247,11 @@ impl PaymentGroup {
             .children
             .retain(|child| child.name != "InstrForDbtrAgt" || !child.children.is_empty());
         for child in &mut transaction.children {
-            if let ("Amt", [amount]) = (&*child.name, &child.children[..])
-                && amount.name == "InstdAmt"
+            // `CtrlSum` also counts the amount of a transaction that is refused for its `EqvtAmt`.
+            if child.name == "Amt"
+                && let Some(amount) = child
+                    .find_element("InstdAmt")
+                    .or(child.find_element("EqvtAmt/Amt"))
             {
                 *child = amount.clone().with_name("IntrBkSttlmAmt");
             }
@@ -186,7 +266,9 @@ impl PaymentGroup {
             .extend(shared.chain(initiating_party).map(|child| {
                 match (&*child.name, &child.children[..]) {
                     ("ReqdExctnDt", []) => child.clone().with_name("IntrBkSttlmDt"),
-                    ("ReqdExctnDt", [date]) if date.name == "Dt" || date.name == "DtTm" => {
+                    ("ReqdExctnDt", [date])
+                        if child.text.is_empty() && (date.name == "Dt" || date.name == "DtTm") =>
+                    {
                         date.clone().with_name("IntrBkSttlmDt")
                     }
                     _ => child.clone(),
@@ -220,6 +302,38 @@ mod tests {
     use crate::{PaymentDetails, read_document};
 
     const MESSAGE: &str = include_str!("../tests/fixtures/pain.001.xml");
+    const MARKED_ACCOUNT: &str =
+        "<Othr><Id>4</Id><SchmeNm><Prtry>HERONFIELD</Prtry></SchmeNm></Othr>";
+
+    #[test]
+    fn read_the_versions_whose_root_is_named_after_the_message() {
+        let pacs008 = include_str!("../tests/fixtures/pacs.008.single.xml");
+        for (message, root, name) in [
+            (MESSAGE, "CstmrCdtTrfInitn", "pain.001.001.02"),
+            (pacs008, "FIToFICstmrCdtTrf", "pacs.008.001.01"),
+        ] {
+            let early_message = message
+                .replace(root, name)
+                .replace(
+                    "<InitgPty><Nm>Payroll",
+                    "<Grpg>MIXD</Grpg><InitgPty><Nm>Payroll",
+                )
+                .replace("MmbId>1</MmbId", "Prtry>1</Prtry")
+                .replace("<FinInstnId>", "<FinInstnId><CmbndId>")
+                .replace("</FinInstnId>", "</CmbndId></FinInstnId>");
+            let [expected, actual] = [message, &early_message].map(|text| {
+                let document = read_document(text.as_bytes(), &BusinessTimeZone::UTC).unwrap();
+                let payment = document.transactions[0].get_payment().unwrap();
+                assert_eq!(payment.get_refusal(), None);
+                (
+                    document.transactions[0].id,
+                    payment.terms_digest.clone(),
+                    payment.payer.agent.member_id,
+                )
+            });
+            assert_eq!(actual, expected, "name={name}");
+        }
+    }
 
     #[test]
     fn give_each_transaction_the_terms_of_its_own_group() {
@@ -259,7 +373,7 @@ mod tests {
             );
             assert!(matches!(
                 payment.conditions[..],
-                [Condition::NotBefore("IntrBkSttlmDt", _)]
+                [Condition::NotBefore("ReqdExctnDt", _)]
             ));
         }
     }
@@ -283,7 +397,52 @@ mod tests {
                 "<Authstn><Cd>FDET</Cd></Authstn><InitgPty>",
                 "Authstn is not supported",
             ),
-            ("InstdAmt", "EqvtAmt", "IntrBkSttlmAmt: a value is required"),
+            ("InstdAmt", "Other", "Amt/InstdAmt: a value is required"),
+            (
+                r#"<InstdAmt Ccy="EUR">10.50</InstdAmt>"#,
+                r#"<EqvtAmt><Amt Ccy="EUR">10.50</Amt><CcyOfTrf>CHF</CcyOfTrf></EqvtAmt>"#,
+                r#"[] Some("CdtTrfTxInf/Amt/EqvtAmt is not supported")"#,
+            ),
+            (
+                "</Amt>",
+                "</Amt><InstdAgt><FinInstnId><BIC>AAAADEFF</BIC></FinInstnId></InstdAgt>",
+                "InstdAgt is not supported",
+            ),
+            (
+                "</Amt>",
+                "</Amt><InstgAgt><FinInstnId><BIC>AAAADEFF</BIC></FinInstnId></InstgAgt>",
+                "InstgAgt is not supported",
+            ),
+            (
+                "E-1</EndToEndId>",
+                "E-1</EndToEndId><TxId>T-1</TxId>",
+                "TxId is not supported",
+            ),
+            (
+                "<Dbtr>",
+                "<Dbtr><FinInstnId><BIC>AAAADEFF</BIC></FinInstnId>",
+                "Dbtr/FinInstnId is not supported",
+            ),
+            (
+                "<IBAN>DE89370400440532013000</IBAN>",
+                MARKED_ACCOUNT,
+                "DbtrAcct names a ledger account",
+            ),
+            (
+                "</DbtrAgt>",
+                &format!("</DbtrAgt><DbtrAgtAcct><Id>{MARKED_ACCOUNT}</Id></DbtrAgtAcct>"),
+                "DbtrAgtAcct names a ledger account",
+            ),
+            (
+                "<PmtInf>",
+                "<PmtInf hold='yes'>",
+                "PmtInf has the unsupported attribute",
+            ),
+            (
+                "<ReqdExctnDt>",
+                "<ReqdExctnDt>2030-01-01",
+                "ReqdExctnDt is not supported",
+            ),
             (
                 "<CtrlSum>12.50",
                 "<CtrlSum>12.51",

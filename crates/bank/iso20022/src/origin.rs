@@ -4,7 +4,7 @@
 //! Writes of releases before 0.4 have none.
 
 use heronfield_protocol::operation::Fingerprint;
-use heronfield_protocol::{Digest, StoredWrite, TermsDigest};
+use heronfield_protocol::{Bic, Digest, StoredWrite, TermsDigest};
 
 use super::IsoError;
 use super::fields::Fields;
@@ -31,6 +31,10 @@ impl AgentKey {
             is_bic,
             hash: digest.0.as_chunks().0[0],
         }
+    }
+
+    pub(super) fn hash_bic(bic: Bic) -> Self {
+        Self::hash_identifier(true, &bic.to_institution().to_string())
     }
 
     /// Returns whether the keys are known to name different agents. A BIC and a `MmbId` may name the same one.

@@ -245,10 +245,7 @@ fn read_agent(fields: Fields, name: &str) -> Result<(Agent, Option<String>), Iso
     let agent = Agent {
         bic: parsed_bic,
         key: match parsed_bic {
-            Some(bic) => Some(AgentKey::hash_identifier(
-                true,
-                &bic.to_institution().to_string(),
-            )),
+            Some(bic) => Some(AgentKey::hash_bic(bic)),
             None => {
                 number.map(|text| AgentKey::hash_identifier(false, text.trim_start_matches('0')))
             }

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
+use futures_util::future::try_join;
 use heronfield_client::{CallResult, Client, ClientError, get_result_code};
 use heronfield_formats::time::check_not_in_future;
 use heronfield_protocol::{PaymentKey, ResultCode, Timestamp};
@@ -10,14 +11,14 @@ use heronfield_submission::execution::WriteStatus;
 
 use super::actions::execute_actions;
 use super::directory::DirectoryCache;
-use super::earlier_releases::EarlierTransfers;
+use super::earlier_releases::{EarlierTransfers, find_respelled_payments};
 use super::incoming::answer_incoming_requests;
 use super::offers::{read_offer_states, treat_as_settled};
 use super::outgoing::verify_status_requests;
 use super::passes::{Attempt, SKIPPED, execute_attempts};
 use super::refused_ids::record_refusals;
 use super::reused_ids::record_reused_ids;
-use super::shared_ids::{prepare_agent_attempts, verify_debtor_agents};
+use super::shared_ids::{find_used_agent_ids, prepare_agent_attempts, verify_debtor_agents};
 use super::status::{build_payment_status, build_status};
 use super::{Document, IsoError, Transaction, TransactionStatus};
 
@@ -40,6 +41,17 @@ pub async fn process_document(
     let mut attempts = Vec::from_iter(transactions.iter().map(Attempt::new));
     let prepare_attempts = async {
         let directory = cache.directory.read_directory(client, document).await?;
+        let (agent_attempts, respelled_payments) = try_join(
+            find_used_agent_ids(client, &directory, transactions),
+            find_respelled_payments(client, &directory, transactions),
+        )
+        .await?;
+        for (index, attempt) in agent_attempts {
+            attempts[index] = attempt;
+        }
+        for (index, status) in respelled_payments {
+            attempts[index].withhold_payment(status);
+        }
         cache
             .earlier_transfers
             .withhold_duplicates(client, &directory, &mut attempts, &report_progress)
@@ -61,7 +73,7 @@ pub async fn process_document(
     .await;
     let skip_error = find_skip_error(transactions, &answers);
     let (indexes, mut agent_attempts) =
-        prepare_agent_attempts(client, transactions, &mut answers).await;
+        prepare_agent_attempts(client, &directory, transactions, &attempts, &mut answers).await;
     let check = cache.earlier_transfers.withhold_duplicates(
         client,
         &directory,

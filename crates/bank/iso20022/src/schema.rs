@@ -26,11 +26,14 @@ pub(super) type Children = &'static [(&'static str, Content)];
 use Content::{Choice, Informational, Money, Repeated, Sequence, Text};
 
 /// The supported message roots, and the message name to report if the namespace gives none.
-pub(super) const MESSAGE_ROOTS: [(&str, &str); 9] = [
+pub(super) const MESSAGE_ROOTS: [(&str, &str); 12] = [
     ("FIToFICstmrCdtTrf", "pacs.008.001.08"),
     ("FICdtTrf", "pacs.009.001.08"),
     ("FinInstnCdtTrf", "pacs.009.001.02"),
     ("CstmrCdtTrfInitn", "pain.001.001.09"),
+    ("pacs.008.001.01", "pacs.008.001.01"),
+    ("pacs.009.001.01", "pacs.009.001.01"),
+    ("pain.001.001.02", "pain.001.001.02"),
     ("FIToFIPmtStsReq", "pacs.028.001.03"),
     ("FIToFIPmtStsRpt", "pacs.002.001.10"),
     ("PmtRtr", "pacs.004.001.09"),

@@ -80,17 +80,23 @@ pub fn is_same_time(first: Timestamp, second: Timestamp) -> bool {
 pub fn hash_id_pattern(text: &str) -> Option<Fingerprint> {
     let has_stable_digits = text.contains(char::is_alphabetic)
         || (is_digits(text) && text.len() <= MAX_EXACT_DIGIT_COUNT);
-    has_stable_digits.then(|| {
-        let mask_digit = |byte: u8| if byte.is_ascii_digit() { b'9' } else { byte };
-        let pattern = Vec::from_iter(text.bytes().map(mask_digit));
-        let digest = Digest::hash_bytes("heronfield/id-pattern", &pattern);
-        digest.0.as_chunks().0[0]
-    })
+    has_stable_digits.then(|| hash_digit_mask(text))
 }
 
-/// Builds the digest with which the ledger stores the `id_pattern` of a CSV row.
-pub fn build_row_digest(id_pattern: Fingerprint) -> TermsDigest {
-    let fingerprints = vec![id_pattern].try_into().expect("one fingerprint fits");
+/// Like [`hash_id_pattern`], for any `text`.
+pub fn hash_digit_mask(text: &str) -> Fingerprint {
+    let mask_digit = |byte: u8| if byte.is_ascii_digit() { b'9' } else { byte };
+    let pattern = Vec::from_iter(text.bytes().map(mask_digit));
+    let digest = Digest::hash_bytes("heronfield/id-pattern", &pattern);
+    digest.0.as_chunks().0[0]
+}
+
+/// Builds the digest of a CSV row from the [digit mask](hash_digit_mask) and the form of its id.
+pub fn build_row_digest(fingerprints: [Fingerprint; 2]) -> TermsDigest {
+    let fingerprints = fingerprints
+        .to_vec()
+        .try_into()
+        .expect("two fingerprints fit");
     ROW_DIGEST.clone().with_fingerprints(fingerprints)
 }
 
@@ -198,31 +204,41 @@ pub async fn read_paid_transfers(
     let min_created_at = truncate_time(min_created_at, MINUTE_US);
     for _ in 0..MAX_READ_COUNT {
         let record_indexes = find_record_indexes(client, min_created_at, to).await?;
-        let (start_index, end_index) = (record_indexes.start, record_indexes.end);
-        let mut reader = client.open_write_reader(record_indexes);
-        let mut next_index = start_index;
-        loop {
-            report_progress(Progress::CheckingDuplicates {
-                read_count: next_index.saturating_sub(start_index),
-                record_count: end_index.saturating_sub(start_index),
-            });
-            let page = match reader.read_page().await {
-                Ok(Some(page)) => page,
-                Ok(None) => return Ok(()),
-                Err(TOO_OLD) => break,
-                Err(error) => return Err(error),
-            };
-            for (record_index, record) in page.entries.iterate_records() {
-                next_index = record_index + 1;
-                if let Some(write) = record.into_recorded_write(record_index)
-                    && let Some(paid) = convert_paid_transfer(&write)
-                {
-                    visit(&write, &paid);
-                }
-            }
+        match read_paid_range(client, record_indexes, &mut visit, &report_progress).await {
+            Err(TOO_OLD) => {}
+            result => return result,
         }
     }
     Err(TOO_OLD)
+}
+
+/// Passes to `visit` each transfer among `record_indexes` that the bank has paid under a text id.
+pub async fn read_paid_range(
+    client: &Client,
+    record_indexes: std::ops::Range<u64>,
+    mut visit: impl FnMut(&RecordedWrite<'_>, &NewPayment),
+    report_progress: impl Fn(Progress),
+) -> Result<(), QueryError> {
+    let (start_index, end_index) = (record_indexes.start, record_indexes.end);
+    let mut reader = client.open_write_reader(record_indexes);
+    let mut next_index = start_index;
+    loop {
+        report_progress(Progress::CheckingDuplicates {
+            read_count: next_index.saturating_sub(start_index),
+            record_count: end_index.saturating_sub(start_index),
+        });
+        let Some(page) = reader.read_page().await? else {
+            return Ok(());
+        };
+        for (record_index, record) in page.entries.iterate_records() {
+            next_index = record_index + 1;
+            if let Some(write) = record.into_recorded_write(record_index)
+                && let Some(paid) = convert_paid_transfer(&write)
+            {
+                visit(&write, &paid);
+            }
+        }
+    }
 }
 
 /// Returns the content of `recorded` if it is an applied transfer whose id is a hash.

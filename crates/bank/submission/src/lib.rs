@@ -5,6 +5,7 @@
 
 pub mod duplicates;
 pub mod execution;
+pub mod spelling_markers;
 
 /// How far the current phase of a submission is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

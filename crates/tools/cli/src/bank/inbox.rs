@@ -37,7 +37,7 @@ pub async fn run_inbox(arguments: &InboxArguments, output: &Output) -> Result<()
         LedgerCache::default(),
     );
     if let Some(directory) = &arguments.output_directory {
-        std::fs::create_dir_all(directory)
+        heronfield_files::create_private_directories(directory)
             .with_context(|| format!("cannot create {}", directory.display()))?;
     }
     let (record_indexes, lineage) = client.locate_cursor(arguments.cursor).await?;

@@ -84,6 +84,7 @@ fn keep_bank_data_private_under_any_umask() {
             ("receipt", format!("receipt get {id} {BANK} --output")),
             ("statement", format!("statement 1 {BANK} --output")),
             ("results", format!("submit transfers.csv {BANK} --results")),
+            ("inbox", format!("inbox {BANK} --output-directory")),
             ("backup", format!("backup create {REPLICA}")),
             ("store", format!("archive export {REPLICA}")),
         ] {

@@ -5,8 +5,9 @@ use std::fs;
 
 use heronfield_client::WriteId;
 use heronfield_csv::TransferFile;
-use heronfield_formats::time::format_time;
-use heronfield_protocol::{AccountId, Command, Operation, Timestamp};
+use heronfield_formats::identity::convert_to_id;
+use heronfield_formats::time::{format_time, parse_time};
+use heronfield_protocol::{AccountId, Command, Digest, Operation, TermsDigest, Timestamp};
 use pollster::block_on;
 use serde_json::json;
 
@@ -149,17 +150,32 @@ fn pay_no_expired_id_again_without_its_diacritics() {
     submit_ids(&cluster, &["Łódź-1", "rent-1"], FIRST_DATE).expect_success();
     expire_records(&cluster);
     submit_ids(&cluster, &["Lodz-1"], FIRST_DATE).expect_failure("1 of 1 transfers is unknown");
+    submit_ids(&cluster, &["Lodz-1"], LATER_DATE).expect_failure("already paid under another id");
     submit_ids(&cluster, &["Łódź-1", "rent-1"], FIRST_DATE).expect_success();
-    // With a gap in the archives, only the used id stays unknown.
+    // With a gap in the archives, no conversion can be excluded.
     delete_records(&mut cluster);
-    let summary = submit_ids(&cluster, &["rent-1", "rent-2"], LATER_DATE).parse_json();
+    submit_ids(&cluster, &["Lodz-1"], LATER_DATE).expect_failure("history_unavailable");
+    let rows = format!("{CSV_HEADER}rent-1,{LATER_DATE},1,2,1,\nrent-2,{LATER_DATE},1,2,1,\n");
+    let summary = cluster.submit_csv(rows, "--new-payments").parse_json();
     assert_eq!(summary["results"], json!({ "ok": 1, "id_used": 1 }));
     assert_eq!(cluster.read_balance(2), "1000000003.00");
 }
 
+/// Writes what the release with format 3 wrote before it paid `minor_units` from account 1 to account 2 under `id`.
+fn write_spelling_marker(cluster: &TestCluster, id: &str, spelling: &str, minor_units: i64) {
+    let fields = (spelling, 1_u64, 2_u64, minor_units);
+    let marker_id = convert_to_id(Digest::compute_encoded("heronfield/simplified-id", &fields));
+    let created_at = parse_time(FIRST_DATE, None).unwrap();
+    let write = Operation::build_write(marker_id, created_at, Command::Marker)
+        .with_terms_digest(Some(TermsDigest::hash_fields(&[id])));
+    block_on(cluster.connect_bank(1).execute_operation(write)).unwrap();
+}
+
 #[test]
 fn settle_no_expired_id_again_without_its_diacritics() {
-    let mut cluster = start_cluster("keep");
+    let mut cluster = TestCluster::start_cluster(
+        "--retention 50KB --rules-version 4 --replica-setting archive=\"keep\"",
+    );
     let original = IsoPayment::FIRST
         .format_payment()
         .replace("TILL01", "Łódź-1");
@@ -167,13 +183,21 @@ fn settle_no_expired_id_again_without_its_diacritics() {
         .format_payment()
         .replace("TILL01", "Lodz-1");
     cluster.expect_status_report(&IsoPayment::FIRST.format_payment(), 0, &["ACSC"]);
+    write_spelling_marker(&cluster, "Łódź-1", "Lodz-1", 850);
     cluster.settle_as_earlier_release(&original);
     expire_records(&cluster);
-    cluster.expect_status_report(&converted, 3, &["PDNG", "too_old"]);
+    let redated = converted.replace(FIRST_DATE, LATER_DATE);
+    cluster.expect_status_report(&redated, 3, &["PDNG", "AM05", "diacritics"]);
+    let row = format!("{CSV_HEADER}Lodz-1,{LATER_DATE},1,2,8.50,\n");
+    cluster
+        .submit_csv(row, "")
+        .expect_failure("differs only in diacritics");
+    cluster.expect_status_report(&converted, 3, &["PDNG", "AM05", "diacritics"]);
     cluster.expect_status_report(&original, 0, &["ACSC"]);
     // With a gap in the archives, neither has an outcome.
     delete_records(&mut cluster);
     cluster.expect_status_report(&IsoPayment::FIRST.format_payment(), 3, &["PDNG", "id_used"]);
+    cluster.expect_status_report(&redated, 3, &["PDNG"]);
     cluster.expect_status_report(&converted.replace("Lodz-1", "Lodz-2"), 3, &["PDNG", "NARR"]);
     assert_eq!(cluster.read_balance(2), "1000000017.00");
 }
@@ -197,6 +221,8 @@ fn pay_other_file_after_markers_of_an_appended_row_have_expired() {
     submit_rows(&rows).expect_success();
     expire_records(&cluster);
     submit_rows(&[("invoice-9", &other_date)]).expect_success();
+    let now = format_time(Timestamp::read_clock()).to_string();
+    submit_rows(&[("Lodz-2", &now)]).expect_failure("already paid under another id");
     assert_eq!(cluster.read_balance(2), "1000000003.00");
 }
 

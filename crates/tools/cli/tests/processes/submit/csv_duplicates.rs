@@ -47,7 +47,7 @@ fn pay_equal_amounts_that_are_other_payments() {
     for (id, time, options) in [
         ("invoice-17", TIME, ""),
         ("invoice-18", TIME, ""),
-        ("2027/1", "2026-12-15T09:30:46Z", ""),
+        ("order-17", "2026-12-15T09:30:46Z", ""),
         ("acme-27", "2026-12-15T09:40:45Z", ""),
         ("6d0f8a52-1c3e-4b7a-8e94-2f5a7c1d9b38", TIME, ""),
         ("bonus-1", TIME, "--new-payments"),

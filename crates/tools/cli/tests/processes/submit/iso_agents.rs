@@ -1,6 +1,11 @@
 //! Equal ids that different agents have assigned: indirect participants, and the senders of incoming payments.
 
-use super::{format_balance, list_values, write_file};
+use heronfield_formats::identity::convert_to_id;
+use heronfield_iso20022::{BusinessTimeZone, read_document};
+use heronfield_protocol::{AccountId, Command, Digest, Operation, Transfer};
+use pollster::block_on;
+
+use super::{enact_action, format_balance, list_values, write_file};
 use crate::gateway::roles::add_key;
 use crate::support::{IsoPayment, TestCluster};
 
@@ -312,4 +317,91 @@ fn give_no_final_status_if_the_debtor_agents_cannot_be_compared() {
     // No `RJCT` may precede this settlement.
     cluster.expect_status_report(&format_sponsored_payment("BBBBDEFF", "2.00"), 0, &["ACSC"]);
     assert_eq!(cluster.read_balance(2), format_balance(300));
+}
+
+#[test]
+fn pay_nothing_again_after_the_id_of_the_first_agent_has_left_the_index() {
+    let cluster = TestCluster::start_cluster("");
+    let text = format_sponsored_payment("BBBBDEFF", "2.00");
+    // The ledger then has only the second agent's payment, under its agent id.
+    let document = read_document(text.as_bytes(), &BusinessTimeZone::UTC).unwrap();
+    let transaction = &document.transactions[0];
+    let payment = transaction.get_payment().unwrap();
+    let key: [u8; 4] = Digest::hash_bytes("heronfield/agent-key", b"BBBBDEFFXXX")
+        .0
+        .as_chunks()
+        .0[0];
+    let id = convert_to_id(Digest::compute_encoded(
+        "heronfield/agent-id",
+        &(transaction.id.0, true, key),
+    ));
+    let command = Command::Transfer(Transfer {
+        debit_account: AccountId(1),
+        credit_account: AccountId(2),
+        amount: payment.amount,
+        currency: Some(payment.currency),
+        reference: payment.reference.clone(),
+    });
+    let write = Operation::build_write(id, transaction.created_at, command)
+        .with_terms_digest(Some(payment.terms_digest.clone()));
+    let sequence = block_on(cluster.connect_bank(1).execute_operation(write))
+        .unwrap()
+        .sequence;
+    let redated = text.replace(
+        IsoPayment::FIRST.created_at,
+        IsoPayment::REGENERATED.created_at,
+    );
+    let request = format_request(
+        IsoPayment {
+            amount: "2.00",
+            ..IsoPayment::FIRST
+        },
+        &format_agent("DbtrAgt", "BBBBDEFF"),
+    );
+    for text in [redated, text, request] {
+        assert_eq!(
+            submit_document(&cluster, 1, &text),
+            format!("ACSC {sequence}")
+        );
+    }
+    assert_eq!(cluster.read_balance(2), format_balance(200));
+}
+
+#[test]
+fn pay_nothing_again_after_a_change_of_the_own_bic() {
+    let cluster = TestCluster::start_cluster("");
+    let set_bic = |bic| {
+        enact_action(
+            &cluster,
+            bic,
+            &format!("set-directory-entry --bank-id 1 --bic {bic} --settlement-account 1"),
+        )
+    };
+    let submit_payment = |id, agent, amount| {
+        submit_document(
+            &cluster,
+            1,
+            &format_sponsored_payment(agent, amount).replace("TILL01", id),
+        )
+    };
+    set_bic("OLDBDEFF");
+    // Under T-2, the bank's own payment has an agent id.
+    for (id, agent, amount) in [
+        ("T-1", "OLDBDEFF", "1.00"),
+        ("T-2", "AAAADEFF", "2.00"),
+        ("T-2", "OLDBDEFF", "4.00"),
+    ] {
+        assert!(submit_payment(id, agent, amount).starts_with("ACSC"));
+    }
+    set_bic("NEWBDEFF");
+    assert!(submit_payment("T-3", "NEWBDEFF", "8.00").starts_with("ACSC"));
+    for (id, agent, amount) in [
+        ("T-1", "NEWBDEFF", "1.00"),
+        ("T-2", "NEWBDEFF", "4.00"),
+        ("T-3", "OLDBDEFF", "8.00"),
+    ] {
+        assert_eq!(submit_payment(id, agent, amount), "PDNG AM05", "id={id}");
+    }
+    assert!(submit_payment("T-2", "OLDBDEFF", "4.00").starts_with("ACSC"));
+    assert_eq!(cluster.read_balance(2), format_balance(1500));
 }

@@ -1,0 +1,168 @@
+use heronfield_formats::table::TableOptions;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use super::*;
+use crate::TransferFile;
+
+/// Each of `rows` has an id, a credit account and an amount.
+fn read_rows(rows: impl IntoIterator<Item = (String, u32, u32)>) -> Vec<TransferRow> {
+    let lines = rows
+        .into_iter()
+        .map(|(id, account, amount)| format!("\"{id}\",2020-12-15,1,{account},{amount}.00,EUR\n"));
+    let text = format!(
+        "id,created_at,debit_account,credit_account,amount,currency\n{}",
+        String::from_iter(lines)
+    );
+    let file = TransferFile::read_file(text.as_bytes(), TableOptions::default()).unwrap();
+    assert_eq!(file.get_errors().map(ToString::to_string), None);
+    file.rows
+}
+
+type HashId = fn(&str) -> Option<TermsDigest>;
+
+const CURRENT_RELEASE: HashId = |text| Some(hash_text_id(text));
+const RELEASE_0_4: HashId = |text| {
+    let mask = heronfield_submission::duplicates::hash_id_pattern(text)?;
+    Some(hash_text_id(text).with_fingerprints(vec![mask].try_into().unwrap()))
+};
+const FORMAT_3_RELEASE: HashId = |_| None;
+
+fn count_duplicates(paid_rows: &[TransferRow], new_rows: &[TransferRow], hash_id: HashId) -> usize {
+    let new_rows = Vec::from_iter(new_rows);
+    let mut finder = ConversionFinder::new(&new_rows);
+    for row in paid_rows {
+        finder.add_paid_transfer(
+            row.id,
+            hash_id(&row.source_id).as_ref(),
+            row.get_movement(),
+            1,
+        );
+    }
+    finder.list_duplicates().len()
+}
+
+fn is_duplicate(paid_id: &str, new_id: &str, hash_id: HashId) -> bool {
+    let [paid_rows, new_rows] = [paid_id, new_id].map(|id| read_rows([(id.into(), 2, 100)]));
+    count_duplicates(&paid_rows, &new_rows, hash_id) == 1
+}
+
+#[test]
+fn find_a_conversion_in_either_direction() {
+    for (original, copy) in [
+        ("Łódź-1", "Lodz-1"),
+        ("Łódź-1", "odz-1"),
+        ("Müller", "Mueller"),
+        ("Счёт-1", "Счет-1"),
+        ("Счёт-1", "Schet-1"),
+        ("Č1001", "1001"),
+        ("Zamówienie-1", "ZamÃ³wienie-1"),
+        ("請求書１２", "請求書12"),
+        ("a-1", "a–1"),
+        ("007", "7"),
+        ("1001", "1,001"),
+        ("2027-01", "Jan-27"),
+        ("1-3", "01.03.2027"),
+    ] {
+        for hash_id in [CURRENT_RELEASE, RELEASE_0_4] {
+            assert!(
+                is_duplicate(original, copy, hash_id),
+                "original={original} copy={copy}"
+            );
+        }
+        assert!(
+            is_duplicate(copy, original, CURRENT_RELEASE),
+            "original={original} copy={copy}"
+        );
+    }
+    assert!(is_duplicate("Lodz-1", "Łódź-1", FORMAT_3_RELEASE));
+    assert!(is_duplicate("2027-01", "Jan-27", FORMAT_3_RELEASE));
+}
+
+#[test]
+fn pass_equal_amounts_under_other_ids() {
+    for (first, second) in [
+        ("invoice-9", "invoice-10"),
+        ("rent-1", "bonus-1"),
+        ("Łódź-9", "Łódź-10"),
+        ("Müller-17", "acme-18"),
+        ("099", "100"),
+        ("2027-01", "2027-02"),
+    ] {
+        assert!(
+            !is_duplicate(first, second, CURRENT_RELEASE),
+            "first={first} second={second}"
+        );
+    }
+    assert!(!is_duplicate("rent-1", "rent-2", FORMAT_3_RELEASE));
+    assert!(!is_duplicate("2027-01", "2027-02", FORMAT_3_RELEASE));
+}
+
+/// A week of 1,000 rows a day to 50 accounts, half of them with one of 20 round amounts. Prints how many rows of the last day
+/// are withheld.
+#[test]
+fn withhold_few_recurring_payments() {
+    const ROW_COUNT: u32 = 1000;
+    const NAMES: [&str; 4] = ["Müller", "Łódź", "acme", "Smith"];
+    type FormatId = fn(u32, &mut StdRng) -> String;
+    let schemes: [(&str, FormatId, usize); 7] = [
+        ("counter", |number, _| format!("invoice-{number}"), 0),
+        (
+            "random",
+            |_, random| format!("x{:012x}", random.random::<u64>() >> 16),
+            0,
+        ),
+        ("padded counter", |number, _| format!("{number:06}"), 0),
+        (
+            "year and counter",
+            |number, _| format!("2027-{number:04}"),
+            0,
+        ),
+        (
+            "name and counter",
+            |number, _| format!("{}-{number}", NAMES[number as usize % 4]),
+            0,
+        ),
+        (
+            "weekday and row",
+            |number, _| {
+                format!(
+                    "{}-{}",
+                    ["pon", "wto", "śro", "czw", "pią", "sob", "ndz"]
+                        [(number / ROW_COUNT) as usize],
+                    number % ROW_COUNT
+                )
+            },
+            0,
+        ),
+        (
+            "year and unpadded counter",
+            |number, _| format!("2027/{number}"),
+            188,
+        ),
+    ];
+    for (name, format_id, max_count) in schemes {
+        let random = &mut StdRng::seed_from_u64(1);
+        let rows = read_rows((0..7 * ROW_COUNT).map(|number| {
+            let amount = match random.random() {
+                true => random.random_range(1..=20) * 50,
+                false => random.random_range(1..100_000),
+            };
+            (
+                format_id(number, random),
+                random.random_range(2..52),
+                amount,
+            )
+        }));
+        let (paid_rows, new_rows) = rows.split_at(6 * ROW_COUNT as usize);
+        let counts = [CURRENT_RELEASE, RELEASE_0_4, FORMAT_3_RELEASE]
+            .map(|hash_id| count_duplicates(paid_rows, new_rows, hash_id));
+        let movements = HashSet::<_>::from_iter(paid_rows.iter().map(TransferRow::get_movement));
+        let equal_count = new_rows
+            .iter()
+            .filter(|row| movements.contains(&row.get_movement()))
+            .count();
+        println!("{name}: equal_count={equal_count} withheld_counts={counts:?}");
+        assert!(counts[0] <= max_count, "name={name} counts={counts:?}");
+    }
+}

@@ -2,6 +2,7 @@
 
 mod approvals;
 mod first_use;
+mod history;
 mod observers;
 mod resets;
 mod saved_proofs;

@@ -111,6 +111,8 @@ pub enum Event<'a> {
     HoldsExpired(BankId),
     /// That reset revokes a key that only the dropped history has added, so that nobody adds it again.
     UnknownKeyRevoked(PublicKey),
+    /// That reset has dropped the change of replicas that added this operator's key.
+    OperatorKeyAdded(PublicKey),
     /// An offer is no longer pending, or a transfer no longer queued.
     PaymentEnded(Box<PaymentEndEvent>),
     /// A controller's restriction of these directions has lapsed.
@@ -144,6 +146,7 @@ implement_compact_enum!(<'a> Event<'a> {
     22 => AuthorizationsEnded(reported_at),
     23 => HoldsExpired(bank_id),
     24 => UnknownKeyRevoked(public_key),
+    25 => OperatorKeyAdded(public_key),
     40 => PaymentEnded(ended),
     41 => Link(link_id),
     80 => RestrictionLapsed(restriction),

@@ -279,3 +279,7 @@ implement_compact_struct!(<'a> ImposedRestriction { bank_id, restriction, propos
 /// The payload of the request in a reset's block, with room for [`Restriction::EndAuthorizations`]. A reset without
 /// restrictions has no request.
 pub type ResetPayload = BoundedList<CarriedRestriction, { MAX_RESTRICTION_COUNT + 1 }>;
+
+/// Starts the payload of a further request, if the reset keeps a state of an earlier epoch. The root of that state
+/// follows. No [`ResetPayload`] starts with it, because none is empty.
+pub const EARLIER_STATE_TAG: u8 = 0;

@@ -55,10 +55,10 @@ pub fn build_receipt(
         geometry.segment_height - geometry.page_height,
     );
     if number < sealed_count {
-        let tree = context
-            .store
-            .get_sealed_tree(sealed_count)
-            .expect("the count is certified");
+        // A view reset may have withdrawn `certified` since it was read.
+        let Some(tree) = context.store.get_sealed_tree(sealed_count) else {
+            return Ok(None);
+        };
         path.siblings
             .extend(tree.build_path(0, number as usize).siblings);
     }

@@ -16,6 +16,7 @@ pub mod image;
 pub mod index_file;
 pub mod pacer;
 pub mod read_pool;
+pub mod reset_base;
 pub mod spare_files;
 mod state_store;
 pub mod verdicts;

@@ -1,21 +1,22 @@
 //! View resets, and the restrictions that they carry.
 
-use heronfield_protocol::{BankId, CarriedRestriction, Restriction, RulesVersion, Timestamp};
+use heronfield_protocol::{BankId, BlockContext, CarriedRestriction, Restriction, RulesVersion};
 
 use crate::Model;
 use crate::ledger_state::LedgerState;
 
 impl Model {
-    /// Executes the block of a view reset under the current rules.
+    /// Executes the block of a view reset.
     pub fn execute_reset(
         &mut self,
-        timestamp: Timestamp,
+        context: impl Into<BlockContext>,
         reset_number: u32,
         restrictions: &[CarriedRestriction],
     ) {
+        let context = context.into();
         if self.reset_numbers.last() < Some(&reset_number) {
             self.reset_numbers.push(reset_number);
-            self.state.now = timestamp;
+            (self.state.rules, self.state.now) = (context.rules, context.timestamp);
             for carried in restrictions {
                 let has_outcome = |id| self.writes.contains_key(&(BankId::OPERATORS, id));
                 if !carried.proposal_id.is_some_and(has_outcome) {
@@ -23,7 +24,7 @@ impl Model {
                 }
             }
         }
-        self.start_block(timestamp);
+        self.start_block(context);
     }
 }
 

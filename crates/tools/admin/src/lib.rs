@@ -5,6 +5,7 @@ mod offline;
 mod replica_files;
 pub mod view_reset;
 
+pub use heronfield_state_files::reset_base::ResetBase;
 pub use offline::{
     AuditReport, ImportOptions, MissingFiles, OfflineError, SplitState, StateInventory,
     StoredState, format_details_name, format_index_name, format_segment_name, parse_details_name,

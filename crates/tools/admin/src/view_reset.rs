@@ -28,7 +28,6 @@ use self::pending_epoch::excludes_next_quorum;
 pub use self::plan::{Plan, PlanError};
 pub use self::report::{Report, ReportError};
 pub use self::restrictions::{ReportedRestrictions, RestrictingWrite};
-use crate::StateInventory;
 
 /// Why a step of the procedure failed.
 #[derive(Debug, thiserror::Error)]
@@ -103,25 +102,15 @@ impl StoppedReplica {
         let append = self.build_empty_entry();
         self.signer
             .record_report(nonce, self.wal.build_append(&append))?;
-        let record = self.signer.get_record();
         let stored_height = stored.as_ref().map(|stored| stored.statement.block.height);
         let mut blocks = self.entry.blocks;
         blocks.retain(|full| Some(full.block.height) >= stored_height);
         Ok(Report {
-            index: self.index,
             nonce,
-            last_prepare: record.get_last_prepare(),
-            is_record_intact: !record.is_fenced(),
-            view_proof: record.get_view_proof().cloned(),
-            high_certificate: record.get_high_certificate().clone(),
-            fast_chain: record.get_fast_chain().clone(),
             certificates: self.entry.certificates,
             stored,
-            inventory: StateInventory::default(),
             blocks,
-            restricting_writes: Vec::new(),
-            has_saved_approvals: false,
-            last_reset_number: 0,
+            ..Report::from_record(self.index, self.signer.get_record())
         })
     }
 

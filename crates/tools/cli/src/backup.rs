@@ -83,7 +83,7 @@ fn find_archive_path(replica: &ReplicaFiles, config: &ReplicaConfig) -> Option<P
     (config.archive == ArchivePolicy::Keep).then(|| replica.get_archive_path())
 }
 
-fn create_backup(
+pub(crate) fn create_backup(
     replica: &ReplicaFiles,
     backup: &ReplicaFiles,
     config_path: &Path,
@@ -153,7 +153,7 @@ fn ensure_separate_backup(backup: &ReplicaFiles, replica: &ReplicaFiles) -> Resu
     Ok(())
 }
 
-fn restore_backup(
+pub(crate) fn restore_backup(
     backup: &ReplicaFiles,
     replica: &ReplicaFiles,
     config_path: &Path,

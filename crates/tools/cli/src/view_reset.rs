@@ -1,6 +1,7 @@
 //! `view-reset`: the three offline steps that resume commits after more than f lost voting records.
 
 mod last_reset;
+mod report;
 pub(crate) mod saved_approvals;
 mod split_state;
 
@@ -12,47 +13,38 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use heronfield_admin::view_reset::{
-    Plan, Report, ReportedRestrictions, ResetApproval, RestrictingWrite, StoppedReplica,
+    Plan, Report, ReportedRestrictions, ResetApproval, ResetError, StoppedReplica,
 };
-use heronfield_admin::{ReplicaFiles, StateInventory, withdraw_checkpoint};
+use heronfield_admin::{ReplicaFiles, ResetBase, withdraw_checkpoint};
 use heronfield_consensus_stage::WalStage;
 use heronfield_console::Output;
 use heronfield_console::json_file::{create_json_file, read_json_file};
-use heronfield_console::progress::start_spinner;
-use heronfield_files::{Access, create_file};
+use heronfield_files::Access;
 use heronfield_formats::time::format_time;
 use heronfield_membership::fetch_committee;
-use heronfield_protocol::{Checkpoint, Committee, Genesis, ReplicaIndex, SigningKey, Timestamp};
+use heronfield_protocol::{
+    Committee, Genesis, ReplicaIndex, SigningKey, StableCertificate, Timestamp,
+};
 use heronfield_replica::{ReplicaConfig, open_data_directory};
-use heronfield_storage::{DataDirectory, FileSystem, OsFileSystem};
+use heronfield_storage::{DataDirectory, OsFileSystem};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
+use self::report::{ReportArguments, find_source_backup, read_inventory, write_report};
 use self::split_state::{StatePart, find_complete_state};
+use crate::backup::restore_backup;
 use crate::replica::locate_replica_files;
-
-/// The most stored records with a restriction that a report includes.
-const MAX_REPORTED_WRITE_COUNT: usize = 100_000;
 
 /// The subcommands of `view-reset`, in the order of the procedure.
 #[derive(Debug, Subcommand)]
 pub enum ViewResetCommand {
     /// Write what survives on this stopped replica, for the other operators; it holds banks' requests
+    ///
+    /// An observer or a retired replica also writes a backup of its state to FILE.state.
     #[command(
         after_help = "Example:\n  heronfield view-reset report --config replica.toml --output report-2.bin"
     )]
-    Report {
-        /// The replica's replica.toml
-        #[arg(long, value_name = "FILE")]
-        config: PathBuf,
-        /// The file to create
-        #[arg(long = "output", value_name = "FILE")]
-        report_file: PathBuf,
-        /// A copy of the directory `restrictions` beside the operator's operator.toml, or an empty one if
-        /// there is none [default: that directory, if operator.toml is beside replica.toml]
-        #[arg(long = "restrictions", value_name = "DIR")]
-        restriction_directory: Option<PathBuf>,
-    },
+    Report(ReportArguments),
     /// Show what a reset from these reports keeps; changes nothing
     #[command(
         after_help = "Example:\n  heronfield view-reset plan report-*.bin --config replica.toml"
@@ -108,11 +100,7 @@ impl ViewResetCommand {
     /// Runs the subcommand and prints its result to `output`.
     pub fn run_command(self, output: &Output) -> Result<()> {
         output.print_fields(&match self {
-            Self::Report {
-                config,
-                report_file,
-                restriction_directory,
-            } => write_report(&config, &report_file, restriction_directory)?,
+            Self::Report(arguments) => write_report(arguments)?,
             Self::Plan(arguments) => {
                 let (plan, reports) = arguments.derive_plan()?;
                 describe_plan(&plan, &reports)
@@ -163,12 +151,12 @@ impl LockedReplica {
         committee.get_rules_version().require_support()?;
         ensure!(
             keys.committee.get_epoch() == committee.get_epoch(),
-            "these keys have retired, and take no part in a view reset of epoch {}",
+            "these keys have retired, so they only report in a view reset of epoch {}",
             committee.get_epoch()
         );
         ensure!(
             !keys.index.is_observer(),
-            "an observer takes no part in a view reset"
+            "an observer only reports in a view reset"
         );
         let directory = open_data_directory(&OsFileSystem, &config, &committee)?;
         let mut wal = WalStage::open_log(
@@ -203,77 +191,6 @@ impl LockedReplica {
     }
 }
 
-fn write_report(
-    config_path: &Path,
-    report_path: &Path,
-    restriction_directory: Option<PathBuf>,
-) -> Result<Value> {
-    // Checked first, because a new report makes the earlier one unusable.
-    ensure!(!report_path.exists(), "{} exists", report_path.display());
-    let files = locate_replica_files(config_path)?;
-    let approvals = saved_approvals::read_approvals(restriction_directory, config_path)?;
-    let last_reset_number = last_reset::read_number(config_path, &files.committee)?;
-    let locked = LockedReplica::open_replica(config_path)?;
-    let (inventory, loadable) = read_inventory(&files)?;
-    let stored = loadable.and(inventory.get_certificate().cloned());
-    let mut report = locked.replica.create_report(stored, rand::random())?;
-    report.restricting_writes = read_restricting_writes(&files, &inventory)?;
-    report.last_reset_number = last_reset_number;
-    report.has_saved_approvals = approvals.is_some();
-    report
-        .restricting_writes
-        .extend(approvals.into_iter().flatten());
-    report.inventory = inventory;
-    let contents = report.sign_report(&files.committee, &locked.tls_key);
-    create_file(report_path, Access::Private, contents)
-        .with_context(|| format!("cannot create {}", report_path.display()))?;
-    Ok(json!({
-        "index": report.index,
-        "is_record_intact": report.is_record_intact,
-        "checkpoint": report.stored.map(|stored| stored.statement.number),
-        "block_count": report.blocks.len(),
-    }))
-}
-
-fn read_restricting_writes(
-    files: &ReplicaFiles,
-    inventory: &StateInventory,
-) -> Result<Vec<RestrictingWrite>> {
-    let _spinner = start_spinner("Searching the history for restrictions");
-    let file_system: Arc<dyn FileSystem> = Arc::new(OsFileSystem);
-    Ok(inventory.select_records(
-        &file_system,
-        &files.genesis,
-        &files.get_state_path(),
-        MAX_REPORTED_WRITE_COUNT,
-        RestrictingWrite::from_record,
-    )?)
-}
-
-/// Returns the intact files, and the stored checkpoint if the replica can load it without a peer.
-fn read_inventory(files: &ReplicaFiles) -> Result<(StateInventory, Option<Checkpoint>)> {
-    let _spinner = start_spinner("Verifying the state");
-    let file_system: Arc<dyn FileSystem> = Arc::new(OsFileSystem);
-    let (genesis, committee, path) = (&files.genesis, &files.committee, files.get_state_path());
-    let inventory = StateInventory::read_directory(&file_system, genesis, committee, &path)
-        .with_context(|| format!("state in {}", files.directory.display()))?;
-    let loadable = inventory
-        .find_loadable_checkpoint(genesis, committee)
-        .inspect_err(|name| {
-            tracing::warn!(
-                "{} is missing or does not match the certificate; the reset can start from this \
-             replica's state only if another report has that file",
-                path.join(name).display()
-            )
-        });
-    // The reset starts from a state of the present epoch.
-    let checkpoint = loadable.ok().flatten();
-    Ok((
-        inventory,
-        checkpoint.and_then(|checkpoint| committee.to_own_checkpoint(checkpoint)),
-    ))
-}
-
 impl PlanArguments {
     /// Returns the plan and the reports from which it is derived.
     fn derive_plan(&self) -> Result<(Plan, Vec<Report>)> {
@@ -295,6 +212,14 @@ impl PlanArguments {
                 plan.omitted_restrictions.len()
             );
         }
+        for (index, _) in committee.list_participants() {
+            let is_reported = reports.iter().any(|report| report.index == index);
+            if index.is_observer() && !is_reported && !plan.is_lossless {
+                tracing::warn!(
+                    "observer {index} has not reported, and may hold transfers that the plan drops"
+                );
+            }
+        }
         Ok((plan, reports))
     }
 }
@@ -313,7 +238,7 @@ fn approve_plan(arguments: &PlanArguments, accepts_loss: bool, path: &Path) -> R
         format_time(plan.last_timestamp),
         plan.intact_record_count
     );
-    let locked = LockedReplica::open_replica(&arguments.config)?;
+    let mut locked = LockedReplica::open_replica(&arguments.config)?;
     let files = locate_replica_files(&arguments.config)?;
     require_newest_epoch(&arguments.config, &files.committee, &locked.tls_key)?;
     let complete_count = reports
@@ -327,14 +252,42 @@ fn approve_plan(arguments: &PlanArguments, accepts_loss: bool, path: &Path) -> R
          approvals, {quorum_size} are required; report again with --restrictions"
     );
     let (inventory, loadable) = read_inventory(&files)?;
-    let own_report = reports.iter().find(|report| report.index == locked.index);
-    if let Some(report) = own_report {
-        let certificate = loadable.and(inventory.get_certificate());
+    let index = locked.index;
+    let own_report = reports
+        .iter()
+        .find(|report| report.is_voter() && report.index == index)
+        .ok_or(ResetError::MissingOwnReport(index))?;
+    let get_statement = |stored: &StableCertificate| stored.statement;
+    let stored = loadable.and(inventory.get_certificate()).map(get_statement);
+    // An earlier `approve` may have restored the state of a source.
+    let is_reported = |report: &Report| report.stored.as_ref().map(get_statement) == stored;
+    ensure!(
+        is_reported(own_report) || stored.is_some() && reports.iter().any(is_reported),
+        "the state of replica {index} has changed since its report; all must use a new report of it"
+    );
+    let own_checkpoint = loadable.and_then(|stored| files.committee.to_own_checkpoint(stored));
+    let mut holds_checkpoint = match plan.earlier_state {
+        Some(state) => loadable.is_some_and(|stored| stored.state_root == state.state_root),
+        None => own_checkpoint.is_some_and(|checkpoint| {
+            own_report.has_chain(checkpoint.block, plan.checkpoint.block)
+        }),
+    };
+    if !holds_checkpoint
+        && let Some(backup) = find_source_backup(&plan, &reports, &arguments.report_files, &files)?
+    {
+        // The restore takes the lock itself.
+        drop(locked);
+        restore_backup(&backup, &files, &arguments.config)?;
+        (locked, holds_checkpoint) = (LockedReplica::open_replica(&arguments.config)?, true);
+    }
+    if let Some(state) = plan.earlier_state {
         ensure!(
-            report.stored.as_ref().map(|stored| stored.statement)
-                == certificate.map(|stored| stored.statement),
-            "the state of replica {} has changed since its report; all must use a new report of it",
-            locked.index
+            holds_checkpoint,
+            "no state of epoch {} has survived, so each approver needs the plan's checkpoint={} of epoch {}; restore a \
+             backup of one of its checkpoint_holders, and approve again",
+            files.committee.get_epoch(),
+            state.number,
+            state.get_epoch()
         );
     }
     let state_part = plan
@@ -343,15 +296,18 @@ fn approve_plan(arguments: &PlanArguments, accepts_loss: bool, path: &Path) -> R
         .map(|state| StatePart::verify_files(state, &files))
         .transpose()?;
     let approval = locked.replica.approve_plan(&plan)?;
-    if loadable.is_none() {
+    if own_checkpoint.is_none() && !holds_checkpoint {
         // Its checkpoint may be beyond the plan, and recovering replicas would wait for its files.
         withdraw_checkpoint(&OsFileSystem, &files.get_state_path())?;
     }
-    let holds_checkpoint = own_report
-        .zip(loadable)
-        .is_some_and(|(report, checkpoint)| {
-            report.has_chain(checkpoint.block, plan.checkpoint.block)
-        });
+    if let Some(state) = plan.earlier_state {
+        let base = ResetBase {
+            state_root: state.state_root,
+            epoch_fingerprint: files.committee.get_fingerprint(),
+            reset_digest: plan.reset_block.digest,
+        };
+        base.write_file(&OsFileSystem, &files.get_state_path())?;
+    }
     let content = ApprovalFile {
         approval,
         lacks_checkpoint: !holds_checkpoint,
@@ -397,10 +353,13 @@ fn apply_approvals(paths: &[PathBuf], accepts_loss: bool, config_path: &Path) ->
         signers.len() < quorum_size || has_holder || split_state.is_some(),
         "no approver holds the state from which the plan starts, and together they lack a file of it; \
          add the approval of another of its \
-         checkpoint_holders, or approve a plan without their reports and with a higher --reset-number"
+         checkpoint_holders, or approve again with the REPORT.state of such an observer or retired replica beside \
+         its report, or approve a plan without their reports and with a higher --reset-number"
     );
-    let approvals = files.into_iter().map(|file| file.approval).collect();
+    let approvals = Vec::from_iter(files.into_iter().map(|file| file.approval));
+    let (state_path, reset_digest) = (replica_files.get_state_path(), approvals[0].block.digest);
     let view = locked.replica.apply_approvals(approvals, accepts_loss)?;
+    ResetBase::remove_unless_applied(&OsFileSystem, &state_path, reset_digest)?;
     // A read-only directory must not prevent the recovery.
     if let Err(error) = last_reset::save_number(config_path, &replica_files.committee, view) {
         tracing::warn!(
@@ -418,22 +377,19 @@ fn apply_approvals(paths: &[PathBuf], accepts_loss: bool, config_path: &Path) ->
 fn describe_plan(plan: &Plan, reports: &[Report]) -> Value {
     let is_holder = |report: &&Report| match &plan.split_state {
         Some(state) => state.has_part_in(&report.inventory),
-        None => report.stored.as_ref().is_some_and(|stored| {
-            // The start of an epoch has the root of the sealed state.
-            let is_sealed = stored.statement.get_epoch() < plan.checkpoint.get_epoch();
-            stored.statement == plan.checkpoint
-                || is_sealed && stored.statement.state_root == plan.checkpoint.state_root
-        }),
+        None => report.has_state(&plan.get_kept_state()),
     };
     let holders = BTreeSet::from_iter(reports.iter().filter(is_holder).map(|report| report.index));
     json!({
         "fingerprint": plan.reset_block.digest,
         "reset_number": plan.reset_block.view.get_reset_number(),
-        "checkpoint": plan.checkpoint.number,
+        "checkpoint": plan.get_kept_state().number,
+        "checkpoint_epoch": plan.get_kept_state().get_epoch(),
         "checkpoint_holders": holders,
         "is_state_split": plan.split_state.is_some(),
         "last_height": plan.last_block.height,
         "last_timestamp": format_time(plan.last_timestamp).to_string(),
+        "last_sequence": plan.last_sequence,
         "intact_record_count": plan.intact_record_count,
         "dropped_height": plan.dropped_height,
         "is_lossless": plan.is_lossless,

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use heronfield_protocol::record::RecordHeader;
+use heronfield_protocol::reset::EARLIER_STATE_TAG;
 use heronfield_protocol::{Compact, Event, ResetPayload, RuleSwitches};
 
 use super::RequestContent;
@@ -33,6 +34,15 @@ pub(super) fn record_reset(
     let decided_ids = BTreeSet::from_iter(headers.map(|(_, id, _)| id));
     recorder.record_event(Event::ViewReset(reset_number))?;
     let payloads = requests.iter().map(|request| request.payload);
+    if payloads
+        .clone()
+        .any(|payload| payload.starts_with(&[EARLIER_STATE_TAG]))
+        && let Some(committee) = recorder.committee.clone()
+    {
+        for event in recorder.get_tables().list_operator_changes(&committee) {
+            recorder.record_event(event)?;
+        }
+    }
     for payload in payloads.flat_map(ResetPayload::decode_exact) {
         for carried in payload.iter() {
             if carried

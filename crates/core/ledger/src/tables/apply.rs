@@ -186,6 +186,9 @@ impl Tables {
             Event::Restricted(ref imposed) => self.apply_restriction(imposed.restriction),
             Event::AuthorizationsEnded(reported_at) => self.end_authorizations(reported_at),
             Event::HoldsExpired(bank_id) => self.release_holds(bank_id),
+            Event::OperatorKeyAdded(public_key) => {
+                self.insert_key(self.locate_bank(BankId::OPERATORS)?, public_key)
+            }
             Event::UnknownKeyRevoked(public_key) => self.revoke_unknown_key(public_key),
             Event::HorizonAdvanced { bank_id, horizon } => {
                 let bank = self.get_bank_mut(bank_id)?;

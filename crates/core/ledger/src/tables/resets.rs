@@ -2,8 +2,8 @@
 
 use heronfield_protocol::reset::{ImposedRestriction, KeyPrefix};
 use heronfield_protocol::{
-    BankId, BankName, CarriedRestriction, DelegateRole, Event, PublicKey, RecordedReset, ResetList,
-    Restriction, Role, RuleSwitches, Timestamp,
+    BankId, BankName, CarriedRestriction, Committee, DelegateRole, Event, PublicKey, RecordedReset,
+    ResetList, Restriction, Role, RuleSwitches, Timestamp,
 };
 
 use super::rows::{KeyRow, ResetRow};
@@ -53,6 +53,26 @@ impl Tables {
         self.insert_key(self.locate_bank(BankId::OPERATORS)?, public_key)?;
         self.mark_key_revoked(public_key)?;
         self.limit_key(public_key, KeyRow::ENDED)
+    }
+
+    /// Returns the events that give a state of an earlier epoch the operators of `committee`.
+    pub(crate) fn list_operator_changes(&self, committee: &Committee) -> Vec<Event<'static>> {
+        let new_keys = Vec::from_iter(
+            committee
+                .get_members()
+                .iter()
+                .map(|member| member.operator_key),
+        );
+        let operators = self.find_bank(BankId::OPERATORS).into_iter();
+        let endings = operators
+            .flat_map(|(bank_index, _)| self.iterate_valid_keys(bank_index))
+            .map(|key| PublicKey(key.public_key))
+            .filter(|key| !new_keys.contains(key))
+            .flat_map(|key| [Event::KeyRevoked(key), Event::KeyExpired(key)]);
+        let unknown_keys = new_keys.iter().filter(|&&key| self.find_key(key).is_none());
+        endings
+            .chain(unknown_keys.copied().map(Event::OperatorKeyAdded))
+            .collect()
     }
 
     /// Returns the event that imposes `carried`, or `None` if it applies to nothing. The events of rules 5 are in no

@@ -25,8 +25,16 @@ impl SegmentTarget {
         directory: &Directory,
         bytes: &mut AlignedBuffer,
     ) -> Result<(), IoError> {
-        let max_length = self.record_count * MAX_RECORD_BYTES as u64;
-        directory.read_file(StateFile::Segment(self.number), max_length, bytes)
+        directory.read_file(
+            StateFile::Segment(self.number),
+            self.get_max_length(),
+            bytes,
+        )
+    }
+
+    /// Returns the most bytes that the records can have.
+    pub fn get_max_length(self) -> u64 {
+        self.record_count * MAX_RECORD_BYTES as u64
     }
 }
 

@@ -235,6 +235,10 @@ impl Loader {
             resources.discard_fetched_state()?;
             *self = Self::default();
         } else if matches!(step, Step::Forked) {
+            resources
+                .context
+                .store
+                .restore_certified(self.own_state.clone());
             self.report_fork(actions);
         }
         let Step::Finished(writer) = step else {
@@ -329,7 +333,7 @@ impl Loader {
     fn report_fork(&mut self, actions: &mut Vec<StateAction>) {
         let builder = self.builder.take().expect("the builder has found the fork");
         let text = format!(
-            "the state has sealed segments that are not in the history of checkpoint {}; \
+            "the state has records that are not in the history of checkpoint {}; \
              if a view reset dropped them, restart with an empty data directory",
             builder.target.checkpoint.number
         );

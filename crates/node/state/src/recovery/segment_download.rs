@@ -134,20 +134,37 @@ impl SegmentDownload {
         self.missing_count == 0
     }
 
+    /// Returns whether the complete download starts with the records of `prefix`.
+    pub fn starts_with(&self, prefix: SegmentTarget) -> bool {
+        Segment::scan_bytes(
+            self.geometry,
+            prefix,
+            self.join_pages(AlignedBuffer::default()),
+        )
+        .matches_target(prefix)
+    }
+
+    fn join_pages(&self, mut bytes: AlignedBuffer) -> AlignedBuffer {
+        bytes.set_length(self.byte_count);
+        let mut offset = 0;
+        for page in self.pages.iter().flatten() {
+            bytes[offset..offset + page.len()].copy_from_slice(page);
+            offset += page.len();
+        }
+        bytes
+    }
+
     /// Joins the pages in `bytes`. A sealed segment replaces its file; the open one is left to its writer.
     pub fn finish_download(
         self,
         directory: &Directory,
-        mut bytes: AlignedBuffer,
+        buffer: AlignedBuffer,
     ) -> Result<Segment, IoError> {
-        bytes.set_length(self.byte_count);
-        let mut page_ends = Vec::with_capacity(self.pages.len());
-        let mut offset = 0;
-        for page in self.pages.into_iter().flatten() {
-            bytes[offset..offset + page.len()].copy_from_slice(&page);
-            offset += page.len();
-            page_ends.push(offset as u32);
-        }
+        let bytes = self.join_pages(buffer);
+        let page_ends = Vec::from_iter(self.pages.iter().flatten().scan(0, |end, page| {
+            *end += page.len() as u32;
+            Some(*end)
+        }));
         let index = if self.target.record_count == self.geometry.get_segment_size() {
             directory.replace_file(StateFile::Segment(self.target.number), &bytes)?;
             SegmentIndex::from_pages(self.geometry, self.page_hashes, page_ends)

@@ -1,8 +1,10 @@
 //! A replica that starts on a state that a view reset has dropped, or that a peer offers one.
 
 use heronfield_pipeline::StateCommand;
-use heronfield_protocol::{Parameters, View};
+use heronfield_protocol::record::split_records;
+use heronfield_protocol::{Compact, Parameters, Record, View};
 use heronfield_state::{StateCounter, route_command};
+use heronfield_storage::read_file;
 
 use crate::cluster::Cluster;
 use crate::replica::Behavior;
@@ -71,8 +73,28 @@ fn report_a_fork_on_a_damaged_dropped_state_with_a_higher_checkpoint_number() {
     assert_fork_after_start(&mut cluster);
 }
 
+/// Returns the records in the segment files of replica 1.
+fn read_segments(cluster: &Cluster) -> Vec<Vec<u8>> {
+    let replica = &cluster.replicas[1];
+    let file_system = replica.disk.mount_file_system();
+    let files = replica.list_files(STATE_PATH, "segment-0");
+    let contents = files
+        .iter()
+        .map(|(path, _)| read_file(&*file_system, path).unwrap().unwrap());
+    let records = contents.flat_map(|bytes| {
+        Vec::from_iter(
+            split_records(&bytes)
+                .map_while(Result::ok)
+                .map(<[u8]>::to_vec),
+        )
+    });
+    records
+        .filter(|record| Record::decode_exact(record).is_ok())
+        .collect()
+}
+
 #[test]
-fn replace_dropped_records_that_are_all_in_the_open_segment() {
+fn keep_dropped_records_that_are_all_in_the_open_segment() {
     let parameters = Parameters {
         segment_record_count: 1024,
         ..build_parameters()
@@ -82,13 +104,9 @@ fn replace_dropped_records_that_are_all_in_the_open_segment() {
         if is_damaged {
             remove_last_segments(&cluster);
         }
-        cluster.start_replica(1);
-        cluster.run_until(|cluster| cluster.replicas[1].durable_number.is_some());
-        // The reset reuses the numbers of the dropped checkpoints.
-        cluster.replicas[1].durable_number = None;
-        cluster.run_blocks(1000);
-        cluster.has_load = true;
-        cluster.wait_until_caught_up(1);
+        let segments = read_segments(&cluster);
+        assert_fork_after_start(&mut cluster);
+        assert!(read_segments(&cluster) == segments, "a segment has changed");
     }
 }
 

@@ -17,7 +17,8 @@ use heronfield_pipeline::CommittedBlock;
 use heronfield_protocol::outcome::decode_outcomes;
 use heronfield_protocol::record::split_records;
 use heronfield_protocol::{
-    BankId, Block, BlockContext, BlockRef, Committee, Compact, Genesis, OperationId, Record, Seal,
+    BankId, Block, BlockContext, BlockRef, Committee, Compact, Genesis, OperationId, Record,
+    ResetPayload, Seal,
 };
 use heronfield_workload::settlement::classify_event;
 
@@ -142,8 +143,18 @@ impl OutcomeChecker {
         let Some(model) = &mut self.model else {
             return Ok(payloads);
         };
-        model.start_block(context);
-        for (request, payload) in committed.requests.iter().zip(&payloads) {
+        let mut requests = &committed.requests[..];
+        match context.reset_number {
+            Some(reset_number) => {
+                let lists = std::mem::take(&mut requests)
+                    .iter()
+                    .flat_map(|request| ResetPayload::decode_exact(request.get_payload()));
+                let carried = Vec::from_iter(lists.flat_map(|list| list.to_vec()));
+                model.execute_reset(context, reset_number, &carried);
+            }
+            None => model.start_block(context),
+        }
+        for (request, payload) in requests.iter().zip(&payloads) {
             let outcomes =
                 decode_outcomes(payload, request.get_operation_count()).unwrap_or_default();
             outcomes

@@ -21,7 +21,7 @@ use heronfield_state_files::certified::{
 use heronfield_state_files::directory::{Directory, StateFile};
 use heronfield_state_files::history::{Geometry, Segment, SegmentTarget};
 use heronfield_state_files::image::ImageLayout;
-use heronfield_storage::{FileSystem, IoError};
+use heronfield_storage::{AlignedBuffer, FileSystem, IoError};
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
 pub use self::split_state::SplitState;
@@ -101,12 +101,13 @@ impl StateInventory {
             _ => None,
         }));
         for number in inventory.select_uncertified_segments(geometry, &numbers) {
-            let mut bytes = &read_unverified_segment(&directory, geometry, number)?.bytes[..];
+            let mut bytes =
+                &read_unverified_file(&directory, geometry, StateFile::Segment(number))?.bytes[..];
             let records = std::iter::from_fn(|| take_record(&mut bytes).ok());
             hash_leaves(records, inventory.record_hashes.entry(number).or_default());
         }
         let hash_segment = |number| {
-            read_unverified_segment(&directory, geometry, number)
+            read_unverified_file(&directory, geometry, StateFile::Segment(number))
                 .map(|Segment { index, .. }| {
                     index.is_sealed().then(|| (number, index.compute_root()))
                 })
@@ -119,34 +120,66 @@ impl StateInventory {
         Ok(inventory)
     }
 
-    /// Returns the greatest `max_count` results of `select` for the records in the segments that
-    /// [`Self::read_directory`] found in `state_path`, whether or not a certificate covers them.
-    pub fn select_records<T: Ord + Send>(
+    /// Returns the sequence of the last write in the state of the checkpoint file, which must be loadable.
+    pub fn read_last_sequence(
         &self,
         file_system: &Arc<dyn FileSystem>,
         genesis: &Genesis,
         state_path: &Path,
+    ) -> Result<Option<u64>, OfflineError> {
+        let record_count = self.claim.as_ref().map(|claim| claim.summary.record_count);
+        let Some(last_index) = record_count.and_then(|count| count.checked_sub(1)) else {
+            return Ok(record_count);
+        };
+        let directory = Directory::new(Arc::clone(file_system), state_path);
+        let geometry = Geometry::new(&genesis.parameters);
+        let file = StateFile::Segment(geometry.get_segment_number(last_index));
+        let segment = read_unverified_file(&directory, geometry, file)?;
+        let offset = geometry.get_record_offset(last_index) as usize;
+        let encoded = split_records(&segment.bytes).flatten().nth(offset);
+        Ok(encoded.and_then(|encoded| Some(Record::decode_exact(encoded).ok()?.sequence)))
+    }
+
+    /// Returns the number of the segment in which the records after the checkpoint file begin.
+    pub fn get_open_segment_number(&self) -> u64 {
+        self.certified_roots.len() as u64
+    }
+
+    /// Returns the greatest `max_count` results of `select` for the records in `path`, a state directory or an archive,
+    /// from segment `first_number` on, whether or not a certificate covers them.
+    pub fn select_records<T: Ord + Send>(
+        file_system: &Arc<dyn FileSystem>,
+        genesis: &Genesis,
+        path: &Path,
+        first_number: u64,
         max_count: usize,
         select: fn(Record<'_>) -> Option<T>,
     ) -> Result<Vec<T>, OfflineError> {
-        let directory = Directory::new(Arc::clone(file_system), state_path);
+        let directory = Directory::new(Arc::clone(file_system), path);
         let geometry = Geometry::new(&genesis.parameters);
-        let select_in_segment = |&number| {
-            let segment = read_unverified_segment(&directory, geometry, number)?;
+        let mut files = match directory.list_files() {
+            Err(error) if error.is_not_found() => Vec::new(),
+            result => result?,
+        };
+        files.retain(|&file| {
+            matches!(file, StateFile::Segment(number) | StateFile::PartialSegment(number) if number >= first_number)
+        });
+        let select_in_segment = |file| {
+            let segment = read_unverified_file(&directory, geometry, file)?;
             let records = split_records(&segment.bytes)
                 .flatten()
                 .flat_map(Record::decode_exact);
             Ok(Vec::from_iter(records.filter_map(select)))
         };
-        BTreeSet::from_iter(self.file_roots.keys().chain(self.record_hashes.keys()))
-            .into_par_iter()
-            .map(select_in_segment)
-            .try_reduce(Vec::new, |mut values, other_values| {
+        files.into_par_iter().map(select_in_segment).try_reduce(
+            Vec::new,
+            |mut values, other_values| {
                 values.extend(other_values);
                 values.sort_by(|first, second| second.cmp(first));
                 values.truncate(max_count);
                 Ok(values)
-            })
+            },
+        )
     }
 
     /// Returns those of the ascending segment `numbers` that have no certified root. If they are too
@@ -239,18 +272,20 @@ impl StateInventory {
     }
 }
 
-/// Returns the records that parse in the file of segment `number`.
-fn read_unverified_segment(
+/// Returns the records that parse in the segment `file`.
+fn read_unverified_file(
     directory: &Directory,
     geometry: Geometry,
-    number: u64,
+    file: StateFile,
 ) -> Result<Segment, IoError> {
     let target = SegmentTarget {
-        number,
+        number: 0,
         record_count: geometry.get_segment_size(),
         root: Digest::default(),
     };
-    Segment::read_file(directory, geometry, target)
+    let mut bytes = AlignedBuffer::default();
+    directory.read_file(file, target.get_max_length(), &mut bytes)?;
+    Ok(Segment::scan_bytes(geometry, target, bytes))
 }
 
 pub(super) fn build_open_target(geometry: Geometry, summary: &StateSummary) -> SegmentTarget {

@@ -4,6 +4,7 @@
 //! replicas if that keeps more blocks. It passes through the highest certified block that
 //! the reported blocks reach, and the fast votes above it, as a view change would. It then follows the
 //! highest valid blocks: their certificates may be among the lost ones, so they may have committed.
+//! If no state of the present epoch survives, the chain is empty, and starts on the newest state of an earlier one.
 //! A plan that drops a block with a fast vote is lossless only if f+2 intact records of followers have no fast
 //! vote for it, or f+1 after a fork.
 
@@ -22,7 +23,7 @@ use heronfield_protocol::{
 use super::Report;
 use super::fast_votes::FastVotes;
 use super::reported_tree::ReportedTree;
-use super::restrictions::{ReportedRestrictions, build_reset_request, collect_restrictions};
+use super::restrictions::{ReportedRestrictions, build_reset_requests, collect_restrictions};
 use crate::SplitState;
 
 /// Why the reports give no plan.
@@ -62,13 +63,17 @@ pub enum PlanError {
 pub struct Plan {
     /// The stored state from which the chain continues.
     pub checkpoint: Checkpoint,
-    /// That state, if no single replica has all its files.
+    /// The state of an earlier epoch that takes the place of `checkpoint`, which is then the start of the present one.
+    pub earlier_state: Option<Checkpoint>,
+    /// The state of `checkpoint`, if no single replica has all its files.
     pub split_state: Option<SplitState>,
     /// The last block that is kept.
     pub last_block: BlockRef,
     /// The timestamp of the last kept block that is proven committed. Every dropped transfer is later.
     /// The kept blocks after it may be a branch that never committed.
     pub last_timestamp: Timestamp,
+    /// Every write up to this sequence is kept, according to the reports of the stored state.
+    pub last_sequence: Option<u64>,
     /// The child of `last_block` that the replicas approve. It holds only `restrictions`.
     pub reset_block: BlockRef,
     /// The number of reports with an intact voting record.
@@ -79,7 +84,7 @@ pub struct Plan {
     pub is_lossless: bool,
     /// What the dropped history may have withdrawn, and the reset withdraws again.
     pub restrictions: ReportedRestrictions,
-    /// Those that have fewer than f+1 approvals, or exceed what a reset can carry.
+    /// Those that have fewer than f+1 approvals, need later rules, or exceed what a reset can carry.
     pub omitted_restrictions: ReportedRestrictions,
     pub(crate) report_nonces: BTreeMap<ReplicaIndex, u64>,
     /// The blocks after the checkpoint up to the reset block, and their newest certificates.
@@ -87,6 +92,11 @@ pub struct Plan {
 }
 
 impl Plan {
+    /// Returns the stored state that an approver must hold.
+    pub fn get_kept_state(&self) -> Checkpoint {
+        self.earlier_state.unwrap_or(self.checkpoint)
+    }
+
     /// Derives the plan from verified `reports`, in any order. `reset_number` defaults to the next.
     pub fn derive_plan(
         genesis: &Genesis,
@@ -110,7 +120,8 @@ impl Plan {
             .filter_map(|report| report.find_stored_checkpoint(committee));
         let intact_checkpoint = stored.max_by_key(Statement::get_position);
         let intact_plan = derive_from(intact_checkpoint);
-        let inventories = Vec::from_iter(reports.iter().map(|report| &report.inventory));
+        // Only voters exchange files.
+        let inventories = Vec::from_iter(list_voters(reports).map(|report| &report.inventory));
         let get_position = |checkpoint: Option<Checkpoint>| checkpoint.map(|c| c.get_position());
         let Some(split_state) = SplitState::find_newest_state(genesis, committee, &inventories)
             .filter(|state| get_position(state.get_checkpoint()) > get_position(intact_checkpoint))
@@ -138,7 +149,15 @@ impl Plan {
     ) -> Result<Self, PlanError> {
         let report_nonces = collect_nonces(reports, committee.get_quorum_size())?;
         check_reports_current(reports)?;
-        let checkpoint = checkpoint.ok_or(PlanError::NoState)?;
+        let earlier_state = reports
+            .iter()
+            .filter_map(|report| Some(report.stored.as_ref()?.statement))
+            .filter(|_| checkpoint.is_none())
+            .max_by_key(|stored| (stored.get_epoch(), stored.get_position()));
+        let checkpoint = checkpoint
+            .or(earlier_state.and(committee.build_start_checkpoint()))
+            .ok_or(PlanError::NoState)?;
+        let kept_state = earlier_state.unwrap_or(checkpoint);
         let locks = Vec::from_iter(reports.iter().flat_map(list_locks));
         let view_proofs = reports.iter().flat_map(|report| &report.view_proof);
         let last_view = locks
@@ -149,7 +168,9 @@ impl Plan {
         let reset_view = choose_reset_view(committee, reports, last_view, reset_number)?;
 
         let epoch = EpochConfig::from_genesis(genesis, committee);
-        let tree = ReportedTree::build_tree(&epoch, checkpoint, reports);
+        // The blocks of this epoch have other outcomes on an earlier state.
+        let block_reports = earlier_state.map_or(reports, |_| &[]);
+        let tree = ReportedTree::build_tree(&epoch, checkpoint, block_reports);
         let (locked, is_highest_lock) = choose_locked_block(locks, checkpoint.block, &tree);
         let fast_votes = FastVotes::collect_chains(committee, reports, locked);
         let attested = fast_votes.follow_branch(locked, |block, support_count| {
@@ -187,9 +208,13 @@ impl Plan {
         let last_timestamp = reports
             .iter()
             .flat_map(list_committed_blocks)
-            .filter(is_kept)
+            .filter(|block| *block != checkpoint.block && is_kept(block))
             .map(|block| tree.get_context(&block.digest).timestamp)
-            .fold(checkpoint.timestamp, Timestamp::max);
+            .fold(kept_state.timestamp, Timestamp::max);
+        let holders = reports
+            .iter()
+            .filter(|report| report.has_state(&kept_state));
+        let last_sequence = holders.filter_map(|report| report.last_sequence).min();
         let intact_reports = reports.iter().filter(|report| report.is_record_intact);
         let intact_replicas = Vec::from_iter(intact_reports.map(|report| report.index));
         let intact_record_count = intact_replicas.len();
@@ -200,6 +225,7 @@ impl Plan {
         let is_lossless = committee.is_weak_quorum(intact_record_count)
             && excludes_next_quorum(committee, &blocks, &intact_replicas)
             && is_highest_lock
+            && earlier_state.is_none()
             && dropped_height.is_none()
             && !may_drop_fast_commit;
         let calendar_time = last_context.calendar_time;
@@ -210,15 +236,24 @@ impl Plan {
                 collect_restrictions(committee, reports, last_timestamp, calendar_lag, is_kept)
             }
         };
-        let request = build_reset_request(&restrictions, committee.get_cluster_id(), calendar_time);
-        let reset = build_reset_block(&epoch, reset_view, last_block, &last_context, request);
+        let reported_at = (!is_lossless).then(|| choose_report_time(committee, reports));
+        let requests = build_reset_requests(
+            committee,
+            &restrictions,
+            reported_at,
+            earlier_state,
+            calendar_time,
+        );
+        let reset = build_reset_block(&epoch, reset_view, last_block, &last_context, requests);
         let reset_block = reset.block.get_ref();
         blocks.push(reset);
         Ok(Self {
             checkpoint,
+            earlier_state,
             split_state: None,
             last_block,
             last_timestamp,
+            last_sequence,
             reset_block,
             intact_record_count,
             dropped_height,
@@ -235,12 +270,24 @@ impl Plan {
     }
 }
 
+fn list_voters(reports: &[Report]) -> impl Iterator<Item = &Report> {
+    reports.iter().filter(|report| report.is_voter())
+}
+
+/// Returns a time by which f+1 voters had stopped, so that no block committed later. No f clocks can move it
+/// beyond all correct ones.
+fn choose_report_time(committee: &Committee, reports: &[Report]) -> Timestamp {
+    let mut times = Vec::from_iter(list_voters(reports).map(|report| report.reported_at));
+    times.sort_unstable_by_key(|&time| Reverse(time));
+    times[committee.get_fault_limit()]
+}
+
 fn collect_nonces(
     reports: &[Report],
     quorum_size: usize,
 ) -> Result<BTreeMap<ReplicaIndex, u64>, PlanError> {
     let mut nonces = BTreeMap::new();
-    for report in reports {
+    for report in list_voters(reports) {
         if nonces.insert(report.index, report.nonce).is_some() {
             return Err(PlanError::DuplicateReport(report.index));
         }
@@ -270,11 +317,8 @@ fn choose_reset_view(
     last_view: View,
     reset_number: Option<u32>,
 ) -> Result<View, PlanError> {
-    let mut claims = Vec::from_iter(
-        reports
-            .iter()
-            .map(|report| (report.last_reset_number, report.index)),
-    );
+    let mut claims =
+        Vec::from_iter(list_voters(reports).map(|report| (report.last_reset_number, report.index)));
     claims.sort_unstable_by_key(|&claim| Reverse(claim));
     let (confirmed_number, _) = claims[committee.get_fault_limit()];
     let last_number = last_view.get_reset_number().max(confirmed_number.into());
@@ -358,7 +402,7 @@ fn build_reset_block(
     view: View,
     parent: BlockRef,
     parent_context: &BlockContext,
-    request: Option<Request>,
+    requests: Vec<Request>,
 ) -> FullBlock {
     FullBlock {
         block: Block::new(BlockHeader {
@@ -369,8 +413,8 @@ fn build_reset_block(
             parent_digest: parent.digest,
             timestamp: get_min_timestamp(parent_context.timestamp),
             calendar_time: parent_context.calendar_time,
-            request_digests: request.iter().map(Request::get_digest).collect(),
+            request_digests: requests.iter().map(Request::get_digest).collect(),
         }),
-        requests: request.into_iter().collect(),
+        requests: requests.into_iter().collect(),
     }
 }

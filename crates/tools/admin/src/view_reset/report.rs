@@ -9,9 +9,10 @@ use heronfield_protocol::peer_message::LatestCertificates;
 use heronfield_protocol::view_start::FastChain;
 use heronfield_protocol::{
     BlockRef, Certificate, CertificateError, Checkpoint, Committee, Digest, Epoch, Prepare,
-    ReplicaIndex, Signature, SigningKey, StableCertificate, TimeoutCertificate, decode_value,
-    encode_value,
+    ReplicaIndex, Signature, SigningKey, StableCertificate, TimeoutCertificate, Timestamp,
+    decode_value, encode_value,
 };
+use heronfield_safety::VotingRecord;
 
 use crate::StateInventory;
 
@@ -20,13 +21,18 @@ use super::RestrictingWrite;
 const DOMAIN: &str = "heronfield/reset-report";
 
 /// The version of the report file. A report serves one reset, so no earlier version is read.
-const FORMAT_VERSION: u32 = 4;
+const FORMAT_VERSION: u32 = 5;
 
 /// One replica's certificates, and its blocks from that of its stored state on.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Report {
     /// The replica.
     pub index: ReplicaIndex,
+    /// The last epoch of the keys of an observer or a retired replica. Such a *source* supplies a state and
+    /// restrictions, and counts in no quorum.
+    pub source_epoch: Option<Epoch>,
+    /// The wall clock of the stopped replica.
+    pub reported_at: Timestamp,
     pub(crate) nonce: u64,
     pub(crate) last_prepare: Option<Prepare>,
     /// Whether the voting record covers every vote of the replica's view.
@@ -37,6 +43,8 @@ pub struct Report {
     pub(crate) certificates: LatestCertificates,
     /// The certificate of the state on the replica's disk, if the replica can load it without a peer.
     pub stored: Option<StableCertificate>,
+    /// The sequence of the last write in that state.
+    pub last_sequence: Option<u64>,
     /// The intact files on that disk, which may complete a damaged state.
     pub inventory: StateInventory,
     /// The logged blocks, in any order and on any branch.
@@ -69,6 +77,51 @@ pub enum ReportError {
 }
 
 impl Report {
+    /// Returns the report of replica `index` with the voting `record`, and nothing else.
+    pub(crate) fn from_record(index: ReplicaIndex, record: &VotingRecord) -> Self {
+        Self {
+            index,
+            source_epoch: None,
+            reported_at: Timestamp(0),
+            nonce: 0,
+            last_prepare: record.get_last_prepare(),
+            is_record_intact: !record.is_fenced(),
+            view_proof: record.get_view_proof().cloned(),
+            high_certificate: record.get_high_certificate().clone(),
+            fast_chain: record.get_fast_chain().clone(),
+            certificates: LatestCertificates::default(),
+            stored: None,
+            last_sequence: None,
+            inventory: StateInventory::default(),
+            blocks: Vec::new(),
+            restricting_writes: Vec::new(),
+            has_saved_approvals: false,
+            last_reset_number: 0,
+        }
+    }
+
+    /// Returns the empty report of a source that knows `committee`, and had `index` in `source_epoch`.
+    pub fn from_source(committee: &Committee, index: ReplicaIndex, source_epoch: Epoch) -> Self {
+        Self {
+            source_epoch: Some(source_epoch),
+            ..Self::from_record(index, &VotingRecord::new_lost(committee))
+        }
+    }
+
+    /// Returns whether the report is of a voter of the present epoch.
+    pub fn is_voter(&self) -> bool {
+        self.source_epoch.is_none()
+    }
+
+    /// Returns whether the stored state is that of `checkpoint`. The start of an epoch has the root of the sealed state.
+    pub fn has_state(&self, checkpoint: &Checkpoint) -> bool {
+        self.stored.as_ref().is_some_and(|stored| {
+            let is_sealed = stored.statement.get_epoch() < checkpoint.get_epoch();
+            stored.statement == *checkpoint
+                || is_sealed && stored.statement.state_root == checkpoint.state_root
+        })
+    }
+
     fn get_epoch(&self) -> Epoch {
         self.high_certificate.statement.0.height.get_epoch()
     }
@@ -110,15 +163,22 @@ impl Report {
         if version != FORMAT_VERSION {
             return Err(ReportError::FormatVersion(version));
         }
-        let (signature, report): (Signature, Self) =
+        let (signature, mut report): (Signature, Self) =
             decode_value(body).map_err(|_| ReportError::Malformed)?;
-        if report.get_epoch() != committee.get_epoch() {
+        if report.get_epoch() > committee.get_epoch()
+            || report.is_voter() && report.get_epoch() < committee.get_epoch()
+        {
             return Err(ReportError::Epoch(
                 report.get_epoch(),
                 committee.get_epoch(),
             ));
         }
-        let signer = committee.get_member(report.index);
+        let signer = match report.source_epoch {
+            None => committee.get_member(report.index),
+            Some(epoch) => committee
+                .find_committee(epoch)
+                .and_then(|committee| committee.get_participant(report.index)),
+        };
         let claim = signer.map(|signer| SignatureClaim {
             public_key: signer.tls_key,
             message: report.build_message(committee),
@@ -126,6 +186,15 @@ impl Report {
         });
         if !claim.is_some_and(|claim| claim.verify_signature()) {
             return Err(ReportError::Signature(report.index));
+        }
+        if let Some(source_epoch) = report.source_epoch {
+            report = Self {
+                stored: report.stored,
+                last_sequence: report.last_sequence,
+                inventory: report.inventory,
+                restricting_writes: report.restricting_writes,
+                ..Self::from_source(committee, report.index, source_epoch)
+            };
         }
         report.verify_certificates(committee)?;
         Ok(report)
@@ -184,7 +253,11 @@ impl Report {
             committee,
         )?;
         self.list_stable_certificates()
-            .try_for_each(|stable| stable.verify_signatures(committee))
+            .chain(&self.stored)
+            .try_for_each(|stable| {
+                let signers = committee.find_committee(stable.statement.get_epoch());
+                stable.verify_signatures(signers.unwrap_or(committee))
+            })
     }
 
     fn build_message(&self, committee: &Committee) -> Message {

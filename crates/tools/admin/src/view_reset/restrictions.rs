@@ -11,11 +11,13 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use heronfield_consensus::FullBlock;
 use heronfield_protocol::operation::decode_operations;
-use heronfield_protocol::reset::{ImposedRestriction, KeyPrefix, MAX_RESTRICTION_COUNT};
+use heronfield_protocol::reset::{
+    EARLIER_STATE_TAG, ImposedRestriction, KeyPrefix, MAX_RESTRICTION_COUNT,
+};
 use heronfield_protocol::{
-    BankId, BlockRef, CarriedRestriction, ClusterId, Command, Committee, Compact, Event, Operation,
-    OperationId, Proposal, Record, ReplicaIndex, Request, RequestHeader, ResetPayload, Restriction,
-    ResultCode, Route, SessionId, SigningKey, Timestamp, Write,
+    BankId, BlockRef, CarriedRestriction, Checkpoint, Command, Committee, Compact, Event,
+    Operation, OperationId, Proposal, Record, ReplicaIndex, Request, RequestHeader, ResetPayload,
+    Restriction, ResultCode, Route, SessionId, SigningKey, Timestamp, Write,
 };
 
 use super::Report;
@@ -185,6 +187,10 @@ pub(crate) fn collect_restrictions(
             omitted.extend(entry.filter(|_| approval_count > 0));
         }
     }
+    let rules = committee.get_rules_version().get_switches();
+    omitted.extend(
+        restrictions.extract_if(.., |carried, _| !carried.restriction.is_supported_by(rules)),
+    );
     for carried in list_excess(&restrictions) {
         omitted.extend(restrictions.remove_entry(&carried));
     }
@@ -252,24 +258,48 @@ fn list_restricting_writes(full: &FullBlock) -> Vec<(RestrictingWrite, Option<Ke
     writes
 }
 
-/// Builds the request of a reset's block, unless there are no `restrictions`. The approvals of the block
-/// authorize it. Its key is public, and only lets every approver build the same well-formed request.
-pub(crate) fn build_reset_request(
+/// Builds the requests of a reset's block. The approvals of the block authorize them. Their key is public, and only
+/// lets every approver build the same well-formed requests.
+///
+/// The first has the `restrictions`, and ends the authorizations of a lossy reset with the time `reported_at`.
+/// The second names an `earlier_state`, so that all approvers of the block start from the same one.
+pub(crate) fn build_reset_requests(
+    committee: &Committee,
     restrictions: &ReportedRestrictions,
-    cluster_id: ClusterId,
+    reported_at: Option<Timestamp>,
+    earlier_state: Option<Checkpoint>,
     calendar_time: Timestamp,
-) -> Option<Request> {
-    let payload = ResetPayload::try_from(Vec::from_iter(restrictions.keys().copied())).ok()?;
+) -> Vec<Request> {
+    let rules = committee.get_rules_version().get_switches();
+    let ending = reported_at
+        .map(|reported_at| Restriction::EndAuthorizations { reported_at })
+        .filter(|restriction| restriction.is_supported_by(rules))
+        .map(|restriction| CarriedRestriction {
+            restriction,
+            proposal_id: None,
+            signer: None,
+        });
+    let carried = Vec::from_iter(restrictions.keys().copied().chain(ending));
+    let payloads = [
+        ResetPayload::try_from(carried)
+            .ok()
+            .map(|payload| payload.encode_to_vec()),
+        earlier_state.map(|state| [&[EARLIER_STATE_TAG], &state.state_root.0[..]].concat()),
+    ];
     let key = SigningKey::from_seed([0; 32]);
-    let header = RequestHeader {
-        bank_id: BankId::OPERATORS,
-        public_key: key.get_public_key(),
-        session_id: SessionId(0),
-        route: Route::BROADCAST,
-        nonce: 0,
-        expires_at: calendar_time,
-        operation_count: 1,
+    let build_request = |(nonce, payload): (u64, Vec<u8>)| {
+        let header = RequestHeader {
+            bank_id: BankId::OPERATORS,
+            public_key: key.get_public_key(),
+            session_id: SessionId(0),
+            route: Route::BROADCAST,
+            nonce,
+            expires_at: calendar_time,
+            operation_count: 1,
+        };
+        Request::build_signed(header, &payload, committee.get_cluster_id(), &key)
+            .expect("MAX_RESTRICTION_COUNT restrictions fit in a request")
     };
-    let request = Request::build_signed(header, &payload.encode_to_vec(), cluster_id, &key);
-    Some(request.expect("MAX_RESTRICTION_COUNT restrictions fit in a request"))
+    let payloads = payloads.into_iter().flatten();
+    (0..).zip(payloads).map(build_request).collect()
 }

@@ -51,6 +51,9 @@ impl StateBuilder {
         let window = self.list_window(resources, deferred_numbers, next_numbers.start);
         let mut reads = self.plan_reads(resources, window);
         let tasks = self.plan_tasks(resources, actions);
+        if self.drops_stored_records(resources, &tasks) {
+            return Ok(Step::Forked);
+        }
         if deferred_batch.is_empty() && batch.is_empty() && tasks.is_empty() && reads.is_empty() {
             return Ok(Step::Blocked);
         }
@@ -115,6 +118,26 @@ impl StateBuilder {
                 .map(|segment| segment.bytes),
         );
         Ok(Step::Advanced)
+    }
+
+    /// Returns whether the target lacks records in the open segment of the stored state, as far as `tasks` show it.
+    /// They have yet to overwrite that file.
+    fn drops_stored_records(&self, resources: &Resources, tasks: &[SegmentTask]) -> bool {
+        let (Some(stored), geometry) = (resources.stored_summary, resources.context.geometry)
+        else {
+            return false;
+        };
+        let open_target = SegmentTarget {
+            number: geometry.get_segment_number(stored.record_count),
+            record_count: geometry.get_record_offset(stored.record_count),
+            root: stored.open_root,
+        };
+        let is_replacement = |task: &SegmentTask| {
+            matches!(task, SegmentTask::Finish(download, _)
+                if download.target.number == open_target.number && !download.starts_with(open_target))
+        };
+        self.target.summary.record_count < stored.record_count
+            || open_target.record_count > 0 && tasks.iter().any(is_replacement)
     }
 
     /// Small reads protect the latency of commits, unless there are none or the load would take too long.

@@ -2,7 +2,9 @@
 
 use heronfield_pipeline::StateEvent;
 use heronfield_protocol::{Committee, EpochProof};
+use heronfield_state_files::StateStore;
 use heronfield_state_files::certified::CertifiedState;
+use heronfield_state_files::reset_base::ResetBase;
 
 use super::{CheckpointInterval, ExecutionStage};
 use crate::internal::Message;
@@ -36,7 +38,8 @@ impl ExecutionStage {
         self.follow_committee(actions);
     }
 
-    /// Moves a state of an earlier epoch to the start block of the present one, or starts a transfer if it lacks the seal.
+    /// Moves a state of an earlier epoch to the start block of the present one, or starts a transfer if it lacks the seal
+    /// and no view reset has chosen it.
     pub(super) fn follow_committee(&mut self, actions: &mut Vec<StateAction>) {
         let committee = self.context.committee.read().clone();
         let (Some(execution), Some(checkpoint), Some(proof)) = (
@@ -49,9 +52,10 @@ impl ExecutionStage {
         if execution.height >= checkpoint.block.height {
             return;
         }
-        if execution.stored_seal_root != Some(checkpoint.state_root)
-            || execution.executor.get_tables().get_record_count() != proof.summary.record_count
-        {
+        let record_count = execution.executor.get_tables().get_record_count();
+        let is_sealed = execution.stored_seal_root == Some(checkpoint.state_root)
+            && record_count == proof.summary.record_count;
+        if !is_sealed && !is_reset_base(&self.context.store, &committee, record_count) {
             let seal_height = proof.summary.seal.map(|seal| seal.block.height);
             actions.push(StateAction::Event(StateEvent::Unavailable));
             return self.suspend_for_transfer(seal_height, actions);
@@ -68,4 +72,16 @@ impl ExecutionStage {
         }));
         execution.executor.set_committee(committee);
     }
+}
+
+/// Returns whether a view reset starts the epoch of `committee` on the loaded state, which has `record_count` records.
+fn is_reset_base(store: &StateStore, committee: &Committee, record_count: u64) -> bool {
+    let base = ResetBase::read_file(&*store.directory.file_system, &store.directory.path)
+        .inspect_err(|error| tracing::warn!(%error, "cannot read reset-base; asking peers"));
+    let (Ok(Some(base)), Some(certified)) = (base, store.get_certified()) else {
+        return false;
+    };
+    base.epoch_fingerprint == committee.get_fingerprint()
+        && base.state_root == certified.checkpoint.state_root
+        && record_count == certified.summary.record_count
 }

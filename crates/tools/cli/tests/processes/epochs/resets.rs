@@ -1,28 +1,127 @@
-//! View resets by replicas that lack the proof of a later epoch.
+//! View resets across epochs, and from the states of replicas that do not vote.
 
 use super::*;
 use crate::view_reset::{remove_data, run_step, write_reports};
 
 const ERASED_DIRECTORIES: [&str; 3] = ["replica-1", "old-2", "old-3"];
 
+const TRANSFER: &str = "transfer --config bank-1/bank.toml --from 1 --to 2 --amount 1";
+
+/// Waits until the replica in `directory` has stored all that is committed now.
+fn wait_until_stored(cluster: &mut TestCluster, directory: &str) {
+    cluster.wait_for_new_checkpoint();
+    let number = cluster.fetch_report().replicas[0].stable_checkpoint;
+    wait_until(&format!("{directory} stores a new checkpoint"), || {
+        let result = cluster.run_command(&format!("audit --config {directory}/replica.toml"));
+        result.exit_code == Some(0) && result.parse_json()["checkpoint"].as_u64() >= number
+    });
+}
+
+/// Returns four replicas and their backup `saved`, which has one transfer.
+fn start_saved_network() -> Network {
+    let mut network = start_small_network();
+    network.cluster.run_command(TRANSFER).expect_success();
+    wait_until_stored(&mut network.cluster, "replica-0");
+    let backup = "backup create saved --config replica-0/replica.toml";
+    network.cluster.run_command(backup).expect_success();
+    network
+}
+
+/// Restores `saved` on the four emptied voters, resets the view with the reports of `sources` too, and returns the plan.
+fn reset_from_backup(cluster: &mut TestCluster, sources: &[&str]) -> Value {
+    cluster.kill_replicas(0..4);
+    remove_data(cluster, 0..4);
+    let mut names = Vec::from_iter((0..4).map(|index| format!("replica-{index}")));
+    for name in &names {
+        let restore = format!("backup restore saved --config {name}/replica.toml");
+        cluster.run_command(&restore).expect_success();
+    }
+    names.extend(sources.iter().map(|&name| name.to_owned()));
+    for name in &names {
+        let report = format!("view-reset report --output {name}.bin --config {name}/replica.toml");
+        cluster.run_command(&report).expect_success();
+    }
+    let reports = names.join(".bin ") + ".bin";
+    let [plan, ..] = [0, 1, 2, 3].map(|index| {
+        let step = format!("approve {reports} --accept-loss --output approval-{index}");
+        run_step(cluster, index, &step).expect_success()
+    });
+    for index in 0..4 {
+        let step = "apply approval-0 approval-1 approval-2 approval-3 --accept-loss";
+        run_step(cluster, index, step).expect_success();
+    }
+    cluster.restart_replicas(0..4);
+    plan
+}
+
+#[test]
+fn keep_the_transfers_that_only_an_observer_holds() {
+    let mut network = start_saved_network();
+    let variables = format!(
+        "NEW=standby INDEX=100 ADDRESS={}",
+        network.format_address(57)
+    );
+    network.enact_section("Admit an observer", "0 1 2", &variables);
+    let observer = network.start_joined_replica("standby");
+    let cluster = &mut network.cluster;
+    let transfer = cluster.run_command(TRANSFER).expect_success();
+    wait_until_stored(cluster, "standby");
+    observer.send_signal(rustix::process::Signal::TERM);
+    observer.wait_for_exit().expect_success();
+    let plan = reset_from_backup(cluster, &["standby"]);
+    assert_eq!(plan["checkpoint_holders"], serde_json::json!([100]));
+    assert_eq!(plan["last_sequence"], transfer["sequence"]);
+    assert_eq!(cluster.read_balance(2), "1000000002.00");
+}
+
+/// The proposal afterwards needs the keys of both new operators, which the backup lacks.
+#[test]
+fn reset_from_a_backup_of_an_earlier_epoch() {
+    let mut network = replace_two_replicas();
+    network.cluster.run_command(TRANSFER).expect_success();
+    let plan = reset_from_backup(&mut network.cluster, &[]);
+    assert_eq!([&plan["checkpoint_epoch"], &plan["last_sequence"]], [0, 1]);
+    assert_eq!(network.cluster.read_balance(2), "1000000001.00");
+    let variables = format!(
+        "NEW=standby INDEX=100 ADDRESS={}",
+        network.format_address(57)
+    );
+    network.enact_section("Admit an observer", "1 2 3", &variables);
+    network.wait_for_epoch(3, 0..4);
+}
+
+#[test]
+fn keep_the_transfers_that_only_a_retired_replica_holds() {
+    let mut network = start_saved_network();
+    network.cluster.run_command(TRANSFER).expect_success();
+    wait_until_stored(&mut network.cluster, "replica-3");
+    replace_replica(&mut network, 1, 3, "0 1 2");
+    reset_from_backup(&mut network.cluster, &["old-3"]);
+    assert_eq!(network.cluster.read_balance(2), "1000000002.00");
+}
+
+/// Returns four replicas in epoch 2, with a backup of epoch 0.
+fn replace_two_replicas() -> Network {
+    let mut network = start_saved_network();
+    replace_replica(&mut network, 1, 3, "0 1 2");
+    replace_replica(&mut network, 2, 2, "0 1 3");
+    network
+}
+
+/// Starts `epoch`, and leaves the stopped replica in `old-{index}`.
+fn replace_replica(network: &mut Network, epoch: u32, index: usize, approvers: &str) {
+    let address = network.format_address(50 + index as u16);
+    let variables = format!("NEW=new INDEX={index} ADDRESS={address}");
+    network.enact_section("Replace a replica", approvers, &variables);
+    network.cluster.kill_replicas([index]);
+    network.swap_replica(index);
+    network.wait_for_epoch(epoch, 0..4);
+}
+
 /// Returns four replicas in epoch 2. Voter 1 and the two retired replicas are stopped, and have only their keys and a
 /// backup of epoch 0. They are a quorum of that epoch.
 fn lose_epoch_proofs() -> Network {
-    let mut network = start_small_network();
-    let cluster = &mut network.cluster;
-    cluster.wait_for_new_checkpoint();
-    wait_until("replica 0 has a checkpoint to back up", || {
-        let backup = "backup create saved --config replica-0/replica.toml";
-        cluster.run_command(backup).exit_code == Some(0)
-    });
-    for (epoch, index, approvers) in [(1, 3, "0 1 2"), (2, 2, "0 1 3")] {
-        let address = network.format_address(50 + index as u16);
-        let variables = format!("NEW=new INDEX={index} ADDRESS={address}");
-        network.enact_section("Replace a replica", approvers, &variables);
-        network.cluster.kill_replicas([index]);
-        network.swap_replica(index);
-        network.wait_for_epoch(epoch, 0..4);
-    }
+    let mut network = replace_two_replicas();
     network.cluster.kill_replicas([1]);
     for name in ERASED_DIRECTORIES {
         let directory = network.cluster.directory.get_root().join(name);
@@ -39,8 +138,7 @@ fn expect_reset_refusals(cluster: &TestCluster) {
     let run_step = |name: &str, step: &str| {
         cluster.run_command(&format!("view-reset {step} --config {name}/replica.toml"))
     };
-    let transfer = "transfer --config bank-1/bank.toml --from 1 --to 2 --amount 1";
-    cluster.run_command(transfer).expect_success();
+    cluster.run_command(TRANSFER).expect_success();
     for name in ERASED_DIRECTORIES {
         run_step(name, &format!("report --output {name}.report")).expect_success();
     }

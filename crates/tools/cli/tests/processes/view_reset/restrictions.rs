@@ -1,15 +1,17 @@
 //! What a dropped history has withdrawn stays withdrawn.
 
 use std::fs;
+use std::time::Duration;
 
 use heronfield_client::WriteId;
+use heronfield_formats::time::format_time;
 use heronfield_protocol::reset::MAX_RESTRICTION_COUNT;
-use heronfield_protocol::{AccountId, Command, ResultCode};
+use heronfield_protocol::{AccountId, Command, ResultCode, Timestamp};
 use pollster::block_on;
 use serde_json::{Value, json};
 
 use super::{
-    TRANSFER, approve_reset, create_backup, damage_files, list_names, remove_data,
+    FIRST_SEGMENT, TRANSFER, approve_reset, create_backup, damage_files, list_names, remove_data,
     remove_reset_files, reset_stopped_cluster, restore_backup, run_step, wait_until_stored,
     write_reports,
 };
@@ -143,6 +145,37 @@ fn keep_a_blocked_account_of_a_dropped_block() {
     reset_stopped_cluster(&mut cluster);
     assert_eq!(cluster.read_balance(2), "1000000000.00");
     assert_transfer_fails(&cluster, 3, "account_blocked");
+}
+
+/// The blocking is only in the archive of replica 0. The payment may have been cancelled on a lost disk.
+#[test]
+fn keep_an_archived_restriction_and_end_a_scheduled_transfer() {
+    let mut cluster = TestCluster::start_cluster("");
+    let [due_time, end_time] = [3600, 7200].map(|seconds| {
+        format_time(Timestamp::read_clock().saturating_add(Duration::from_secs(seconds)))
+    });
+    let scheduled = format!(
+        "{TRANSFER} --amount 1 --id {} --not-before {due_time} --queue-until {end_time}",
+        WriteId::generate_unique().id
+    );
+    assert_eq!(
+        cluster.run_command(&scheduled).parse_json()["result"],
+        "queued"
+    );
+    create_backup(&mut cluster);
+    cluster
+        .run_command("account block 3 --config bank-3/bank.toml")
+        .expect_success();
+    keep_only_records_and_backup(&mut cluster);
+    let data = cluster.directory.get_data_directory(0);
+    let [source, destination] =
+        ["state", "archive"].map(|name| data.join(name).join(FIRST_SEGMENT.to_owned() + ".v1"));
+    fs::rename(source, destination).unwrap();
+    reset_stopped_cluster(&mut cluster);
+    assert_transfer_fails(&cluster, 3, "account_blocked");
+    cluster
+        .run_command(&scheduled)
+        .expect_failure("payment_expired");
 }
 
 #[test]

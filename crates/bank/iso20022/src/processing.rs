@@ -127,7 +127,17 @@ pub async fn process_document(
     verify_debtor_agents(client, transactions, &answers, &mut statuses).await;
     read_offer_states(client, &mut statuses).await;
     let report_actions = |count| report_progress(Progress::Submitting(transactions.len() + count));
-    statuses.extend(execute_actions(client, &directory, &document.actions, report_actions).await);
+    let skip_error = skip_error.or_else(|| find_skip_error(transactions, &answers));
+    statuses.extend(
+        execute_actions(
+            client,
+            &directory,
+            &document.actions,
+            skip_error,
+            report_actions,
+        )
+        .await,
+    );
     Ok(statuses)
 }
 

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use futures_util::future::join_all;
-use heronfield_client::Client;
 use heronfield_client::payments::{NewNotice, PaymentError, ReturnOptions};
+use heronfield_client::{Client, ClientError};
 use heronfield_protocol::{NoticeKind, Outcome, Payment, PaymentState};
 use heronfield_submission::execution::WriteStatus;
 
@@ -23,15 +23,17 @@ const CHUNK_LENGTH: usize = 512;
 
 type ActionResult = Result<TransactionStatus, Failure>;
 
+/// If a payment of the document may still execute, each return fails with `skip_error`, so that it cannot take its funds.
 pub(crate) async fn execute_actions(
     client: &Client,
     directory: &BankDirectory,
     actions: &[Action],
+    skip_error: Option<ClientError>,
     report_progress: impl Fn(usize),
 ) -> Vec<TransactionStatus> {
     let mut statuses = Vec::with_capacity(actions.len());
     for chunk in actions.chunks(CHUNK_LENGTH) {
-        let results = execute_chunk(client, directory, chunk).await;
+        let results = execute_chunk(client, directory, chunk, skip_error).await;
         let has_failed = results
             .iter()
             .all(|result| matches!(result, Err(Failure::Error(PaymentError::Call(_)))));
@@ -54,6 +56,7 @@ async fn execute_chunk(
     client: &Client,
     directory: &BankDirectory,
     actions: &[Action],
+    skip_error: Option<ClientError>,
 ) -> Vec<ActionResult> {
     let mut conditions = Vec::new();
     for action in actions {
@@ -65,9 +68,16 @@ async fn execute_chunk(
     };
     let (mut results, mut indexes) = (BTreeMap::new(), Vec::new());
     for (index, action) in actions.iter().enumerate() {
-        match check_action(directory, action, now) {
-            Ok(()) => indexes.push(index),
-            Err(status) => drop(results.insert(index, Ok(status))),
+        match (
+            check_action(directory, action, now),
+            skip_error,
+            action.kind,
+        ) {
+            (Ok(()), Some(error), ActionKind::Return(..)) => {
+                drop(results.insert(index, Ok(TransactionStatus::from_answer(&Err(error)))))
+            }
+            (Ok(()), ..) => indexes.push(index),
+            (Err(status), ..) => drop(results.insert(index, Ok(status))),
         }
     }
     let checked_actions = Vec::from_iter(indexes.iter().map(|&index| &actions[index]));

@@ -400,3 +400,31 @@ fn send_no_plain_transfer_to_an_account_whose_bank_no_agent_names() {
     );
     assert_eq!(cluster.read_balance(2), format_balance(0));
 }
+
+#[test]
+fn return_nothing_ahead_of_a_deferred_payment() {
+    let cluster = TestCluster::start_cluster("");
+    crate::gateway::roles::add_key(
+        &cluster,
+        "bank-9",
+        "--roles pay --max-amount 5 --currency EUR",
+    );
+    let swap_banks = |text: String| {
+        text.replace("<MmbId>1<", "<MmbId>0<")
+            .replace("<MmbId>2<", "<MmbId>1<")
+            .replace("<MmbId>0<", "<MmbId>2<")
+    };
+    assert_eq!(
+        submit_document(&cluster, 2, &swap_banks(format_payment("T-1"))),
+        "0 ACSC"
+    );
+    let payment_return = swap_banks(format_return("T-1", "1.00"));
+    let document = format!("<E>{}{payment_return}</E>", format_payment("T-2"));
+    // The directory `bank-9` has the limited key of bank 1.
+    assert_eq!(
+        submit_document(&cluster, 9, &document),
+        "3 PDNG PDNG AM13 NARR"
+    );
+    assert_eq!(cluster.read_balance(1), format_balance(850));
+    assert_eq!(submit_document(&cluster, 1, &document), "0 ACSC ACSC");
+}

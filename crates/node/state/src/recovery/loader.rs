@@ -178,6 +178,23 @@ impl Loader {
             .is_some_and(|own| own.checkpoint == state.checkpoint)
     }
 
+    /// Returns whether the loaded tables list a view reset that has kept fewer records than the replica's own state has.
+    /// That shows a fork in a segment that the target has expired, and that is therefore never compared.
+    fn has_dropped_state(&self) -> bool {
+        let replay = self
+            .builder
+            .as_ref()
+            .and_then(|builder| builder.replay.as_ref());
+        replay
+            .zip(self.own_state.as_ref())
+            .is_some_and(|(replay, own)| {
+                replay.tables.list_resets().resets.iter().any(|reset| {
+                    u64::from(reset.reset_number) > own.get_reset_number()
+                        && reset.record_index < own.summary.record_count
+                })
+            })
+    }
+
     /// Returns whether the load has ended because the replica's state is not part of the history.
     pub fn is_forked(&self) -> bool {
         self.is_forked
@@ -225,7 +242,9 @@ impl Loader {
             return Ok(None);
         }
         resources.downloads.verify_answers(now, actions)?;
+        let has_dropped_state = self.has_dropped_state();
         let step = match &mut self.builder {
+            Some(_) if has_dropped_state => Step::Forked,
             Some(builder) => builder.advance_build(resources, now, actions)?,
             None => Step::Blocked,
         };

@@ -18,6 +18,16 @@ fn build_reset_cluster(
     parameters: Parameters,
     operations_per_block: usize,
 ) -> Cluster {
+    build_reset_cluster_with(replica_count, parameters, operations_per_block, false)
+}
+
+/// With `records_reset`, the history has the record of the reset, which those before rules 4 lack.
+fn build_reset_cluster_with(
+    replica_count: usize,
+    parameters: Parameters,
+    operations_per_block: usize,
+    records_reset: bool,
+) -> Cluster {
     let mut dropped_cluster = Cluster::start_with(replica_count, parameters, 0);
     dropped_cluster.run_blocks(KEPT_BLOCK_COUNT + 40);
     dropped_cluster.replicas[1].kill_process();
@@ -27,6 +37,10 @@ fn build_reset_cluster(
         .disk
         .restore_snapshot(&dropped_cluster.replicas[1].disk.take_snapshot());
     cluster.run_blocks(KEPT_BLOCK_COUNT);
+    if records_reset {
+        cluster.chain.view = View::for_reset(1);
+        cluster.chain.append_block();
+    }
     cluster.chain.view = View::for_reset(1).get_next();
     cluster.chain.operations_per_block = operations_per_block;
     cluster.run_blocks(100);
@@ -99,8 +113,14 @@ fn keep_dropped_records_that_are_all_in_the_open_segment() {
         segment_record_count: 1024,
         ..build_parameters()
     };
-    for (operations_per_block, is_damaged) in [(1, false), (1, true), (4, false), (4, true)] {
-        let mut cluster = build_reset_cluster(4, parameters, operations_per_block);
+    // The target has fewer records, more of them, has sealed that segment, or has expired it.
+    let counts = [1, 4, 12, 60].into_iter();
+    for (operations_per_block, is_damaged) in
+        counts.flat_map(|count| [(count, false), (count, true)])
+    {
+        let has_expired = operations_per_block == 60;
+        let mut cluster =
+            build_reset_cluster_with(4, parameters, operations_per_block, has_expired);
         if is_damaged {
             remove_last_segments(&cluster);
         }

@@ -14,7 +14,7 @@ use heronfield_storage::{
 };
 use rangemap::RangeSet;
 
-use crate::compat::is_unconfirmed_list;
+use crate::compat::{find_earlier_list_version, is_unconfirmed_list};
 
 const PRUNED_LIST_NAME: &str = "pruned-segments";
 const PRUNED_LIST_VERSION: u32 = 4;
@@ -34,6 +34,8 @@ pub struct ArchiveInventory {
     /// The segments that have a details file in either directory.
     pub(crate) details_numbers: BTreeSet<u64>,
     pruned: RangeSet<u64>,
+    /// The version with which `pruned` is written.
+    list_version: u32,
     /// Whether `pruned` was read from an intact file.
     pub(crate) has_pruned_list: bool,
     /// The number of files in both directories.
@@ -78,6 +80,7 @@ impl ArchiveInventory {
         Ok(Self {
             details_numbers: all_files.filter_map(get_details_number).collect(),
             state_directory,
+            list_version: PRUNED_LIST_VERSION,
             expired_count,
             archived: archive_files
                 .iter()
@@ -138,6 +141,14 @@ impl ArchiveInventory {
         self.state_directory.path.join(PRUNED_LIST_NAME)
     }
 
+    /// For a command, which may run beside a replica of an earlier release: records only what that can read.
+    pub fn keep_list_version(&mut self) -> Result<(), IoError> {
+        let version =
+            find_earlier_list_version(&self.state_directory, &self.get_pruned_list_path())?;
+        self.list_version = version.unwrap_or(PRUNED_LIST_VERSION);
+        Ok(())
+    }
+
     /// Durably adds `numbers` to the pruned segments. Only then may their files be removed.
     pub fn record_pruned_segments(&mut self, numbers: &[u64]) -> Result<(), IoError> {
         self.pruned
@@ -145,7 +156,7 @@ impl ArchiveInventory {
         replace_checksummed_file(
             &*self.state_directory.file_system,
             &self.get_pruned_list_path(),
-            PRUNED_LIST_VERSION,
+            self.list_version,
             &Vec::from_iter(self.pruned.iter()),
         )
     }

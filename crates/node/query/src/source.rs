@@ -92,7 +92,7 @@ impl PageSource for HistorySource {
             .read_executed_records(indexes.clone())
         {
             // A segment that expires during the read looks damaged.
-            Err(error @ ReadError::Damaged(number))
+            Err(error @ (ReadError::Damaged(number) | ReadError::Unavailable(number)))
                 if self.context.store.history.get_segment(number).is_some() =>
             {
                 Err(error)

@@ -131,6 +131,13 @@ pub fn read_certificate_file(
         .ok_or_else(|| StateError::ForeignState(path.to_owned()))
 }
 
+/// Returns whether the checkpoint file has at most format `version`, so that its replica may be of that release.
+pub fn has_checkpoint_up_to(directory: &Directory, version: u32) -> Result<bool, IoError> {
+    let path = directory.get_path(StateFile::Checkpoint);
+    let file = read_checksummed_file::<ClaimedState>(&*directory.file_system, &path, version)?;
+    Ok(matches!(file, ChecksummedFile::Intact(_)))
+}
+
 /// Returns the path that the checkpoint file has after a transfer has removed files of its state.
 /// No start loads it, but it still authenticates the archive.
 pub fn get_expired_checkpoint_path(state_path: &Path) -> PathBuf {

@@ -32,7 +32,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use heronfield_ledger::Span;
 use heronfield_storage::{
-    AlignedBuffer, File, FileSystem, IoError, OpenMode, SECTOR_SIZE, create_directory_durably,
+    AlignedBuffer, File, FileSystem, IoError, IoOperation, OpenMode, SECTOR_SIZE,
+    create_directory_durably,
 };
 
 use crate::StateError;
@@ -160,6 +161,8 @@ pub struct Directory {
     /// The path of the directory.
     pub path: PathBuf,
     io_size: IoSize,
+    /// The free space that writes leave to a running replica.
+    reserved_bytes: u64,
 }
 
 impl Directory {
@@ -169,6 +172,7 @@ impl Directory {
             file_system,
             path: path.to_owned(),
             io_size: IoSize::Large,
+            reserved_bytes: 0,
         }
     }
 
@@ -178,6 +182,33 @@ impl Directory {
             io_size,
             ..self.clone()
         }
+    }
+
+    /// Returns the same directory for a command that writes on the volume of a running replica, which a full
+    /// volume would stop. [`Self::replace_file`] then fails instead of leaving less than `reserved_bytes` free.
+    pub fn with_reserved_bytes(&self, reserved_bytes: u64) -> Self {
+        Self {
+            reserved_bytes,
+            ..self.clone()
+        }
+    }
+
+    /// Fails with `StorageFull` if `byte_count` more bytes would take reserved space.
+    pub fn check_free_space(&self, byte_count: u64) -> Result<(), IoError> {
+        let reserved_bytes = self.reserved_bytes;
+        if reserved_bytes == 0 {
+            return Ok(());
+        }
+        let free_bytes = self.file_system.get_free_space(&self.path)?;
+        if free_bytes >= reserved_bytes.saturating_add(byte_count) {
+            return Ok(());
+        }
+        let text = format!(
+            "the command needs {byte_count} more bytes and the replica state.low_disk_bytes={reserved_bytes}, \
+             but the volume has {free_bytes} bytes free; add space"
+        );
+        let cause = std::io::Error::new(ErrorKind::StorageFull, text);
+        Err(IoError::new(IoOperation::Write, &self.path, cause))
     }
 
     /// Creates the directory if it is missing, and removes temporary files that a crash left.
@@ -284,7 +315,7 @@ impl Directory {
                 self.read_aligned(&*handle, 0, buffer)
             });
             if let Err(error) = result {
-                if error.is_unreachable() {
+                if error.is_transient() {
                     return Err(error);
                 }
                 tracing::warn!(%error, "treating an unreadable file as damaged");
@@ -292,6 +323,12 @@ impl Directory {
             }
         }
         Ok(())
+    }
+
+    /// Returns whether `file` exists and this process may not open it.
+    pub fn is_denied(&self, file: StateFile) -> bool {
+        self.open_file(file)
+            .is_err_and(|error| error.cause.kind() == ErrorKind::PermissionDenied)
     }
 
     /// Reads `range` of `file`.
@@ -352,6 +389,7 @@ impl Directory {
     ///
     /// The new directory entry is durable after [`Self::sync_entries`].
     pub fn replace_file(&self, file: StateFile, contents: &[u8]) -> Result<Arc<dyn File>, IoError> {
+        self.check_free_space(contents.len() as u64)?;
         let path = self.get_path(file);
         let temporary_path = path.with_added_extension(TEMPORARY_EXTENSION);
         let file_system = &self.file_system;

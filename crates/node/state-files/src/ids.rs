@@ -28,6 +28,6 @@ mod store;
 pub use entry::IdKey;
 pub use index::IdIndex;
 pub use manifest::{IdManifest, PartitionName, PartitionRef};
-pub use partition::{DamagedPartition, PAGE_BYTES, Partition};
+pub use partition::{PAGE_BYTES, Partition, PartitionError};
 pub use step::{IdGeometry, SegmentIds};
 pub use store::{BuildError, IdStore};

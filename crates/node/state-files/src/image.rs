@@ -112,11 +112,17 @@ impl ImageLayout {
         self.manifest.verify_chunk(index, bytes).is_ok()
     }
 
-    /// Reads and verifies chunk `index`. Returns `None` if the file is damaged or missing.
-    pub fn read_chunk(&self, directory: &Directory, index: usize) -> Option<Bytes> {
+    /// Reads and verifies chunk `index`. Returns `None` if the file is damaged or missing, and only a transient error.
+    pub fn read_chunk(
+        &self,
+        directory: &Directory,
+        index: usize,
+    ) -> Result<Option<Bytes>, IoError> {
         let file = StateFile::Image(self.image.record_count);
-        let bytes = directory.read_range(file, self.get_chunk_range(index));
-        bytes.ok().filter(|bytes| self.verify_chunk(index, bytes))
+        match directory.read_range(file, self.get_chunk_range(index)) {
+            Err(error) if error.is_transient() => Err(error),
+            bytes => Ok(bytes.ok().filter(|bytes| self.verify_chunk(index, bytes))),
+        }
     }
 }
 

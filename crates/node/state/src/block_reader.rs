@@ -15,7 +15,7 @@ use heronfield_protocol::{BankId, Digest, OperationId};
 use heronfield_state_files::block_read_pool::PendingReads;
 use heronfield_state_files::directory::LastFile;
 use heronfield_state_files::history::{ReadError, RecordBatch};
-use heronfield_state_files::ids::{DamagedPartition, IdIndex, IdKey};
+use heronfield_state_files::ids::{IdIndex, IdKey, PartitionError};
 
 use crate::context::ExecutionContext;
 
@@ -28,7 +28,7 @@ pub enum BlockReadError {
     #[error(transparent)]
     History(#[from] ReadError),
     #[error(transparent)]
-    IdIndex(#[from] DamagedPartition),
+    IdIndex(#[from] PartitionError),
 }
 
 /// What the reader of a proposed block has started. It saves time, and changes no result.
@@ -39,7 +39,7 @@ pub struct EarlyReads {
     ids_root: Option<Digest>,
     /// The ids of the block, and the indexes of those that pass the filters.
     filtered_ids: Option<(Vec<Id>, Vec<usize>)>,
-    expired_records: Option<PendingReads<Id, Result<Option<u64>, DamagedPartition>>>,
+    expired_records: Option<PendingReads<Id, Result<Option<u64>, PartitionError>>>,
 }
 
 impl EarlyReads {

@@ -48,6 +48,7 @@ pub struct ExecutionContext {
     pub store: Arc<StateStore>,
     /// For the records and the pages of the id index that a block needs.
     pub block_read_pool: BlockReadPool,
+    pub request_timeout: std::time::Duration,
 }
 
 pub struct CheckpointContext {
@@ -117,6 +118,7 @@ pub fn build_stages(
             history: Arc::clone(&store.history),
             store: Arc::clone(store),
             block_read_pool: BlockReadPool::new(config.is_parallel),
+            request_timeout: config.request_timeout,
         })),
         Box::new(stages::CheckpointStage::new(CheckpointContext {
             parameters,

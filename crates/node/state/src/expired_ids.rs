@@ -32,14 +32,15 @@ impl ExpiredIds {
         }
     }
 
-    /// Continues from the index of `import`, which the last block has accepted.
-    pub fn import_index(
-        &mut self,
-        context: &ExecutionContext,
-        import: IdImport,
-    ) -> Result<(), BuildError> {
-        self.index = context.store.ids.import_index(import)?;
-        Ok(())
+    /// Continues from the index of `import`, which the last block has accepted. Returns false until recovery has loaded it.
+    pub fn import_index(&mut self, context: &ExecutionContext, import: IdImport) -> bool {
+        let ids = &context.store.ids;
+        let is_loaded = ids.find_index(import.end_segment, import.root).is_some();
+        if is_loaded {
+            let first_retained_index = import.end_segment * context.geometry.get_segment_size();
+            self.index = ids.start_steps(first_retained_index, Some(import.root));
+        }
+        is_loaded
     }
 
     /// Follows the block that `executor` has executed under `rules`, whose records must be readable.

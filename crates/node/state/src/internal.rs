@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use heronfield_ledger::{HistoryIndex, Mirror, PageJob, RowChanges, Tables};
-use heronfield_protocol::{BlockRef, Height, StateSummary, Timestamp, View};
+use heronfield_protocol::{BlockRef, Height, IdImport, StateSummary, Timestamp, View};
 use heronfield_state_files::certified::CertifiedState;
 use heronfield_state_files::directory::StateFile;
 use heronfield_state_files::history::HistoryWriter;
@@ -55,7 +55,9 @@ pub enum Message {
     EpochEntered,
     /// Execution ─► ids: the segments before this one are complete, and may soon expire.
     IndexIds { end_segment: u64 },
-    /// Server, query or ids ─► recovery: a file failed verification.
+    /// Execution ─► recovery: execution waits for the index of an import.
+    LoadImport(ImportRequest),
+    /// Execution, server, query or ids ─► recovery: a file failed verification.
     Damaged(StateFile),
     /// Recovery ─► history: the file of the segment with this number is damaged, and not certified as sealed.
     RewriteSegment(u64),
@@ -78,6 +80,15 @@ impl Message {
         let message = InternalMessage(Box::new(self));
         StateAction::Stage(stage_id, StateInput::Internal(message))
     }
+}
+
+/// An import that a block has accepted.
+#[derive(Clone, Copy)]
+pub struct ImportRequest {
+    pub generation: u64,
+    /// The height of that block.
+    pub height: Height,
+    pub import: IdImport,
 }
 
 /// A verified and durable state. The stage that needs a part takes it out of its option.

@@ -15,6 +15,7 @@ mod fetcher;
 mod id_download;
 mod id_maintenance;
 mod image_download;
+mod import_load;
 mod loader;
 mod maintenance;
 mod progress;

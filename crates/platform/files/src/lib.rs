@@ -12,6 +12,7 @@ mod sync;
 use std::path::Path;
 
 pub use output_file::{Access, OutputFile, create_file, replace_file};
+pub use owner::transfer_file;
 pub use permissions::{
     build_private_options, create_private_directories, create_private_directory,
     create_private_file, create_temporary_directory, restrict_directory, restrict_files,

@@ -7,6 +7,7 @@ use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::Path;
 
 use crate::get_parent;
+use crate::permissions::open_entry;
 
 pub(crate) const STICKY_BIT: u32 = 0o1000;
 const GROUP_READ_BIT: u32 = 0o040;
@@ -47,16 +48,35 @@ pub(crate) fn assign_owner(
             true => Err(io::Error::other("any user could have created it there")),
             false => copy_owner(replaced, entry),
         };
-        result.map_err(|cause| {
-            let text = format!(
-                "cannot keep the file's owner uid={} gid={}: {cause}; run the command as that user",
-                replaced.uid(),
-                replaced.gid()
-            );
-            io::Error::new(ErrorKind::PermissionDenied, text)
-        })?;
+        result.map_err(|cause| build_owner_error(replaced, cause))?;
     }
     Ok(group_bits)
+}
+
+/// Makes the private file `path` readable to the service that owns its directory, or fails. An earlier
+/// release or another user may have written it.
+pub fn transfer_file(path: &Path) -> io::Result<()> {
+    let parent = get_parent(path).metadata()?;
+    if parent.uid() == 0 || path.symlink_metadata()?.uid() == parent.uid() {
+        return Ok(());
+    }
+    let change_owner = |file: File| match file.metadata()?.nlink() {
+        1 => copy_owner(&parent, &file),
+        // The directory's owner could have linked any file of root there.
+        _ => Err(io::Error::other("it has several links")),
+    };
+    open_entry(path)
+        .and_then(change_owner)
+        .map_err(|cause| build_owner_error(&parent, cause))
+}
+
+fn build_owner_error(owner: &Metadata, cause: io::Error) -> io::Error {
+    let text = format!(
+        "cannot give the file to uid={} gid={}: {cause}; run the command as that user",
+        owner.uid(),
+        owner.gid()
+    );
+    io::Error::new(ErrorKind::PermissionDenied, text)
 }
 
 /// Returns whether `directory` is one like /tmp, in which the owner of `file` has no special right.
@@ -132,7 +152,13 @@ mod tests {
             create_private_directory(&paths[1]).unwrap();
             replace_file(&paths[2], Access::Private, "new").unwrap();
             let expected_uid = if is_shared { own_uid } else { ids.0 };
-            assert_eq!(paths.map(|path| get_owner(&path).0), [expected_uid; 3]);
+            assert_eq!(
+                paths.each_ref().map(|path| get_owner(path).0),
+                [expected_uid; 3]
+            );
+            set_owner(&paths[0], (own_uid, own_gid, 0o600));
+            transfer_file(&paths[0]).unwrap();
+            assert_eq!(get_owner(&paths[0]).0, ids.0);
         }
     }
 }

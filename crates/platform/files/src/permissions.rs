@@ -140,7 +140,7 @@ pub(crate) fn initialize_entry(
 }
 
 /// Refuses a symbolic link, with which a directory's owner could redirect a change made by root.
-fn open_entry(path: &Path) -> io::Result<File> {
+pub(crate) fn open_entry(path: &Path) -> io::Result<File> {
     let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
     Ok(rustix::fs::open(path, flags, rustix::fs::Mode::empty())?.into())
 }

@@ -30,6 +30,16 @@ const MEDIA_ERRORS: &[Errno] = &[
     Errno::BADE,
 ];
 
+/// How the operating system reports a shortage that ends by itself.
+const EXHAUSTION_ERRORS: &[Errno] = &[
+    Errno::MFILE,
+    Errno::NFILE,
+    Errno::NOMEM,
+    Errno::NOBUFS,
+    Errno::AGAIN,
+    Errno::INTR,
+];
+
 /// Returns whether `error` means that stored data is unreadable. A denied permission, a lost mount
 /// or an exhausted resource says nothing about the data.
 pub fn is_media_error(error: &io::Error) -> bool {
@@ -170,6 +180,13 @@ impl IoError {
             self.cause.kind(),
             TimedOut | NotConnected | ConnectionAborted | HostUnreachable | StaleNetworkFileHandle
         )
+    }
+
+    /// Returns whether the call may succeed when it is repeated, because the file system did not respond or a
+    /// resource was exhausted. Such an error never counts as damage.
+    pub fn is_transient(&self) -> bool {
+        let errno = Errno::from_io_error(&self.cause);
+        self.is_unreachable() || errno.is_some_and(|errno| EXHAUSTION_ERRORS.contains(&errno))
     }
 
     /// Returns whether a read went past the end of the file.

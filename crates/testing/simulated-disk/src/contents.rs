@@ -42,6 +42,8 @@ pub enum ReadFault {
     Inode,
     /// Opening fails with `EACCES`.
     Permission,
+    /// Opening fails with `EMFILE`.
+    Descriptors,
 }
 
 #[derive(Clone, Debug)]

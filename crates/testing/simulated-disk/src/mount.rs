@@ -16,6 +16,7 @@ use crate::{DiskState, PowerLoss, ReadFault};
 const UNLIMITED_FREE_SPACE: u64 = 1 << 50;
 /// The same on every Unix.
 const EIO: i32 = 5;
+const EMFILE: i32 = 24;
 
 impl DiskState {
     /// Counts an operation that changes or syncs the disk, and fails if the crash is due.
@@ -134,6 +135,7 @@ impl FileSystem for Mount {
             match inode.contents.read_fault {
                 Some(ReadFault::Inode) => return Err(io::Error::from_raw_os_error(EIO)),
                 Some(ReadFault::Permission) => return Err(ErrorKind::PermissionDenied.into()),
+                Some(ReadFault::Descriptors) => return Err(io::Error::from_raw_os_error(EMFILE)),
                 _ => inode.handle_count += 1,
             }
             Ok(file_id)

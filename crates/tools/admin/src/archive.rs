@@ -15,10 +15,13 @@ mod verified_objects;
 
 use std::collections::BTreeSet;
 use std::fs::{File, TryLockError};
+use std::io::ErrorKind;
 use std::ops::Range;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use heronfield_storage::{FileSystem, OsFileSystem, is_media_error};
+use heronfield_state_files::directory::Directory;
+use heronfield_storage::{OsFileSystem, is_media_error};
 use serde::Serialize;
 
 use self::details::{compute_details_length, fetch_details};
@@ -206,16 +209,16 @@ fn check_free_space(
     byte_count: usize,
     low_disk_bytes: u64,
 ) -> Result<Option<anyhow::Error>> {
-    let free_bytes = OsFileSystem.get_free_space(&archive.0)?;
-    Ok(
-        (free_bytes < low_disk_bytes.saturating_add(byte_count as u64)).then(|| {
-            anyhow::anyhow!(
-                "stopped before segment {number}: {} has {free_bytes} bytes free, and the replica \
-             needs state.low_disk_bytes={low_disk_bytes}; add space or raise --from-segment",
-                archive.0.display()
-            )
-        }),
-    )
+    let directory = Directory::new(Arc::new(OsFileSystem), &archive.0);
+    match directory
+        .with_reserved_bytes(low_disk_bytes)
+        .check_free_space(byte_count as u64)
+    {
+        Err(error) if error.cause.kind() == ErrorKind::StorageFull => Ok(Some(anyhow::anyhow!(
+            "stopped before segment {number}: {error} or raise --from-segment"
+        ))),
+        result => Ok(result.map(|()| None)?),
+    }
 }
 
 /// Writes segment `number` and reads the copy back.

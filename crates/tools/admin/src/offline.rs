@@ -93,6 +93,16 @@ pub enum OfflineError {
     },
 }
 
+impl OfflineError {
+    /// Returns whether only another release can read the state.
+    pub fn needs_other_release(&self) -> bool {
+        matches!(
+            self,
+            Self::Rules(_) | Self::State(StateError::FormatVersion { .. })
+        )
+    }
+}
+
 impl From<IoError> for OfflineError {
     fn from(error: IoError) -> Self {
         Self::State(error.into())
@@ -114,6 +124,8 @@ pub struct StoredState {
     reported_id_manifest: Option<IdManifest>,
     /// Whether a transfer has given up this state, and moves its segments to the archive.
     is_removed: bool,
+    /// The free space that a copy or an index leaves on its volume.
+    reserved_bytes: u64,
 }
 
 impl StoredState {
@@ -205,8 +217,18 @@ impl StoredState {
             certified,
             sealed_roots,
             reported_id_manifest: None,
+            reserved_bytes: 0,
             is_removed: checkpoint_path == get_expired_checkpoint_path(state_path),
         })
+    }
+
+    /// Makes a backup or an id index fail instead of leaving less than `reserved_bytes` free.
+    pub fn with_reserved_bytes(self, reserved_bytes: u64) -> Self {
+        Self {
+            directory: self.directory.with_reserved_bytes(reserved_bytes),
+            reserved_bytes,
+            ..self
+        }
     }
 
     /// Returns the certified checkpoint.

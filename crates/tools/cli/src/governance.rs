@@ -17,7 +17,9 @@ use heronfield_formats::time::format_time;
 use heronfield_membership::{
     OutageAllowance, check_next_voters, read_saved_committee, update_committee,
 };
-use heronfield_protocol::{Approval, BankId, Committee, Genesis, GovernanceAction, Proposal};
+use heronfield_protocol::{
+    Approval, BankId, Committee, Genesis, GovernanceAction, IdImport, Proposal,
+};
 use heronfield_signer::Signer;
 use pollster::block_on;
 use serde_json::json;
@@ -85,7 +87,7 @@ pub enum GovernanceCommand {
         /// For import-ids: the replica that must hold the index [default: replica.toml beside --config]
         #[arg(long, value_name = "FILE")]
         replica_config: Option<PathBuf>,
-        /// Approve a change of the replicas or the rules without asking the voters; check `status` elsewhere first, and copy its epochs.json beside the key
+        /// Approve without asking the voters or reading the id index; check `status` or `archive index-ids` elsewhere first, and copy its epochs.json beside the key
         #[arg(long, conflicts_with = "OutageOptions")]
         offline: bool,
         /// The harm that the approval accepts.
@@ -144,12 +146,11 @@ impl GovernanceCommand {
             } => {
                 let file: ProposalFile = read_json_file(&proposal_file)?;
                 let proposal = file.parse_proposal()?;
-                // An index that too few replicas hold would stop their execution.
-                if let GovernanceAction::ImportIds(import) = proposal.action {
+                if let GovernanceAction::ImportIds(import) = proposal.action
+                    && (!offline || replica_config.is_some())
+                {
                     let path = replica_config.unwrap_or(config.with_file_name("replica.toml"));
-                    locate_replica_files(&path)?
-                        .read_archive_state()?
-                        .check_import(import)?;
+                    check_import(import, &path)?;
                 }
                 let approval = sign_approval(&file, &config, (!offline).then_some(outage.into()))?;
                 create_json_file(&approval_file, Access::Private, &approval)?;
@@ -277,4 +278,20 @@ fn read_approvals(paths: &[PathBuf]) -> Result<Vec<(String, Approval)>> {
         .iter()
         .map(|path| Ok((path.display().to_string(), read_json_file(path)?)))
         .collect()
+}
+
+/// Fails unless the replica with `config_path` can load the index of `import`, and supply it to the others.
+fn check_import(import: IdImport, config_path: &Path) -> Result<()> {
+    ensure!(
+        config_path.exists(),
+        "{} does not exist; away from the replica's machine, compare first_segment={}, end_segment={} and root={} \
+         with what `archive index-ids` has printed there, and pass --offline",
+        config_path.display(),
+        import.first_segment,
+        import.end_segment,
+        import.root
+    );
+    let state = locate_replica_files(config_path)?.read_archive_state()?;
+    state.transfer_import_files()?;
+    state.check_import(import)
 }

@@ -27,6 +27,9 @@ pub enum ReadError {
     /// The file cannot be read or does not match the hashes in memory.
     #[error("segment {0} is damaged")]
     Damaged(u64),
+    /// A [transient](heronfield_storage::IoError::is_transient) error has prevented the read.
+    #[error("segment {0} is temporarily unreadable")]
+    Unavailable(u64),
 }
 
 /// The hashes of every verified segment, and the newest records.
@@ -259,7 +262,10 @@ fn read_next_verified_records(
             index.get_byte_range(pages.clone()),
         )
         .inspect_err(|error| tracing::warn!(%error, "cannot read history"))
-        .map_err(|_| ReadError::Damaged(number))?;
+        .map_err(|error| match error.is_transient() {
+            true => ReadError::Unavailable(number),
+            false => ReadError::Damaged(number),
+        })?;
     let scanned = SegmentIndex::scan_records(geometry, &bytes, pages.len() as u64 * page_size);
     if *scanned.get_page_hashes() != index.get_page_hashes()[pages.clone()] {
         return Err(ReadError::Damaged(number));

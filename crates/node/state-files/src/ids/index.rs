@@ -7,7 +7,7 @@ use heronfield_prefetch::{PREFETCH_BURST_SIZE, prefetch_line};
 use heronfield_protocol::Digest;
 
 use super::manifest::Run;
-use super::{BuildError, DamagedPartition, IdGeometry, IdKey, IdManifest, Partition, PartitionRef};
+use super::{BuildError, IdGeometry, IdKey, IdManifest, Partition, PartitionError, PartitionRef};
 use crate::directory::Directory;
 
 /// An immutable index. Successive ones share their partitions.
@@ -178,7 +178,7 @@ impl IdIndex {
     }
 
     /// Returns the index of the oldest record with `key`. It reads one page per filter that passes the key.
-    pub fn find_record_index(&self, key: IdKey) -> Result<Option<u64>, DamagedPartition> {
+    pub fn find_record_index(&self, key: IdKey) -> Result<Option<u64>, PartitionError> {
         let partitions = self
             .searches
             .iter()

@@ -22,10 +22,16 @@ use crate::directory::{Directory, StateFile};
 pub const PAGE_BYTES: usize = 8192;
 const PAGE_ENTRY_COUNT: usize = PAGE_BYTES / ENTRY_BYTES;
 
-/// A page cannot be read, or does not match its digest. That says nothing about the ids in it.
+/// Why a page was not read. That says nothing about the ids in it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{} is damaged", StateFile::IdPartition(*.0).get_name())]
-pub struct DamagedPartition(pub PartitionName);
+pub enum PartitionError {
+    /// The page is unreadable, or does not match its digest.
+    #[error("{} is damaged", StateFile::IdPartition(*.0).get_name())]
+    Damaged(PartitionName),
+    /// A [transient](IoError::is_transient) error has prevented the read.
+    #[error("{} is temporarily unreadable", StateFile::IdPartition(*.0).get_name())]
+    Unavailable(PartitionName),
+}
 
 impl PartitionRef {
     /// Returns the name of the file.
@@ -236,35 +242,39 @@ impl Partition {
     }
 
     /// Reads and verifies `pages`, which must exist.
-    pub fn read_pages(&self, pages: Range<usize>) -> Result<Bytes, DamagedPartition> {
+    pub fn read_pages(&self, pages: Range<usize>) -> Result<Bytes, PartitionError> {
         let reference = &self.reference;
-        self.read_range(reference.get_byte_range(pages.clone()))
+        self.read_range(reference.get_byte_range(pages.clone()))?
             .filter(|bytes| reference.verify_pages(&self.page_digests, pages, bytes))
             .ok_or_else(|| self.mark_damaged())
     }
 
     /// Verifies the page digests in the file, which only the next start would read.
-    pub fn scrub_page_digests(&self) -> Result<(), DamagedPartition> {
+    pub fn scrub_page_digests(&self) -> Result<(), PartitionError> {
         let range = self.reference.get_body_length()..self.reference.get_file_length();
-        match self.read_range(range) {
+        match self.read_range(range)? {
             Some(bytes) if bytes == self.page_digests => Ok(()),
             _ => Err(self.mark_damaged()),
         }
     }
 
-    fn read_range(&self, range: Range<usize>) -> Option<Bytes> {
+    /// Returns `None` if the file is unreadable.
+    fn read_range(&self, range: Range<usize>) -> Result<Option<Bytes>, PartitionError> {
         if let Some(contents) = &*self.unwritten_contents.read() {
-            return Some(contents.slice(range));
+            return Ok(Some(contents.slice(range)));
         }
-        self.directory
-            .read_range(self.reference.get_file(), range)
-            .inspect_err(|error| tracing::warn!(%error, "cannot read the id index"))
-            .ok()
+        let result = self.directory.read_range(self.reference.get_file(), range);
+        match result.inspect_err(|error| tracing::warn!(%error, "cannot read the id index")) {
+            Err(error) if error.is_transient() => {
+                Err(PartitionError::Unavailable(self.reference.name))
+            }
+            result => Ok(result.ok()),
+        }
     }
 
-    fn mark_damaged(&self) -> DamagedPartition {
+    fn mark_damaged(&self) -> PartitionError {
         self.is_damaged.store(true, Ordering::Relaxed);
-        DamagedPartition(self.reference.name)
+        PartitionError::Damaged(self.reference.name)
     }
 
     /// Returns the page that would hold `key`, which must not be below the first key.
@@ -273,7 +283,7 @@ impl Partition {
     }
 
     /// Returns the entries in `pages`, which must have some.
-    pub(super) fn read_entries(&self, pages: Range<usize>) -> Result<Bytes, DamagedPartition> {
+    pub(super) fn read_entries(&self, pages: Range<usize>) -> Result<Bytes, PartitionError> {
         let max_length = self.reference.get_filter_range().start - pages.start * PAGE_BYTES;
         let mut bytes = self.read_pages(pages)?;
         bytes.truncate(max_length);
@@ -281,7 +291,7 @@ impl Partition {
     }
 
     /// Returns the entry of `key`, which must not be below the first key.
-    pub(super) fn find_entry(&self, key: IdKey) -> Result<Option<Entry>, DamagedPartition> {
+    pub(super) fn find_entry(&self, key: IdKey) -> Result<Option<Entry>, PartitionError> {
         let page = self.find_page(key);
         let bytes = self.read_entries(page..page + 1)?;
         let entries = bytes.as_chunks().0;

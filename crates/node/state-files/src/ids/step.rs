@@ -6,10 +6,11 @@ use std::sync::Arc;
 use heronfield_protocol::record::{RecordHeader, split_records};
 use heronfield_protocol::{BankId, FormatError, OperationId, Parameters, Timestamp};
 
-use super::entry::Entry;
+use super::entry::{ENTRY_BYTES, Entry};
+use super::filter::Filter;
 use super::manifest::Run;
 use super::partition::decode_entries;
-use super::{DamagedPartition, IdIndex, IdKey, Partition, PartitionName};
+use super::{IdIndex, IdKey, Partition, PartitionError, PartitionName};
 use crate::directory::Directory;
 
 /// The runs that are merged into one.
@@ -95,6 +96,11 @@ impl SegmentIds {
         }
         Ok(segment)
     }
+
+    /// Returns about how much its ids add to the files of an index.
+    pub fn estimate_file_bytes(&self) -> u64 {
+        (self.ids.len() * ENTRY_BYTES + Filter::get_byte_count(self.ids.len())) as u64
+    }
 }
 
 struct Step<'a> {
@@ -112,7 +118,7 @@ impl IdIndex {
         &self,
         directory: &Directory,
         segment: &SegmentIds,
-    ) -> Result<Self, DamagedPartition> {
+    ) -> Result<Self, PartitionError> {
         let mut step = Step {
             geometry: self.geometry,
             directory,
@@ -185,7 +191,7 @@ impl Step<'_> {
     }
 
     /// Writes the next partition of the oldest run of `level` whose sources are complete, if there is one.
-    fn continue_merge(&mut self, level: u8) -> Result<(), DamagedPartition> {
+    fn continue_merge(&mut self, level: u8) -> Result<(), PartitionError> {
         let is_last_source = |run: &Run<_>| {
             run.level == level - 1 && run.number % FAN_IN == FAN_IN - 1 && run.is_complete
         };
@@ -240,7 +246,7 @@ fn merge_entries(
     sources: &[Run<Arc<Partition>>],
     mut last_key: Option<IdKey>,
     max_count: usize,
-) -> Result<(Vec<Entry>, bool), DamagedPartition> {
+) -> Result<(Vec<Entry>, bool), PartitionError> {
     let mut cursors = Vec::from_iter(sources.iter().map(|run| Cursor::new(run, last_key)));
     let mut heads = [Entry::MAX; FAN_IN as usize];
     for (head, cursor) in heads.iter_mut().zip(&mut cursors) {
@@ -295,7 +301,7 @@ impl<'a> Cursor<'a> {
 
     /// Returns [`Entry::MAX`] at the end.
     #[inline]
-    fn take_entry(&mut self) -> Result<Entry, DamagedPartition> {
+    fn take_entry(&mut self) -> Result<Entry, PartitionError> {
         if self.entries.is_empty() {
             self.read_pages()?;
         }
@@ -303,7 +309,7 @@ impl<'a> Cursor<'a> {
     }
 
     #[cold]
-    fn read_pages(&mut self) -> Result<(), DamagedPartition> {
+    fn read_pages(&mut self) -> Result<(), PartitionError> {
         let Some((partition, later_partitions)) = self.partitions.split_first() else {
             return Ok(());
         };

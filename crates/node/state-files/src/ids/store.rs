@@ -4,11 +4,14 @@ use std::collections::BTreeMap;
 use std::ops::RangeBounds;
 use std::sync::Arc;
 
-use heronfield_protocol::{Digest, IdImport, StateSummary};
+use heronfield_protocol::{Digest, StateSummary};
 use heronfield_storage::IoError;
 use parking_lot::{Mutex, MutexGuard, RwLock};
 
-use super::{IdGeometry, IdIndex, IdManifest, Partition, PartitionName, PartitionRef, SegmentIds};
+use super::{
+    IdGeometry, IdIndex, IdManifest, Partition, PartitionError, PartitionName, PartitionRef,
+    SegmentIds,
+};
 use crate::directory::{Directory, StateFile};
 use crate::history::{HistoryStore, ReadError};
 
@@ -24,9 +27,31 @@ pub enum BuildError {
     /// The segment or a partition is damaged.
     #[error("{} is damaged", .0.get_name())]
     Damaged(StateFile),
+    /// A transient error has prevented the read of the segment or a partition.
+    #[error("{} is temporarily unreadable", .0.get_name())]
+    Unavailable(StateFile),
     /// A write failed.
     #[error(transparent)]
     Io(#[from] IoError),
+}
+
+impl From<PartitionError> for BuildError {
+    fn from(error: PartitionError) -> Self {
+        match error {
+            PartitionError::Damaged(name) => Self::Damaged(StateFile::IdPartition(name)),
+            PartitionError::Unavailable(name) => Self::Unavailable(StateFile::IdPartition(name)),
+        }
+    }
+}
+
+impl From<ReadError> for BuildError {
+    fn from(error: ReadError) -> Self {
+        match error {
+            ReadError::Missing(number) => Self::MissingSegment(number),
+            ReadError::Damaged(number) => Self::Damaged(StateFile::Segment(number)),
+            ReadError::Unavailable(number) => Self::Unavailable(StateFile::Segment(number)),
+        }
+    }
 }
 
 /// Holds every index from that of the stored state to the newest, which may be ahead of execution.
@@ -40,6 +65,8 @@ pub struct IdStore {
     partitions: RwLock<BTreeMap<PartitionName, Arc<Partition>>>,
     /// The index that the next step extends, or `None` during a load. Locked during a step.
     newest_index: Mutex<Option<Arc<IdIndex>>>,
+    /// The first step that the current load has replayed.
+    first_replayed_step: Mutex<Option<u64>>,
 }
 
 impl IdStore {
@@ -51,6 +78,7 @@ impl IdStore {
             indexes: RwLock::default(),
             partitions: RwLock::default(),
             newest_index: Mutex::default(),
+            first_replayed_step: Mutex::default(),
         }
     }
 
@@ -120,27 +148,6 @@ impl IdStore {
             .insert(manifest.end_segment, Arc::new(index));
     }
 
-    /// Loads the files of `import`, which an operator's command has written, and allows steps from its index.
-    pub fn import_index(&self, import: IdImport) -> Result<Arc<IdIndex>, BuildError> {
-        let IdImport {
-            end_segment, root, ..
-        } = import;
-        let manifest = IdManifest::read_file(&self.directory, end_segment, root)?
-            .filter(|manifest| manifest.end_segment == end_segment)
-            .ok_or(BuildError::Damaged(StateFile::IdManifest(end_segment)))?;
-        let index = Arc::new(IdIndex::open_files(
-            self.geometry,
-            &self.directory,
-            &manifest,
-        )?);
-        let partitions = index.iterate_partitions();
-        *self.partitions.write() = partitions
-            .map(|part| (part.reference.name, Arc::clone(part)))
-            .collect();
-        self.indexes.write().insert(end_segment, index);
-        Ok(self.start_steps(end_segment * self.geometry.segment_record_count, Some(root)))
-    }
-
     /// Frees the indexes before `manifest`, and the partitions that only they have.
     pub fn remove_earlier_indexes(&self, manifest: &IdManifest) {
         self.indexes
@@ -174,6 +181,7 @@ impl IdStore {
             None => Arc::new(IdIndex::new_empty(self.geometry, end_segment)),
         };
         let mut newest_index = self.newest_index.lock();
+        *self.first_replayed_step.lock() = None;
         // Later ones may stem from records that no certificate covers.
         self.indexes
             .write()
@@ -228,10 +236,42 @@ impl IdStore {
                 if index.manifest.end_segment < end_segment
                     && (index.manifest.end_segment..end_segment).all(is_sealed) =>
             {
-                self.extend_index(&mut index, history).map(|()| true)
+                let previous = Arc::clone(&index);
+                self.extend_index(&mut index, history)?;
+                self.remove_replayed_index(&previous, &index.manifest)?;
+                Ok(true)
             }
             _ => Ok(false),
         }
+    }
+
+    /// Removes `previous` and the partitions that `next` has dropped, as far as this load has made them. No
+    /// stored state needs those.
+    fn remove_replayed_index(&self, previous: &IdIndex, next: &IdManifest) -> Result<(), IoError> {
+        let step = previous.manifest.end_segment;
+        let first_step = *self.first_replayed_step.lock().get_or_insert(step);
+        if step > first_step {
+            self.indexes.write().remove(&step);
+        }
+        for partition in previous.iterate_partitions() {
+            let (name, file) = (partition.reference.name, partition.reference.get_file());
+            if name.step >= first_step && next.has_dropped_file(file) {
+                self.partitions.write().remove(&name);
+                if partition.count_unwritten_bytes() == 0 {
+                    self.directory.remove_file(file)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the size of the loaded partitions that have no file yet.
+    pub fn count_unwritten_bytes(&self) -> usize {
+        let partitions = self.partitions.read();
+        partitions
+            .values()
+            .map(|partition| partition.count_unwritten_bytes())
+            .sum()
     }
 
     /// Returns the index of the state that starts at `first_retained_index`, after any steps that it lacks.
@@ -259,16 +299,10 @@ impl IdStore {
             index.manifest.end_segment,
             self.geometry.segment_record_count,
         );
-        let damaged = BuildError::Damaged(StateFile::Segment(step));
-        let segment = match history.read_executed_records(step * size..(step + 1) * size) {
-            Ok(records) => SegmentIds::from_records(&records).or(Err(damaged))?,
-            Err(ReadError::Damaged(_)) => return Err(damaged),
-            Err(ReadError::Missing(_)) => return Err(BuildError::MissingSegment(step)),
-        };
-        *index = index
-            .add_segment(&self.directory, &segment)
-            .map_err(|error| BuildError::Damaged(StateFile::IdPartition(error.0)))?
-            .into();
+        let records = history.read_executed_records(step * size..(step + 1) * size)?;
+        let segment = SegmentIds::from_records(&records)
+            .or(Err(BuildError::Damaged(StateFile::Segment(step))))?;
+        *index = index.add_segment(&self.directory, &segment)?.into();
         let new_partitions = index
             .iterate_partitions()
             .filter(|part| part.reference.name.step == step);
@@ -276,14 +310,9 @@ impl IdStore {
             .write()
             .extend(new_partitions.map(|part| (part.reference.name, Arc::clone(part))));
         self.indexes.write().insert(step + 1, Arc::clone(index));
-        let mut unwritten = Vec::from_iter(self.partitions.read().values().cloned());
-        unwritten.retain(|partition| partition.count_unwritten_bytes() > 0);
-        if unwritten
-            .iter()
-            .map(|part| part.count_unwritten_bytes())
-            .sum::<usize>()
-            > MAX_UNWRITTEN_BYTES
-        {
+        if self.count_unwritten_bytes() > MAX_UNWRITTEN_BYTES {
+            let mut unwritten = Vec::from_iter(self.partitions.read().values().cloned());
+            unwritten.retain(|partition| partition.count_unwritten_bytes() > 0);
             unwritten
                 .iter()
                 .try_for_each(|partition| partition.write_file())?;

@@ -86,7 +86,10 @@ impl SegmentCheck {
         self.unread_indexes.start = self.unread_indexes.end.min(start + STEP_RECORD_COUNT);
         let indexes = start..self.unread_indexes.start;
         let records = context.store.history.read_records(indexes.clone());
-        let is_damaged = matches!(records, Err(ReadError::Damaged(_)));
+        let is_damaged = matches!(
+            records,
+            Err(ReadError::Damaged(_) | ReadError::Unavailable(_))
+        );
         let Some(records) = records.ok().or_else(|| archive.read_records(indexes)) else {
             self.has_damaged_records = is_damaged;
             (self.lacks_records, self.unread_indexes) = (true, 0..0);

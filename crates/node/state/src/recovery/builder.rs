@@ -33,7 +33,7 @@ use heronfield_state_files::history::{HistoryWriter, Segment, SegmentTarget};
 use heronfield_state_files::image::{ImageLayout, import_tables, open_image};
 use heronfield_storage::{AlignedBuffer, File, IoError};
 
-use self::ids::IdLoad;
+pub(super) use self::ids::IdLoad;
 use super::Resources;
 use super::replay::{Replay, get_first_stored_index};
 use super::roots_download::RootsDownload;
@@ -171,7 +171,13 @@ impl StateBuilder {
         if self.release_space(resources, now, actions)? {
             return Ok(Step::Advanced);
         }
+        let had_manifest = self.id_load.manifest.is_some();
+        self.id_load.skips_steps =
+            !had_manifest && !self.id_load.is_complete && self.is_space_short(resources)?;
         let has_loaded_ids = self.id_load.advance_load(resources, actions)?;
+        if !had_manifest && self.id_load.manifest.is_some() {
+            self.next_release = Duration::ZERO;
+        }
         Ok(match self.advance_replay(resources, actions)? {
             Step::Blocked if has_loaded_ids => Step::Advanced,
             step => step,

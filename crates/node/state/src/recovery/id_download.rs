@@ -36,7 +36,11 @@ impl IdDownloads {
         context: &RecoveryContext,
         reference: PartitionRef,
     ) -> Result<IdRequest, IoError> {
-        let local = reference.read_unverified_file(&context.store.directory)?;
+        let directory = &context.store.directory;
+        let local = match reference.read_unverified_file(directory) {
+            Err(_) if directory.is_denied(reference.get_file()) => AlignedBuffer::default(),
+            result => result?,
+        };
         let mut contents = AlignedBuffer::new(reference.get_file_length());
         contents[..local.len()].copy_from_slice(&local);
         let download = PartitionDownload {

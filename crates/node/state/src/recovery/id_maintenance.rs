@@ -166,6 +166,6 @@ impl IdMaintenance {
             .as_ref()?
             .manifest
             .has_file(reference.get_file());
-        (is_needed && !is_intact).then(|| reference.get_file())
+        (is_needed && !is_intact && partition.is_damaged()).then(|| reference.get_file())
     }
 }

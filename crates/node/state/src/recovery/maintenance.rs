@@ -18,10 +18,11 @@ use super::archive_schedule::ArchiveSchedule;
 use super::disk_monitor::DiskMonitor;
 use super::expiry::{Expiry, check_backlog, list_expired_files};
 use super::id_maintenance::IdMaintenance;
+use super::import_load::ImportLoad;
 use super::repair::Repair;
 use super::scrubber::Scrubber;
 use crate::context::RecoveryContext;
-use crate::internal::Message;
+use crate::internal::{ImportRequest, Message};
 use crate::{StageId, StateAction, StateCounter, StateError};
 
 /// See the module documentation.
@@ -39,6 +40,8 @@ pub struct Maintenance {
     scrubber: Scrubber,
     ids: IdMaintenance,
     repair: Repair,
+    /// It precedes every repair.
+    import_load: Option<ImportLoad>,
     disk_monitor: DiskMonitor,
     /// `None` if expired segments are deleted.
     archive: Option<ArchiveMaintenance>,
@@ -88,6 +91,7 @@ impl Maintenance {
             scrubber,
             ids,
             repair,
+            import_load: None,
             disk_monitor: DiskMonitor::new(&context, &stored.summary, now),
             archive: start_archive_maintenance(&context, &stored.summary),
             archive_schedule: ArchiveSchedule::default(),
@@ -125,6 +129,12 @@ impl Maintenance {
     /// Queues `file` for repair.
     pub fn add_damaged_file(&mut self, file: StateFile, actions: &mut Vec<StateAction>) {
         self.repair.add_file(&self.context, file, actions);
+    }
+
+    /// Starts loading the index of `request`.
+    pub fn start_import(&mut self, resources: &mut Resources, request: ImportRequest) {
+        self.repair.cancel_download(resources);
+        self.import_load = Some(ImportLoad::new(resources, request));
     }
 
     /// Notes that the history stage has repaired the open segment `number`.
@@ -167,6 +177,7 @@ impl Maintenance {
             self.get_store_deadline(),
             self.scrubber.get_deadline(&self.context),
             self.ids.get_deadline(&self.context),
+            self.import_load.as_ref().map(ImportLoad::get_deadline),
         ];
         deadlines
             .into_iter()
@@ -251,8 +262,15 @@ impl Maintenance {
             self.add_damaged_file(file, actions);
         }
         resources.downloads.verify_answers(now, actions)?;
-        self.repair
-            .advance_repair(resources, &summary, now, actions)?;
+        if let Some(load) = &mut self.import_load
+            && load.advance_load(resources, now, actions)?
+        {
+            self.import_load = None;
+        }
+        if self.import_load.is_none() {
+            self.repair
+                .advance_repair(resources, &summary, now, actions)?;
+        }
         resources.downloads.send_requests(now, actions);
         Ok(())
     }

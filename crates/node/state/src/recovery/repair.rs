@@ -81,7 +81,7 @@ impl Repair {
                 .history
                 .remove_segments(|number| StateFile::Segment(number) == file);
         }
-        if finish_download(resources)? {
+        if finish_download(resources, actions)? {
             actions.push(StateAction::Count(StateCounter::Repaired));
             self.damaged.retain(|&file| Some(file) != self.current);
         }
@@ -104,6 +104,12 @@ impl Repair {
             actions.push(self.build_alarm());
         }
         Ok(())
+    }
+
+    /// Leaves the downloads to another user, until the next [`Self::advance_repair`].
+    pub fn cancel_download(&mut self, resources: &mut Resources) {
+        resources.downloads.cancel_all();
+        self.current = None;
     }
 
     /// Returns the files that await repair.
@@ -203,9 +209,13 @@ fn is_needed(context: &RecoveryContext, summary: &StateSummary, file: StateFile)
 }
 
 /// Replaces the file whose download is complete, and returns whether there was one.
-fn finish_download(resources: &mut Resources) -> Result<bool, IoError> {
+fn finish_download(
+    resources: &mut Resources,
+    actions: &mut Vec<StateAction>,
+) -> Result<bool, IoError> {
     if let Some(download) = resources.downloads.take_id_partitions().pop() {
         download.finish_download(&resources.context)?;
+        actions.push(StateAction::Count(StateCounter::IdPartitionFetched));
     } else if let Some(download) = resources.downloads.take_segments().pop() {
         download.finish_download(&resources.context.store.directory, AlignedBuffer::default())?;
     } else {

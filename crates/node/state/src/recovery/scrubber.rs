@@ -126,7 +126,7 @@ impl Scrubber {
         self.cursor = Cursor::Records { first_index: end };
         match context.store.history.read_records(start..end) {
             Ok(bytes) => Ok(bytes.len()),
-            Err(ReadError::Missing(_)) => Ok(0),
+            Err(ReadError::Missing(_) | ReadError::Unavailable(_)) => Ok(0),
             Err(ReadError::Damaged(number)) => Err(StateFile::Segment(number)),
         }
     }
@@ -162,12 +162,15 @@ impl Scrubber {
         };
         let byte_count = if is_at_end {
             let opened = open_image(&context.store.directory, context.geometry, layout.image);
-            opened.ok().flatten().map(|_| 0)
+            opened.map(|image| image.map(|_| 0))
         } else {
             layout
                 .read_chunk(&context.store.directory, index)
-                .map(|bytes| bytes.len())
+                .map(|chunk| chunk.map(|bytes| bytes.len()))
         };
-        byte_count.ok_or(StateFile::Image(record_count))
+        match byte_count {
+            Err(error) if error.is_transient() => Ok(0),
+            result => result.ok().flatten().ok_or(StateFile::Image(record_count)),
+        }
     }
 }

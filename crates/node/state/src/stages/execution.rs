@@ -1,19 +1,21 @@
 //! Executes committed blocks, replies to banks and decides where checkpoints fall.
 
+mod backlog;
 mod epochs;
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use heronfield_ledger::{ExecutionError, Executor};
+use heronfield_ledger::Executor;
 use heronfield_pipeline::{CommittedBlock, StateCommand, StateEvent};
-use heronfield_protocol::{Digest, Height, Now, Seal, StateSummary, Timestamp};
-use heronfield_state_files::ids::BuildError;
+use heronfield_protocol::{Digest, Height, IdImport, Now, Seal, StateSummary, Timestamp};
 
-use crate::block_reader::{BatchMap, BlockReadError, BlockReader};
+use self::backlog::{BlockError, Wait};
+use crate::block_reader::{BatchMap, BlockReader};
 use crate::context::ExecutionContext;
 use crate::expired_ids::ExpiredIds;
-use crate::internal::{Batch, LoadedState, Message, PendingCheckpoint, Suspension};
+use crate::internal::{Batch, ImportRequest, LoadedState, Message, PendingCheckpoint, Suspension};
 use crate::prefetch::Prefetcher;
 use crate::replies::{FeedInput, build_messages, list_request_contents};
 use crate::{BankKeys, StageId, StateAction, StateError, StateInput, StateStage};
@@ -45,17 +47,12 @@ struct Execution {
     seal: Option<Seal>,
     /// The root of the last stored state with that seal. A view reset after the seal gives another.
     stored_seal_root: Option<Digest>,
-}
-
-/// Why execution cannot continue from its state.
-#[derive(Debug, thiserror::Error)]
-enum BlockError {
-    #[error(transparent)]
-    Execution(#[from] ExecutionError<BlockReadError>),
-    #[error("cannot extend the id index: {0}")]
-    IdIndex(#[from] BuildError),
-    #[error("cannot load the imported ids, so peers must supply them: {0}")]
-    IdImport(BuildError),
+    /// The blocks that are not finished. If `height` is that of the first, it lacks only its id index.
+    backlog: VecDeque<CommittedBlock>,
+    /// Present while the first of `backlog` waits for a file.
+    wait: Option<Wait>,
+    /// The import that it has accepted, until the index is loaded.
+    pending_import: Option<IdImport>,
 }
 
 /// The blocks since the last checkpoint.
@@ -112,6 +109,9 @@ impl ExecutionStage {
             synced_number: checkpoint.number,
             seal: state.certified.summary.seal,
             stored_seal_root: None,
+            backlog: VecDeque::new(),
+            wait: None,
+            pending_import: None,
             interval: CheckpointInterval::new(checkpoint.number + 1, checkpoint.timestamp),
         });
         execution.report_bank_keys(actions);
@@ -131,38 +131,6 @@ impl ExecutionStage {
         actions.push(Message::Resume(state).address_to(StageId::Checkpoint));
         self.report_stored_seal(&certified, actions);
         self.follow_committee(actions);
-    }
-
-    fn handle_block(
-        &mut self,
-        generation: u64,
-        block: &CommittedBlock,
-        actions: &mut Vec<StateAction>,
-    ) -> Result<(), StateError> {
-        let Some(execution) = get_current(&mut self.loaded, generation) else {
-            return Ok(());
-        };
-        match execution.execute_block(&self.context, block, actions) {
-            Ok(()) => {}
-            Err(
-                BlockError::IdIndex(BuildError::Io(error))
-                | BlockError::IdImport(BuildError::Io(error)),
-            ) => return Err(error.into()),
-            Err(error) => {
-                tracing::error!(%error, "execution stops until the state is reloaded");
-                // No earlier state has the files of an import.
-                let is_import = matches!(error, BlockError::IdImport(_));
-                self.discard_state(
-                    if is_import {
-                        block.block.height
-                    } else {
-                        Height(0)
-                    },
-                    actions,
-                );
-            }
-        }
-        Ok(())
     }
 
     /// Hands the tables and the index to recovery, to be advanced by state transfer.
@@ -226,6 +194,7 @@ fn get_current(loaded: &mut Option<Execution>, generation: u64) -> Option<&mut E
 }
 
 impl Execution {
+    /// After an error from a read, nothing has changed.
     fn execute_block(
         &mut self,
         context: &ExecutionContext,
@@ -241,8 +210,6 @@ impl Execution {
         let Some(block_context) = block_context else {
             // The block only yields checkpoints, of which any can prove the seal.
             self.height = block.height;
-            self.advance_interval(context, committed, actions);
-            self.report_height(actions);
             return Ok(());
         };
         let requests = list_request_contents(&committed.requests, committed.replier);
@@ -296,12 +263,32 @@ impl Execution {
             actions.push(Message::Queries(block.view, page_jobs).address_to(StageId::Query));
         }
         if let Some(import) = output.id_import {
-            self.expired_ids
-                .import_index(context, import)
-                .map_err(BlockError::IdImport)?;
+            let request = ImportRequest {
+                generation: self.generation,
+                height: self.height,
+                import,
+            };
+            self.pending_import = Some(import);
+            actions.push(Message::LoadImport(request).address_to(StageId::Recovery));
         }
+        Ok(())
+    }
+
+    /// Brings the id index up to the executed block, and counts that toward a checkpoint. It can be repeated after an error.
+    fn finish_block(
+        &mut self,
+        context: &ExecutionContext,
+        committed: &CommittedBlock,
+        actions: &mut Vec<StateAction>,
+    ) -> Result<(), BlockError> {
+        if let Some(import) = self.pending_import
+            && !self.expired_ids.import_index(context, import)
+        {
+            return Err(BlockError::PendingImport);
+        }
+        self.pending_import = None;
         self.expired_ids
-            .follow_block(context, &self.executor, block.rules, actions)?;
+            .follow_block(context, &self.executor, committed.block.rules, actions)?;
         self.advance_interval(context, committed, actions);
         self.report_height(actions);
         Ok(())
@@ -362,7 +349,7 @@ impl Execution {
 
     fn report_height(&mut self, actions: &mut Vec<StateAction>) {
         let has_backlog = self.interval.number - self.synced_number > MAX_UNSYNCED_CHECKPOINTS;
-        if self.reported_height < self.height && !has_backlog {
+        if self.reported_height < self.height && !has_backlog && self.wait.is_none() {
             self.reported_height = self.height;
             actions.push(StateAction::Event(StateEvent::Executed {
                 generation: self.generation,
@@ -388,18 +375,16 @@ impl StateStage for ExecutionStage {
     fn handle_input(
         &mut self,
         input: StateInput,
-        _now: Now,
+        now: Now,
         actions: &mut Vec<StateAction>,
     ) -> Result<(), StateError> {
         match input {
             StateInput::Command(StateCommand::Execute { generation, block }) => {
-                let checkpoint_number = get_current(&mut self.loaded, generation)
-                    .map(|execution| execution.interval.number);
-                self.handle_block(generation, &block, actions)?;
-                let has_observers = !self.context.committee.read().get_observers().is_empty();
-                self.context
-                    .recent_blocks
-                    .record_block(block, checkpoint_number, has_observers);
+                match get_current(&mut self.loaded, generation) {
+                    Some(execution) => execution.backlog.push_back(block),
+                    None => backlog::record_block(&self.context, block, None),
+                }
+                self.execute_backlog(now.monotonic, actions)?;
             }
             StateInput::Command(StateCommand::Prefetch { block, requests }) => {
                 if let Some(execution) = &mut self.loaded {
@@ -424,6 +409,7 @@ impl StateStage for ExecutionStage {
             StateInput::Command(StateCommand::EnterEpoch(committee)) => {
                 self.enter_epoch(committee, actions)
             }
+            StateInput::Timer => self.execute_backlog(now.monotonic, actions)?,
             StateInput::Internal(message) => self.handle_message(*message.0, actions),
             _ => {}
         }
@@ -431,7 +417,7 @@ impl StateStage for ExecutionStage {
     }
 
     fn get_deadline(&self) -> Option<Duration> {
-        None
+        Some(self.loaded.as_ref()?.wait.as_ref()?.retry_at)
     }
 }
 

@@ -12,7 +12,7 @@ use heronfield_state_files::ids::BuildError;
 use crate::internal::Message;
 use crate::{StageId, StateAction, StateError, StateInput, StateStage};
 
-/// The time until a step is repeated, after one of its files was reported as damaged.
+/// The time until a step is repeated, after one of its files was unreadable.
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// See the module documentation.
@@ -61,6 +61,7 @@ impl StateStage for IdsStage {
                         actions.push(Message::Damaged(file).address_to(StageId::Recovery));
                         Some(now.monotonic + RETRY_DELAY)
                     }
+                    Err(BuildError::Unavailable(_)) => Some(now.monotonic + RETRY_DELAY),
                     Err(BuildError::Io(error)) => return Err(error.into()),
                 };
             }

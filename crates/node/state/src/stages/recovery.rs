@@ -113,6 +113,7 @@ impl RecoveryStage {
                 maintenance.set_matched(state);
             }
             Message::VerdictsChanged => {}
+            Message::LoadImport(request) => maintenance.start_import(&mut self.resources, request),
             Message::Damaged(file) => maintenance.add_damaged_file(file, actions),
             Message::SegmentRewritten(number) => maintenance.finish_rewrite(number, actions),
             Message::Suspend(suspension) => {

@@ -15,7 +15,7 @@ use heronfield_protocol::{Committee, Digest, Now, ReplicaIndex, encode_value};
 use heronfield_state_files::details::MAX_SPAN_BYTES;
 use heronfield_state_files::directory::StateFile;
 use heronfield_state_files::history::ReadError;
-use heronfield_state_files::ids::IdManifest;
+use heronfield_state_files::ids::{IdManifest, PartitionError};
 use heronfield_state_files::pacer::Pacer;
 
 use crate::context::ServerContext;
@@ -192,8 +192,9 @@ impl ServerStage {
             TransferRequest::ImageChunk(image, index) => {
                 let layout = context.get_image(image);
                 let layout = layout.filter(|layout| (index as usize) < layout.get_chunk_count());
-                let chunk =
-                    layout.map(|layout| layout.read_chunk(&context.store.directory, index as _));
+                let chunk = layout.and_then(|layout| {
+                    layout.read_chunk(&context.store.directory, index as _).ok()
+                });
                 let damaged_file = StateFile::Image(image.record_count);
                 return chunk.map(|chunk| chunk.ok_or(damaged_file)).transpose();
             }
@@ -210,7 +211,7 @@ impl ServerStage {
         };
         match history_result {
             Ok(payload) => Ok(Some(payload)),
-            Err(ReadError::Missing(_)) => Ok(None),
+            Err(ReadError::Missing(_) | ReadError::Unavailable(_)) => Ok(None),
             Err(ReadError::Damaged(number)) => Err(StateFile::Segment(number)),
         }
     }
@@ -247,8 +248,10 @@ impl ServerStage {
                         .reference
                         .get_page_count()
                         .min(start + ID_CHUNK_PAGE_COUNT);
-                let result = (!pages.is_empty()).then(|| partition.read_pages(pages));
-                result.transpose().or(Err(StateFile::IdPartition(name)))
+                match (!pages.is_empty()).then(|| partition.read_pages(pages)) {
+                    Some(Err(PartitionError::Damaged(_))) => Err(StateFile::IdPartition(name)),
+                    result => Ok(result.and_then(Result::ok)),
+                }
             }
         }
     }

@@ -4,15 +4,18 @@
 
 use std::cell::Cell;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use heronfield_admin::{ImportOptions, OfflineError, SplitState, StateInventory, StoredState};
 use heronfield_ledger::HashSeed;
 use heronfield_protocol::outcome::decode_outcomes;
 use heronfield_protocol::{GovernanceAction, IdImport, Parameters, ResultCode, RulesVersion};
+use heronfield_simulated_disk::ReadFault;
 use heronfield_state::{IdRequest, StateCounter};
-use heronfield_state_files::directory::Directory;
-use heronfield_state_files::ids::IdManifest;
+use heronfield_state_files::directory::{Directory, StateFile};
+use heronfield_state_files::history::{Geometry, HistoryStore, SegmentIndex};
+use heronfield_state_files::ids::{IdGeometry, IdIndex, IdManifest, IdStore};
 
 use crate::cluster::Cluster;
 use crate::damage::{Damage, damage_file, start_idle_cluster};
@@ -75,6 +78,77 @@ fn answer_no_id_from_a_damaged_page() {
             cluster.replicas[1].get_count(StateCounter::IdPartitionFetched) > 0,
             "{damage:?}"
         );
+    }
+}
+
+/// Returns how often replica `index` has loaded its state, if that is loaded.
+fn get_generation(cluster: &Cluster, index: usize) -> Option<u64> {
+    cluster.replicas[index]
+        .feed
+        .map(|(generation, _)| generation)
+}
+
+#[test]
+fn keep_the_loaded_state_while_each_damaged_partition_is_repaired() {
+    let mut cluster = start_idle_cluster(4);
+    let generation = get_generation(&cluster, 1);
+    for (path, length) in list_id_files(&cluster) {
+        damage_file(
+            &cluster.replicas[1].disk,
+            &path,
+            length,
+            Damage::FlipFirstBit,
+        );
+    }
+    assert_eq!(
+        resend_writes(&mut cluster, EXPIRED_COUNT),
+        [ResultCode::IdUsed; EXPIRED_COUNT]
+    );
+    assert!(cluster.replicas[1].get_count(StateCounter::Repaired) > 1);
+    assert_eq!(get_generation(&cluster, 1), generation);
+}
+
+#[test]
+fn reload_the_state_if_no_peer_repairs_a_partition_that_a_block_needs() {
+    let mut cluster = start_idle_cluster(4);
+    for (path, length) in list_id_files(&cluster) {
+        damage_file(&cluster.replicas[1].disk, &path, length, Damage::Remove);
+    }
+    let set_behavior = |cluster: &mut Cluster, behavior| {
+        for index in [0, 2, 3] {
+            cluster.replicas[index].behavior = behavior;
+        }
+    };
+    set_behavior(&mut cluster, Behavior::Refusing);
+    cluster.chain.append_redated_writes(EXPIRED_COUNT);
+    cluster.run_until(|cluster| cluster.replicas[1].feed.is_none());
+    set_behavior(&mut cluster, Behavior::Honest);
+    assert_eq!(
+        resend_writes(&mut cluster, EXPIRED_COUNT),
+        [ResultCode::IdUsed; EXPIRED_COUNT]
+    );
+}
+
+#[test]
+fn wait_for_a_transient_read_error_to_end() {
+    for prefix in ["ids-", "segment-0"] {
+        let mut cluster = start_idle_cluster(4);
+        let (generation, write_count) = (get_generation(&cluster, 1), cluster.chain.writes.len());
+        let set_fault = |cluster: &Cluster, fault| {
+            let replica = &cluster.replicas[1];
+            for (path, _) in replica.list_files(STATE_PATH, prefix) {
+                replica.disk.set_read_fault(&path, fault);
+            }
+        };
+        set_fault(&cluster, Some(ReadFault::Descriptors));
+        let digest = cluster.chain.append_redated_writes(write_count);
+        cluster.run_blocks(500);
+        assert!(!cluster.replicas[1].replies.contains_key(&digest));
+        set_fault(&cluster, None);
+        // The cluster compares the reply with that of replica 0.
+        cluster.run_until(|cluster| cluster.replicas[1].replies.contains_key(&digest));
+        assert_eq!(get_generation(&cluster, 1), generation);
+        assert_eq!(cluster.replicas[1].get_count(StateCounter::Repaired), 0);
     }
 }
 
@@ -271,6 +345,66 @@ fn catch_up_within_the_retention_without_fetching_the_index() {
 }
 
 #[test]
+fn keep_only_the_first_and_the_last_index_of_replayed_steps() {
+    let (cluster, segment_numbers) = (start_idle_cluster(4), 5..30);
+    let (disk, parameters) = (&cluster.replicas[1].disk, &cluster.genesis.parameters);
+    let (geometry, size) = (Geometry::new(parameters), parameters.segment_record_count);
+    let directory = Directory::new(disk.mount_file_system(), Path::new(ARCHIVE_PATH));
+    let history = HistoryStore::new(geometry, directory.clone());
+    for number in 0..segment_numbers.end {
+        let records = read_synced_file(disk, &directory.get_path(StateFile::Segment(number)));
+        history.publish_segment(
+            number,
+            Arc::new(SegmentIndex::scan_records(geometry, &records, size)),
+        );
+    }
+    let build_store = |end_segment| {
+        let store = IdStore::new(IdGeometry::new(parameters), directory.clone());
+        store.start_steps(0, None);
+        let index = store.build_index(&history, end_segment * size).unwrap();
+        store.remove_earlier_indexes(&index.manifest);
+        store.stop_steps();
+        (store, index)
+    };
+    let ((store, first), (_, last)) = (
+        build_store(segment_numbers.start),
+        build_store(segment_numbers.end),
+    );
+    while store.replay_step(&history, segment_numbers.end).unwrap() {}
+    let is_loaded = |index: &IdIndex| {
+        store
+            .find_index(index.manifest.end_segment, index.get_root().unwrap())
+            .is_some()
+            && index
+                .manifest
+                .iterate_partitions()
+                .all(|part| store.get_partition(part).is_some())
+    };
+    assert!(is_loaded(&first) && is_loaded(&last));
+    let partitions = first
+        .manifest
+        .iterate_partitions()
+        .chain(last.manifest.iterate_partitions());
+    let max_bytes: usize = partitions.map(|part| part.get_file_length()).sum();
+    assert!(store.count_unwritten_bytes() <= max_bytes);
+}
+
+#[test]
+fn fetch_the_index_instead_of_making_its_steps_when_space_is_short() {
+    let mut cluster = Cluster::start_replicas(4);
+    cluster.replicas[1].kill_process();
+    cluster.replicas[1].config.low_disk_bytes = u64::MAX;
+    cluster.start_replica(1);
+    cluster.run_blocks(300);
+    cluster.replicas[1].is_connected = false;
+    cluster.run_blocks(50);
+    cluster.replicas[1].is_connected = true;
+    cluster.run_blocks(1);
+    cluster.wait_until_caught_up(1);
+    assert!(cluster.replicas[1].get_count(StateCounter::IdPartitionFetched) > 0);
+}
+
+#[test]
 fn charge_the_state_volume_with_the_growth_of_the_index() {
     for (free_bytes, has_alarm) in [(1_000_000, true), (10_000_000, false)] {
         let mut cluster = Cluster::start_replicas(4);
@@ -330,6 +464,10 @@ fn index_the_records_that_expire_during_a_prefill() {
 
 /// Runs `archive index-ids` on the disk of replica `index`.
 fn index_expired_ids(cluster: &Cluster, index: usize, first_segment: Option<u64>) -> IdImport {
+    try_index_ids(cluster, open_replica_state(cluster, index), first_segment).unwrap()
+}
+
+fn open_replica_state(cluster: &Cluster, index: usize) -> StoredState {
     let state = StoredState::open_directory(
         &cluster.replicas[index].disk.mount_file_system(),
         &cluster.genesis,
@@ -337,6 +475,14 @@ fn index_expired_ids(cluster: &Cluster, index: usize, first_segment: Option<u64>
         Path::new(STATE_PATH),
         &[Path::new(ARCHIVE_PATH)],
     );
+    state.unwrap()
+}
+
+fn try_index_ids(
+    cluster: &Cluster,
+    state: StoredState,
+    first_segment: Option<u64>,
+) -> Result<IdImport, String> {
     let options = ImportOptions {
         first_segment,
         accepts_gap: false,
@@ -344,9 +490,104 @@ fn index_expired_ids(cluster: &Cluster, index: usize, first_segment: Option<u64>
     let start_progress = |_, _| indicatif::ProgressBar::hidden();
     let parameters = &cluster.genesis.parameters;
     state
-        .unwrap()
         .index_expired_ids(parameters, options, start_progress)
-        .unwrap()
+        .map_err(|error| format!("{error:#}"))
+}
+
+/// Returns an idle cluster whose ids have expired under earlier rules.
+fn start_upgraded_cluster() -> Cluster {
+    let mut cluster = Cluster::start_replicas(4);
+    cluster.chain.rules = RulesVersion::V3;
+    cluster.run_blocks(200);
+    cluster.chain.rules = RulesVersion::V4;
+    cluster.run_blocks(20);
+    cluster.has_load = false;
+    (0..4).for_each(|index| cluster.wait_until_caught_up(index));
+    cluster
+}
+
+#[test]
+fn leave_the_reserved_space_to_the_replica() {
+    const RESERVED_BYTES: u64 = 1_000_000;
+    let cluster = start_upgraded_cluster();
+    let replica = &cluster.replicas[1];
+    let open_reserved = || open_replica_state(&cluster, 1).with_reserved_bytes(RESERVED_BYTES);
+    let max_bytes = replica.disk.get_used_space() + 8000;
+    replica.disk.set_capacity(Some(max_bytes + RESERVED_BYTES));
+    let error = try_index_ids(&cluster, open_reserved(), None).unwrap_err();
+    assert!(error.contains("low_disk_bytes=1000000"), "{error}");
+    assert_eq!(replica.list_files(STATE_PATH, "ids-"), []);
+    let error = open_reserved()
+        .write_backup(Path::new("/backup"), |_, _| {})
+        .unwrap_err();
+    assert!(error.to_string().contains("low_disk_bytes"), "{error}");
+    assert!(replica.disk.get_used_space() <= max_bytes);
+}
+
+/// Replica 0 certifies the checkpoints, so none follows the import until it has the index.
+#[test]
+fn fetch_an_imported_index_from_its_only_holder_without_a_checkpoint() {
+    for is_denied in [false, true] {
+        let mut cluster = start_upgraded_cluster();
+        let import = index_expired_ids(&cluster, 3, None);
+        if is_denied {
+            index_expired_ids(&cluster, 0, None);
+            let replica = &cluster.replicas[0];
+            for (path, _) in replica.list_files(STATE_PATH, "ids-") {
+                replica
+                    .disk
+                    .set_read_fault(&path, Some(ReadFault::Permission));
+            }
+        }
+        cluster
+            .chain
+            .append_proposal(GovernanceAction::ImportIds(import));
+        assert_eq!(
+            resend_writes(&mut cluster, EXPIRED_COUNT),
+            [ResultCode::IdUsed; EXPIRED_COUNT]
+        );
+        cluster.has_load = true;
+        for index in 0..4 {
+            cluster.wait_until_caught_up(index);
+            assert_eq!(get_generation(&cluster, index), Some(1));
+        }
+    }
+}
+
+#[test]
+fn execute_an_import_again_until_an_operator_has_built_its_index() {
+    let mut cluster = start_upgraded_cluster();
+    let snapshot = cluster.replicas[3].disk.take_snapshot();
+    let import = index_expired_ids(&cluster, 3, None);
+    cluster.replicas[3].kill_process();
+    cluster.replicas[3].disk.restore_snapshot(&snapshot);
+    cluster
+        .chain
+        .append_proposal(GovernanceAction::ImportIds(import));
+    cluster.run_until(|cluster| get_generation(cluster, 1) == Some(2));
+    assert_eq!(index_expired_ids(&cluster, 2, None), import);
+    assert_eq!(
+        resend_writes(&mut cluster, EXPIRED_COUNT),
+        [ResultCode::IdUsed; EXPIRED_COUNT]
+    );
+}
+
+#[test]
+fn write_no_id_file_in_a_run_that_outlasts_the_import() {
+    let mut cluster = start_upgraded_cluster();
+    let (early_state, import) = (
+        open_replica_state(&cluster, 1),
+        index_expired_ids(&cluster, 0, None),
+    );
+    cluster
+        .chain
+        .append_proposal(GovernanceAction::ImportIds(import));
+    cluster.has_load = true;
+    cluster.run_blocks(200);
+    let files = cluster.replicas[1].list_files(STATE_PATH, "ids-");
+    let error = try_index_ids(&cluster, early_state, Some(0)).unwrap_err();
+    assert!(error.contains("no import is needed"), "{error}");
+    assert_eq!(cluster.replicas[1].list_files(STATE_PATH, "ids-"), files);
 }
 
 #[test]
@@ -502,4 +743,40 @@ fn keep_only_the_files_of_the_last_index_in_a_backup() {
             list_id_files(&cluster).len()
         );
     }
+}
+
+/// A running replica drops its images and its newest partitions long before a large index is copied or verified.
+#[test]
+fn read_the_short_lived_files_first_in_a_backup_and_an_audit() {
+    let mut cluster = start_idle_cluster(4);
+    cluster.replicas[1].kill_process();
+    let (replica, files) = (&cluster.replicas[1], list_id_files(&cluster));
+    let (snapshot, backup_path) = (replica.disk.take_snapshot(), Path::new("/backup"));
+    let state = open_replica_state(&cluster, 1);
+    damage_file(&replica.disk, &files[0].0, files[0].1, Damage::Remove);
+    state.write_backup(backup_path, |_, _| {}).unwrap_err();
+    assert_eq!(replica.list_files("/backup", "image-").len(), 1);
+    assert_eq!(replica.list_files("/backup", "ids-").len(), files.len() - 2);
+    let mut has_read_records = false;
+    assert!(
+        state
+            .audit_history(None, HashSeed([1; 16]), |_, _| has_read_records = true)
+            .is_err()
+    );
+    assert!(has_read_records);
+
+    replica.disk.restore_snapshot(&snapshot);
+    let state = open_replica_state(&cluster, 1);
+    state.write_backup(backup_path, |_, _| {}).unwrap();
+    let (path, _) = replica.list_files("/backup", "ids-").remove(0);
+    // This damage follows the copy of the segments.
+    let damage_copy = |count, total_count| {
+        if count == total_count {
+            replica.disk.flip_bit(&path, 0);
+        }
+    };
+    state.write_backup(backup_path, damage_copy).unwrap();
+    open_state(&cluster, "/backup", &[])
+        .verify_loadable()
+        .unwrap();
 }

@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
-use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use heronfield_archive::ArchiveInventory;
+use heronfield_files::transfer_file;
 use heronfield_protocol::ReplicaIndex;
 use heronfield_storage::{FileSystem, OsFileSystem};
 
@@ -250,7 +250,7 @@ impl Export<'_> {
     fn prune_segment(&mut self, number: u64) -> Result<()> {
         // The store may have been unmounted during this pass.
         self.identity.verify_store(self.store)?;
-        record_pruned_segments(&mut self.inventory, self.files, &[number])?;
+        record_pruned_segments(&mut self.inventory, &[number])?;
         self.archive.remove_object(&format_segment_name(number))?;
         self.archive.remove_object(&format_index_name(number))?;
         DirectoryStore(self.files.get_state_path()).remove_object(&format_details_name(number))?;
@@ -264,7 +264,7 @@ impl Export<'_> {
         self.verified.write_list();
         match exported_gaps {
             [] => Ok(()),
-            numbers => record_pruned_segments(&mut self.inventory, self.files, numbers),
+            numbers => record_pruned_segments(&mut self.inventory, numbers),
         }
     }
 }
@@ -281,32 +281,20 @@ pub(super) fn update_inventory(
         expired_count,
     )?;
     if inventory.forget_present_segments() {
-        record_pruned_segments(&mut inventory, files, &[])?;
+        record_pruned_segments(&mut inventory, &[])?;
     }
     Ok(inventory)
 }
 
-fn record_pruned_segments(
-    inventory: &mut ArchiveInventory,
-    files: &ReplicaFiles,
-    numbers: &[u64],
-) -> Result<()> {
+fn record_pruned_segments(inventory: &mut ArchiveInventory, numbers: &[u64]) -> Result<()> {
+    inventory.keep_list_version()?;
     match inventory.record_pruned_segments(numbers) {
         // Pruning is the remedy for a full disk. A later call or export records `numbers`.
         Err(error) if error.cause.kind() == ErrorKind::StorageFull => return Ok(()),
         result => result?,
     }
-    // The replica must be able to read the list that root has written.
-    let (path, owner_id) = (
-        inventory.get_pruned_list_path(),
-        files.get_state_path().metadata()?.uid(),
-    );
-    lchown(&path, Some(owner_id), None).with_context(|| {
-        format!(
-            "cannot give {} to user {owner_id}; run the export as that user",
-            path.display()
-        )
-    })
+    let path = inventory.get_pruned_list_path();
+    transfer_file(&path).with_context(|| path.display().to_string())
 }
 
 /// Marks `store` as this cluster's. Another cluster's segments have the same names, and an export

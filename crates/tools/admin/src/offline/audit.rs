@@ -43,7 +43,7 @@ impl StoredState {
         self.archives
             .iter()
             .try_for_each(Directory::check_format_versions)?;
-        self.verify_id_index()?;
+        let id_manifest = self.read_id_manifest()?;
         self.verify_images()?;
         let listings = self.archives.iter().map(list_existing_files);
         let listings = listings.collect::<Result<Vec<_>, _>>()?;
@@ -75,6 +75,7 @@ impl StoredState {
                 }
             }
         }
+        self.verify_id_index(id_manifest)?;
         let (actual, summary) = (
             report
                 .tables

@@ -27,7 +27,8 @@ impl StoredState {
         path: &Path,
         report_progress: impl FnMut(u64, u64),
     ) -> Result<(), OfflineError> {
-        let destination = Directory::new(Arc::clone(&self.directory.file_system), path);
+        let destination = Directory::new(Arc::clone(&self.directory.file_system), path)
+            .with_reserved_bytes(self.reserved_bytes);
         let earlier = self.prepare_destination(&destination)?;
         // Its open segment is removed even if it has expired, and a view reset may have dropped it.
         if let Some(earlier) = &earlier
@@ -127,16 +128,18 @@ impl StoredState {
         mut report_progress: impl FnMut(u64, u64),
     ) -> Result<(StateFile, usize), OfflineError> {
         let mut missing_count = 0;
-        if let Some(manifest) = id_manifest {
-            self.copy_id_index(manifest, destination)?;
-        }
+        // What a running replica drops first is copied first, and what needs no source comes last.
         let image_file = self.copy_image(destination)?;
+        let copy_new = |manifest| self.copy_new_partitions(manifest, destination);
+        let unverified_partitions = id_manifest.map(copy_new).transpose()?.unwrap_or_default();
         let numbers = self.get_first_stored_segment()..self.get_segment_count();
         for number in numbers.clone() {
             let segment = self.copy_segment(number, destination)?;
             missing_count += self.copy_details(number, &segment.bytes, destination)?;
             report_progress(number + 1 - numbers.start, numbers.end - numbers.start);
         }
+        self.repair_partitions(&unverified_partitions, destination)?;
+        id_manifest.map_or(Ok(()), |manifest| manifest.write_file(destination))?;
         destination.sync_entries()?;
         self.write_checkpoint(destination)?;
         Ok((image_file, missing_count))
@@ -188,6 +191,7 @@ impl StoredState {
                 intact_file.sync_data()?;
                 return Ok(name);
             }
+            destination.check_free_space(layout.get_file_length() as u64)?;
             let mut partial = PartialImage::create_file(destination, layout)?;
             for index in 0..partial.layout.get_chunk_count() {
                 let bytes = self

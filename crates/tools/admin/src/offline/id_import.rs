@@ -4,19 +4,27 @@
 //! the same segments get the same root. Its files go into the state directory, where no replica reads or removes
 //! them before the import. A later run continues from them, so the long one can precede the upgrade.
 
+use std::io::ErrorKind;
+
 use anyhow::{Context, Result, bail, ensure};
 use heronfield_protocol::record::{RecordHeader, take_record};
 use heronfield_protocol::{IdImport, Parameters, Timestamp};
+use heronfield_state_files::certified::read_certified_state;
 use heronfield_state_files::directory::StateFile;
 use heronfield_state_files::history::Segment;
-use heronfield_state_files::ids::{BuildError, IdGeometry, IdIndex, IdManifest, SegmentIds};
+use heronfield_state_files::ids::{
+    BuildError, IdGeometry, IdIndex, IdManifest, PartitionError, SegmentIds,
+};
 use indicatif::ProgressBar;
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 
 use super::StoredState;
+use super::ids::list_damaged_partitions;
 
 /// This many segments are read at once, and their steps are written together.
 const BATCH_SEGMENT_COUNT: u64 = 16;
+
+const NO_IMPORT_MESSAGE: &str = "no import is needed: the id index covers every expired record";
 
 /// The choices of [`StoredState::index_expired_ids`].
 #[derive(Clone, Copy, Debug)]
@@ -41,7 +49,7 @@ impl StoredState {
             .get_segment_number(summary.first_retained_index);
         ensure!(
             end_segment > 0 && summary.ids_root.is_none(),
-            "no import is needed: the id index covers every expired record"
+            NO_IMPORT_MESSAGE
         );
         let first_segment = match options.first_segment {
             Some(number) if number > end_segment => {
@@ -67,6 +75,7 @@ impl StoredState {
             "Indexing segments",
             end_segment - index.manifest.end_segment,
         );
+        let first_start = index.manifest.end_segment;
         // A complete index is not written again, because the replica may be importing it.
         while !is_stored || index.manifest.end_segment < end_segment {
             let start = index.manifest.end_segment;
@@ -74,12 +83,29 @@ impl StoredState {
             let segments = numbers
                 .into_par_iter()
                 .map(|number| self.read_segment_ids(number));
-            for segment in segments.collect::<Result<Vec<_>>>()? {
-                index = index.add_segment(&self.directory, &segment).context(
-                    "delete the ids-* files of the state directory, and run the command again",
-                )?;
-                progress.inc(1);
+            let segments = segments.collect::<Result<Vec<_>>>()?;
+            if start == first_start {
+                let batch_bytes: u64 = segments.iter().map(SegmentIds::estimate_file_bytes).sum();
+                let segment_bytes = batch_bytes / segments.len().max(1) as u64;
+                self.directory
+                    .check_free_space(segment_bytes * (end_segment - start))?;
             }
+            let result = segments.iter().try_fold(index, |index, segment| {
+                progress.inc(1);
+                index.add_segment(&self.directory, segment)
+            });
+            // After the import, the files are the replica's, which removes those that it merges.
+            let current = read_certified_state(&self.directory, &self.committee, &self.opening)?;
+            ensure!(
+                current.is_none_or(|state| state.summary.ids_root.is_none()),
+                NO_IMPORT_MESSAGE
+            );
+            index = match result {
+                Err(error @ PartitionError::Damaged(_)) => {
+                    bail!("{error}; delete that one file, and run the command again")
+                }
+                result => result?,
+            };
             self.store_import(&index)?;
             is_stored = true;
         }
@@ -92,10 +118,12 @@ impl StoredState {
         })
     }
 
-    /// Fails unless the state directory has the index of `import`, which the replica needs in order to execute it.
+    /// Fails unless the state directory has every page of the index of `import`.
     pub fn check_import(&self, import: IdImport) -> Result<()> {
         let manifest = IdManifest::read_file(&self.directory, import.end_segment, import.root)?;
-        let segments = manifest.map(|manifest| manifest.first_segment..manifest.end_segment);
+        let segments = manifest
+            .as_ref()
+            .map(|manifest| manifest.first_segment..manifest.end_segment);
         ensure!(
             segments == Some(import.first_segment..import.end_segment),
             "{} lacks the index with root={} and end_segment={}; run `archive index-ids --first-segment {}` \
@@ -105,6 +133,28 @@ impl StoredState {
             import.end_segment,
             import.first_segment
         );
+        let partitions = manifest.iter().flat_map(IdManifest::iterate_partitions);
+        if let Some(partition) = list_damaged_partitions(&self.directory, partitions)?.first() {
+            bail!(
+                "{} is missing or damaged; delete it, and run `archive index-ids --first-segment {}`",
+                self.directory.get_path(partition.get_file()).display(),
+                import.first_segment
+            );
+        }
+        Ok(())
+    }
+
+    /// Gives the files of the index to the replica's user, or fails. Release 0.4 may have left them to root.
+    pub fn transfer_import_files(&self) -> Result<()> {
+        for file in self.directory.list_files()? {
+            if matches!(file, StateFile::IdManifest(_) | StateFile::IdPartition(_)) {
+                let path = self.directory.get_path(file);
+                match heronfield_files::transfer_file(&path) {
+                    Err(error) if error.kind() == ErrorKind::NotFound => {}
+                    result => result.with_context(|| path.display().to_string())?,
+                }
+            }
+        }
         Ok(())
     }
 

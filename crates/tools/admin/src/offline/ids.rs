@@ -119,8 +119,8 @@ impl StoredState {
     }
 
     /// Verifies every page of the id index, except in files that a running replica has meanwhile merged.
-    pub(super) fn verify_id_index(&self) -> Result<(), OfflineError> {
-        let manifest = self.read_id_manifest()?;
+    /// That takes longer than an image or the file of `manifest` lives, so it comes last.
+    pub(super) fn verify_id_index(&self, manifest: Option<IdManifest>) -> Result<(), OfflineError> {
         let damaged = list_damaged_partitions(
             &self.directory,
             manifest.iter().flat_map(IdManifest::iterate_partitions),
@@ -143,27 +143,54 @@ impl StoredState {
             .map_or(Ok(()), |file| Err(self.report_bad_file(file)))
     }
 
-    /// Copies the files of the id index that `destination` lacks, those first that a running replica drops first.
-    pub(super) fn copy_id_index(
+    /// Copies the partitions of which `destination` has no file, those first that a running replica drops first,
+    /// and returns the others. It fails only at the end for one that the source lacks, so that each attempt leaves less to the next.
+    pub(super) fn copy_new_partitions(
         &self,
         manifest: &IdManifest,
         destination: &Directory,
-    ) -> Result<(), OfflineError> {
-        for partition in manifest.iterate_partitions() {
-            let file = partition.get_file();
-            match partition
-                .read_intact_file(destination)?
-                .and(destination.open_file(file)?)
-            {
-                // Another program may have left it unsynced.
-                Some(intact_file) => intact_file.sync_data()?,
-                None => {
-                    let contents = partition.read_intact_file(&self.directory)?;
-                    destination
-                        .replace_file(file, &contents.ok_or_else(|| self.report_bad_file(file))?)?;
-                }
+    ) -> Result<Vec<PartitionRef>, OfflineError> {
+        let files = BTreeSet::from_iter(destination.list_files()?);
+        let (present, absent): (Vec<_>, Vec<_>) = manifest
+            .iterate_partitions()
+            .partition(|partition| files.contains(&partition.get_file()));
+        let mut result = Ok(present);
+        for partition in absent {
+            match self.copy_partition(partition, destination) {
+                Err(error @ OfflineError::BadFile(_)) => result = result.and(Err(error)),
+                other => other?,
             }
         }
-        Ok(manifest.write_file(destination)?)
+        result
+    }
+
+    /// Verifies and syncs `partitions` in `destination`, and replaces the damaged ones.
+    pub(super) fn repair_partitions(
+        &self,
+        partitions: &[PartitionRef],
+        destination: &Directory,
+    ) -> Result<(), OfflineError> {
+        for partition in list_damaged_partitions(destination, partitions.iter())? {
+            self.copy_partition(partition, destination)?;
+        }
+        // Another program may have left them unsynced.
+        partitions.iter().try_for_each(|partition| {
+            let file = destination.open_file(partition.get_file())?;
+            let path = || destination.get_path(partition.get_file());
+            Ok(file
+                .ok_or_else(|| OfflineError::BadFile(path()))?
+                .sync_data()?)
+        })
+    }
+
+    fn copy_partition(
+        &self,
+        partition: PartitionRef,
+        destination: &Directory,
+    ) -> Result<(), OfflineError> {
+        let file = partition.get_file();
+        let contents = partition.read_intact_file(&self.directory)?;
+        destination.replace_file(file, &contents.ok_or_else(|| self.report_bad_file(file))?)?;
+        Ok(())
     }
 }

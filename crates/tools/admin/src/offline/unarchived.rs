@@ -157,5 +157,6 @@ impl StoredState {
 
     fn build_directory(&self, path: &Path) -> Directory {
         Directory::new(Arc::clone(&self.directory.file_system), path)
+            .with_reserved_bytes(self.reserved_bytes)
     }
 }

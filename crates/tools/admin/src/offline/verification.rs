@@ -12,7 +12,7 @@ impl StoredState {
     /// Verifies what a replica needs to load this state without a peer: the id index, one image and every
     /// retained segment, all in the state directory.
     pub fn verify_loadable(&self) -> Result<(), OfflineError> {
-        self.verify_id_index()?;
+        let id_manifest = self.read_id_manifest()?;
         if !self.has_loadable_image()? {
             let newer = self.get_summary().images[0];
             return Err(self.report_bad_file(StateFile::Image(newer.record_count)));
@@ -25,7 +25,8 @@ impl StoredState {
                 .matches_target(target)
                 .then_some(())
                 .ok_or_else(|| self.report_bad_file(StateFile::Segment(number)))
-        })
+        })?;
+        self.verify_id_index(id_manifest)
     }
 
     /// Verifies each image of the checkpoint that has a file. At least one must have.

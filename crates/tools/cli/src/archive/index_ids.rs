@@ -10,6 +10,7 @@ use heronfield_console::progress::start_item_progress;
 use heronfield_replica::{ArchivePolicy, ReplicaConfig};
 use serde_json::json;
 
+use super::get_low_disk_bytes;
 use crate::replica::locate_replica_files;
 
 /// The arguments of `archive index-ids`.
@@ -27,9 +28,9 @@ pub struct IndexIdsArguments {
 }
 
 pub(super) fn run_index_ids(arguments: &IndexIdsArguments, output: &Output) -> Result<()> {
+    let config = ReplicaConfig::read_file(&arguments.config)?;
     ensure!(
-        !arguments.accept_gap
-            || ReplicaConfig::read_file(&arguments.config)?.archive == ArchivePolicy::Discard,
+        !arguments.accept_gap || config.archive == ArchivePolicy::Discard,
         "--accept-gap is only for a replica with archive = \"discard\""
     );
     let files = locate_replica_files(&arguments.config)?;
@@ -38,9 +39,13 @@ pub(super) fn run_index_ids(arguments: &IndexIdsArguments, output: &Output) -> R
         first_segment: arguments.first_segment,
         accepts_gap: arguments.accept_gap,
     };
-    let state = files.read_archive_state()?;
+    let state = files
+        .read_archive_state()?
+        .with_reserved_bytes(get_low_disk_bytes(&config));
+    state.transfer_import_files()?;
     let import =
         state.index_expired_ids(&files.genesis.parameters, options, start_item_progress)?;
+    state.transfer_import_files()?;
     output.print_fields(&json!({
         "first_segment": import.first_segment,
         "end_segment": import.end_segment,

@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::Result;
 use bytesize::ByteSize;
 use clap::{Args, Subcommand};
+use heronfield_admin::OfflineError;
 use heronfield_admin::archive::{
     ExportOptions, StoreLocation, StoreSource, Summary, export_segments, fetch_segments,
     lock_archive,
@@ -93,7 +94,7 @@ pub struct ExportArguments {
     /// Delete the oldest local segments beyond this size, each after reading its copy back
     #[arg(long, value_name = "SIZE")]
     prune_above: Option<ByteSize>,
-    /// Export again at this interval until interrupted, and log errors instead of exiting
+    /// Export again at this interval until interrupted, and log errors; exit if the replica needs a later release
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     follow: Option<Duration>,
 }
@@ -132,16 +133,19 @@ fn print_summary(summary: &Summary, source: &str, output: &Output) -> Result<()>
     summary.check_success(source)
 }
 
+/// Returns the free space that a command leaves on a volume of the replica with `config`.
+pub(crate) fn get_low_disk_bytes(config: &ReplicaConfig) -> u64 {
+    let low_disk_bytes = config.state.low_disk_bytes;
+    low_disk_bytes.unwrap_or(StateConfig::DEFAULT_LOW_DISK_BYTES)
+}
+
 fn run_fetch(arguments: &FetchArguments, output: &Output) -> Result<()> {
     let files = locate_replica_files(&arguments.config)?;
     let _lock = lock_archive(&files)?;
     let state = files.read_archive_state()?;
     let numbers = arguments.from_segment..state.count_expired_segments();
     let config = ReplicaConfig::read_file(&arguments.config)?;
-    let low_disk_bytes = config
-        .state
-        .low_disk_bytes
-        .unwrap_or(StateConfig::DEFAULT_LOW_DISK_BYTES);
+    let low_disk_bytes = get_low_disk_bytes(&config);
     let Some(options) = &arguments.store else {
         let mut peers = PeerSources::connect_peers(&config, &files.genesis, &files.committee)?;
         let summary = fetch_segments(
@@ -187,6 +191,13 @@ fn run_export(arguments: &ExportArguments, output: &Output) -> Result<()> {
             return result;
         };
         if let Err(error) = result {
+            // The service manager then starts the program that the upgrade has installed.
+            if error
+                .downcast_ref()
+                .is_some_and(OfflineError::needs_other_release)
+            {
+                return Err(error);
+            }
             tracing::error!("{error:#}");
         }
         std::thread::sleep(interval);

@@ -12,6 +12,7 @@ use std::collections::VecDeque;
 
 use heronfield_protocol::{Digest, StateSummary};
 use heronfield_state_files::bulk_io::IoSize;
+use heronfield_state_files::directory::StateFile;
 use heronfield_state_files::ids::{BuildError, IdManifest, Partition, PartitionRef};
 use heronfield_storage::IoError;
 
@@ -40,6 +41,8 @@ pub struct IdLoad {
     unopened: VecDeque<PartitionRef>,
     /// The partitions whose downloads have not started.
     missing: VecDeque<PartitionRef>,
+    /// Set when free space is short: only the manifest tells which files can be removed.
+    pub skips_steps: bool,
     /// Whether the index is published, or the target has none.
     pub is_complete: bool,
 }
@@ -52,12 +55,15 @@ impl IdLoad {
             .store
             .ids
             .get_end_segment(summary.first_retained_index);
-        resources
-            .downloads
-            .retain_id_partitions(|_| summary.ids_root.is_some());
+        Self::from_root(resources, end_segment, summary.ids_root)
+    }
+
+    /// Starts on the index with `end_segment` and `root`.
+    pub fn from_root(resources: &mut Resources, end_segment: u64, root: Option<Digest>) -> Self {
+        resources.downloads.retain_id_partitions(|_| root.is_some());
         Self {
-            step_target: summary.ids_root.map(|root| (end_segment, root)),
-            is_complete: summary.ids_root.is_none(),
+            step_target: root.map(|root| (end_segment, root)),
+            is_complete: root.is_none(),
             ..Self::default()
         }
     }
@@ -75,7 +81,10 @@ impl IdLoad {
         );
         let step_count = STEP_RECORD_COUNT.div_ceil(size);
         match (0..step_count)
-            .map(|_| store.ids.replay_step(&store.history, end_segment))
+            .map(|_| match self.skips_steps {
+                true => Ok(false),
+                false => store.ids.replay_step(&store.history, end_segment),
+            })
             .find(|result| !matches!(result, Ok(true)))
         {
             None => return Ok(()),
@@ -85,6 +94,12 @@ impl IdLoad {
         }
         let manifest = match store.ids.find_index(end_segment, root) {
             Some(index) => Some(index.manifest.clone()),
+            None if store
+                .directory
+                .is_denied(StateFile::IdManifest(end_segment)) =>
+            {
+                None
+            }
             None => IdManifest::read_file(&store.directory, end_segment, root)?,
         };
         match manifest {
@@ -118,8 +133,10 @@ impl IdLoad {
     }
 
     /// Returns the size of the partitions that no intact file holds, as far as that is known.
-    pub fn count_missing_bytes(&self) -> u64 {
-        sum_lengths(self.missing.iter())
+    pub fn count_missing_bytes(&self, resources: &Resources) -> u64 {
+        let downloads = resources.downloads.ids.iterate_partitions();
+        sum_lengths(self.missing.iter().chain(downloads))
+            + resources.context.store.ids.count_unwritten_bytes() as u64
     }
 
     /// Returns the size of the partitions that are loaded and that of all, or `None` until the manifest is known.
@@ -166,9 +183,10 @@ impl IdLoad {
         }
         let open_file = |reference| (reference, Partition::open_file(&directory, reference));
         for (reference, result) in context.map_all(opened, open_file) {
-            match result? {
-                Some(partition) => ids.publish_partition(partition),
-                None => self.missing.push_back(reference),
+            match result {
+                Ok(Some(partition)) => ids.publish_partition(partition),
+                Err(error) if !directory.is_denied(reference.get_file()) => return Err(error),
+                _ => self.missing.push_back(reference),
             }
         }
         while let (count, byte_count) = downloads.ids.measure_partitions()

@@ -24,11 +24,7 @@ impl StateBuilder {
         now: Duration,
         actions: &mut Vec<StateAction>,
     ) -> Result<bool, StateError> {
-        let directory = &resources.context.store.directory;
-        if now < self.next_release
-            || directory.file_system.get_free_space(&directory.path)?
-                >= self.get_required_space(resources)
-        {
+        if now < self.next_release || !self.is_space_short(resources)? {
             return Ok(false);
         }
         if self.remove_dropped_files(resources)? || self.remove_dropped_id_files(resources)? {
@@ -58,6 +54,12 @@ impl StateBuilder {
         }
         self.is_release_blocked &= removed_count == 0;
         Ok(removed_count > 0)
+    }
+
+    pub(super) fn is_space_short(&self, resources: &Resources) -> Result<bool, IoError> {
+        let directory = &resources.context.store.directory;
+        let free_bytes = directory.file_system.get_free_space(&directory.path)?;
+        Ok(free_bytes < self.get_required_space(resources))
     }
 
     /// Removes the files beyond the target of a state that a view reset has withdrawn, and returns
@@ -111,7 +113,9 @@ impl StateBuilder {
                 .directory
                 .file_system
                 .get_free_space(&store.directory.path)?;
-            match files.iter().all(is_later) || free_bytes >= self.id_load.count_missing_bytes() {
+            match files.iter().all(is_later)
+                || free_bytes >= self.id_load.count_missing_bytes(resources)
+            {
                 true => files.retain(is_later),
                 false => resources.invalidate_stored_state()?,
             }
@@ -138,7 +142,7 @@ impl StateBuilder {
             Some(true) => return Ok(true),
             Some(false) => {}
         }
-        // Only the images free space, so they must be both necessary and sufficient.
+        // Only the images and the earlier id index free space, so they must be both necessary and sufficient.
         let directory = &context.store.directory;
         let (mut freed_bytes, mut max_image_bytes) = (0, 0);
         for &file in files {
@@ -154,10 +158,17 @@ impl StateBuilder {
                 };
             }
         }
+        if let Some(manifest) = &self.id_load.manifest {
+            for file in directory.list_files()? {
+                if manifest.has_dropped_file(file) {
+                    freed_bytes += directory.get_file_length(file)?;
+                }
+            }
+        }
         let (completed_count, record_count) = self.count_records(context);
         let history_bytes = (record_count - completed_count) * get_mean_record_size(summary);
         let missing_bytes = history_bytes
-            + self.id_load.count_missing_bytes()
+            + self.id_load.count_missing_bytes(resources)
             + if context.has_any_image(&summary.images) {
                 0
             } else {

@@ -103,6 +103,7 @@ impl SplitState {
                 certified,
                 sealed_roots: self.sealed_roots.clone(),
                 reported_id_manifest: self.id_manifest.clone(),
+                reserved_bytes: 0,
                 is_removed: false,
             },
         )

@@ -7,7 +7,7 @@ use heronfield_protocol::{AccountId, Operation, Timestamp};
 use serde_json::Value;
 
 use super::network::{CHECKPOINT_OPERATION_COUNT, assert_balances, copy_network};
-use crate::support::{CommandResult, TestCluster, wait_until};
+use crate::support::{CommandResult, TestCluster, list_entries, wait_until};
 
 /// Replica 3 runs no command, so it fetches the index from the others.
 const APPROVER_COUNT: usize = 3;
@@ -164,4 +164,47 @@ fn import_no_archive_with_a_gap_unless_a_test_network_discards_it() {
         "transfer --from 1 --to 2 --amount 1 --id {id} --created-at {now} --config bank-1/bank.toml"
     );
     cluster.run_command(&transfer).expect_success();
+}
+
+#[test]
+fn approve_only_a_whole_index_or_offline() {
+    let (cluster, _) = copy_network("format-3-network");
+    let import = index_ids(&cluster, 0, "").expect_success();
+    propose_import(&cluster, "import", &import);
+    let mut paths = list_entries(&cluster.directory.get_data_directory(0).join("state"));
+    paths.retain(|path| path.to_str().unwrap().contains("/ids-"));
+    let path = paths
+        .iter()
+        .find(|path| path.to_str().unwrap().ends_with(".l1.v1"))
+        .unwrap();
+    fs::remove_file(path).unwrap();
+    approve_import(&cluster, "import", 0).expect_failure("is missing or damaged");
+    assert_eq!(index_ids(&cluster, 0, "").expect_success(), import);
+    approve_import(&cluster, "import", 0).expect_success();
+
+    fs::remove_file(cluster.directory.get_replica_config_path(1)).unwrap();
+    approve_import(&cluster, "import", 1).expect_failure("pass --offline");
+    let approve = "governance approve import.json --config replica-1/operator.toml --output import-1.json --offline";
+    cluster.run_command(approve).expect_success();
+}
+
+#[test]
+fn keep_the_list_of_pruned_segments_readable_to_a_replica_of_format_3() {
+    let (mut cluster, _) = copy_network("format-3-network");
+    let list_path = cluster
+        .directory
+        .get_data_directory(0)
+        .join("state/pruned-segments");
+    let run_archive = |cluster: &TestCluster, arguments: &str| {
+        let command = format!("archive {arguments} --config replica-0/replica.toml");
+        cluster.run_command(&command).expect_success();
+        fs::read(&list_path).unwrap()[0]
+    };
+    run_archive(&cluster, "export store");
+    assert_eq!(run_archive(&cluster, "export store --prune-above 0"), 1);
+    assert_eq!(run_archive(&cluster, "fetch store --from-segment 5"), 1);
+    run_archive(&cluster, "fetch store");
+    cluster.restart_replicas(0..4);
+    import_ids(&cluster, "");
+    assert_eq!(run_archive(&cluster, "export store --prune-above 0"), 4);
 }

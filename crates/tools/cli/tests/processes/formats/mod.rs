@@ -10,7 +10,7 @@ use std::fs;
 use heronfield_storage::{OsFileSystem, replace_checksummed_file};
 use serde_json::json;
 
-use crate::support::run_command;
+use crate::support::{BackgroundCommand, run_command};
 use fixture::{AUDIT, Fixture, RUN_REPLICA, VERIFY_RECEIPT};
 
 const UNKNOWN_VERSION: u32 = 99;
@@ -86,6 +86,18 @@ fn refuse_unknown_version_in_binary_file() {
             .expect_failure("has format version 99, but this program supports 1");
         assert_eq!(fs::read(&path).unwrap(), contents, "name={name}");
     }
+}
+
+#[test]
+fn end_a_repeated_export_when_the_replica_has_a_later_format() {
+    let fixture = Fixture::copy_files();
+    let arguments = "archive export store --config replica.toml --follow 0.1";
+    let export = BackgroundCommand::start_program(fixture.get_root(), arguments);
+    let path = fixture.get_root().join("data/state/checkpoint");
+    replace_checksummed_file(&OsFileSystem, &path, UNKNOWN_VERSION, &()).unwrap();
+    export
+        .wait_for_exit()
+        .expect_failure("has format version 99");
 }
 
 #[test]

@@ -94,7 +94,7 @@ impl FirstUseClaim {
 }
 
 impl VotingRecord {
-    /// Returns the claim of the voter `replica`, if it is new in the record's epoch and the record is lost. The record
+    /// Returns the claim of the voter `replica`, if it is new in the record's epoch and the record is fenced. The record
     /// keeps the nonce of an interrupted claim, and otherwise takes `fresh_nonce`.
     pub fn start_claim(
         &mut self,
@@ -102,24 +102,36 @@ impl VotingRecord {
         replica: ReplicaIndex,
         fresh_nonce: u64,
     ) -> Option<FirstUseClaim> {
-        let nonce = match self.coverage {
-            _ if !committee.requires_first_use(replica) => return None,
-            Coverage::Lost => fresh_nonce,
-            Coverage::Claimed(nonce) => nonce,
-            _ => return None,
-        };
-        self.coverage = Coverage::Claimed(nonce);
-        Some(FirstUseClaim::new(committee, replica, nonce))
+        if !committee.requires_first_use(replica) {
+            return None;
+        }
+        if self.coverage == Coverage::Lost {
+            self.coverage = Coverage::Claimed(fresh_nonce);
+        }
+        Some(FirstUseClaim::new(
+            committee,
+            replica,
+            self.get_claimed_nonce()?,
+        ))
     }
 
-    /// Makes the record complete and returns `true`, if `claim` is granted and the record still has its nonce.
+    /// Makes the record complete and returns `true`, if `claim` is granted and the record still waits for it.
     pub fn accept_claim(&mut self, claim: &FirstUseClaim) -> bool {
-        let is_accepted = claim.is_granted()
-            && Some(self.coverage) == claim.expected.nonce.map(Coverage::Claimed);
+        let is_accepted = claim.is_granted() && self.get_claimed_nonce() == claim.expected.nonce;
         if is_accepted {
             self.coverage = Coverage::Complete;
         }
         is_accepted
+    }
+
+    /// Returns the nonce of the claim whose grant would let the key vote.
+    fn get_claimed_nonce(&self) -> Option<u64> {
+        match self.coverage {
+            Coverage::Claimed(nonce) | Coverage::ClaimedAboveFence(nonce, _) => {
+                self.is_fenced().then_some(nonce)
+            }
+            _ => None,
+        }
     }
 
     /// Stores `nonce` unless the new voter `replica` has one, and returns the stored one. Returns `None` if the record

@@ -22,6 +22,8 @@ pub(crate) enum Coverage {
     Claimed(u64),
     /// Like `Complete`, with the claims that the replica has witnessed. Only an epoch with rules 5 has this.
     Witnessed(WitnessedNonces),
+    /// Like `AboveFence`, and a late grant of the claim with this nonce would still lift the fence.
+    ClaimedAboveFence(u64, View),
 }
 
 /// The durable state of a [`crate::Signer`]. Every WAL append holds a whole copy.
@@ -130,6 +132,7 @@ impl VotingRecord {
     /// Returns whether the record covers every signature made in `view`.
     pub(crate) fn covers_view(&self, view: View) -> bool {
         match self.coverage {
+            Coverage::ClaimedAboveFence(_, fence) => view > fence,
             Coverage::Complete | Coverage::Witnessed(_) => true,
             Coverage::Lost | Coverage::Claimed(_) => false,
             Coverage::AboveFence(fence) => view > fence,

@@ -150,7 +150,10 @@ impl Signer {
         let fence = fence.max(self.record.get_view());
         self.is_handshake_complete = true;
         if self.record.is_lost() {
-            self.record.coverage = Coverage::AboveFence(fence);
+            self.record.coverage = match self.record.coverage {
+                Coverage::Claimed(nonce) => Coverage::ClaimedAboveFence(nonce, fence),
+                _ => Coverage::AboveFence(fence),
+            };
         } else if !self.record.is_fenced() {
             let record = &self.record;
             // A view reset may have dropped the block of an earlier vote.

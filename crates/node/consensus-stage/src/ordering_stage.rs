@@ -137,8 +137,12 @@ impl OrderingStage {
     /// Runs the timers, votes, commits, and appends the resulting work to `actions`.
     pub fn flush_actions(&mut self, now: Now, actions: &mut Vec<OrderingAction>) {
         self.announce_reset(actions);
-        self.first_uses.flush_messages(now.monotonic, actions);
-        if self.first_uses.get_unanswered_claim().is_none()
+        self.first_uses
+            .flush_messages(&self.consensus, now.monotonic, actions);
+        if self
+            .first_uses
+            .get_unanswered_claim(&self.consensus)
+            .is_none()
             && self
                 .handshake
                 .advance_handshake(&mut self.consensus, now.monotonic)
@@ -283,7 +287,6 @@ impl OrderingStage {
         let fence = self.consensus.compute_fence();
         tracing::info!(%fence, "completed the start-up handshake");
         self.consensus.complete_handshake(fence);
-        self.first_uses.end_claim();
         // A state that was ready has met the requirement of an earlier handshake and has executed
         // every block since. The next certificate that it can match may need this replica's votes.
         if !self

@@ -248,6 +248,9 @@ impl Simulation {
         }
         let max_delay = Duration::from_millis(random.draw_item(&[10, 500, 3_000]));
         self.schedule_action(random.draw_duration(max_delay), move |simulation| {
+            if simulation.has_unclaimed_voter() {
+                return simulation.schedule_epoch_changes(change_count, random);
+            }
             if simulation.settings.spare_count > 0 {
                 simulation.schedule_power_losses(&mut random);
                 if random.draw_bool(0.8) {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use heronfield_consensus_stage::OrderingInput;
+use heronfield_protocol::ReplicaStatus;
 use heronfield_workload::Random;
 
 use super::{NodeId, Simulation};
@@ -30,6 +31,22 @@ impl Simulation {
             let message = claim.get_message().clone();
             self.queue_ordering_input(witness, OrderingInput::Peer { sender, message });
         }
+    }
+
+    /// Returns whether the next epoch would begin before the first use of a key that does not count among the faults.
+    /// That key would then be lost, which is one more fault.
+    pub(super) fn has_unclaimed_voter(&self) -> bool {
+        let committee = self.get_newest_committee();
+        (0..self.list_spares().end).any(|machine| {
+            let index = self.machines[machine].find_index(committee);
+            let has_record = |status: ReplicaStatus| {
+                status.height.get_epoch() == committee.get_epoch()
+                    && !status.alarms.contains_key("voting_record_lost")
+            };
+            index.is_some_and(|index| committee.is_new_voter(index))
+                && !self.is_faulty(machine)
+                && !self.get_status(machine).is_some_and(has_record)
+        })
     }
 
     /// Often repeats the set-up of some of the newest epoch's new voters, before or after they first vote.

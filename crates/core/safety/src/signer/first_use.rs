@@ -16,10 +16,11 @@ impl Signer {
         Some(claim)
     }
 
-    /// See [`crate::VotingRecord::accept_claim`].
+    /// See [`crate::VotingRecord::accept_claim`]. The complete record needs a new handshake, which may reveal a rollback.
     pub fn accept_claim(&mut self, claim: &FirstUseClaim) -> bool {
         let is_accepted = self.record.accept_claim(claim);
         self.has_unsaved_changes |= is_accepted;
+        self.is_handshake_complete &= !is_accepted;
         is_accepted
     }
 

@@ -14,7 +14,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Debug)]
 pub(super) struct FirstUses {
-    /// This replica's claim, until its start-up handshake completes.
+    /// This replica's claim, until it is granted or the replica has passed a fence.
     claim: Option<FirstUseClaim>,
     /// When the claim is sent again. `None` until its nonce is durable.
     next_claim_at: Option<Duration>,
@@ -34,12 +34,9 @@ impl FirstUses {
     }
 
     /// Returns the claim for whose answers the start-up handshake must wait.
-    pub fn get_unanswered_claim(&self) -> Option<&FirstUseClaim> {
-        self.claim.as_ref().filter(|claim| !claim.is_answered())
-    }
-
-    pub fn end_claim(&mut self) {
-        self.claim = None;
+    pub fn get_unanswered_claim(&self, consensus: &Consensus) -> Option<&FirstUseClaim> {
+        let claim = self.claim.as_ref();
+        claim.filter(|claim| !claim.is_answered() && consensus.get_record().is_lost())
     }
 
     /// Forgets the answers that a detected loss of the record has discarded before their sync.
@@ -94,7 +91,13 @@ impl FirstUses {
         granted_claim.is_some()
     }
 
-    pub fn flush_messages(&mut self, now: Duration, actions: &mut Vec<OrderingAction>) {
+    pub fn flush_messages(
+        &mut self,
+        consensus: &Consensus,
+        now: Duration,
+        actions: &mut Vec<OrderingAction>,
+    ) {
+        self.claim.take_if(|_| !consensus.get_record().is_fenced());
         if let Some(claim) = &self.claim
             && self.next_claim_at.is_some_and(|due_at| now >= due_at)
         {

@@ -48,7 +48,7 @@ impl OrderingStage {
         let (fault_limit, quorum_size) = (committee.get_fault_limit(), committee.get_quorum_size());
         let lost_count = 1 + self.handshake.count_lost_records();
         let remedy = "commits resume only with the original disks or after a view reset (heronfield view-reset)";
-        if let Some(claim) = self.first_uses.get_unanswered_claim() {
+        if let Some(claim) = self.first_uses.get_unanswered_claim(&self.consensus) {
             let (answer_count, required_count) = claim.get_progress();
             format!(
                 "the consensus key is new in this epoch, and signs nothing until {required_count} voters of the previous \

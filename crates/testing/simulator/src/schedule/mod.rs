@@ -240,7 +240,7 @@ impl Simulation {
         other_faulty_count < self.settings.get_fault_limit() && !is_idle
     }
 
-    fn is_faulty(&self, machine_id: NodeId) -> bool {
+    pub(crate) fn is_faulty(&self, machine_id: NodeId) -> bool {
         let machine = &self.machines[machine_id];
         machine.is_byzantine
             || machine.clock_offset_us.unsigned_abs() > MAX_CLOCK_OFFSET_US

@@ -3,7 +3,9 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use heronfield_protocol::{Epoch, PeerMessage, SigningKey};
+use heronfield_consensus_stage::OrderingInput;
+use heronfield_protocol::status::Phase;
+use heronfield_protocol::{Epoch, PeerMessage, ReplicaIndex, SigningKey};
 use heronfield_simulator::{Crash, NodeId, Settings, Simulation};
 use heronfield_state::StageId;
 
@@ -140,4 +142,35 @@ fn commit_after_promoting_three_observers_that_have_lost_their_disks() {
     cluster.propose_growth();
     wait_for_ready_replicas(&mut cluster, &NEW_MACHINES);
     cluster.verify_promises();
+}
+
+/// Replica 3 answers with another nonce, and then stops. The lost key's handshake completes before replica 1 grants its claim.
+#[test]
+fn accept_a_grant_that_arrives_after_the_fence() {
+    for should_restart in [false, true] {
+        let (mut cluster, key) = (start_small_cluster(0), SigningKey::from_seed([0xA1; 32]));
+        cluster.propose_replacement(2, &key);
+        wait_for_epoch(&mut cluster, 1);
+        cluster.drop_messages(|sender, _, message| match message {
+            PeerMessage::FirstUse(_) => sender == 1,
+            _ => matches!(message, PeerMessage::ViewChangeRequest(_)),
+        });
+        let message = PeerMessage::FirstUseClaim {
+            epoch: Epoch(1),
+            nonce: 0,
+        };
+        let input = OrderingInput::Peer {
+            sender: ReplicaIndex(2),
+            message,
+        };
+        cluster.schedule_input(Duration::ZERO, 3, input);
+        cluster.run_for(SECOND);
+        cluster.start_successor(2, key, true);
+        cluster.wait_until(|cluster| cluster.require_status(2).progress.phase == Phase::Fenced);
+        cluster.run_for(SECOND);
+        cluster.crash_replica(3, Crash::Kill);
+        cluster.restart_replicas(should_restart.then_some(2), Crash::PowerLoss);
+        cluster.set_message_filter(None);
+        cluster.verify_promises();
+    }
 }

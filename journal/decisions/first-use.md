@@ -44,7 +44,9 @@ A faulty founder can so keep a new network from starting, which it shows before 
 The simulator's `epochs` and `membership` profiles repeat the set-up of half of the new voters, before or after their first vote, with a claim that reaches some of the witnesses.
 With at most f faults, the handshake usually exposes a wrong grant as well, so 120 seeds of `epochs` pass under the mutation `grant-every-claim`. Two directed tests, which hide the votes from the answering peers, fail under it.
 
-Their first versions passed under a mutation of the witness: too few witnesses were reachable, and a running witness repeats its cached answer. The process test restarts the witnesses, and fails under that one.
+Seeds 0 to 1,499 of `epochs` and 0 to 599 of `membership` pass.
+
+The first versions of the directed tests passed under a mutation of the witness: too few witnesses were reachable, and a running witness repeats its cached answer. The process test restarts the witnesses, and fails under that one.
 
 ## What no rule can fix
 

@@ -81,6 +81,17 @@ impl Client {
     /// A `RequireWrite` whose write has left the retention is `too_old`, and its dependents are not executed.
     /// A write to a queued transfer says how that has ended, also once the end has left the ledger's state.
     pub async fn execute_batch(&self, operations: &[Operation<'_>]) -> Vec<CallResult> {
+        let client = self.with_shared_timeout();
+        let mut results = client.execute_batch_verbatim(operations).await;
+        if let Some(lookups) = client.resolve_unknown_targets(operations, &mut results) {
+            lookups.await;
+        }
+        results
+    }
+
+    /// Like [`Self::execute_batch`], but each write has the result of its record, even `unknown_payment` or
+    /// `unknown_hold` for a transfer or a hold that has ended.
+    pub async fn execute_batch_verbatim(&self, operations: &[Operation<'_>]) -> Vec<CallResult> {
         let (client, started_at) = (self.with_shared_timeout(), Timestamp::read_clock());
         let mut results = client.execute_with_retries(operations).await;
         let indexes = Vec::from_iter(
@@ -145,9 +156,6 @@ impl Client {
             }
         }
         client.resolve_used_ids(operations, &mut results).await;
-        if let Some(lookups) = client.resolve_unknown_targets(operations, &mut results) {
-            lookups.await;
-        }
         results
     }
 

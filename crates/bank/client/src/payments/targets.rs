@@ -81,7 +81,7 @@ impl Client {
                 }
             }
             let (lookups, answers): (Vec<_>, Vec<_>) = holds.into_iter().unzip();
-            let creations = self.execute_batch(&lookups).await;
+            let creations = self.execute_batch_verbatim(&lookups).await;
             for (creation, answer) in creations.into_iter().zip(answers) {
                 match (creation, &answer) {
                     (Ok(creation), Ok(outcome))

@@ -83,7 +83,7 @@ impl Member {
         operations: Vec<Operation<'static>>,
     ) -> Result<Vec<AnsweredCall>> {
         let mut calls = self.execute_until_answered(operations, |client, pending| {
-            block_on(client.execute_batch(pending))
+            block_on(client.execute_batch_verbatim(pending))
         })?;
         let writes = calls.iter().filter_map(AnsweredCall::get_write);
         let lookups =

@@ -3,12 +3,25 @@
 
 use std::time::Duration;
 
+use heronfield_protocol::ReplicaIndex;
+
 /// What the first back-off adds to each timeout.
 const EXTENSION: Duration = Duration::from_millis(900);
 /// The failed views are forgotten once a leader has met the plain timeouts for this long.
 const RECOVERY_TIME: Duration = Duration::from_millis(1_400);
 /// Limits the extension to 29 s, and the time for which it lasts to 45 s.
 const MAX_DOUBLING_COUNT: usize = 5;
+
+/// What the views since the last commit say about one peer.
+#[derive(Clone, Copy, Debug, Default)]
+struct Attendance {
+    is_present: bool,
+    /// The empty views in a row, up to the last, throughout which it could not vote.
+    missed_view_count: usize,
+    /// The `empty_view_count` from which its return counts again. It doubles, so that a faulty peer cannot keep
+    /// the timeouts too short for good.
+    min_view_count: usize,
+}
 
 /// All times are on the monitor's clock.
 #[derive(Debug, Default)]
@@ -17,6 +30,8 @@ pub(super) struct BackOff {
     failed_view_count: usize,
     /// The failed views that have committed nothing, since the last commit.
     empty_view_count: usize,
+    /// By replica index.
+    attendance: Vec<Attendance>,
     /// When the view first and last committed.
     commit_times: Option<(Duration, Duration)>,
     /// When the view started, or its leader last exceeded a plain timeout.
@@ -27,14 +42,31 @@ impl BackOff {
     pub(super) fn new(fault_limit: usize) -> Self {
         Self {
             fault_limit,
+            attendance: vec![Attendance::default(); 3 * fault_limit + 1],
             ..Self::default()
         }
     }
 
     pub(super) fn enter_view(&mut self, has_failed: bool, time: Duration) {
         self.failed_view_count += usize::from(has_failed);
-        self.empty_view_count += usize::from(self.commit_times.take().is_none() && has_failed);
+        let is_empty = self.commit_times.take().is_none() && has_failed;
+        self.empty_view_count += usize::from(is_empty);
+        for peer in &mut self.attendance {
+            peer.missed_view_count +=
+                usize::from(!std::mem::take(&mut peer.is_present) && is_empty);
+        }
         self.exceeded_at = time;
+    }
+
+    /// Records that `voter` can vote. The views that failed without it do not show that the timeouts are too short now.
+    pub(super) fn record_voter(&mut self, voter: ReplicaIndex) {
+        let peer = &mut self.attendance[usize::from(voter)];
+        peer.is_present = true;
+        let missed_count = std::mem::take(&mut peer.missed_view_count);
+        if missed_count > 0 && self.empty_view_count >= peer.min_view_count {
+            peer.min_view_count = 2 * self.empty_view_count;
+            self.empty_view_count = self.empty_view_count.saturating_sub(missed_count);
+        }
     }
 
     pub(super) fn record_excess(&mut self, time: Duration) {
@@ -44,6 +76,7 @@ impl BackOff {
     pub(super) fn record_commit(&mut self, time: Duration) {
         self.commit_times.get_or_insert((time, time)).1 = time;
         self.empty_view_count = 0;
+        self.attendance.fill(Attendance::default());
         if time >= self.exceeded_at + RECOVERY_TIME {
             self.failed_view_count = 0;
         }
@@ -85,6 +118,21 @@ mod tests {
         let compute_ms = |count| fail_views(count).compute_extension().as_millis();
         let extensions_ms = [1, 2, 3, 5, 6, 100].map(compute_ms);
         assert_eq!(extensions_ms, [0, 900, 1_800, 1_800, 3_600, 28_800]);
+    }
+
+    #[test]
+    fn reach_the_longest_extension_although_two_peers_keep_leaving_and_returning() {
+        for absence in 1..20 {
+            let mut back_off = BackOff::new(2);
+            let view_count = (0..200).position(|view| {
+                let voters =
+                    (1..7).filter(|&voter| voter < 5 || (view + voter) % (absence + 1) == 0);
+                voters.for_each(|voter| back_off.record_voter(ReplicaIndex(voter)));
+                back_off.enter_view(true, Duration::ZERO);
+                back_off.compute_extension() == EXTENSION * 32
+            });
+            assert!(view_count.is_some(), "absence={absence}");
+        }
     }
 
     #[test]

@@ -170,6 +170,9 @@ impl LeaderMonitor {
         if wait >= plain_timeout || observation.silent_time >= observation.silence_timeout {
             self.back_off.record_excess(self.time);
         }
+        for &voter in &observation.voters {
+            self.back_off.record_voter(voter);
+        }
         let extension = self.back_off.compute_extension();
         let timeout = plain_timeout + extension;
         let max_lateness = MIN_FAULTY_WAIT.saturating_sub(plain_timeout);

@@ -34,6 +34,8 @@ pub(super) struct Observation {
     pub(super) is_leader_distant: bool,
     /// Whether 2f peers are ready and not silent.
     pub(super) has_quorum: bool,
+    /// Those peers.
+    pub(super) voters: Vec<ReplicaIndex>,
     /// See [`Peers::find_needed_delays`].
     pub(super) round_trip: Duration,
     pub(super) sync_time: Duration,
@@ -71,6 +73,11 @@ impl Observation {
         let followers = peers
             .list_live(now)
             .filter(|&(index, _)| index != role.leader);
+        let voters = Vec::from_iter(
+            peers
+                .list_voters(sample.sync_time, now)
+                .map(|(index, _)| index),
+        );
         Self {
             silent_time: leader.get_silent_time(now) * u32::from(!role.is_leader()),
             silence_timeout: peers.compute_silence_timeout(sample.sync_time),
@@ -81,7 +88,8 @@ impl Observation {
             is_leader_distant: leader.get_mean_round_trip().is_some_and(|mean| {
                 mean.min(leader.get_last_round_trip()) > 2 * reference + SLOW_MARGIN
             }),
-            has_quorum: committee.is_quorum(1 + peers.list_voters(sample.sync_time, now).count()),
+            has_quorum: committee.is_quorum(1 + voters.len()),
+            voters,
             round_trip,
             sync_time,
             slow_followers: followers

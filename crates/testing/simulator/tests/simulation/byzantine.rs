@@ -10,6 +10,20 @@ use heronfield_simulator::{Crash, Settings};
 use crate::scenario::{SECOND, Scenario, start_cluster, start_cluster_with};
 
 #[test]
+fn replace_a_faulty_leader_at_once_after_an_outage_in_which_many_views_have_failed() {
+    let mut cluster = start_cluster(1);
+    (2..4).for_each(|machine| cluster.crash_replica(machine, Crash::Kill));
+    cluster.set_behavior(5, Some(ByzantineBehavior::AccuseLeader));
+    cluster.run_for(70 * SECOND);
+    let leader = cluster.get_leader();
+    cluster.crash_replica(5, Crash::Kill);
+    cluster.set_behavior(leader, Some(ByzantineBehavior::WithholdProposals));
+    (2..4).for_each(|machine| cluster.start_replica(machine));
+    cluster.check_commits_resume();
+    cluster.assert_no_violations();
+}
+
+#[test]
 fn keep_promises_under_any_behavior_of_two_byzantine_leaders_in_a_row() {
     for (seed, &behavior) in (0..).zip(ByzantineBehavior::value_variants()) {
         let mut cluster = start_cluster(seed);

@@ -19,11 +19,12 @@ use tokio::sync::Semaphore;
 use tower::Service;
 
 use super::anonymous::MAX_ANONYMOUS_REQUEST_COUNT;
-use super::body::BodyBudget;
+use super::body::{BodyBudget, reserve_bytes};
 use super::idle::ConnectionActivity;
 use super::json_shape::ArrayProperties;
 use super::metrics::Metrics;
 use super::problem::{Problem, convert_to_problem};
+use super::shared_limit::SharedLimit;
 use super::tokens::{Caller, Tokens};
 
 pub(super) const MAX_HEADER_COUNT: usize = 100;
@@ -39,6 +40,7 @@ pub(super) struct Admission {
     read_only_router: Router,
     tokens: Tokens,
     budget: BodyBudget,
+    connection_shares: SharedLimit,
     anonymous_budget: Arc<Semaphore>,
     array_properties: ArrayProperties,
     metrics: Arc<Metrics>,
@@ -58,11 +60,21 @@ impl Admission {
             router,
             read_only_router,
             tokens,
+            connection_shares: SharedLimit::new(metrics.connection_limit.max_count * 3 / 4),
             metrics,
             budget: BodyBudget::default(),
             anonymous_budget: Arc::new(Semaphore::new(MAX_ANONYMOUS_REQUEST_COUNT)),
             array_properties: ArrayProperties::new(&document),
         }
+    }
+
+    /// Returns `false` if the connection would take what the other tokens need.
+    fn assign_connection(&self, activity: &ConnectionActivity, caller: &Caller) -> bool {
+        activity.token_permit.get().is_some()
+            || match self.connection_shares.acquire_permit(caller, 1) {
+                Some(permit) => activity.token_permit.set(permit).is_ok(),
+                None => self.tokens.count_tokens() == 1,
+            }
     }
 }
 
@@ -97,7 +109,9 @@ where
         let mut request = request.map(Body::new);
         let caller = admission.tokens.find_caller(request.headers());
         let has_token = caller.is_some();
-        if has_token {
+        let is_assigned =
+            (caller.as_ref()).is_some_and(|caller| admission.assign_connection(&activity, caller));
+        if is_assigned {
             activity.authentication.record_token();
         } else if request.version() == Version::HTTP_2 {
             activity
@@ -110,6 +124,10 @@ where
             let response = match (request.uri().path(), caller) {
                 (super::readiness::PATH, _) => answer_probe(&admission, request).await,
                 (_, None) => build_token_problem().into_response(),
+                _ if !is_assigned => {
+                    let detail = "the token has reached its share of the connections";
+                    Problem::new(StatusCode::SERVICE_UNAVAILABLE, "busy", detail).into_response()
+                }
                 (_, Some(caller)) => admit_request(&admission, activity, caller, request)
                     .await
                     .into_response(),
@@ -192,23 +210,27 @@ async fn admit_request(
         super::iso20022::PATH => MAX_XML_BYTES,
         _ => MAX_JSON_BYTES,
     };
-    let (contents, mut permit) = admission.budget.read_body(body, max_bytes).await?;
+    let reading = caller.run_while_valid(admission.budget.read_body(&caller, body, max_bytes));
+    let (contents, mut permit) = reading.await.ok_or_else(build_token_problem)??;
     if is_write {
         caller.authorize_path(parts.uri.path())?;
         caller.authorize_id(parts.uri.path(), &contents)?;
         caller.log_write(parts.uri.path(), &contents);
     }
-    if parts.uri.path() == super::iso20022::PATH {
+    let is_document = parts.uri.path() == super::iso20022::PATH;
+    if is_document || !is_write {
         parts.extensions.insert(caller.clone());
+    }
+    if is_document {
         let byte_count = super::iso20022::estimate_transaction_bytes(&contents);
-        permit.merge(admission.budget.reserve_bytes(byte_count)?);
+        reserve_bytes(&mut permit, byte_count)?;
     } else {
         admission.array_properties.check_body(&contents)?;
     }
     let mut request = Request::from_parts(parts, Body::from(contents));
     DefaultBodyLimit::disable().apply(&mut request);
-    let handler = router.clone().call(request);
-    let Ok(response) = match is_write {
+    let handler = caller.run_while_valid(router.clone().call(request));
+    let result = match is_write {
         true => activity
             .socket
             .run_while_connected(handler)
@@ -222,25 +244,33 @@ async fn admit_request(
             })?,
         false => handler.await,
     };
+    let Ok(response) = result.ok_or_else(|| match is_write {
+        true => {
+            let detail =
+                "the token was revoked or lost a role during the write, whose outcome is unknown";
+            Problem::new(StatusCode::SERVICE_UNAVAILABLE, "no_reply", detail)
+        }
+        false => build_token_problem(),
+    })?;
     let mut response = convert_to_problem(response).await;
     // The response to a write is about as large as its request, and must not be refused.
     if !is_write {
         let byte_count = u32::try_from(response.size_hint().lower()).unwrap_or(u32::MAX);
-        permit.merge(admission.budget.reserve_bytes(byte_count)?);
+        reserve_bytes(&mut permit, byte_count)?;
     }
     if response.size_hint().exact().is_none() {
-        response = response.map(|body| abort_on_revocation(body, admission.tokens.clone(), caller));
+        response = response.map(|body| abort_on_revocation(body, caller));
     }
     Ok(response.map(|body| guard.track_body(body, permit)))
 }
 
 /// A feed has no end, so it must not outlast the token that has opened it.
-fn abort_on_revocation(body: Body, tokens: Tokens, caller: Caller) -> Body {
+fn abort_on_revocation(body: Body, caller: Caller) -> Body {
     Body::from_stream(
         body.into_data_stream()
-            .map(move |chunk| match tokens.has_caller(&caller) {
-                true => chunk,
-                false => Err(axum::Error::new("the token is revoked")),
+            .map(move |chunk| match caller.is_revoked() {
+                false => chunk,
+                true => Err(axum::Error::new("the token is revoked")),
             }),
     )
 }
@@ -253,8 +283,82 @@ mod tests {
     use super::*;
 
     fn build_admission(router: Router) -> Admission {
-        let metrics = Metrics::new(ConnectionLimit::new(1024, 7).into());
+        let metrics = Metrics::new(ConnectionLimit::new(1024, 7).into(), Tokens::default());
         Admission::new(router, Tokens::default(), metrics.into())
+    }
+
+    /// Returns the holder of a token with all roles, and a function that revokes it.
+    fn load_token() -> (Caller, impl FnOnce()) {
+        let (tokens, file) = (Tokens::default(), tempfile::NamedTempFile::new().unwrap());
+        let headers = [(
+            header::AUTHORIZATION,
+            HeaderValue::from_static("Bearer first-token-0123456789"),
+        )];
+        let load_text = move |tokens: &Tokens, text: &str| {
+            std::fs::write(&file, text).unwrap();
+            tokens
+                .load_file(&super::super::TokenFile::Single(file.path().into()))
+                .unwrap();
+        };
+        (0..2).for_each(|_| load_text(&tokens, "first-token-0123456789"));
+        let caller = tokens.find_caller(&headers.into_iter().collect()).unwrap();
+        load_text(&tokens, "first-token-0123456789");
+        assert!(!caller.is_revoked());
+        (caller, move || {
+            load_text(&tokens, "second-token-0123456789")
+        })
+    }
+
+    #[tokio::test]
+    async fn cancel_the_requests_of_a_revoked_token() {
+        let admission = build_admission(Router::new().fallback(std::future::pending::<()>));
+        let (caller, revoke_token) = load_token();
+        let late_body =
+            Body::from_stream(futures_util::stream::pending::<Result<Bytes, Infallible>>());
+        let mut requests = [
+            Request::post("/v1/transfers").body(late_body),
+            Request::post("/v1/transfers").body(Body::from("{}")),
+            Request::get("/v1/feed-pages").body(Body::empty()),
+        ]
+        .map(|request| {
+            Box::pin(admit_request(
+                &admission,
+                Arc::default(),
+                caller.clone(),
+                request.unwrap(),
+            ))
+        });
+        let mut poll_statuses = || {
+            let mut context = Context::from_waker(Waker::noop());
+            requests.each_mut().map(|request| {
+                let result = request.as_mut().poll(&mut context);
+                result.map(|result| result.into_response().status().as_u16())
+            })
+        };
+        assert_eq!(poll_statuses(), [Poll::Pending; 3]);
+        revoke_token();
+        assert_eq!(poll_statuses(), [401, 503, 401].map(Poll::Ready));
+    }
+
+    #[tokio::test]
+    async fn admit_another_token_while_one_has_used_up_its_memory() {
+        let contents = Bytes::from(vec![0; 1 << 20]);
+        let admission = build_admission(Router::new().fallback(async || contents));
+        let (mut responses, mut counts) = (Vec::new(), Vec::new());
+        for caller in [0, 1].map(Caller::build_unrestricted) {
+            while let Ok(response) = admit_request(
+                &admission,
+                Arc::default(),
+                caller.clone(),
+                Request::default(),
+            )
+            .await
+            {
+                responses.push(response);
+            }
+            counts.push(responses.len());
+        }
+        assert_eq!(counts, [254, 254 + 63]);
     }
 
     #[tokio::test]
@@ -265,7 +369,7 @@ mod tests {
             admit_request(
                 &admission,
                 Arc::default(),
-                Caller::build_unrestricted(),
+                Caller::build_unrestricted(0),
                 Request::default(),
             )
             .await
@@ -289,7 +393,7 @@ mod tests {
                 Box::pin(admit_request(
                     &admission,
                     Arc::default(),
-                    Caller::build_unrestricted(),
+                    Caller::build_unrestricted(0),
                     request.unwrap(),
                 ))
             };

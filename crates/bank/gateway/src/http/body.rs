@@ -3,18 +3,18 @@
 //! A body reserves its declared length at once, and one without a length reserves its bytes as they
 //! arrive. No request waits for the budget, so partly read bodies cannot block each other.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use axum::http::StatusCode;
 use http_body_util::BodyExt;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use super::problem::Problem;
+use super::shared_limit::{SharedLimit, SharedPermit};
+use super::tokens::Caller;
 
-/// The total size of the requests in progress and of their unsent responses.
+/// The total size of one token's requests in progress and of their unsent responses.
 const MAX_ADMITTED_BYTES: usize = 256 << 20;
 /// What a request counts for beyond its body.
 const REQUEST_OVERHEAD_BYTES: u32 = 8 << 10;
@@ -23,11 +23,11 @@ const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 /// Closing earlier would reset the connection of a sender that has paused, and lose the refusal.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(5);
 
-pub(super) struct BodyBudget(Arc<Semaphore>);
+pub(super) struct BodyBudget(SharedLimit);
 
 impl Default for BodyBudget {
     fn default() -> Self {
-        Self(Arc::new(Semaphore::new(MAX_ADMITTED_BYTES)))
+        Self(SharedLimit::new(MAX_ADMITTED_BYTES))
     }
 }
 
@@ -35,10 +35,15 @@ impl BodyBudget {
     /// Reads a `body` of at most `max_bytes`. It counts against the budget until the permit is dropped.
     pub(super) async fn read_body(
         &self,
+        caller: &Caller,
         mut body: Body,
         max_bytes: u32,
-    ) -> Result<(Vec<u8>, OwnedSemaphorePermit), Problem> {
-        let Ok(result) = timeout(BODY_TIMEOUT, self.collect_frames(&mut body, max_bytes)).await
+    ) -> Result<(Vec<u8>, SharedPermit), Problem> {
+        let Ok(result) = timeout(
+            BODY_TIMEOUT,
+            self.collect_frames(caller, &mut body, max_bytes),
+        )
+        .await
         else {
             let detail = format!("the body did not arrive within {BODY_TIMEOUT:?}");
             return Err(Problem::new(
@@ -55,11 +60,14 @@ impl BodyBudget {
 
     async fn collect_frames(
         &self,
+        caller: &Caller,
         body: &mut Body,
         max_bytes: u32,
-    ) -> Result<(Vec<u8>, OwnedSemaphorePermit), Problem> {
+    ) -> Result<(Vec<u8>, SharedPermit), Problem> {
         let mut reserved_bytes = check_size(body.size_hint().lower(), max_bytes)?;
-        let mut permit = self.reserve_bytes(reserved_bytes + REQUEST_OVERHEAD_BYTES)?;
+        let mut permit = (self.0)
+            .acquire_permit(caller, (reserved_bytes + REQUEST_OVERHEAD_BYTES) as usize)
+            .ok_or_else(build_busy_problem)?;
         // Frames are copied, because a short one would keep its whole receive buffer alive.
         let mut contents = Vec::with_capacity(reserved_bytes as usize);
         while let Some(frame) = body.frame().await {
@@ -70,26 +78,28 @@ impl BodyBudget {
             };
             let received_bytes = check_size((contents.len() + data.len()) as u64, max_bytes)?;
             if received_bytes > reserved_bytes {
-                permit.merge(self.reserve_bytes(received_bytes - reserved_bytes)?);
+                reserve_bytes(&mut permit, received_bytes - reserved_bytes)?;
                 reserved_bytes = received_bytes;
             }
             contents.extend_from_slice(data);
         }
         Ok((contents, permit))
     }
+}
 
-    /// Counts `byte_count` against the budget until the permit is dropped.
-    pub(super) fn reserve_bytes(&self, byte_count: u32) -> Result<OwnedSemaphorePermit, Problem> {
-        self.0
-            .clone()
-            .try_acquire_many_owned(byte_count)
-            .map_err(|_| {
-                let detail = format!(
-                    "the requests in progress reach the limit of {MAX_ADMITTED_BYTES} bytes"
-                );
-                Problem::new(StatusCode::SERVICE_UNAVAILABLE, "busy", detail)
-            })
+/// Adds `byte_count` to a permit of the budget.
+pub(super) fn reserve_bytes(permit: &mut SharedPermit, byte_count: u32) -> Result<(), Problem> {
+    match permit.increase_count(byte_count as usize) {
+        true => Ok(()),
+        false => Err(build_busy_problem()),
     }
+}
+
+fn build_busy_problem() -> Problem {
+    let detail = format!(
+        "the requests in progress reach this token's share of the limit of {MAX_ADMITTED_BYTES} bytes"
+    );
+    Problem::new(StatusCode::SERVICE_UNAVAILABLE, "busy", detail)
 }
 
 fn check_size(byte_count: u64, max_bytes: u32) -> Result<u32, Problem> {

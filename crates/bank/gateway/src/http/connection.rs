@@ -65,6 +65,8 @@ impl ConnectionContext {
             .http2()
             .max_header_list_size(2 * MAX_HEADER_BYTES as u32)
             .max_concurrent_streams(MAX_CONCURRENT_STREAMS)
+            // Every open request may be cancelled before the gateway has read it.
+            .max_pending_accept_reset_streams(MAX_CONCURRENT_STREAMS as usize)
             .max_send_buf_size(MAX_UNSENT_BYTES);
         let stream = TokioIo::new(PacedStream {
             stream,

@@ -1,5 +1,6 @@
 //! The statement of a business day for all of the bank's accounts.
 
+use axum::Extension;
 use axum::body::Body;
 use axum::extract::{Path, State};
 use axum::http::{Version, header};
@@ -13,6 +14,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::problem::Problem;
 use super::statements::acquire_export_permit;
+use super::tokens::Caller;
 use super::{Gateway, SharedGateway};
 
 #[derive(Deserialize, IntoParams)]
@@ -36,38 +38,42 @@ struct DayBalances {
 #[utoipa::path(get, path = "/v1/days/{day}/statement.xml", tag = "statements", params(DayPath),
     responses((status = OK, description = "A camt.053.001.08 or camt.052.001.08.", body = String, content_type = "application/xml")))]
 pub(super) async fn export_xml_day(
+    Extension(caller): Extension<Caller>,
     State(gateway): SharedGateway,
     Path(path): Path<DayPath>,
     version: Version,
 ) -> Result<Response, Problem> {
-    stream_day(&gateway, version, path, DayFormat::Xml).await
+    stream_day(&gateway, &caller, version, path, DayFormat::Xml).await
 }
 
 /// Export a business day of all accounts as CSV.
 #[utoipa::path(get, path = "/v1/days/{day}/statement.csv", tag = "statements", params(DayPath),
     responses((status = OK, description = "One row per entry.", body = String, content_type = "text/csv")))]
 pub(super) async fn export_csv_day(
+    Extension(caller): Extension<Caller>,
     State(gateway): SharedGateway,
     Path(path): Path<DayPath>,
     version: Version,
 ) -> Result<Response, Problem> {
-    stream_day(&gateway, version, path, DayFormat::Csv).await
+    stream_day(&gateway, &caller, version, path, DayFormat::Csv).await
 }
 
 /// Read the balances and totals of a business day, for each account and each currency.
 #[utoipa::path(get, path = "/v1/days/{day}/balances", tag = "statements", params(DayPath),
     responses((status = OK, description = "The balances.", body = DayBalances)))]
 pub(super) async fn get_day_balances(
+    Extension(caller): Extension<Caller>,
     State(gateway): SharedGateway,
     Path(path): Path<DayPath>,
     version: Version,
 ) -> Result<Response, Problem> {
-    stream_day(&gateway, version, path, DayFormat::Json).await
+    stream_day(&gateway, &caller, version, path, DayFormat::Json).await
 }
 
 /// An error after the start aborts the response, so that a partial file never looks complete.
 async fn stream_day(
     gateway: &Gateway,
+    caller: &Caller,
     version: Version,
     path: DayPath,
     format: DayFormat,
@@ -79,7 +85,7 @@ async fn stream_day(
             DaySelection::Date(parse_date(text).map_err(|error| Problem::from_field("day", error))?)
         }
     };
-    let permit = acquire_export_permit(gateway, version)?;
+    let permit = acquire_export_permit(gateway, caller, version)?;
     let export = DayExport::open_day(&gateway.client, selection, format).await?;
     let chunks = futures_util::stream::try_unfold((export, permit), |(mut export, permit)| async {
         let chunk = export.read_chunk().await?;

@@ -9,6 +9,7 @@
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
+use axum::Extension;
 use axum::extract::{Query, State};
 use axum::http::{HeaderMap, HeaderName, header};
 use axum::response::sse::{Event, KeepAlive, Sse};
@@ -21,6 +22,7 @@ use utoipa::IntoParams;
 use super::SharedGateway;
 use super::event_reader::{EventBatch, EventReader};
 use super::problem::Problem;
+use super::tokens::Caller;
 
 /// How long a client waits before it reconnects.
 const RECONNECTION_DELAY: Duration = Duration::from_secs(1);
@@ -57,6 +59,7 @@ pub(super) async fn refresh_known_cursor(client: Client) {
 #[utoipa::path(get, path = "/v1/feed", tag = "feed", params(FeedQuery),
     responses((status = OK, description = "An endless stream.", body = String, content_type = "text/event-stream")))]
 pub(super) async fn follow_feed(
+    Extension(caller): Extension<Caller>,
     State(gateway): SharedGateway,
     Query(query): Query<FeedQuery>,
     headers: HeaderMap,
@@ -74,7 +77,7 @@ pub(super) async fn follow_feed(
         }
         false => Err(problem),
     };
-    let permit = match gateway.acquire_stream_permit() {
+    let permit = match gateway.acquire_stream_permit(&caller) {
         Ok(permit) => permit,
         Err(problem) => return refuse_feed(problem),
     };

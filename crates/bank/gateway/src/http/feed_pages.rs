@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use axum::Extension;
 use axum::Json;
 use axum::extract::{Query, State};
 use heronfield_client::PolledPage;
@@ -11,6 +12,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::event_reader::describe_records;
 use super::feed_event::FeedEvent;
 use super::problem::Problem;
+use super::tokens::Caller;
 use super::{Gateway, SharedGateway};
 
 const MAX_ENTRY_COUNT: u32 = 1000;
@@ -32,7 +34,11 @@ pub(super) struct PageQuery {
 }
 
 impl PageQuery {
-    pub(super) async fn read_page(&self, gateway: &Gateway) -> Result<PolledPage, Problem> {
+    pub(super) async fn read_page(
+        &self,
+        gateway: &Gateway,
+        caller: &Caller,
+    ) -> Result<PolledPage, Problem> {
         let (limit, wait) = (
             self.limit.unwrap_or(MAX_ENTRY_COUNT),
             self.wait.unwrap_or(0),
@@ -49,7 +55,7 @@ impl PageQuery {
                 format_args!("expected 0 to {MAX_WAIT_SECONDS}"),
             ));
         }
-        let _permit = gateway.acquire_stream_permit()?;
+        let _permit = gateway.acquire_stream_permit(caller)?;
         let (client, max_wait) = (&gateway.client, Duration::from_secs(wait.into()));
         Ok(tokio::select! {
             result = client.poll_feed(self.cursor, limit, max_wait) => result?,
@@ -74,10 +80,11 @@ pub(super) struct FeedPage {
 #[utoipa::path(get, path = "/v1/feed-pages", tag = "feed", params(PageQuery),
     responses((status = OK, description = "One page, which may be empty.", body = FeedPage)))]
 pub(super) async fn read_feed_page(
+    Extension(caller): Extension<Caller>,
     State(gateway): SharedGateway,
     Query(query): Query<PageQuery>,
 ) -> Result<Json<FeedPage>, Problem> {
-    let page = query.read_page(&gateway).await?;
+    let page = query.read_page(&gateway, &caller).await?;
     let events = describe_records(
         &gateway.client,
         &Vec::from_iter(page.entries.iterate_records()),

@@ -5,8 +5,8 @@
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -16,12 +16,13 @@ use parking_lot::Mutex;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::sync::{OwnedSemaphorePermit, watch};
+use tokio::sync::watch;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval};
 
 use super::anonymous::Authentication;
 use super::connection_limit::ConnectionPermit;
 use super::presence::CallerSocket;
+use super::shared_limit::SharedPermit;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// The timeout of a connection that has shown no token, while the limit on connections is reached.
@@ -37,6 +38,8 @@ pub(super) struct ConnectionActivity {
     handler_count: AtomicUsize,
     pub authentication: Arc<Authentication>,
     pub socket: CallerSocket,
+    /// The connection counts toward the share of the first token that it has shown.
+    pub token_permit: OnceLock<SharedPermit>,
 }
 
 impl ConnectionActivity {
@@ -52,7 +55,7 @@ pub(super) struct RequestGuard(Arc<ConnectionActivity>);
 impl RequestGuard {
     /// Ends the handler. Each frame of its response `body` then counts as progress, and the body keeps
     /// `memory_permit` until it is sent.
-    pub fn track_body(self, body: Body, memory_permit: OwnedSemaphorePermit) -> Body {
+    pub fn track_body(self, body: Body, memory_permit: SharedPermit) -> Body {
         Body::new(TrackedBody {
             body,
             remaining_data: Bytes::new(),
@@ -73,7 +76,7 @@ impl Drop for RequestGuard {
 struct TrackedBody {
     body: Body,
     remaining_data: Bytes,
-    _memory_permit: OwnedSemaphorePermit,
+    _memory_permit: SharedPermit,
     activity: Arc<ConnectionActivity>,
 }
 

@@ -1,5 +1,6 @@
 //! The ISO 20022 messages that the bank receives.
 
+use axum::Extension;
 use axum::Json;
 use axum::extract::{Query, State};
 use heronfield_iso20022::{MessageType, read_inbox};
@@ -9,6 +10,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::SharedGateway;
 use super::feed_pages::PageQuery;
 use super::problem::Problem;
+use super::tokens::Caller;
 use super::values::{Id, Time};
 
 #[derive(Deserialize, IntoParams)]
@@ -80,6 +82,7 @@ pub(super) struct InboxPage {
 #[utoipa::path(get, path = "/v1/inbox", tag = "iso20022", params(InboxQuery),
     responses((status = OK, description = "One page, which may be empty.", body = InboxPage)))]
 pub(super) async fn read_inbox_page(
+    Extension(caller): Extension<Caller>,
     State(gateway): SharedGateway,
     Query(query): Query<InboxQuery>,
 ) -> Result<Json<InboxPage>, Problem> {
@@ -99,7 +102,7 @@ pub(super) async fn read_inbox_page(
         limit,
         wait,
     }
-    .read_page(&gateway)
+    .read_page(&gateway, &caller)
     .await?;
     let part = read_inbox(
         &gateway.client,

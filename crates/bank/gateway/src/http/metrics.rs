@@ -13,19 +13,21 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
 use super::connection_limit::ConnectionLimit;
-use super::{MAX_STREAM_COUNT, SharedGateway};
+use super::{SharedGateway, Tokens};
 
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 pub(super) struct Metrics {
-    connection_limit: Arc<ConnectionLimit>,
+    pub connection_limit: Arc<ConnectionLimit>,
+    tokens: Tokens,
     responses: Family<[(&'static str, u16); 1], Counter>,
     write_seconds: Histogram,
 }
 
 impl Metrics {
-    pub fn new(connection_limit: Arc<ConnectionLimit>) -> Self {
+    pub fn new(connection_limit: Arc<ConnectionLimit>, tokens: Tokens) -> Self {
         Self {
+            tokens,
             connection_limit,
             responses: Family::default(),
             write_seconds: Histogram::new(exponential_buckets(0.001, 2.0, 17)),
@@ -59,7 +61,7 @@ pub(super) async fn get_metrics(State(gateway): SharedGateway) -> impl IntoRespo
     let help = "Time from the headers of a POST request to its response, whatever the status";
     registry.register("write_seconds", help, metrics.write_seconds.clone());
     let (limit, client) = (&metrics.connection_limit, &gateway.client);
-    let stream_count = MAX_STREAM_COUNT - gateway.stream_permits.available_permits();
+    let stream_count = gateway.stream_limit.get_total();
     for (name, help, value) in [
         (
             "connections",
@@ -72,6 +74,11 @@ pub(super) async fn get_metrics(State(gateway): SharedGateway) -> impl IntoRespo
             limit.max_count,
         ),
         ("streams", "Open feeds and exports", stream_count),
+        (
+            "token_reload_failed",
+            "1 while the last reload of the tokens has failed, so that a revoked one may still be valid",
+            metrics.tokens.has_load_failed().into(),
+        ),
         (
             "connected_replicas",
             "Replicas with an open connection",

@@ -37,6 +37,7 @@ mod queue;
 mod readiness;
 mod scheme;
 mod server;
+mod shared_limit;
 mod statements;
 mod tokens;
 mod transfers;
@@ -50,7 +51,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use heronfield_client::Client;
 use heronfield_iso20022::LedgerCache;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use tokio::sync::watch;
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa_axum::router::OpenApiRouter;
@@ -70,6 +71,8 @@ pub use tokens::{NamedToken, NamedTokens, TokenError, TokenFile, Tokens};
 use self::metrics::Metrics;
 use self::problem::Problem;
 use self::readiness::ReadinessProbe;
+use self::shared_limit::{SharedLimit, SharedPermit};
+use self::tokens::Caller;
 
 const MAX_STREAM_COUNT: usize = 256;
 
@@ -79,7 +82,7 @@ struct Gateway {
     /// Off by default: a key that the holder of a stolen token adds would outlast that token.
     can_change_keys: bool,
     ledger_cache: LedgerCache,
-    stream_permits: Arc<Semaphore>,
+    stream_limit: SharedLimit,
     is_stopping: watch::Receiver<bool>,
     metrics: Arc<Metrics>,
     readiness_probe: ReadinessProbe,
@@ -87,14 +90,13 @@ struct Gateway {
 
 impl Gateway {
     /// A feed or an export outlives its admission, so their number has its own limit.
-    fn acquire_stream_permit(&self) -> Result<OwnedSemaphorePermit, Problem> {
-        self.stream_permits
-            .clone()
-            .try_acquire_owned()
-            .map_err(|_| {
-                let detail = format!("{MAX_STREAM_COUNT} feeds and exports are already open");
-                Problem::new(StatusCode::SERVICE_UNAVAILABLE, "busy", detail)
-            })
+    fn acquire_stream_permit(&self, caller: &Caller) -> Result<SharedPermit, Problem> {
+        self.stream_limit.acquire_permit(caller, 1).ok_or_else(|| {
+            let detail = format!(
+                "the token's share of {MAX_STREAM_COUNT} feeds and exports is already open"
+            );
+            Problem::new(StatusCode::SERVICE_UNAVAILABLE, "busy", detail)
+        })
     }
 
     fn wait_for_shutdown(&self) -> impl Future<Output = ()> + use<> {
@@ -201,7 +203,7 @@ fn build_router(
             client: client.with_bounded_validity(presence::get_connected_time),
             can_change_keys,
             ledger_cache,
-            stream_permits: Arc::new(Semaphore::new(MAX_STREAM_COUNT)),
+            stream_limit: SharedLimit::new(MAX_STREAM_COUNT),
             is_stopping,
             metrics,
             readiness_probe: ReadinessProbe::default(),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use axum::extract::State;
 use axum::http::StatusCode;
 use heronfield_client::Client;
-use heronfield_protocol::{AccountId, Operation};
+use heronfield_protocol::{Operation, Timestamp};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
@@ -34,7 +34,8 @@ impl ReadinessProbe {
         // The task holds the lock even if its caller disconnects, so callers cannot multiply the reads.
         let probe = tokio::spawn(async move {
             // A read is ordered like a write, so any outcome proves a commit and a valid key.
-            let read = client.execute_operation(Operation::GetAccount(AccountId(0)));
+            // No other member can affect this one.
+            let read = client.execute_operation(Operation::CheckTime(Timestamp(0)));
             let is_answering = matches!(timeout(PROBE_TIMEOUT, read).await, Ok(Ok(_)));
             *last_result = Some((Instant::now(), is_answering));
             is_answering

@@ -123,7 +123,7 @@ impl Server {
         let (stop_sender, is_stopping) = watch::channel(false);
         let replica_count = client.get_genesis().replicas.len();
         let connection_limit = Arc::new(ConnectionLimit::new(file_limit, replica_count));
-        let metrics = Arc::new(Metrics::new(connection_limit.clone()));
+        let metrics = Arc::new(Metrics::new(connection_limit.clone(), tokens.clone()));
         let router = build_router(
             client,
             can_change_keys,

@@ -2,6 +2,7 @@
 
 use std::str::FromStr;
 
+use axum::Extension;
 use axum::Json;
 use axum::body::Body;
 use axum::extract::{Path, Query, State};
@@ -14,10 +15,11 @@ use heronfield_statement_export::{
     DetailedEntry, DetailedPage, StatementError, StatementExport, StatementFormat, open_statement,
 };
 use serde::{Deserialize, Serialize};
-use tokio::sync::OwnedSemaphorePermit;
 use utoipa::{IntoParams, ToSchema};
 
 use super::problem::Problem;
+use super::shared_limit::SharedPermit;
+use super::tokens::Caller;
 use super::values::{AccountNumber, CurrencyCode, Decimal, Id, Time};
 use super::{Gateway, SharedGateway};
 
@@ -199,9 +201,16 @@ impl PageToken {
         })
     }
 
-    async fn read_page(mut self, client: &Client) -> Result<StatementPage, QueryError> {
+    async fn read_page(mut self, client: &Client) -> Result<StatementPage, Problem> {
         let (end_index, mut entries) = (get_record_index(self.end_cursor), Vec::new());
-        while entries.is_empty() && self.start_index < end_index {
+        // A page may be empty, so a long search for the next entry continues in the next request.
+        let mut is_end_checked = false;
+        let started_at = std::time::Instant::now();
+        let max_duration = client.get_limits().timeout / 2;
+        while entries.is_empty()
+            && self.start_index < end_index
+            && started_at.elapsed() <= max_duration
+        {
             let page = client
                 .read_page(
                     Some(self.account_id),
@@ -231,10 +240,16 @@ impl PageToken {
                 self.currency,
             )
             .await?;
+            if entries.is_empty() && !std::mem::replace(&mut is_end_checked, true) {
+                let record_count = client.find_range(None, None, None).await?.record_count;
+                if end_index > record_count {
+                    let reason =
+                        format!("its end is beyond the history of record_count={record_count}");
+                    return Err(Problem::from_field("next_page", reason));
+                }
+            }
             if page.end_index <= self.start_index {
-                return Err(QueryError::Refused(
-                    heronfield_protocol::ResultCode::NotFound,
-                ));
+                return Err(QueryError::Refused(heronfield_protocol::ResultCode::NotFound).into());
             }
             self.start_index = page.end_index;
         }
@@ -304,12 +319,21 @@ pub(super) async fn get_statement_page(
     params(("account_id" = AccountNumber, Path), PeriodQuery),
     responses((status = OK, description = "One row per entry.", body = String, content_type = "text/csv")))]
 pub(super) async fn export_csv_statement(
+    Extension(caller): Extension<Caller>,
     State(gateway): SharedGateway,
     Path(account): Path<AccountNumber>,
     Query(period): Query<PeriodQuery>,
     version: Version,
 ) -> Result<Response, Problem> {
-    let body = stream_statement(&gateway, version, account.0, period, StatementFormat::Csv).await?;
+    let body = stream_statement(
+        &gateway,
+        &caller,
+        version,
+        account.0,
+        period,
+        StatementFormat::Csv,
+    )
+    .await?;
     Ok(([(header::CONTENT_TYPE, "text/csv; charset=utf-8")], body).into_response())
 }
 
@@ -318,6 +342,7 @@ pub(super) async fn export_csv_statement(
     params(("account_id" = AccountNumber, Path), PeriodQuery),
     responses((status = OK, description = "A camt.053.001.08.", body = String, content_type = "application/xml")))]
 pub(super) async fn export_camt053_statement(
+    Extension(caller): Extension<Caller>,
     State(gateway): SharedGateway,
     Path(account): Path<AccountNumber>,
     Query(period): Query<PeriodQuery>,
@@ -325,6 +350,7 @@ pub(super) async fn export_camt053_statement(
 ) -> Result<Response, Problem> {
     let body = stream_statement(
         &gateway,
+        &caller,
         version,
         account.0,
         period,
@@ -336,8 +362,9 @@ pub(super) async fn export_camt053_statement(
 
 pub(super) fn acquire_export_permit(
     gateway: &Gateway,
+    caller: &Caller,
     version: Version,
-) -> Result<OwnedSemaphorePermit, Problem> {
+) -> Result<SharedPermit, Problem> {
     if version < Version::HTTP_11 {
         return Err(Problem::new(
             StatusCode::HTTP_VERSION_NOT_SUPPORTED,
@@ -345,18 +372,19 @@ pub(super) fn acquire_export_permit(
             "HTTP/1.0 cannot show that an export is incomplete; use HTTP/1.1, in nginx with `proxy_http_version 1.1`",
         ));
     }
-    gateway.acquire_stream_permit()
+    gateway.acquire_stream_permit(caller)
 }
 
 /// An error after the start aborts the response, so that a partial file never looks complete.
 async fn stream_statement(
     gateway: &Gateway,
+    caller: &Caller,
     version: Version,
     account_id: AccountId,
     period: PeriodQuery,
     format: StatementFormat,
 ) -> Result<Body, Problem> {
-    let permit = acquire_export_permit(gateway, version)?;
+    let permit = acquire_export_permit(gateway, caller, version)?;
     let [from, to] = period.to_timestamps()?;
     let export = StatementExport::new(
         &gateway.client,

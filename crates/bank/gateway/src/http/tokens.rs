@@ -5,12 +5,14 @@
 use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, PoisonError, RwLock};
 
 use axum::http::{HeaderMap, header};
 use heronfield_files::{Access, replace_file};
 use heronfield_protocol::{Digest, Roles};
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 
 const MIN_TOKEN_LENGTH: usize = 16;
 const MAX_NAME_LENGTH: usize = 64;
@@ -109,7 +111,34 @@ pub(super) struct Caller {
     /// `None` for the token of [`TokenFile::Single`].
     pub name: Option<Arc<str>>,
     pub roles: Roles,
-    hash: Digest,
+    pub hash: Digest,
+    /// Becomes `true` when the token is removed or loses a role.
+    is_revoked: watch::Sender<bool>,
+}
+
+impl Caller {
+    fn new(name: Option<Arc<str>>, roles: Roles, hash: Digest) -> Self {
+        Self {
+            name,
+            roles,
+            hash,
+            is_revoked: watch::Sender::new(false),
+        }
+    }
+
+    pub fn is_revoked(&self) -> bool {
+        *self.is_revoked.borrow()
+    }
+
+    /// Drops `future` and returns `None` once the token is removed or loses a role.
+    pub async fn run_while_valid<T>(&self, future: impl Future<Output = T>) -> Option<T> {
+        let mut is_revoked = self.is_revoked.subscribe();
+        tokio::select! {
+            biased;
+            _ = is_revoked.wait_for(|&is_revoked| is_revoked) => None,
+            output = future => Some(output),
+        }
+    }
 }
 
 type Callers = HashMap<Digest, Caller>;
@@ -126,14 +155,16 @@ impl TokenFile {
         match self {
             Self::Single(path) => {
                 let hash = hash_token(&std::fs::read_to_string(path)?)?;
-                let (name, roles) = (None, Roles::ALL);
-                callers.insert(hash, Caller { name, roles, hash });
+                callers.insert(hash, Caller::new(None, Roles::ALL, hash));
             }
             Self::Named(path) => {
                 for (text, NamedToken { roles, hash }) in NamedTokens::read_file(path)?.tokens {
                     check_name(&text)?;
                     let name = Some(text.as_str().into());
-                    if callers.insert(hash, Caller { name, roles, hash }).is_some() {
+                    if callers
+                        .insert(hash, Caller::new(name, roles, hash))
+                        .is_some()
+                    {
                         return Err(TokenError::HashInUse(text));
                     }
                 }
@@ -145,15 +176,42 @@ impl TokenFile {
 
 /// The tokens that a gateway accepts. Clones share them.
 #[derive(Clone, Default)]
-pub struct Tokens(Arc<RwLock<Callers>>);
+pub struct Tokens {
+    callers: Arc<RwLock<Callers>>,
+    has_load_failed: Arc<AtomicBool>,
+}
 
 impl Tokens {
     /// Replaces all tokens with those of `file`, and returns their number. After an error they are unchanged.
+    /// It cancels the requests of each token that is removed or loses a role.
     pub fn load_file(&self, file: &TokenFile) -> Result<usize, TokenError> {
-        let callers = file.read_callers()?;
-        let token_count = callers.len();
-        *self.0.write().unwrap_or_else(PoisonError::into_inner) = callers;
-        Ok(token_count)
+        let result = file.read_callers();
+        self.has_load_failed
+            .store(result.is_err(), Ordering::Relaxed);
+        let mut next_callers = result?;
+        let mut callers = self.callers.write().unwrap_or_else(PoisonError::into_inner);
+        for caller in callers.values() {
+            match next_callers.get_mut(&caller.hash) {
+                Some(next) if next.roles.includes_roles(caller.roles) => {
+                    next.is_revoked = caller.is_revoked.clone()
+                }
+                _ => _ = caller.is_revoked.send_replace(true),
+            }
+        }
+        *callers = next_callers;
+        Ok(callers.len())
+    }
+
+    /// Returns whether the last [`Self::load_file`] has failed, so that a revoked token may still be valid.
+    pub(super) fn has_load_failed(&self) -> bool {
+        self.has_load_failed.load(Ordering::Relaxed)
+    }
+
+    pub(super) fn count_tokens(&self) -> usize {
+        self.callers
+            .read()
+            .unwrap_or_else(PoisonError::into_inner)
+            .len()
     }
 
     /// Returns the holder of the bearer token in `headers`.
@@ -162,27 +220,15 @@ impl Tokens {
         let (_, text) = value
             .split_once(' ')
             .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))?;
-        self.find_by_hash(hash_token(text).ok()?)
-    }
-
-    /// Returns whether the token of `caller` is still accepted.
-    pub(super) fn has_caller(&self, caller: &Caller) -> bool {
-        self.find_by_hash(caller.hash).is_some()
-    }
-
-    fn find_by_hash(&self, hash: Digest) -> Option<Caller> {
-        let callers = self.0.read().unwrap_or_else(PoisonError::into_inner);
+        let hash = hash_token(text).ok()?;
+        let callers = self.callers.read().unwrap_or_else(PoisonError::into_inner);
         callers.get(&hash).cloned()
     }
 }
 
 #[cfg(test)]
 impl Caller {
-    pub(super) fn build_unrestricted() -> Self {
-        Self {
-            name: None,
-            roles: Roles::ALL,
-            hash: Digest::default(),
-        }
+    pub(super) fn build_unrestricted(seed: u8) -> Self {
+        Self::new(None, Roles::ALL, Digest([seed; 32]))
     }
 }

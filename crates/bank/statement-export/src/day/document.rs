@@ -1,6 +1,7 @@
 //! The three file formats of a day's statement.
 
 use std::io::Write as _;
+use std::time::{Duration, Instant};
 
 use heronfield_client::{Balances, StatementEntry};
 use heronfield_formats::business_day::{BusinessDay, Date};
@@ -13,12 +14,18 @@ use super::{AccountSummary, DayFormat, DaySummary};
 use crate::StatementError::{self, AmountTooLarge, TemporaryFile};
 use crate::build_csv_writer;
 
+/// CSV has no white space that readers ignore. So this much of its end is withheld, and sent a byte at a time as a keepalive.
+const WITHHELD_CSV_BYTES: usize = 4096;
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
+
 const CSV_HEADER: &str = "account_id,value_date,executed_at,record_index,sequence,id,\
     counterparty_account,counterparty_bank_id,amount,currency,reference\n";
 
 /// Takes all entries, and then all accounts.
 pub(super) struct Document {
     output: Vec<u8>,
+    /// When [`Self::take_output`] last returned a byte.
+    sent_at: Instant,
     value_date: Date,
     body: Body,
 }
@@ -58,6 +65,7 @@ impl Document {
         };
         Ok(Self {
             output,
+            sent_at: Instant::now(),
             value_date: day.date,
             body,
         })
@@ -182,11 +190,46 @@ impl Document {
         Ok(())
     }
 
-    pub fn take_output(&mut self) -> Vec<u8> {
-        std::mem::take(&mut self.output)
+    pub fn take_output(&mut self, is_finished: bool, now: Instant) -> Vec<u8> {
+        let is_keepalive_due = now >= self.sent_at + KEEPALIVE_INTERVAL;
+        let length = match self.body {
+            Body::Csv if !is_finished => (self.output.len().saturating_sub(WITHHELD_CSV_BYTES))
+                .max(usize::from(is_keepalive_due && !self.output.is_empty())),
+            _ => self.output.len(),
+        };
+        if length > 0 {
+            self.sent_at = now;
+        }
+        let withheld = self.output.split_off(length);
+        std::mem::replace(&mut self.output, withheld)
     }
 }
 
 fn format_json(value: &impl serde::Serialize) -> String {
     serde_json::to_string(value).expect("a summary has only strings and numbers")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn send_a_byte_of_a_csv_file_in_each_interval_without_entries() {
+        let (text, start) = (b"account_id,value_date\n".to_vec(), Instant::now());
+        let mut document = Document {
+            output: text.clone(),
+            sent_at: start,
+            value_date: Date::default(),
+            body: Body::Csv,
+        };
+        let mut chunks = Vec::from_iter(
+            (1..=6).map(|step| document.take_output(false, start + KEEPALIVE_INTERVAL * step / 2)),
+        );
+        assert_eq!(
+            Vec::from_iter(chunks.iter().map(Vec::len)),
+            [0, 1, 0, 1, 0, 1]
+        );
+        chunks.push(document.take_output(true, start));
+        assert_eq!(chunks.concat(), text);
+    }
 }

@@ -145,7 +145,10 @@ impl DayExport {
                 false => self.write_next_account().await?,
             }
         }
-        Ok(Some(self.document.take_output()))
+        Ok(Some(
+            self.document
+                .take_output(self.is_finished, std::time::Instant::now()),
+        ))
     }
 
     /// Returns the period, and after the last chunk the totals.

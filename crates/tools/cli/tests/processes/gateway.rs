@@ -611,6 +611,23 @@ fn refuse_proposal_without_quorum_or_operator_key() {
 }
 
 #[test]
+fn stay_ready_after_another_bank_opens_account_0() {
+    let cluster = TestCluster::start_cluster("");
+    let opening = "account open 0 --currency EUR --config bank-1/bank.toml";
+    cluster.run_command(opening).expect_success();
+    let gateway = Gateway::start_gateway(&cluster, 2, "");
+    assert_eq!(gateway.send_get("/ready").status(), 200);
+}
+
+#[test]
+fn refuse_a_statement_page_that_ends_beyond_the_history() {
+    let cluster = TestCluster::start_cluster("");
+    let gateway = Gateway::start_gateway(&cluster, 1, "");
+    let (status, problem) = gateway.get_json("/v1/statement-pages/1.EUR.0.1000000000000.0");
+    assert_eq!(status, 422, "{problem}");
+}
+
+#[test]
 fn refuse_inverted_period_and_cursor_beyond_history() {
     let cluster = TestCluster::start_cluster("");
     let gateway = Gateway::start_gateway(&cluster, 1, "");

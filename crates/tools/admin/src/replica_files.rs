@@ -1,5 +1,6 @@
 //! Access to a replica's stored state from outside its process.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -93,6 +94,18 @@ impl ReplicaFiles {
             }
         }
         Ok(())
+    }
+
+    /// Returns the free space that a command must leave in `destination`: `low_disk_bytes` on the volume of the
+    /// state or of the log, whose filling would stop the replica, and otherwise none.
+    pub fn select_reserved_bytes(&self, destination: &Path, low_disk_bytes: u64) -> u64 {
+        let get_device = |path: &Path| path.metadata().ok().map(|metadata| metadata.dev());
+        let devices =
+            [self.get_state_path(), self.directory.join("wal")].map(|path| get_device(&path));
+        match get_device(destination) {
+            device @ Some(_) if devices.contains(&device) => low_disk_bytes,
+            _ => 0,
+        }
     }
 
     /// Returns a file system whose calls on the archive fail instead of hanging.

@@ -19,6 +19,7 @@ use heronfield_replica::{ArchivePolicy, ReplicaConfig, open_data_directory};
 use heronfield_storage::{FileSystem, OsFileSystem, create_directory_durably};
 use serde_json::json;
 
+use crate::archive::get_low_disk_bytes;
 use crate::replica::locate_replica_files;
 
 const LOCK_NAME: &str = "backup.lock";
@@ -88,7 +89,8 @@ pub(crate) fn create_backup(
     backup: &ReplicaFiles,
     config_path: &Path,
 ) -> Result<Checkpoint> {
-    let archive_path = find_archive_path(replica, &ReplicaConfig::read_file(config_path)?);
+    let config = ReplicaConfig::read_file(config_path)?;
+    let archive_path = find_archive_path(replica, &config);
     let directory = &backup.directory;
     replica.verify_destination_mount(directory)?;
     create_directory_durably(&OsFileSystem, directory)?;
@@ -108,7 +110,9 @@ pub(crate) fn create_backup(
             )
         })?;
     restrict_backup(backup);
+    let reserved_bytes = replica.select_reserved_bytes(directory, get_low_disk_bytes(&config));
     copy_state(replica, |state, report_progress| {
+        let state = state.with_reserved_bytes(reserved_bytes);
         let result = state.write_backup(&backup.get_state_path(), report_progress);
         if matches!(result, Ok(()) | Err(OfflineError::MissingDetails(_))) {
             state
@@ -183,13 +187,14 @@ pub(crate) fn restore_backup(
 /// Passes the state of `source` to `write_copy`, with a function that shows its progress.
 fn copy_state(
     source: &ReplicaFiles,
-    write_copy: impl Fn(&StoredState, &dyn Fn(u64, u64)) -> Result<(), OfflineError>,
+    write_copy: impl Fn(StoredState, &dyn Fn(u64, u64)) -> Result<(), OfflineError>,
 ) -> Result<Checkpoint> {
     let progress = DeferredProgress::start_spinner("Copying the base image", "Copying segments");
     source.read_state(&[], |state| {
-        write_copy(&state, &|copied_count, segment_count| {
+        let checkpoint = state.get_checkpoint();
+        write_copy(state, &|copied_count, segment_count| {
             progress.set_counts(copied_count, segment_count)
         })?;
-        Ok(state.get_checkpoint())
+        Ok(checkpoint)
     })
 }

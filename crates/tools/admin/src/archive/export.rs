@@ -10,9 +10,10 @@ use anyhow::{Context, Result, ensure};
 use heronfield_archive::ArchiveInventory;
 use heronfield_files::transfer_file;
 use heronfield_protocol::ReplicaIndex;
+use heronfield_state_files::directory::Directory;
 use heronfield_storage::{FileSystem, OsFileSystem};
 
-use super::details::export_details;
+use super::details::{compute_details_length, export_details};
 use super::overlap::ensure_separate_storage;
 use super::store::{DirectoryStore, Store, StoreLocation, compute_version};
 use super::store_identity::StoreIdentity;
@@ -43,6 +44,8 @@ pub struct ExportOptions {
     pub prune_above: Option<u64>,
     /// Whether another pass follows, to which verification may be left.
     pub is_repeated: bool,
+    /// The free space that a store on a volume of the replica leaves.
+    pub low_disk_bytes: u64,
 }
 
 impl ExportOptions {
@@ -147,7 +150,12 @@ pub fn export_segments(
         "Exporting segments",
         (numbers.len() + unverified_numbers.len()) as u64,
     );
+    // Pruning frees what each copy takes.
+    let low_disk_bytes = options.prune_above.map_or(options.low_disk_bytes, |_| 0);
+    let store_path = Path::new(&options.store.location);
     let mut export = Export {
+        store_volume: Directory::new(Arc::new(OsFileSystem), store_path)
+            .with_reserved_bytes(files.select_reserved_bytes(store_path, low_disk_bytes)),
         summary: initial_summary,
         files,
         state,
@@ -197,6 +205,8 @@ struct Export<'a> {
     state: StoredState,
     archive: DirectoryStore,
     store: &'a dyn Store,
+    /// Only checks the free space, if the store is a directory.
+    store_volume: Directory,
     identity: StoreIdentity,
     inventory: ArchiveInventory,
     /// The listing of the store at the start of the pass. Each version also covers the certified root.
@@ -235,6 +245,8 @@ impl Export<'_> {
         };
         match &contents {
             Some(contents) => {
+                let byte_count = contents.len() + compute_details_length(contents);
+                self.store_volume.check_free_space(byte_count as u64)?;
                 // An audit of the store must not find the segment before its details.
                 let result =
                     export_details(&self.state, &self.archive, self.store, number, contents);

@@ -49,6 +49,8 @@ impl StoredState {
         for mut span in DetailsSpan::list_spans(records) {
             file.take_intact_details(&mut span, |_| Ok(()))?;
             self.collect_span(number, &mut span, |runs| {
+                destination
+                    .check_free_space(runs.iter().map(|(_, bytes)| bytes.len() as u64).sum())?;
                 has_lost_sectors |= file.write_runs(runs)? == Integrity::SectorsLost;
                 Ok(())
             })?;

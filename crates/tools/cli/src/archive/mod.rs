@@ -181,6 +181,7 @@ fn run_export(arguments: &ExportArguments, output: &Output) -> Result<()> {
         has_archive: config.archive == ArchivePolicy::Keep,
         prune_above: arguments.prune_above.map(|size| size.as_u64()),
         is_repeated: arguments.follow.is_some(),
+        low_disk_bytes: get_low_disk_bytes(&config),
     };
     let store = options.open_store(&files)?;
     let source = format!("{} and in the store", files.get_archive_path().display());

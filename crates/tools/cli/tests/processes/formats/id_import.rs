@@ -208,3 +208,25 @@ fn keep_the_list_of_pruned_segments_readable_to_a_replica_of_format_3() {
     import_ids(&cluster, "");
     assert_eq!(run_archive(&cluster, "export store --prune-above 0"), 4);
 }
+
+#[test]
+fn leave_low_disk_bytes_on_the_volume_of_a_replica() {
+    let (cluster, _) = copy_network("format-3-network");
+    let path = cluster.directory.get_replica_config_path(0);
+    let config = fs::read_to_string(&path).unwrap();
+    fs::write(
+        path,
+        format!("{config}\n[state]\nlow_disk_bytes = {}\n", i64::MAX),
+    )
+    .unwrap();
+    for arguments in [
+        "archive index-ids",
+        "archive export store",
+        "backup create saved",
+    ] {
+        let command = format!("{arguments} --config replica-0/replica.toml");
+        cluster
+            .run_command(&command)
+            .expect_failure("state.low_disk_bytes");
+    }
+}

@@ -238,12 +238,13 @@ pub(super) fn hash_payment(
             .map(|text| hash_text("ClrSysRef", text)),
     ];
     let composites = COMPOSITE_ELEMENTS.map(|name| hash_composite(block, name, name));
-    let elements =
-        hash_references(references).chain(values.into_iter().chain(composites).flatten());
+    let elements = Vec::from_iter(
+        hash_references(references).chain(values.into_iter().chain(composites).flatten()),
+    );
     Vec::from_iter(
         origin
-            .encode_fingerprints()
-            .chain(elements.map(|(_, fingerprint)| fingerprint)),
+            .encode_fingerprints(elements.len())
+            .chain(elements.into_iter().map(|(_, fingerprint)| fingerprint)),
     )
     .try_into()
     .expect("a payment has an origin, and at most 20 elements")

@@ -21,7 +21,7 @@ use super::party::{Agent, find_agent};
 use super::resolver::{
     Candidate, Comparison, Naming, Requirement, Resolution, read_missing_evidence,
 };
-use super::shared_ids::derive_agent_id;
+use super::shared_ids::list_agent_ids;
 use super::{Instruction, IsoError, OriginalTerms, Transaction, TransactionStatus};
 
 /// The directory identifies a member under any currency, and a request need not state one.
@@ -91,7 +91,7 @@ fn is_own_payment(terms: &OriginalTerms, answer: &CallResult, directory: &BankDi
         // The bank may have sent the payment for an indirect participant.
         let stored_key = write.and_then(|write| Origin::from_write(write)?.debtor_agent);
         is_own_bank(&agents.debtor)
-            || (stored_key.is_some() && stored_key == agents.get_debtor_key())
+            || AgentKey::is_same_agent(stored_key, agents.get_debtor_key())
             || write.is_some_and(|write| terms.has_stored_agent(["DbtrAgt", "Dbtr"], write))
     } else {
         !is_own_bank(&agents.creditor)
@@ -244,11 +244,7 @@ async fn search_feed(
             request.transaction.id,
             request.naming.terms.agents.get_debtor_key(),
         );
-        for id in debtor_key
-            .map(|key| derive_agent_id(id, key))
-            .into_iter()
-            .chain([id])
-        {
+        for id in list_agent_ids(id, debtor_key).chain([id]) {
             indexes_by_id.entry(id).or_default().push(index);
         }
     }

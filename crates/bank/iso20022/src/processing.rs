@@ -71,30 +71,36 @@ pub async fn process_document(
         report_progress(Progress::Submitting(count))
     })
     .await;
-    let skip_error = find_skip_error(transactions, &answers);
-    let (indexes, mut agent_attempts) =
-        prepare_agent_attempts(client, &directory, transactions, &attempts, &mut answers).await;
-    let check = cache.earlier_transfers.withhold_duplicates(
-        client,
-        &directory,
-        &mut agent_attempts,
-        &report_progress,
-    );
-    // The second attempts are another ordered call, so the ledger cannot keep them behind the first.
-    if let Some(error) = check.await.err().or(skip_error) {
-        let status = TransactionStatus::from_answer(&Err(error));
-        agent_attempts
-            .iter_mut()
-            .for_each(|attempt| attempt.withhold_payment(status.clone()));
-    }
-    let (agent_answers, agent_denials) =
-        execute_attempts(client, &directory, &agent_attempts, |_| {}).await;
-    let agent_results = agent_attempts
-        .into_iter()
-        .zip(agent_answers)
-        .zip(agent_denials);
-    for (index, result) in indexes.into_iter().zip(agent_results) {
-        ((attempts[index], answers[index]), denials[index]) = result;
+    // A conflict under the plain id may lead to an agent id, and one under that to a branch id.
+    for _ in 0..2 {
+        let skip_error = find_skip_error(transactions, &answers);
+        let (indexes, mut agent_attempts) =
+            prepare_agent_attempts(client, &directory, transactions, &attempts, &mut answers).await;
+        if indexes.is_empty() {
+            break;
+        }
+        let check = cache.earlier_transfers.withhold_duplicates(
+            client,
+            &directory,
+            &mut agent_attempts,
+            &report_progress,
+        );
+        // These attempts are another ordered call, so the ledger cannot keep them behind the first.
+        if let Some(error) = check.await.err().or(skip_error) {
+            let status = TransactionStatus::from_answer(&Err(error));
+            agent_attempts
+                .iter_mut()
+                .for_each(|attempt| attempt.withhold_payment(status.clone()));
+        }
+        let (agent_answers, agent_denials) =
+            execute_attempts(client, &directory, &agent_attempts, |_| {}).await;
+        let agent_results = agent_attempts
+            .into_iter()
+            .zip(agent_answers)
+            .zip(agent_denials);
+        for (index, result) in indexes.into_iter().zip(agent_results) {
+            ((attempts[index], answers[index]), denials[index]) = result;
+        }
     }
     let offer_flags = Vec::from_iter(answers.iter_mut().map(treat_as_settled));
     let mut statuses = Vec::from_iter(transactions.iter().zip(&answers).zip(denials).map(

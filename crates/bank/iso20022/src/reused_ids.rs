@@ -39,7 +39,7 @@ fn derive_conflict_id(
 }
 
 /// Like [`derive_conflict_id`], for a request that names no message.
-fn derive_ambiguity_id(
+pub(super) fn derive_ambiguity_id(
     id: OperationId,
     end_to_end_id: Option<&str>,
     amount: Option<Amount>,

@@ -173,7 +173,7 @@ pub(crate) fn check_unique_actions(actions: &[Action]) -> Result<(), IsoError> {
         let payer_name = payer.into_iter().flat_map(Agent::list_names).next();
         let key = (
             action.id,
-            debtor_key.map(|key| key.hash),
+            debtor_key.map(|key| (key.hash, key.branch)),
             payer_name,
             return_id,
         );

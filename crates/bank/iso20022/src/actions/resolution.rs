@@ -15,7 +15,7 @@ use crate::directory::BankDirectory;
 use crate::incoming::find_member;
 use crate::resolver::{Candidate, Naming, Requirement, Resolution, read_missing_evidence};
 use crate::reused_ids::read_markers;
-use crate::shared_ids::{derive_agent_id, resolve_own_id};
+use crate::shared_ids::{list_agent_ids, resolve_own_id};
 
 /// Why an action is not sent.
 #[derive(Clone, Debug)]
@@ -73,7 +73,7 @@ pub(super) async fn resolve_actions(
         .collect()
 }
 
-/// The agent id, if there is one, is first.
+/// The agent ids, if there are any, are first.
 async fn list_keys(
     client: &Client,
     directory: &BankDirectory,
@@ -98,13 +98,10 @@ async fn list_keys(
                 })?;
             (directory.own_bank_id, vec![id])
         }
-        _ => {
-            let agent_id = debtor_key.map(|key| derive_agent_id(action.id, key));
-            (
-                find_payer(action, directory)?,
-                Vec::from_iter(agent_id.into_iter().chain([action.id])),
-            )
-        }
+        _ => (
+            find_payer(action, directory)?,
+            Vec::from_iter(list_agent_ids(action.id, debtor_key).chain([action.id])),
+        ),
     };
     Ok(ids
         .into_iter()

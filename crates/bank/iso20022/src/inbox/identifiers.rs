@@ -9,7 +9,7 @@ use super::MessageType;
 use crate::NOT_PROVIDED;
 use crate::element::Element;
 use crate::record_content::RecordedPayment;
-use crate::shared_ids::derive_agent_id;
+use crate::shared_ids::list_agent_ids;
 use crate::xml_writer::{MAX_IDENTIFIER_LENGTH, is_valid_uetr};
 
 /// The id of a message that the record at `record_index` causes.
@@ -62,10 +62,10 @@ impl Identifiers {
         let (id, derived_id) = (recorded.payment.key.id, identifiers.derive_id());
         // The bank needs its own `TxId`, and `OrgnlTxRef` has the debtor agent that selects the payment.
         let debtor_agent = recorded.origin.and_then(|origin| origin.debtor_agent);
-        let agent_id = derived_id
-            .zip(debtor_agent)
-            .map(|(id, key)| derive_agent_id(id, key));
-        match [derived_id, agent_id].contains(&Some(id)) {
+        let mut ids = derived_id
+            .into_iter()
+            .flat_map(|id| list_agent_ids(id, debtor_agent).chain([id]));
+        match ids.any(|other| other == id) {
             true => identifiers,
             false => identifiers.with_id(id),
         }

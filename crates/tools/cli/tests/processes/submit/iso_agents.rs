@@ -405,3 +405,49 @@ fn pay_nothing_again_after_a_change_of_the_own_bic() {
     assert!(submit_payment("T-2", "OLDBDEFF", "4.00").starts_with("ACSC"));
     assert_eq!(cluster.read_balance(2), format_balance(1500));
 }
+
+#[test]
+fn settle_equal_ids_of_agents_that_differ_only_in_the_branch_code() {
+    let cluster = TestCluster::start_cluster("");
+    // The first institution has the plain id, and the second an agent id.
+    let agents = ["AAAADEF1M01", "AAAADEF1S02", "BBBBDEF1M01", "BBBBDEF1S02"];
+    let texts = agents.map(|agent| format_sponsored_payment(agent, "1.00"));
+    let statuses = submit_document(&cluster, 1, &format!("<E>{}</E>", texts.concat()));
+    assert!(
+        statuses.starts_with("ACSC ACSC ACSC ACSC "),
+        "statuses={statuses}"
+    );
+    let payment = IsoPayment {
+        amount: "1.00",
+        ..IsoPayment::FIRST
+    };
+    for ((agent, text), sequence) in agents
+        .into_iter()
+        .zip(texts)
+        .zip(statuses.split(' ').skip(4))
+    {
+        let redated = text.replace(payment.created_at, IsoPayment::REGENERATED.created_at);
+        let debtor_agent = format_agent("DbtrAgt", agent);
+        let incoming_request = format_request(
+            payment,
+            &format!("{debtor_agent}{}", format_agent("CdtrAgt", "2")),
+        );
+        for (bank_id, text) in [
+            (1, redated),
+            (1, format_request(payment, &debtor_agent)),
+            (2, incoming_request),
+        ] {
+            assert_eq!(
+                submit_document(&cluster, bank_id, &text),
+                format!("ACSC {sequence}"),
+                "agent={agent} bank_id={bank_id}"
+            );
+        }
+    }
+    // This may be the first payment without its branch code.
+    assert_eq!(
+        submit_document(&cluster, 1, &format_sponsored_payment("AAAADEF1", "1.00")),
+        "PDNG AM05"
+    );
+    assert_eq!(cluster.read_balance(2), format_balance(400));
+}

@@ -168,6 +168,13 @@ impl BankDirectory {
         self.entries.banks.get(&(name, currency))
     }
 
+    /// Adds the owners that `other` has confirmed.
+    pub(super) fn add_claims(&mut self, other: Self) {
+        self.entries
+            .confirmed_claims
+            .extend(other.entries.confirmed_claims);
+    }
+
     pub(super) fn is_confirmed(&self, claim: OwnerClaim) -> bool {
         self.entries.confirmed_claims.contains(&claim)
     }

@@ -1,5 +1,6 @@
 //! Executes the transactions of a document and gives each its status.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 
 use futures_util::future::try_join;
@@ -7,7 +8,7 @@ use heronfield_client::{CallResult, Client, ClientError, get_result_code};
 use heronfield_formats::time::check_not_in_future;
 use heronfield_protocol::{PaymentKey, ResultCode, Timestamp};
 use heronfield_submission::Progress;
-use heronfield_submission::execution::WriteStatus;
+use heronfield_submission::execution::{WriteStatus, get_stored_write};
 
 use super::actions::execute_actions;
 use super::directory::DirectoryCache;
@@ -19,7 +20,7 @@ use super::passes::{Attempt, SKIPPED, execute_attempts};
 use super::refused_ids::record_refusals;
 use super::reused_ids::record_reused_ids;
 use super::shared_ids::{find_used_agent_ids, prepare_agent_attempts, verify_debtor_agents};
-use super::status::{build_payment_status, build_status};
+use super::status::{build_payment_status, build_status, find_owner_claim};
 use super::{Document, IsoError, Transaction, TransactionStatus};
 
 /// What [`process_document`] keeps between the documents of one bank, to save round trips.
@@ -58,7 +59,7 @@ pub async fn process_document(
             .await
             .map(|()| directory)
     };
-    let directory = match prepare_attempts.await {
+    let mut directory = match prepare_attempts.await {
         Ok(directory) => directory,
         Err(error) => {
             return Ok(vec![
@@ -102,6 +103,25 @@ pub async fn process_document(
             ((attempts[index], answers[index]), denials[index]) = result;
         }
     }
+    let claims = transactions
+        .iter()
+        .zip(&answers)
+        .filter_map(|(transaction, answer)| {
+            find_owner_claim(
+                transaction.get_payment()?,
+                get_stored_write(answer)?,
+                &directory,
+            )
+        });
+    let claims = BTreeSet::from_iter(claims);
+    // Without an answer, those payments stay `PDNG`.
+    if let Ok(owners) = cache
+        .directory
+        .read_entries(client, BTreeSet::new(), claims)
+        .await
+    {
+        directory.add_claims(owners);
+    }
     let offer_flags = Vec::from_iter(answers.iter_mut().map(treat_as_settled));
     let mut statuses = Vec::from_iter(transactions.iter().zip(&answers).zip(denials).map(
         |((transaction, answer), denial)| match transaction.get_payment() {
@@ -133,7 +153,7 @@ pub async fn process_document(
     verify_debtor_agents(client, transactions, &answers, &mut statuses).await;
     read_offer_states(client, &mut statuses).await;
     let report_actions = |count| report_progress(Progress::Submitting(transactions.len() + count));
-    let skip_error = skip_error.or_else(|| find_skip_error(transactions, &answers));
+    let skip_error = find_skip_error(transactions, &answers);
     statuses.extend(
         execute_actions(
             client,

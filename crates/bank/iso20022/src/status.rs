@@ -5,16 +5,16 @@ use std::borrow::Cow;
 use heronfield_client::CallResult;
 use heronfield_formats::time::format_time;
 use heronfield_protocol::{
-    Outcome, PaymentKey, PaymentState, ReasonCode, ResultCode, StoredWrite, Timestamp, Transfer,
-    WriteKind,
+    BankName, Outcome, PaymentKey, PaymentState, ReasonCode, ResultCode, StoredWrite, Timestamp,
+    Transfer, WriteKind,
 };
 use heronfield_submission::duplicates::is_same_time;
 use heronfield_submission::execution::{
     WriteStatus, get_first_created_at, get_result_code, get_sequence, get_stored_write,
 };
 
-use super::decision::{Denial, resolve_transfer};
-use super::directory::BankDirectory;
+use super::decision::{Denial, find_credited_bank, resolve_transfer};
+use super::directory::{BankDirectory, OwnerClaim};
 use super::fingerprints::get_message_digest;
 use super::origin::Origin;
 use super::shared_ids::has_unknown_agent;
@@ -254,8 +254,11 @@ fn build_repeat_status(
             currency,
         )
     };
-    if get_movement(write.transfer.as_ref()?)
-        != get_movement(&resolve_transfer(payment, directory)?)
+    let has_earlier_accounts = find_owner_claim(payment, write, directory)
+        .is_some_and(|claim| directory.is_confirmed(claim));
+    if !has_earlier_accounts
+        && get_movement(write.transfer.as_ref()?)
+            != get_movement(&resolve_transfer(payment, directory)?)
     {
         return None;
     }
@@ -281,6 +284,23 @@ fn build_repeat_status(
         repeat_of: is_other_message.then_some(write.created_at),
         ..TransactionStatus::from_answer(answer)
     })
+}
+
+/// If `write` differs from `payment` only in settlement accounts that the directory has replaced, returns the claim that
+/// its credited account belongs to the bank that `payment` credits.
+pub(super) fn find_owner_claim(
+    payment: &Payment,
+    write: &StoredWrite,
+    directory: &BankDirectory,
+) -> Option<OwnerClaim> {
+    get_message_digest(write)?;
+    let stored =
+        get_candidate_transfer(write, payment).filter(|stored| can_resolve_to(payment, stored))?;
+    let present = resolve_transfer(payment, directory)?;
+    let owner = find_credited_bank(payment, directory).map(BankName::Id);
+    ((stored.debit_account, stored.credit_account)
+        != (present.debit_account, present.credit_account))
+        .then_some((stored.credit_account, owner))
 }
 
 /// Returns the transfer of `write`, unless its digest shows that it is not for `payment`.

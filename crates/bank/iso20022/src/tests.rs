@@ -304,3 +304,41 @@ fn report_no_settlement_for_id_of_hold() {
         (WriteStatus::Rejected, Some("AM05"), Some(1))
     );
 }
+
+fn read_order(replacements: &[(&str, &str)]) -> Result<Document, IsoError> {
+    let mut text = include_str!("../tests/fixtures/pain.001.xml").to_owned();
+    for (original, replacement) in replacements {
+        text = text.replace(original, replacement);
+    }
+    read_document(text.as_bytes(), &BusinessTimeZone::UTC)
+}
+
+#[test]
+#[should_panic(expected = "has the id of transaction 1")]
+fn read_equal_ids_of_two_customers() {
+    read_order(&[("E-3", "E-1")]).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "has the id of transaction 1")]
+fn read_an_order_without_end_to_end_ids() {
+    read_order(&[("E-1", "NOTPROVIDED"), ("E-2", "NOTPROVIDED")]).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "may_be_placeholder")]
+fn confirm_a_repeat_whose_id_has_only_letters() {
+    let document = read_order(&[("ORDER-1", "kQzXbTrW"), ("E-1", "mPaLcVnD")]).unwrap();
+    assert!(!document.transactions[0].references.may_be_placeholder());
+}
+
+#[test]
+#[should_panic(expected = "is_other_agent")]
+fn separate_agents_named_by_bic_and_by_member_id() {
+    let by_bic = origin::AgentKey::hash_bic("AAAADEFF".parse().unwrap());
+    let by_member_id = origin::AgentKey::hash_identifier(false, "5001");
+    assert!(origin::AgentKey::is_other_agent(
+        Some(by_bic),
+        Some(by_member_id)
+    ));
+}

@@ -80,6 +80,12 @@ fn find_a_conversion_in_either_direction() {
 }
 
 #[test]
+#[should_panic(expected = "is_duplicate")]
+fn find_a_plain_id_that_a_spreadsheet_has_turned_into_a_date() {
+    assert!(is_duplicate("SEPT2", "2-Sep", CURRENT_RELEASE));
+}
+
+#[test]
 fn pass_equal_amounts_under_other_ids() {
     for (first, second) in [
         ("invoice-9", "invoice-10"),

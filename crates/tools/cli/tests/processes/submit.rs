@@ -204,7 +204,7 @@ fn keep_iso_statuses_final_across_directory_changes() {
         .expect_success();
     let action = "set-directory-entry --bank-id 2 --bic ZZZZGB2L --settlement-account 9000";
     enact_action(&cluster, "listing", action);
-    check_submission(["PDNG", "ACSC", "RJCT", "RJCT"]);
+    check_submission(["ACSC", "ACSC", "RJCT", "RJCT"]);
 }
 
 #[test]

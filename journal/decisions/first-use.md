@@ -29,6 +29,7 @@ carried the old record over. So a repeated command after a lost disk [forked the
 - **A claim is valid only in the key's first epoch.** A voter that first starts later is lost, and the network has shown that it commits without it.
   That is a cost for a rotated or promoted key, which used to stay intact; the simulator's seed 1097 stalled on it beside two lost disks, and its operators now wait for the claim.
   Letting such a key carry its old record past that epoch was rejected: it could then sign while a witness quorum that has not seen the next proof still grants a repeated `join`.
+- **A pending claim has its own alarm.** It first raised `voting_record_lost`, which the chaos test rightly reported as a loss without damage.
 - **The nonce outlives the fence.** The first version erased it when a lost record's handshake completed. In seed 1211 a faulty witness's refusal let that handshake overtake an honest witness's grant, and commits stopped with one fault.
 - **Only epochs with rules 5 have witnesses,** because a replica of release 0.4 would vote without a claim. So no key of an earlier epoch can get a grant.
 

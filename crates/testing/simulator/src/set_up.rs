@@ -41,7 +41,9 @@ impl Simulation {
             let index = self.machines[machine].find_index(committee);
             let has_record = |status: ReplicaStatus| {
                 status.height.get_epoch() == committee.get_epoch()
-                    && !status.alarms.contains_key("voting_record_lost")
+                    && !["first_use_pending", "voting_record_lost"]
+                        .iter()
+                        .any(|&kind| status.alarms.contains_key(kind))
             };
             index.is_some_and(|index| committee.is_new_voter(index))
                 && !self.is_faulty(machine)

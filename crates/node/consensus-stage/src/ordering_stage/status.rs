@@ -23,7 +23,15 @@ impl OrderingStage {
         status
             .alarms
             .extend(alarms.map(|(&kind, text)| (kind.to_owned(), text.clone())));
-        if self.consensus.get_record().is_fenced() {
+        let claim = self.first_uses.get_unanswered_claim(&self.consensus);
+        if let Some(claim) = claim.filter(|claim| !claim.is_refused()) {
+            let (answer_count, required_count) = claim.get_progress();
+            let text = format!(
+                "the consensus key is new in this epoch, and signs nothing until {required_count} voters of the previous \
+                 epoch have answered whether it was used before; {answer_count} have answered"
+            );
+            status.alarms.insert("first_use_pending".to_owned(), text);
+        } else if self.consensus.get_record().is_fenced() {
             status
                 .alarms
                 .insert("voting_record_lost".to_owned(), self.describe_lost_record());
@@ -48,13 +56,7 @@ impl OrderingStage {
         let (fault_limit, quorum_size) = (committee.get_fault_limit(), committee.get_quorum_size());
         let lost_count = 1 + self.handshake.count_lost_records();
         let remedy = "commits resume only with the original disks or after a view reset (heronfield view-reset)";
-        if let Some(claim) = self.first_uses.get_unanswered_claim(&self.consensus) {
-            let (answer_count, required_count) = claim.get_progress();
-            format!(
-                "the consensus key is new in this epoch, and signs nothing until {required_count} voters of the previous \
-                 epoch have answered whether it was used before; {answer_count} have answered"
-            )
-        } else if lost_count > fault_limit {
+        if lost_count > fault_limit {
             format!(
                 "{lost_count} replicas report a lost voting record, and at most {fault_limit} can recover; {remedy}"
             )

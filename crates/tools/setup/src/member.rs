@@ -120,7 +120,7 @@ impl JoinOptions {
     }
 }
 
-/// Writes a replica's configuration, opening state and voting record, which is lost without a [`FoundingMarker`].
+/// Writes a replica's configuration, opening state and voting record, which is lost without the marker of an unused key.
 pub fn run_replica_init(arguments: &ReplicaInitArguments, output: &Output) -> Result<()> {
     let JoinOptions {
         directory,

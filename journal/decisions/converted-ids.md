@@ -37,5 +37,5 @@ Each row now stores the form of its id: plain, convertible with the hash of its 
 
 ## What remains
 
-Two ASCII ids with letters are compared only under the same time, so `SEPT2`, which a spreadsheet turns into `2-Sep`, is paid again under a new date. Telling `2-Sep` from `2-acme` takes a list of words.
+Two ASCII ids with letters are compared only under the same time, unless one has the shape of `2-Sep` or `Jan-27`. So `INV-1` for `inv_1` is paid again under a new date, as it was by 19bb28b. Comparing them would make every file read its week.
 So are two ids of one mask, such as a day and a month in the other order. The read of a week was not measured at a busy bank.

@@ -105,8 +105,17 @@ async fn time_history_reads(client: &Client, large_account: AccountId) -> Result
         })
         .await?;
     }
+    // The markers of `submit` are records without a receipt.
+    let page = client
+        .read_page(
+            Some(large_account),
+            0..2 * RECEIPT_COUNT,
+            RECEIPT_COUNT as u32,
+        )
+        .await?;
     for count in [1, RECEIPT_COUNT] {
-        let receipts = try_join_all((0..count).map(|index| client.get_receipt(index)));
+        let records = page.entries.iterate_records().take(count as usize);
+        let receipts = try_join_all(records.map(|(index, _)| client.get_receipt(index)));
         print_time(format!("receipt x{count}"), async {
             Ok(receipts.await.map(drop)?)
         })

@@ -59,7 +59,7 @@ type DigitHash = [u8; 3];
 enum IdForm {
     /// ASCII text with a letter, or an integer without leading zeros.
     Plain(DigitHash),
-    /// Text outside ASCII, or another number. A conversion preserves its digits.
+    /// Text outside ASCII, another number, or a number beside what may be a month. A conversion preserves its digits.
     Convertible(DigitHash),
     /// Possibly a date, or text with digits outside ASCII. A conversion preserves nothing.
     Unstable,
@@ -77,7 +77,10 @@ impl IdForm {
         }
         let number = digits.trim_start_matches('0');
         let digest = Digest::hash_bytes("heronfield/id-digits", number.as_bytes());
-        match text.is_ascii() && (has_letter || text == number || text == "0") {
+        match text.is_ascii()
+            && !may_name_month(text)
+            && (has_letter || text == number || text == "0")
+        {
             true => Self::Plain(digest.0.as_chunks().0[0]),
             false => Self::Convertible(digest.0.as_chunks().0[0]),
         }
@@ -112,6 +115,23 @@ impl IdForm {
         };
         forms.into_iter().map(Some).collect()
     }
+}
+
+/// Returns whether `text` has the shape of `2-Sep` or `Jan-27`, into which a spreadsheet turns `SEPT2` and `JAN27`.
+fn may_name_month(text: &str) -> bool {
+    let is_number = |part: &str| is_digits(part) && part.len() <= 2;
+    let is_word = |part: &str| {
+        (3..=4).contains(&part.len()) && part.bytes().all(|byte| byte.is_ascii_alphabetic())
+    };
+    let is_capitalized = |part: &str| {
+        part.as_bytes()[0].is_ascii_uppercase() && part.as_bytes()[1].is_ascii_lowercase()
+    };
+    text.split_once(|next: char| !next.is_ascii_alphanumeric())
+        .is_some_and(|(first, second)| {
+            let second = second.trim_matches([' ', '.']);
+            is_number(first) && is_word(second)
+                || is_word(first) && is_capitalized(first) && is_number(second)
+        })
 }
 
 /// Builds the digest with which the ledger stores the digit mask and the form of the text id `text`.

@@ -60,6 +60,8 @@ fn find_a_conversion_in_either_direction() {
         ("請求書１２", "請求書12"),
         ("a-1", "a–1"),
         ("007", "7"),
+        ("SEPT2", "2-Sep"),
+        ("JAN27", "Jan-27"),
         ("1001", "1,001"),
         ("2027-01", "Jan-27"),
         ("1-3", "01.03.2027"),
@@ -81,8 +83,8 @@ fn find_a_conversion_in_either_direction() {
 
 #[test]
 #[should_panic(expected = "is_duplicate")]
-fn find_a_plain_id_that_a_spreadsheet_has_turned_into_a_date() {
-    assert!(is_duplicate("SEPT2", "2-Sep", CURRENT_RELEASE));
+fn find_a_conversion_between_plain_ids() {
+    assert!(is_duplicate("inv_1", "INV-1", CURRENT_RELEASE));
 }
 
 #[test]

@@ -28,6 +28,15 @@ groups:
         for: 30s
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} is cut off, or more than f replicas are down" }
+      - alert: HeronfieldNoQuorum
+        # The same in the other phases, such as after a restart, and on an observer. Both have 3f or 3f+1 peers.
+        expr: >-
+          sum without (peer) (1 - heronfield_peer_ready * heronfield_peer_connected)
+          > floor(count without (peer) (heronfield_peer_ready) / 3)
+          unless ignoring (phase) heronfield_phase{phase="no_quorum"} == 1
+        for: 70s
+        labels: { severity: page, source: peers }
+        annotations: { summary: "{{ $labels.instance }} is cut off, or more than f replicas are down" }
       - alert: HeronfieldNoCommits
         # An idle leader commits empty blocks, so the phase means an outage.
         expr: heronfield_phase{phase="no_commits"} == 1 and sum_over_time(heronfield_phase{phase="no_commits"}[130s]) > 1
@@ -35,8 +44,10 @@ groups:
         labels: { severity: page }
         annotations: { summary: "{{ $labels.instance }} reaches its peers, but no block commits" }
       - alert: HeronfieldQuorumAtRisk
-        # Fires when f or more peers are not ready; n - 1 = 3f.
-        expr: 3 * sum without (peer) (heronfield_peer_ready * heronfield_peer_connected) <= 2 * count without (peer) (heronfield_peer_ready)
+        # Fires when exactly f peers are not ready.
+        expr: >-
+          sum without (peer) (1 - heronfield_peer_ready * heronfield_peer_connected)
+          == floor(count without (peer) (heronfield_peer_ready) / 3)
         for: 70s
         labels: { severity: page }
         annotations: { summary: "One more failure stops commits; do not restart {{ $labels.instance }}" }

@@ -93,7 +93,12 @@ SCENARIOS = [
     Scenario(
         "no quorum",
         lambda _: build_stalled_replica(phase="no_quorum", ready_peer_count=3),
-        {"NoQuorum": 120, "QuorumAtRisk": 120, "ReplicaNotReady": 600},
+        {"NoQuorum": 120, "ReplicaNotReady": 600},
+    ),
+    Scenario(
+        "restart without a quorum",
+        lambda _: build_stalled_replica(phase="handshake", ready_peer_count=3),
+        {"NoQuorum": 120, "ReplicaNotReady": 600},
     ),
     Scenario(
         "two peers are down",

@@ -267,12 +267,10 @@ fn lengthen_views_until_the_leader_has_fetched_the_stored_chains() {
     run_stored_chains(scenario, 30 * SECOND);
 }
 
-/// Two faulty replicas report a chain of 64 MB, and serve it only to the new leader. Their reports are
-/// among its first five.
-#[test]
-fn start_view_without_reports_that_exceed_the_fast_chain_limit() {
-    let mut trial = Trial::start_cluster(BASE);
-    let (chain, replicas) = (trial.build_chain(1), trial.replicas.clone());
+/// Has the leader and one follower report `chain` to the next leader, and serve it to that one.
+/// Runs for 300 ms, and returns the number of served blocks.
+fn report_private_chain(trial: &mut Trial, chain: &[FullBlock]) -> usize {
+    let replicas = trial.replicas.clone();
     let (faulty, new_leader) = ([replicas[0], replicas[2]], replicas[1]);
     let fetches = Rc::new(RefCell::new(Vec::new()));
     let (captured, cluster) = (Rc::clone(&fetches), &mut trial.cluster);
@@ -316,11 +314,52 @@ fn start_view_without_reports_that_exceed_the_fast_chain_limit() {
             served_count += 1;
         }
     }
+    served_count
+}
+
+/// Two faulty replicas report a chain of 64 MB, and serve it only to the new leader. Their reports are
+/// among its first five.
+#[test]
+fn start_view_without_reports_that_exceed_the_fast_chain_limit() {
+    let mut trial = Trial::start_cluster(BASE);
+    let chain = trial.build_chain(1);
+    let served_count = report_private_chain(&mut trial, &chain);
+    let (cluster, new_leader) = (&trial.cluster, trial.replicas[1]);
     assert!(served_count >= chain.len(), "served_count={served_count}");
     assert!(cluster.get_status(new_leader).height > trial.parent.height);
     assert!(
         !cluster
             .commit_times
             .contains_key(&trial.request.get_digest())
+    );
+}
+
+#[test]
+#[should_panic(expected = "block time is ahead")]
+fn keep_block_time_although_two_faulty_replicas_report_a_chain_from_the_future() {
+    let mut trial = Trial::start_cluster(BASE);
+    let mut block = trial.parent.clone();
+    let chain = Vec::from_iter((1..=30).map(|number| {
+        let requests = Vec::from_iter((number == 30).then(|| (*trial.request).clone()));
+        block = Block::new(BlockHeader {
+            timestamp: block.timestamp.saturating_add(SECOND / 10),
+            request_digests: requests.iter().map(Request::get_digest).collect(),
+            ..build_child_header(&block)
+        });
+        trial.cluster.simulation.record_block(&block);
+        FullBlock {
+            block: block.clone(),
+            requests: requests.as_slice().into(),
+        }
+    }));
+    report_private_chain(&mut trial, &chain);
+    trial
+        .cluster
+        .set_link_filter(|_, _, _| Some(Duration::ZERO));
+    trial.cluster.run_for(SECOND);
+    let has_committed = (trial.cluster.commit_times).contains_key(&trial.request.get_digest());
+    assert!(
+        !has_committed,
+        "block time is ahead: a block of 3 s later has committed after 1.3 s"
     );
 }

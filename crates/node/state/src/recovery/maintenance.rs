@@ -33,8 +33,11 @@ pub struct Maintenance {
     is_stored: bool,
     next_store: Duration,
     image_writer: Option<ImageWriter>,
-    /// Only the newest image waits: it makes any between it and the current one unnecessary.
+    /// The newest image is written first: once certified, it makes any between it and the current one unnecessary.
     next_image: Option<NewImage>,
+    /// Those between them, until a matched state no longer needs them. Without one of its images, the last certified
+    /// state could be neither stored nor served to the replicas that the next certificate needs.
+    skipped_images: Vec<NewImage>,
     image_pacer: Pacer,
     expiry: Expiry,
     scrubber: Scrubber,
@@ -86,6 +89,7 @@ impl Maintenance {
             next_store: now,
             image_writer: None,
             next_image,
+            skipped_images: Vec::new(),
             image_pacer: Pacer::default(),
             expiry,
             scrubber,
@@ -113,7 +117,20 @@ impl Maintenance {
 
     /// Queues `image` for writing.
     pub fn add_image(&mut self, image: NewImage) {
-        self.next_image = Some(image);
+        self.skipped_images.extend(self.next_image.replace(image));
+    }
+
+    /// Drops the skipped images that no state from the matched one on needs, and queues one that it lacks.
+    fn review_skipped_images(&mut self) {
+        let images = self.matched.summary.images;
+        let has_image = self.context.has_any_image(&images);
+        let min_record_count = images[0].record_count + u64::from(has_image);
+        self.skipped_images
+            .retain(|skipped| skipped.image.record_count >= min_record_count);
+        if self.image_writer.is_none() && self.next_image.is_none() {
+            let is_needed = |skipped: &mut NewImage| skipped.image == images[0];
+            self.next_image = self.skipped_images.extract_if(.., is_needed).next();
+        }
     }
 
     /// Queues `state` for storing.
@@ -124,6 +141,7 @@ impl Maintenance {
         }
         self.matched = state;
         self.is_stored = false;
+        self.review_skipped_images();
     }
 
     /// Queues `file` for repair.
@@ -348,6 +366,7 @@ impl Maintenance {
         } else {
             context.publish_image(writer.finish_image(&context.store.directory)?);
             actions.push(StateAction::Count(StateCounter::ImageWritten));
+            self.review_skipped_images();
         }
         Ok(())
     }

@@ -58,7 +58,7 @@ pub use config::{BankConfig, ConfigError, CsvSettings, ReplicaEndpoint};
 pub use error::{CallResult, ClientError, NotSent, OutcomeUnknown, get_result_code};
 pub use governance::{EpochTimeout, ProposalRefusal};
 pub use heronfield_membership::{ChangeRefusal, OutageAllowance};
-pub use heronfield_signer::{Pkcs11Settings, Signer, SigningDevice};
+pub use heronfield_signer::{Pkcs11Settings, RejectedPin, Signer, SigningDevice};
 pub use pool::ClientPool;
 pub use query::{
     Balances, Feed, Lineage, ListPage, PageReader, PolledPage, QueryError, Statement,

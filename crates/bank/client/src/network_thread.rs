@@ -201,7 +201,7 @@ impl NetworkThread {
                         .get_queued_size(id)
                         .is_some_and(can_queue_request)
                     {
-                        client.signing_queue.send_request(connections, id, &request);
+                        client.signing_queue.send_batch(connections, id, &request);
                     }
                 }
                 Action::Demand(replica, demand) => {
@@ -246,7 +246,7 @@ impl NetworkThread {
         };
         if let Some(request) = client.queries.apply_command(command, sign_query) {
             for &id in &client.connection_ids {
-                client.signing_queue.send_request(connections, id, &request);
+                client.signing_queue.send_query(connections, id, &request);
             }
         }
     }
@@ -274,7 +274,7 @@ impl NetworkThread {
             if let Some(client) = self.clients.get_mut(&client_index)
                 && let Some(request) = client.queries.take_refused_request(replica, digest)
             {
-                client.signing_queue.send_request(connections, id, request);
+                client.signing_queue.send_query(connections, id, request);
             }
         }
     }
@@ -386,7 +386,7 @@ impl Handler for NetworkThread {
         });
         if let Some(client) = self.clients.get_mut(&client_index) {
             for request in client.queries.list_unanswered_requests() {
-                client.signing_queue.send_request(connections, id, request);
+                client.signing_queue.send_query(connections, id, request);
             }
         }
     }

@@ -8,10 +8,14 @@ use std::time::{Duration, Instant};
 use aws_lc_rs::signature::Ed25519KeyPair;
 use futures_executor::block_on;
 use heronfield_client::{
-    Client, ClientError, ClientPool, Limits, NotSent, OutcomeUnknown, Signer, SigningDevice,
+    Client, ClientError, ClientPool, Limits, NotSent, OutcomeUnknown, Pkcs11Settings, Signer,
+    SigningDevice,
 };
 use heronfield_mock_cluster::{Behavior, MockCluster};
-use heronfield_protocol::{AccountId, Genesis, Operation, PublicKey, Signature, SigningKey};
+use heronfield_protocol::keys::Message;
+use heronfield_protocol::{
+    AccountId, ClusterId, Digest, Genesis, Operation, PublicKey, Signature, SigningKey,
+};
 
 const READ: Operation<'static> = Operation::GetAccount(AccountId(2));
 const SEED: [u8; 32] = [7; 32];
@@ -39,6 +43,31 @@ impl SigningDevice for MockDevice {
         signature[0] ^= u8::from(self.is_corrupting.load(Ordering::Relaxed));
         Ok(Signature(signature))
     }
+}
+
+/// Its calls can hang, and those of its replacement do not.
+struct ReplaceableDevice(MockDevice);
+
+impl SigningDevice for ReplaceableDevice {
+    fn get_public_key(&self) -> PublicKey {
+        self.0.get_public_key()
+    }
+
+    fn sign_bytes(&mut self, bytes: &[u8]) -> io::Result<Signature> {
+        self.0.sign_bytes(bytes)
+    }
+
+    fn build_replacement(&self) -> Option<Box<dyn SigningDevice>> {
+        Some(Box::new(Self(MockDevice::default())))
+    }
+}
+
+fn sign_test_message(signer: &Signer) -> io::Result<Signature> {
+    signer.sign_message(&Message::new(
+        "test",
+        ClusterId::default(),
+        Digest::default(),
+    ))
 }
 
 fn connect_client(cluster: &MockCluster, device: &MockDevice, min_interval: Duration) -> Client {
@@ -99,4 +128,69 @@ fn name_a_failing_or_hung_device_and_continue_when_it_recovers() {
             scope.spawn(move || check_fault(fault_index));
         }
     });
+}
+
+#[test]
+fn sign_a_batch_ahead_of_waiting_queries() {
+    let cluster = MockCluster::start_replicas([Behavior::Honest; 7]);
+    let client = connect_client(&cluster, &MockDevice::default(), Duration::from_millis(50));
+    let is_finished = AtomicBool::new(false);
+    let result = std::thread::scope(|scope| {
+        for _ in 0..8 {
+            scope.spawn(|| {
+                while !is_finished.load(Ordering::Relaxed) {
+                    _ = block_on(client.list_accounts(0));
+                }
+            });
+        }
+        let result = (0..5).try_for_each(|_| block_on(client.execute_operation(READ)).map(drop));
+        is_finished.store(true, Ordering::Relaxed);
+        result
+    });
+    assert_eq!(result, Ok(()));
+}
+
+#[test]
+fn replace_a_device_whose_call_never_returns() {
+    let device = MockDevice::default();
+    let signer = Signer::from_device(ReplaceableDevice(device.clone()), Duration::ZERO).unwrap();
+    let _guard = device.signature_count.lock();
+    let error = sign_test_message(&signer).unwrap_err();
+    assert_eq!(error.kind(), io::ErrorKind::TimedOut);
+    sign_test_message(&signer).unwrap();
+}
+
+#[test]
+#[ignore = ".ci/hsm-checks runs it with its SoftHSM token"]
+fn find_a_lost_token_while_a_second_key_has_a_session() {
+    let config_path = std::path::PathBuf::from(std::env::var_os("SOFTHSM2_CONF").unwrap());
+    let signers = ["first", "second"].map(|key_label| {
+        let settings = Pkcs11Settings {
+            module: "/usr/lib/softhsm/libsofthsm2.so".into(),
+            token_label: "test".into(),
+            key_label: key_label.into(),
+            pin_file: config_path.with_file_name("pin"),
+            max_signatures_per_second: None,
+        };
+        settings.generate_missing_key().unwrap();
+        Signer::open_pkcs11(&settings).unwrap()
+    });
+    let wait_for_result = |signer: &Signer, expects_success: bool| {
+        let deadline = Instant::now() + Duration::from_secs(20);
+        while sign_test_message(signer).is_ok() != expects_success {
+            assert!(
+                Instant::now() < deadline,
+                "expects_success={expects_success}"
+            );
+            std::thread::sleep(Duration::from_millis(50));
+        }
+    };
+    let [tokens, absent_tokens] =
+        ["tokens", "absent-tokens"].map(|name| config_path.with_file_name(name));
+    std::fs::rename(&tokens, &absent_tokens).unwrap();
+    wait_for_result(&signers[0], false);
+    std::fs::rename(&absent_tokens, &tokens).unwrap();
+    signers
+        .iter()
+        .for_each(|signer| wait_for_result(signer, true));
 }

@@ -1,6 +1,8 @@
 //! A bank's or an operator's private key. Its key file holds either the secret, or the [`Pkcs11Settings`]
 //! with which an HSM signs.
 
+mod call_thread;
+mod login;
 mod module;
 mod pkcs11;
 mod settings;
@@ -17,15 +19,17 @@ use heronfield_primitives::{ClusterId, Digest, PublicKey, Signature, SigningKey}
 use heronfield_transport::{Cancellation, Identity, TransportError};
 use parking_lot::Mutex;
 
+pub use self::login::RejectedPin;
 use self::pkcs11::Pkcs11Device;
 pub use self::settings::Pkcs11Settings;
-pub use self::worker::{DeviceKey, SigningDevice};
+pub use self::worker::{DeviceKey, SigningDevice, SigningLane};
 
 const LOCAL_KEY_DOMAIN: &str = "heronfield/local-key";
 
 /// The users of one HSM key in this process share its session and its rate limit.
-static OPEN_KEYS: Mutex<BTreeMap<Pkcs11Settings, (SigningKey, Weak<DeviceKey>)>> =
-    Mutex::new(BTreeMap::new());
+static OPEN_KEYS: Mutex<OpenKeys> = Mutex::new(BTreeMap::new());
+
+type OpenKeys = BTreeMap<Pkcs11Settings, (SigningKey, Weak<DeviceKey>)>;
 
 /// A private key. Clones share it.
 #[derive(Clone, Debug)]
@@ -50,24 +54,29 @@ impl Signer {
         match Pkcs11Settings::read_file(path).map(open_key) {
             None => SigningKey::read_file(path).map(Self::from),
             Some(result) => result.map_err(|error| {
-                io::Error::other(format!("cannot use key file {}: {error}", path.display()))
+                login::add_context(&format!("cannot use key file {}", path.display()), error)
             }),
         }
     }
 
-    /// Opens the key that `settings` name.
+    /// Opens the key that `settings` name. It fails after a few seconds if the HSM does not respond.
     pub fn open_pkcs11(settings: &Pkcs11Settings) -> io::Result<Self> {
-        let mut open_keys = OPEN_KEYS.lock();
-        if let Some((local_key, device_key)) = open_keys.get(settings)
-            && let Some(device_key) = device_key.upgrade()
-        {
-            return Ok(Self {
+        let find_signer = |open_keys: &OpenKeys| {
+            let (local_key, device_key) = open_keys.get(settings)?;
+            Some(Self {
                 local_key: local_key.clone(),
-                device_key: Some(device_key),
-            });
+                device_key: Some(device_key.upgrade()?),
+            })
+        };
+        if let Some(signer) = find_signer(&OPEN_KEYS.lock()) {
+            return Ok(signer);
         }
         let device = Pkcs11Device::open_key(settings)?;
         let signer = Self::from_device(device, settings.get_min_interval())?;
+        let mut open_keys = OPEN_KEYS.lock();
+        if let Some(earlier_signer) = find_signer(&open_keys) {
+            return Ok(earlier_signer);
+        }
         let device_key = signer.device_key.as_ref().map(Arc::downgrade);
         let entry = (signer.local_key.clone(), device_key.unwrap_or_default());
         open_keys.insert(settings.clone(), entry);

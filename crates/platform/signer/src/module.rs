@@ -44,17 +44,23 @@ pub(crate) fn load_module(path: &Path) -> Result<ModuleGuard, Error> {
 }
 
 /// Makes the next [`load_module`] initialize the library anew, because one that has lost a token may not
-/// look for it again before that. It does nothing while any key has a session, which finalizing would end.
-pub(crate) fn finalize_unused_module(path: &Path) {
+/// look for it again before that. When that is due, it calls `close_sessions`. It does nothing if any key still
+/// has a session then, which finalizing would end.
+pub(crate) fn finalize_unused_module(path: &Path, close_sessions: impl FnOnce()) {
     let mut modules = MODULES.lock();
+    let initialized_at = modules.get(path).and_then(|module| module.initialized_at);
+    if initialized_at.is_none_or(|time| time.elapsed() < MIN_INITIALIZATION_INTERVAL) {
+        return;
+    }
+    close_sessions();
     // Two paths may name one library, so the sessions of every module count.
     let is_unused = |module: &Module| Arc::strong_count(&module.context) == 1;
-    let is_due = |time: &mut Instant| time.elapsed() >= MIN_INITIALIZATION_INTERVAL;
     if modules.values().all(is_unused)
         && let Some(module) = modules.get_mut(path)
-        && module.initialized_at.take_if(is_due).is_some()
-        && let Err(error) = Pkcs11::clone(&module.context).finalize()
     {
-        tracing::warn!(%error, "cannot finalize the PKCS#11 module");
+        module.initialized_at = None;
+        if let Err(error) = Pkcs11::clone(&module.context).finalize() {
+            tracing::warn!(%error, "cannot finalize the PKCS#11 module");
+        }
     }
 }

@@ -1,26 +1,39 @@
 //! An Ed25519 key in a PKCS#11 token.
 
 use std::io;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
-use cryptoki::error::{Error, RvError};
+use cryptoki::context::Pkcs11;
 use cryptoki::mechanism::Mechanism;
 use cryptoki::mechanism::eddsa::{EddsaParams, EddsaSignatureScheme};
 use cryptoki::object::{Attribute, AttributeType, KeyType, ObjectClass, ObjectHandle};
-use cryptoki::session::{Session, UserType};
-use cryptoki::types::AuthPin;
-use heronfield_primitives::{Digest, PublicKey, Signature};
+use cryptoki::session::Session;
+use cryptoki::slot::Slot;
+use heronfield_primitives::{PublicKey, Signature};
+use parking_lot::Mutex;
 
+use crate::call_thread::run_with_timeout;
+use crate::login::{is_rejection, log_in};
 use crate::module::{ModuleGuard, finalize_unused_module, load_module};
 use crate::{Pkcs11Settings, SigningDevice};
 
 /// The DER encoding of the object identifier of Ed25519 (RFC 8410, section 3).
 const CURVE_IDENTIFIER: &[u8] = b"\x06\x03\x2b\x65\x70";
 
+/// The longest time to initialize the module, log in, and find or generate a key.
+const OPEN_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The sessions of this process's devices. Each is locked during a call.
+static SESSIONS: Mutex<Vec<Weak<Mutex<Option<OpenKey>>>>> = Mutex::new(Vec::new());
+
 pub(crate) struct Pkcs11Device {
-    login: Login,
+    settings: Pkcs11Settings,
     public_key: PublicKey,
     /// `None` after an error, so that the next signature logs in again.
-    key: Option<OpenKey>,
+    key: Arc<Mutex<Option<OpenKey>>>,
+    /// A new session has not helped either, so the module must be initialized anew.
+    has_lost_token: bool,
 }
 
 struct OpenKey {
@@ -30,18 +43,16 @@ struct OpenKey {
     _module: ModuleGuard,
 }
 
-struct Login {
-    settings: Pkcs11Settings,
-    /// A token locks its PIN after a few wrong attempts, so a rejected one is not tried again.
-    rejected_pin_digest: Option<Digest>,
-}
-
 impl Pkcs11Settings {
     /// Generates the key in the token, which never reveals it, unless the token has one with that label.
     pub fn generate_missing_key(&self) -> io::Result<()> {
-        let mut login = Login::new(self);
-        let module = login.load_module()?;
-        let session = login.open_session(&module, true)?;
+        let settings = self.clone();
+        run_with_timeout(OPEN_TIMEOUT, move || settings.generate_key_pair())
+    }
+
+    fn generate_key_pair(&self) -> io::Result<()> {
+        let module = self.load_module()?;
+        let session = self.open_session(&module, true)?;
         let label = Attribute::Label(self.key_label.clone().into_bytes());
         let existing = session.find_objects(std::slice::from_ref(&label));
         if !existing.map_err(io::Error::other)?.is_empty() {
@@ -67,66 +78,48 @@ impl Pkcs11Settings {
             .map(drop)
             .map_err(|error| describe_error("cannot generate an Ed25519 key", error))
     }
-}
-
-impl Login {
-    fn new(settings: &Pkcs11Settings) -> Self {
-        Self {
-            settings: settings.clone(),
-            rejected_pin_digest: None,
-        }
-    }
 
     fn load_module(&self) -> io::Result<ModuleGuard> {
-        let path = &self.settings.module;
+        let path = &self.module;
         load_module(path).map_err(|error| {
             describe_error(&format!("cannot load module={}", path.display()), error)
         })
     }
 
-    fn open_session(&mut self, context: &ModuleGuard, is_writable: bool) -> io::Result<Session> {
-        let Pkcs11Settings {
-            token_label,
-            pin_file,
-            ..
-        } = &self.settings;
-        let mut slots = context
+    fn find_token(&self, context: &Pkcs11) -> io::Result<Slot> {
+        let slots = context
             .get_slots_with_token()
             .map_err(|error| describe_error("cannot list the tokens", error))?;
-        slots.retain(|&slot| {
-            let token = context.get_token_info(slot);
-            token.is_ok_and(|token| token.label() == token_label)
-        });
-        let slot = require_one(&slots, &format!("token with token_label={token_label:?}"))?;
-        let pin = std::fs::read_to_string(pin_file).map_err(|error| {
-            describe_error(
-                &format!("cannot read pin_file={}", pin_file.display()),
-                error,
-            )
-        })?;
-        let pin = pin.trim_end_matches(['\r', '\n']);
-        let pin_digest = Some(Digest::hash_bytes("heronfield/pin", pin.as_bytes()));
-        let rejection = format!("the token rejects the PIN in {}", pin_file.display());
-        if pin_digest == self.rejected_pin_digest {
-            return Err(io::Error::other(rejection));
+        let (mut matches, mut descriptions) = (Vec::new(), Vec::new());
+        for slot in slots {
+            match context.get_token_info(slot) {
+                Ok(token) => {
+                    let label = trim_label(token.label());
+                    matches.extend((label == self.token_label).then_some(slot));
+                    descriptions.push(format!("{label:?}"));
+                }
+                Err(error) => descriptions.push(format!("slot {slot} ({error})")),
+            }
         }
+        let description = format!("token with token_label={:?}", self.token_label);
+        require_one(&matches, &description).map_err(|error| {
+            io::Error::other(format!("{error} among [{}]", descriptions.join(", ")))
+        })
+    }
+
+    fn open_session(&self, context: &Pkcs11, is_writable: bool) -> io::Result<Session> {
+        let slot = self.find_token(context)?;
         let session = match is_writable {
             true => context.open_rw_session(slot),
             false => context.open_ro_session(slot),
         }
         .map_err(|error| describe_error("cannot open a session", error))?;
-        match session.login(UserType::User, Some(&AuthPin::from(pin))) {
-            Ok(()) | Err(Error::Pkcs11(RvError::UserAlreadyLoggedIn, _)) => Ok(session),
-            Err(Error::Pkcs11(RvError::PinIncorrect, _)) => {
-                self.rejected_pin_digest = pin_digest;
-                Err(io::Error::other(rejection))
-            }
-            Err(error) => Err(describe_error("cannot log in", error)),
-        }
+        log_in(self, (context, slot), &session)?;
+        Ok(session)
     }
 
     fn find_key(&self, session: &Session, class: ObjectClass) -> io::Result<ObjectHandle> {
-        let key_label = &self.settings.key_label;
+        let key_label = &self.key_label;
         let keys = session
             .find_objects(&[
                 Attribute::Class(class),
@@ -140,7 +133,7 @@ impl Login {
         )
     }
 
-    fn open_private_key(&mut self) -> io::Result<OpenKey> {
+    fn open_private_key(&self) -> io::Result<OpenKey> {
         let module = self.load_module()?;
         let session = self.open_session(&module, false)?;
         Ok(OpenKey {
@@ -152,28 +145,69 @@ impl Login {
 }
 
 impl Pkcs11Device {
+    fn new(settings: Pkcs11Settings, public_key: PublicKey, key: Option<OpenKey>) -> Self {
+        let (key, mut sessions) = (Arc::new(Mutex::new(key)), SESSIONS.lock());
+        sessions.retain(|session| session.strong_count() > 0);
+        sessions.push(Arc::downgrade(&key));
+        Self {
+            settings,
+            public_key,
+            key,
+            has_lost_token: false,
+        }
+    }
+
     pub fn open_key(settings: &Pkcs11Settings) -> io::Result<Self> {
-        let mut login = Login::new(settings);
-        let key = login.open_private_key()?;
-        let public_key = login.find_key(&key.session, ObjectClass::PUBLIC_KEY)?;
+        let settings = settings.clone();
+        run_with_timeout(OPEN_TIMEOUT, move || Self::read_key(settings))
+    }
+
+    fn read_key(settings: Pkcs11Settings) -> io::Result<Self> {
+        let key = settings.open_private_key()?;
+        let public_key = settings.find_key(&key.session, ObjectClass::PUBLIC_KEY)?;
         let attributes = key
             .session
             .get_attributes(public_key, &[AttributeType::EcPoint])
             .map_err(|error| describe_error("cannot read the public key", error))?;
-        // Tokens differ in whether they wrap the point in a DER octet string.
-        let point = match &attributes[..] {
-            [Attribute::EcPoint(point)] if point.len() == 32 => Some(&point[..]),
-            [Attribute::EcPoint(point)] => point.strip_prefix(b"\x04\x20"),
-            _ => None,
+        let [Attribute::EcPoint(point)] = &attributes[..] else {
+            return Err(io::Error::other("the public key has no CKA_EC_POINT"));
         };
-        let public_key = point
-            .and_then(|point| point.try_into().ok())
-            .ok_or_else(|| io::Error::other("the key's curve is not Ed25519"))?;
-        Ok(Self {
-            login,
-            public_key: PublicKey(public_key),
-            key: Some(key),
-        })
+        let public_key = parse_point(point)?;
+        Ok(Self::new(settings, public_key, Some(key)))
+    }
+
+    /// Signs in the session `open_key`, or in a new one, which it leaves there.
+    fn sign_in_session(
+        &self,
+        open_key: &mut Option<OpenKey>,
+        bytes: &[u8],
+    ) -> io::Result<Signature> {
+        let was_open = open_key.is_some();
+        let key = match open_key.take() {
+            Some(key) => key,
+            None => {
+                finalize_unused_module(&self.settings.module, || {
+                    if self.has_lost_token {
+                        close_idle_sessions();
+                    }
+                });
+                self.settings.open_private_key()?
+            }
+        };
+        let mechanism = Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Pure));
+        match key.session.sign(&mechanism, key.private_key, bytes) {
+            Ok(signature) => {
+                *open_key = Some(key);
+                let signature = signature.try_into().map(Signature);
+                signature.map_err(|_| io::Error::other("the signature does not have 64 bytes"))
+            }
+            // An HSM ends its sessions when it restarts or fails over.
+            Err(_) if was_open => {
+                drop(key);
+                self.sign_in_session(open_key, bytes)
+            }
+            Err(error) => Err(describe_error("cannot sign", error)),
+        }
     }
 }
 
@@ -183,28 +217,47 @@ impl SigningDevice for Pkcs11Device {
     }
 
     fn sign_bytes(&mut self, bytes: &[u8]) -> io::Result<Signature> {
-        let was_open = self.key.is_some();
-        let key = match self.key.take() {
-            Some(key) => key,
-            None => {
-                finalize_unused_module(&self.login.settings.module);
-                self.login.open_private_key()?
-            }
-        };
-        let mechanism = Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Pure));
-        match key.session.sign(&mechanism, key.private_key, bytes) {
-            Ok(signature) => {
-                self.key = Some(key);
-                let signature = signature.try_into().map(Signature);
-                signature.map_err(|_| io::Error::other("the signature does not have 64 bytes"))
-            }
-            // An HSM ends its sessions when it restarts or fails over.
-            Err(_) if was_open => {
-                drop(key);
-                self.sign_bytes(bytes)
-            }
-            Err(error) => Err(describe_error("cannot sign", error)),
+        let result = self.sign_in_session(&mut self.key.lock(), bytes);
+        self.has_lost_token = result.as_ref().is_err_and(|error| !is_rejection(error));
+        result
+    }
+
+    fn build_replacement(&self) -> Option<Box<dyn SigningDevice>> {
+        Some(Box::new(Self::new(
+            self.settings.clone(),
+            self.public_key,
+            None,
+        )))
+    }
+}
+
+/// Closes every session that is not in a call. Its device opens another for its next signature.
+fn close_idle_sessions() {
+    let sessions = SESSIONS.lock().clone();
+    for session in sessions.iter().filter_map(Weak::upgrade) {
+        if let Some(mut key) = session.try_lock() {
+            *key = None;
         }
+    }
+}
+
+/// PKCS#11 pads a label with spaces, but some modules end it with NUL.
+fn trim_label(label: &str) -> &str {
+    label
+        .split('\0')
+        .next()
+        .unwrap_or(label)
+        .trim_end_matches(' ')
+}
+
+/// Tokens return the point by itself, in a DER OCTET STRING or in a DER BIT STRING.
+fn parse_point(point: &[u8]) -> io::Result<PublicKey> {
+    match point.split_last_chunk() {
+        Some(([] | b"\x04\x20" | b"\x03\x21\x00", bytes)) => Ok(PublicKey(*bytes)),
+        _ => Err(io::Error::other(format!(
+            "the key's CKA_EC_POINT of {} bytes is no Ed25519 point in a known encoding",
+            point.len()
+        ))),
     }
 }
 
@@ -218,6 +271,23 @@ fn require_one<T: Copy>(matches: &[T], description: &str) -> io::Result<T> {
     }
 }
 
-fn describe_error(context: &str, error: impl std::fmt::Display) -> io::Error {
+pub(crate) fn describe_error(context: &str, error: impl std::fmt::Display) -> io::Error {
     io::Error::other(format!("{context}: {error}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn accept_each_encoding_of_a_point_and_a_label() {
+        for prefix in [&b""[..], b"\x04\x20", b"\x03\x21\x00"] {
+            let public_key = parse_point(&[prefix, &[4; 32]].concat());
+            assert_eq!(public_key.unwrap(), PublicKey([4; 32]));
+        }
+        assert!(parse_point(&[&b"\x04\x39"[..], &[4; 57]].concat()).is_err());
+        for label in ["my token", "my token\0\0", "my token \0 \0"] {
+            assert_eq!(trim_label(label), "my token");
+        }
+    }
 }

@@ -6,6 +6,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Args, Parser, ValueEnum};
+use heronfield_signer::RejectedPin;
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::EnvFilter;
 
@@ -13,6 +14,8 @@ use crate::Output;
 
 /// Tells a script that a write may have been applied. 1 is any other failure and 2 a usage error.
 const EXIT_CODE_OUTCOME_UNKNOWN: u8 = 3;
+/// Tells a supervisor not to restart the process, whose next login could lock the HSM's token.
+const EXIT_CODE_REJECTED_PIN: u8 = 4;
 
 /// As an error or the context of one, selects the exit code for an unknown outcome.
 #[derive(Debug)]
@@ -66,6 +69,9 @@ impl GlobalOptions {
                 output.print_error(&error);
                 match error.is::<UnknownOutcome>() {
                     true => EXIT_CODE_OUTCOME_UNKNOWN.into(),
+                    false if error.chain().any(|cause| cause.is::<RejectedPin>()) => {
+                        EXIT_CODE_REJECTED_PIN.into()
+                    }
                     false => ExitCode::FAILURE,
                 }
             }

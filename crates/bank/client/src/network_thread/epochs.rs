@@ -116,7 +116,7 @@ impl NetworkThread {
                 .queries
                 .set_connected(replica, errors[index].is_none(), now.monotonic);
             for request in client.queries.list_unanswered_requests() {
-                client.signing_queue.send_request(connections, id, request);
+                client.signing_queue.send_query(connections, id, request);
             }
         }
         drop(errors);

@@ -1,19 +1,23 @@
 //! Holds a client's frames until an HSM has signed the requests among them.
 //!
 //! The session signs each request with [`Signer::get_local_key`]. The digest and the MACs do not cover that
-//! signature, so the HSM's replaces it. Frames keep their order, on which the credit's measurements rely.
+//! signature, so the HSM's replaces it. The frames of a lane keep their order, on which the credit's
+//! measurements rely. Queries have their own lane, so that no batch waits for their signatures.
 
 use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use heronfield_protocol::{ClusterId, Digest, Request, Signature};
-use heronfield_signer::{DeviceKey, Signer};
+use heronfield_signer::{DeviceKey, Signer, SigningLane};
 use heronfield_transport::{ConnectionId, Connections, LoopHandle};
 
 use super::Command;
 use crate::session::REQUEST_LIFETIME;
 use crate::{ClientError, NotSent, OutcomeUnknown};
+
+/// A timeout is attributed to the HSM if a batch has waited this long for its signature.
+const MAX_SIGNATURE_DELAY: Duration = Duration::from_millis(500);
 
 enum Frame {
     Request(Request),
@@ -26,7 +30,10 @@ pub(crate) struct SigningQueue {
     cluster_id: ClusterId,
     thread: LoopHandle<Command>,
     client_index: u32,
-    frames: VecDeque<(ConnectionId, Frame)>,
+    /// By [`SigningLane`].
+    frames: [VecDeque<(ConnectionId, Frame)>; 2],
+    /// When the signature of a batch was last requested.
+    batch_requested_at: Option<Duration>,
     /// By request digest; `None` while the HSM works. A request without an entry is not sent.
     signatures: HashMap<Digest, Option<Signature>>,
     /// When each signature was requested, oldest first.
@@ -47,7 +54,8 @@ impl SigningQueue {
             cluster_id,
             thread,
             client_index,
-            frames: VecDeque::new(),
+            frames: Default::default(),
+            batch_requested_at: None,
             signatures: HashMap::new(),
             request_times: VecDeque::new(),
             origin,
@@ -56,16 +64,39 @@ impl SigningQueue {
 
     /// Returns when the next batch could be signed without waiting, so that it stays open until then.
     pub fn get_ready_time(&self) -> Duration {
-        match (self.signer.get_device_key(), self.request_times.back()) {
-            (Some(_), _) if !self.frames.is_empty() => Duration::MAX,
-            (Some(key), Some(&(requested_at, _))) => requested_at + key.get_min_interval(),
+        match (self.signer.get_device_key(), self.batch_requested_at) {
+            (Some(_), _) if self.is_batch_waiting() => Duration::MAX,
+            (Some(key), Some(requested_at)) => requested_at + key.get_min_interval(),
             _ => Duration::ZERO,
         }
     }
 
-    pub fn send_request(
+    fn is_batch_waiting(&self) -> bool {
+        !self.frames[SigningLane::Batches as usize].is_empty()
+    }
+
+    pub fn send_query(
         &mut self,
         connections: &mut Connections,
+        id: ConnectionId,
+        request: &Request,
+    ) {
+        self.send_request(connections, SigningLane::Queries, id, request)
+    }
+
+    pub fn send_batch(
+        &mut self,
+        connections: &mut Connections,
+        id: ConnectionId,
+        request: &Request,
+    ) {
+        self.send_request(connections, SigningLane::Batches, id, request)
+    }
+
+    fn send_request(
+        &mut self,
+        connections: &mut Connections,
+        lane: SigningLane,
         id: ConnectionId,
         request: &Request,
     ) {
@@ -76,11 +107,14 @@ impl SigningQueue {
         let (client_index, digest) = (self.client_index, request.get_digest());
         if let Entry::Vacant(entry) = self.signatures.entry(digest) {
             entry.insert(None);
-            self.request_times
-                .push_back((self.origin.elapsed(), digest));
+            let now = self.origin.elapsed();
+            self.request_times.push_back((now, digest));
+            if let SigningLane::Batches = lane {
+                self.batch_requested_at = Some(now);
+            }
             let thread = self.thread.clone();
             let message = request.build_message(self.cluster_id);
-            key.start_signing(message.encode_bytes(), move |result| {
+            key.start_signing(lane, message.encode_bytes(), move |result| {
                 thread.send_command(Command::Signed {
                     client_index,
                     digest,
@@ -88,7 +122,7 @@ impl SigningQueue {
                 });
             });
         }
-        self.frames.push_back((id, Frame::Request(request.clone())));
+        self.frames[lane as usize].push_back((id, Frame::Request(request.clone())));
         self.flush_frames(connections);
     }
 
@@ -98,7 +132,7 @@ impl SigningQueue {
         id: ConnectionId,
         frame: Vec<u8>,
     ) {
-        self.frames.push_back((id, Frame::Encoded(frame)));
+        self.frames[SigningLane::Batches as usize].push_back((id, Frame::Encoded(frame)));
         self.flush_frames(connections);
     }
 
@@ -118,10 +152,12 @@ impl SigningQueue {
 
     /// Names the HSM as the cause of a timeout, if its last signature has failed or is overdue.
     pub fn explain_error(&self, error: ClientError) -> ClientError {
-        let is_failing = self
-            .signer
-            .get_device_key()
-            .is_some_and(DeviceKey::is_failing);
+        let is_overdue = |time| time + MAX_SIGNATURE_DELAY <= self.origin.elapsed();
+        let is_failing = self.is_batch_waiting() && self.batch_requested_at.is_some_and(is_overdue)
+            || self
+                .signer
+                .get_device_key()
+                .is_some_and(DeviceKey::is_failing);
         match error {
             ClientError::NotSent(NotSent::Timeout(_)) if is_failing => NotSent::Signer.into(),
             ClientError::OutcomeUnknown(OutcomeUnknown::Timeout { .. }) if is_failing => {
@@ -137,18 +173,20 @@ impl SigningQueue {
         while let Some((_, digest)) = self.request_times.pop_front_if(is_expired) {
             self.signatures.remove(&digest);
         }
-        while let Some((id, frame)) = self.frames.front() {
-            match frame {
-                Frame::Encoded(bytes) => _ = connections.send_frame(*id, bytes),
-                Frame::Request(request) => match self.signatures.get(&request.get_digest()) {
-                    Some(None) => return,
-                    Some(Some(signature)) => {
-                        connections.send_frame(*id, &request.replace_signature(signature));
-                    }
-                    None => {}
-                },
+        for frames in &mut self.frames {
+            while let Some((id, frame)) = frames.front() {
+                match frame {
+                    Frame::Encoded(bytes) => _ = connections.send_frame(*id, bytes),
+                    Frame::Request(request) => match self.signatures.get(&request.get_digest()) {
+                        Some(None) => break,
+                        Some(Some(signature)) => {
+                            connections.send_frame(*id, &request.replace_signature(signature));
+                        }
+                        None => {}
+                    },
+                }
+                frames.pop_front();
             }
-            self.frames.pop_front();
         }
     }
 }

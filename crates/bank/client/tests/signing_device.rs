@@ -162,7 +162,7 @@ fn replace_a_device_whose_call_never_returns() {
 
 #[test]
 #[ignore = ".ci/hsm-checks runs it with its SoftHSM token"]
-fn find_a_lost_token_while_a_second_key_has_a_session() {
+fn find_a_lost_token_beside_a_second_key_in_softhsm() {
     let config_path = std::path::PathBuf::from(std::env::var_os("SOFTHSM2_CONF").unwrap());
     let signers = ["first", "second"].map(|key_label| {
         let settings = Pkcs11Settings {

@@ -48,7 +48,7 @@ impl From<SigningKey> for Signer {
 }
 
 impl Signer {
-    /// Reads a key file. If it names an HSM, this logs in and checks one signature.
+    /// Reads a key file. If it names an HSM, this logs in and checks its signatures.
     pub fn open_file(path: &Path) -> io::Result<Self> {
         let open_key = |settings: io::Result<_>| Self::open_pkcs11(&settings?);
         match Pkcs11Settings::read_file(path).map(open_key) {
@@ -72,7 +72,8 @@ impl Signer {
             return Ok(signer);
         }
         let device = Pkcs11Device::open_key(settings)?;
-        let signer = Self::from_device(device, settings.get_min_interval())?;
+        let signer = Self::from_device(device, settings.get_min_interval())?
+            .share_local_key(|public_key, seed| settings.share_seed(public_key, seed))?;
         let mut open_keys = OPEN_KEYS.lock();
         if let Some(earlier_signer) = find_signer(&open_keys) {
             return Ok(earlier_signer);
@@ -86,13 +87,31 @@ impl Signer {
     /// Signs with `device`, which starts a signature at most once per `min_interval`.
     pub fn from_device(device: impl SigningDevice, min_interval: Duration) -> io::Result<Self> {
         let device_key = DeviceKey::start_thread(device, min_interval)?;
-        // Ed25519 is deterministic, and this signature is never published.
-        let message = Message::new(LOCAL_KEY_DOMAIN, ClusterId::default(), Digest::default());
-        let signature = device_key.sign_bytes(message.encode_bytes())?;
         Ok(Self {
-            local_key: SigningKey::from_seed(Digest::hash_bytes(LOCAL_KEY_DOMAIN, &signature.0).0),
+            local_key: SigningKey::from_seed(derive_local_seed(&device_key)?),
             device_key: Some(Arc::new(device_key)),
         })
+    }
+
+    /// If the device randomizes its signatures, takes the local key from `share_seed`, which returns the first
+    /// seed that any process has passed to it.
+    fn share_local_key(
+        mut self,
+        share_seed: impl FnOnce(PublicKey, [u8; 32]) -> io::Result<[u8; 32]>,
+    ) -> io::Result<Self> {
+        let seed = self.local_key.expose_seed();
+        if let Some(device_key) = &self.device_key
+            && derive_local_seed(device_key)? != seed
+        {
+            match share_seed(device_key.get_public_key(), seed) {
+                Ok(shared_seed) => self.local_key = SigningKey::from_seed(shared_seed),
+                Err(error) => tracing::warn!(
+                    %error,
+                    "the HSM randomizes signatures and stores no seed, so each machine needs the encryption key files"
+                ),
+            }
+        }
+        Ok(self)
     }
 
     /// Returns the public key.
@@ -123,6 +142,13 @@ impl Signer {
     }
 }
 
+/// Hashes a signature that is never published.
+fn derive_local_seed(device_key: &DeviceKey) -> io::Result<[u8; 32]> {
+    let message = Message::new(LOCAL_KEY_DOMAIN, ClusterId::default(), Digest::default());
+    let signature = device_key.sign_bytes(message.encode_bytes())?;
+    Ok(Digest::hash_bytes(LOCAL_KEY_DOMAIN, &signature.0).0)
+}
+
 /// A key that can authenticate a connection.
 pub trait TlsKey {
     /// Returns the identity that proves possession of the key.
@@ -148,5 +174,50 @@ impl TlsKey for Signer {
         let public_key = key.get_public_key().0;
         let sign_bytes = move |bytes: &[u8]| Ok(key.sign_bytes(bytes.to_vec())?.0);
         Ok(Identity::from_callback(public_key, sign_bytes))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use aws_lc_rs::digest::{SHA512, digest};
+    use curve25519_dalek::{EdwardsPoint, Scalar};
+
+    use super::*;
+
+    /// Has the private scalar 7, and takes each nonce from a counter.
+    struct RandomizingDevice(u64);
+
+    impl SigningDevice for RandomizingDevice {
+        fn get_public_key(&self) -> PublicKey {
+            PublicKey(EdwardsPoint::mul_base(&7u8.into()).compress().0)
+        }
+
+        fn sign_bytes(&mut self, bytes: &[u8]) -> io::Result<Signature> {
+            self.0 += 1;
+            let commitment = EdwardsPoint::mul_base(&self.0.into()).compress().0;
+            let hash = digest(
+                &SHA512,
+                &[&commitment, &self.get_public_key().0, bytes].concat(),
+            );
+            let challenge = Scalar::from_bytes_mod_order_wide(hash.as_ref().try_into().unwrap());
+            let response = Scalar::from(self.0) + challenge * Scalar::from(7u8);
+            Ok(Signature(
+                [commitment, response.to_bytes()]
+                    .concat()
+                    .try_into()
+                    .unwrap(),
+            ))
+        }
+    }
+
+    #[test]
+    fn agree_on_the_local_key_of_a_device_that_randomizes_signatures() {
+        let mut stored_seed = None;
+        let [first, second] = [100, 200].map(|nonce| {
+            let signer = Signer::from_device(RandomizingDevice(nonce), Duration::ZERO).unwrap();
+            let signer = signer.share_local_key(|_, seed| Ok(*stored_seed.get_or_insert(seed)));
+            signer.unwrap().get_local_key().get_public_key()
+        });
+        assert_eq!(first, second);
     }
 }

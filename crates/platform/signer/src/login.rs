@@ -22,8 +22,10 @@ const RETRY_DELAY: Duration = Duration::from_secs(5);
 
 /// By module and token label. An entry is locked during a login, so that no PIN is presented again while
 /// its result is unknown.
-static PIN_HISTORIES: Mutex<BTreeMap<(PathBuf, String), Arc<Mutex<PinHistory>>>> =
+static PIN_HISTORIES: Mutex<BTreeMap<(PathBuf, String), SharedHistory>> =
     Mutex::new(BTreeMap::new());
+
+type SharedHistory = Arc<Mutex<PinHistory>>;
 
 /// The [source](std::error::Error::source) of an error after which a supervisor must not restart the process.
 #[derive(Debug)]

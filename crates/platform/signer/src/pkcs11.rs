@@ -79,6 +79,30 @@ impl Pkcs11Settings {
             .map_err(|error| describe_error("cannot generate an Ed25519 key", error))
     }
 
+    /// Returns the seed that the token stores for `public_key` in a private data object, which is `seed` if it had none.
+    pub(crate) fn share_seed(&self, public_key: PublicKey, seed: [u8; 32]) -> io::Result<[u8; 32]> {
+        let settings = self.clone();
+        run_with_timeout(OPEN_TIMEOUT, move || {
+            let module = settings.load_module()?;
+            let template = [
+                Attribute::Class(ObjectClass::DATA),
+                Attribute::Token(true),
+                Attribute::Private(true),
+                Attribute::Label(format!("heronfield-seed-{public_key:.16}").into_bytes()),
+            ];
+            if let Some(stored_seed) =
+                read_seed(&settings.open_session(&module, false)?, &template)?
+            {
+                return Ok(stored_seed);
+            }
+            let session = settings.open_session(&module, true)?;
+            session
+                .create_object(&[&template[..], &[Attribute::Value(seed.to_vec())]].concat())
+                .map_err(|error| describe_error("cannot store the seed", error))?;
+            Ok(read_seed(&session, &template)?.unwrap_or(seed))
+        })
+    }
+
     fn load_module(&self) -> io::Result<ModuleGuard> {
         let path = &self.module;
         load_module(path).map_err(|error| {
@@ -231,6 +255,19 @@ impl SigningDevice for Pkcs11Device {
     }
 }
 
+/// Returns the least value among the objects that match `template`, because two processes may each have created one.
+fn read_seed(session: &Session, template: &[Attribute]) -> io::Result<Option<[u8; 32]>> {
+    let describe = |error| describe_error("cannot read the seed", error);
+    let mut seeds = Vec::new();
+    for object in session.find_objects(template).map_err(describe)? {
+        let attributes = session.get_attributes(object, &[AttributeType::Value]);
+        if let [Attribute::Value(value)] = &attributes.map_err(describe)?[..] {
+            seeds.extend(<[u8; 32]>::try_from(&value[..]));
+        }
+    }
+    Ok(seeds.into_iter().min())
+}
+
 /// Closes every session that is not in a call. Its device opens another for its next signature.
 fn close_idle_sessions() {
     let sessions = SESSIONS.lock().clone();
@@ -288,6 +325,23 @@ mod tests {
         assert!(parse_point(&[&b"\x04\x39"[..], &[4; 57]].concat()).is_err());
         for label in ["my token", "my token\0\0", "my token \0 \0"] {
             assert_eq!(trim_label(label), "my token");
+        }
+    }
+
+    #[test]
+    #[ignore = ".ci/hsm-checks runs it with its SoftHSM token"]
+    fn keep_the_first_seed_of_each_key_in_softhsm() {
+        let config_path = std::path::PathBuf::from(std::env::var_os("SOFTHSM2_CONF").unwrap());
+        let settings = Pkcs11Settings {
+            module: "/usr/lib/softhsm/libsofthsm2.so".into(),
+            token_label: "test".into(),
+            key_label: String::new(),
+            pin_file: config_path.with_file_name("pin"),
+            max_signatures_per_second: None,
+        };
+        for (key_byte, seed_byte, expected_byte) in [(1, 5, 5), (1, 4, 5), (2, 6, 6)] {
+            let seed = settings.share_seed(PublicKey([key_byte; 32]), [seed_byte; 32]);
+            assert_eq!(seed.unwrap(), [expected_byte; 32]);
         }
     }
 }

@@ -30,7 +30,7 @@ pub const REQUEST_OVERHEAD_BYTES: usize = HEADER_BYTES + SIGNATURE_BYTES;
 /// The most bytes of unanswered requests that a replica holds for one bank.
 pub const BANK_WINDOW_BYTES: usize = 8 << 20;
 
-/// The most sessions of one bank at a replica. A further one displaces the oldest.
+/// The most sessions of one [`Principal`](crate::Principal) at a replica. A further one displaces the oldest.
 pub const MAX_BANK_SESSION_COUNT: usize = 16;
 
 const HEADER_BYTES: usize = 67;

@@ -64,7 +64,7 @@ impl Dissemination {
         if self.recent_requests.has_request(&request.get_digest()) {
             return Ok(());
         }
-        let source = Source::Bank(request.get_header().bank_id);
+        let source = self.pool.identify_sender(&request);
         self.has_unrelayed_requests |=
             request.get_header().get_delivery() == Delivery::Relayed(self.index);
         // A follower keeps a direct request too: it may lead the next view, or must announce it.

@@ -107,7 +107,13 @@ impl Dissemination {
         Self {
             index,
             config,
-            pool: RequestPool::new(config.pool_bytes),
+            pool: RequestPool::new(config.pool_bytes).with_operator_keys(
+                committee
+                    .get_members()
+                    .iter()
+                    .map(|member| member.operator_key)
+                    .collect(),
+            ),
             recent_requests: RecentRequests::default(),
             lane: Lane::new(lane_window),
             flow_control: FlowControl::default(),

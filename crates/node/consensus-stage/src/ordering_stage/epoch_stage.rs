@@ -13,7 +13,7 @@ use heronfield_protocol::authenticator::SessionCredential;
 use heronfield_protocol::request::MAX_BANK_SESSION_COUNT;
 use heronfield_protocol::status::Phase;
 use heronfield_protocol::{
-    BankId, BankMessage, Committee, Digest, Epoch, EpochProof, Now, PeerMessage, ReplicaIndex,
+    BankMessage, Committee, Digest, Epoch, EpochProof, Now, PeerMessage, Principal, ReplicaIndex,
     ReplicaStatus, VerifiedRequest,
 };
 use heronfield_safety::EpochRefusal;
@@ -61,7 +61,7 @@ pub struct EpochStage {
     pending_count: usize,
     peers: PeerEpochs,
     /// The banks' MAC keys, for the next stage. The newest is last.
-    credentials: BTreeMap<BankId, Vec<SessionCredential>>,
+    credentials: BTreeMap<Principal, Vec<SessionCredential>>,
     held: Option<HeldRequests>,
     messages: Vec<(ReplicaIndex, PeerMessage)>,
     flushed_at: Duration,
@@ -173,7 +173,8 @@ impl EpochStage {
                 return self.hold_requests(requests).map(OrderingInput::Requests);
             }
             OrderingInput::BankSession(credential) => {
-                let credentials = self.credentials.entry(credential.bank_id).or_default();
+                let principal = Principal::new(credential.bank_id, &credential.public_key);
+                let credentials = self.credentials.entry(principal).or_default();
                 credentials.retain(|known| known.session_id != credential.session_id);
                 credentials.drain(..credentials.len().saturating_sub(MAX_BANK_SESSION_COUNT - 1));
                 credentials.push(credential);

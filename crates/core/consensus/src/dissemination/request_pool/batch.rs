@@ -100,7 +100,7 @@ impl Batch {
         let weight = compute_weight(&request);
         match source {
             Source::Peer(peer) => *self.lane_weights.entry(peer).or_default() += weight,
-            Source::Bank(_) => self.bank_weight += weight,
+            Source::Bank(..) => self.bank_weight += weight,
         }
         self.receivers.push(relay.receivers);
         self.requests.push(request);

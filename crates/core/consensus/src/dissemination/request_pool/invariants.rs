@@ -23,7 +23,7 @@ impl RequestPool {
             assert_eq!(queue.byte_count, byte_count, "byte_count of {source:?}");
             let max_byte_count = match source {
                 Source::Peer(_) => PEER_QUEUE_BYTES,
-                Source::Bank(_) => BANK_WINDOW_BYTES,
+                Source::Bank(..) => BANK_WINDOW_BYTES,
             };
             assert!(
                 byte_count <= max_byte_count,
@@ -64,7 +64,7 @@ mod tests {
     use super::*;
     use crate::dissemination::request_pool::tests::build_request;
 
-    const SOURCE: Source = Source::Bank(BankId(1));
+    const SOURCE: Source = Source::Bank(BankId(1), None);
 
     fn build_pool() -> RequestPool {
         let mut pool = RequestPool::new(1 << 20);

@@ -18,8 +18,8 @@ use hashbrown::HashMap;
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::request::BANK_WINDOW_BYTES;
 use heronfield_protocol::{
-    AuthenticatedRequest, BankId, Digest, RefusalReason, ReplicaIndex, Request, Timestamp,
-    VerifiedRequest, View,
+    AuthenticatedRequest, BankId, Digest, PublicKey, RefusalReason, ReplicaIndex, Request,
+    Timestamp, VerifiedRequest, View,
 };
 
 pub(crate) use self::batch::{Batch, BatchRules, Credit};
@@ -46,7 +46,8 @@ pub(crate) fn compute_weight(request: &Request) -> usize {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub(crate) enum Source {
     Peer(ReplicaIndex),
-    Bank(BankId),
+    /// With the index of the replica whose operator has signed, so that each operator has a queue.
+    Bank(BankId, Option<u16>),
 }
 
 /// The queues that compete in one [`Schedule`].
@@ -60,7 +61,7 @@ impl Source {
     fn get_class(self) -> Class {
         match self {
             Self::Peer(_) => Class::Lanes,
-            Self::Bank(_) => Class::Banks,
+            Self::Bank(..) => Class::Banks,
         }
     }
 }
@@ -134,6 +135,8 @@ pub(crate) struct RequestPool {
     schedules: [Schedule; 2],
     memory_bytes: usize,
     capacity_bytes: usize,
+    /// By replica index.
+    operator_keys: Vec<PublicKey>,
     /// The requests that the leader of this view has not been told of.
     unreported: Vec<Digest>,
     /// Whether the leader may be waiting for the report of one of them.
@@ -150,14 +153,36 @@ impl RequestPool {
             schedules: Default::default(),
             memory_bytes: 0,
             capacity_bytes,
+            operator_keys: Vec::new(),
             unreported: Vec::new(),
             has_urgent_report: false,
         }
     }
 
+    pub(crate) fn with_operator_keys(self, operator_keys: Vec<PublicKey>) -> Self {
+        Self {
+            operator_keys,
+            ..self
+        }
+    }
+
+    /// Returns the source of `request` if its sender delivers it. Keys that no operator has share one queue.
+    pub(crate) fn identify_sender(&self, request: &Request) -> Source {
+        let header = request.get_header();
+        let operator_index = match header.bank_id {
+            BankId::OPERATORS => self
+                .operator_keys
+                .iter()
+                .position(|key| *key == header.public_key),
+            _ => None,
+        };
+        Source::Bank(header.bank_id, operator_index.map(|index| index as u16))
+    }
+
     pub(crate) fn clear_requests(&mut self) {
         *self = Self {
             refused: std::mem::take(&mut self.refused),
+            operator_keys: std::mem::take(&mut self.operator_keys),
             ..Self::new(self.capacity_bytes)
         };
     }
@@ -249,7 +274,7 @@ impl RequestPool {
         now: Duration,
     ) -> Result<(), Request> {
         let (digest, byte_count) = (request.get_digest(), request.as_bytes().len());
-        let is_from_bank = matches!(source, Source::Bank(_));
+        let is_from_bank = matches!(source, Source::Bank(..));
         let entry = self.entries.entry(digest);
         if let hashbrown::hash_map::Entry::Occupied(existing) = &entry
             && is_from_bank
@@ -264,9 +289,9 @@ impl RequestPool {
             .saturating_sub(self.memory_bytes);
         let limit = match source {
             Source::Peer(_) => PEER_QUEUE_BYTES,
-            Source::Bank(_) if free_bytes == 0 => GUARANTEED_BANK_BYTES,
+            Source::Bank(..) if free_bytes == 0 => GUARANTEED_BANK_BYTES,
             // One bank alone stops at `capacity_bytes`, and many reach equal shares of four times that.
-            Source::Bank(_) => {
+            Source::Bank(..) => {
                 (free_bytes / 3).clamp(GUARANTEED_BANK_BYTES.max(byte_count), BANK_WINDOW_BYTES)
             }
         };
@@ -340,7 +365,7 @@ impl RequestPool {
             return;
         };
         self.memory_bytes -= entry.request.get_memory_bytes();
-        let source = Source::Bank(entry.request.get_header().bank_id);
+        let source = self.identify_sender(&entry.request);
         if let Some(queue) = self.queues.get_mut(&source) {
             while queue.items.front().is_some_and(|item| {
                 self.entries

@@ -50,7 +50,7 @@ fn build_sized_request(
 }
 
 fn insert_from_bank(pool: &mut RequestPool, request: &VerifiedRequest) -> bool {
-    let source = Source::Bank(request.get_header().bank_id);
+    let source = pool.identify_sender(request);
     pool.insert_request(source, request.clone(), Duration::ZERO)
         .is_ok()
 }
@@ -329,4 +329,22 @@ fn free_the_window_of_a_bank_although_a_peer_replays_its_committed_request() {
         pool.remove_request(&request.get_digest());
         pool.drop_stale(Timestamp(0), Duration::ZERO);
     }
+}
+
+#[test]
+fn accept_the_request_of_an_operator_whose_peer_has_filled_its_queue() {
+    let [flooding_key, honest_key] = [1, 2].map(|byte| SigningKey::from_seed([byte; 32]));
+    let operator_keys = vec![flooding_key.get_public_key(), honest_key.get_public_key()];
+    let mut pool = RequestPool::new(1 << 20).with_operator_keys(operator_keys);
+    let mut nonce = 0;
+    while insert_from_bank(&mut pool, &build_request(0, nonce, 1)) {
+        nonce += 1;
+    }
+    let header = RequestHeader {
+        public_key: honest_key.get_public_key(),
+        ..*build_request(0, 0, 1).get_header()
+    };
+    let request = Request::build_signed(header, &[0; 64], ClusterId::default(), &honest_key);
+    let (requests, _) = VerifiedRequest::verify_batch(vec![request.unwrap()], ClusterId::default());
+    assert!(insert_from_bank(&mut pool, &requests[0]));
 }

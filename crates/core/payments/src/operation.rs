@@ -56,7 +56,7 @@ pub enum Operation<'a> {
     /// ended. It is `too_old` if the end may have left the retained history.
     GetHold(OperationId),
     /// Reads the sum of the bank's balances in one currency; for the operators and delegates, the balance of the
-    /// issuance account.
+    /// issuance account. A funder gets `missing_role` for a currency that it cannot fund.
     GetPosition(Currency),
     /// Reads a statement or the feed. A request with other operations beside it is malformed.
     Query(ActivityQuery),

@@ -131,6 +131,8 @@ pub struct RuleSwitches {
     pub reserves_payment_ids: bool,
     /// Every encryption key of small order is `weak_key`, not only the one of zeros.
     pub refuses_small_order_keys: bool,
+    /// A funder reads the issuance balance only in the currency of its limit.
+    pub limits_funder_reads: bool,
 }
 
 impl RulesVersion {
@@ -222,6 +224,7 @@ impl RulesVersion {
             discounts_short_pages: self >= Self::V5,
             reserves_payment_ids: self >= Self::V5,
             refuses_small_order_keys: self >= Self::V5,
+            limits_funder_reads: self >= Self::V5,
         }
     }
 }

@@ -5,7 +5,9 @@ use heronfield_protocol::ResultCode::{
     BankSuspended, CurrencyMismatch, InsufficientFunds, InvalidAmount, QuotaExceeded, SameAccount,
     Unauthorized, UnknownCurrency,
 };
-use heronfield_protocol::{AccountId, AccountState, Amount, BankId, Currency, Transfer};
+use heronfield_protocol::{
+    AccountId, AccountState, Amount, BankId, Currency, DelegateRole, RulesVersion, Transfer,
+};
 
 use crate::ledger_state::{LedgerState, Verdict, require_condition};
 
@@ -68,6 +70,10 @@ impl LedgerState {
     /// The position of the operators and of a delegate is the issuance account, which makes each currency sum to zero.
     pub fn sum_position(&self, bank_id: BankId, currency: Currency) -> Verdict<i128> {
         require_condition(self.currencies.contains(&currency), UnknownCurrency)?;
+        if let Some(DelegateRole::Funder(limit)) = self.get_delegate_role(bank_id) {
+            let is_permitted = self.rules < RulesVersion::V5 || limit.currency == currency;
+            require_condition(is_permitted, ResultCode::MissingRole)?;
+        }
         let accounts = self
             .accounts
             .values()

@@ -223,6 +223,11 @@ impl<'a> Decider<'a> {
                 self.tables
                     .find_issuance(currency)
                     .ok_or(ResultCode::UnknownCurrency)?;
+                let delegate = self.tables.find_delegate(self.sender.bank_index);
+                let funder_limit = delegate.and_then(|row| row.get_role().get_daily_limit());
+                let is_permitted = !self.rules.limits_funder_reads
+                    || funder_limit.is_none_or(|limit| limit.currency == currency);
+                require_condition(is_permitted, ResultCode::MissingRole)?;
                 let owner_id = match self.tables.is_member(self.sender.bank_index) {
                     true => bank_id,
                     false => BankId::OPERATORS,

@@ -166,6 +166,31 @@ fn limit_a_funder_in_both_directions_for_each_day() {
 }
 
 #[test]
+fn show_a_funder_only_the_issuance_of_its_currency_from_rules_5_on() {
+    let mut ledger = start_ledger();
+    let role = DelegateRole::Funder(AmountLimit {
+        amount: Amount(100),
+        currency: Currency::USD,
+    });
+    let other_funder_id = FUNDER + 1;
+    ledger.expect_governance([
+        (GovernanceAction::AddCurrency(Currency::USD), Ok),
+        (Delegate(build_delegation(other_funder_id, role)), Ok),
+    ]);
+    for (rules, delegate_id, expected) in [
+        (RulesVersion::V4, other_funder_id, Ok),
+        (RulesVersion::V5, other_funder_id, MissingRole),
+        (RulesVersion::V5, FUNDER, Ok),
+        (RulesVersion::V5, SUPERVISOR, Ok),
+    ] {
+        ledger.rules = rules;
+        let request = ledger.build_request(delegate_id, &[Operation::GetPosition(Currency::EUR)]);
+        let result = ledger.execute_with_queries(&[request])[0][0].result;
+        assert_eq!(result, expected, "rules={rules} delegate_id={delegate_id}");
+    }
+}
+
+#[test]
 fn bound_the_delegates_and_keep_them_apart_from_the_members() {
     let (mut ledger, role) = (start_ledger(), DelegateRole::Supervisor);
     let public_key = get_bank_key(999);

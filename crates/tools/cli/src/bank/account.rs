@@ -28,7 +28,7 @@ pub enum AccountCommand {
     /// List the bank's accounts in the order of opening, closed ones included
     #[command(after_help = "Example:\n  heronfield account list --config bank.toml")]
     List(super::lists::ListOptions),
-    /// Show the sum of the bank's balances in a currency
+    /// Show the sum of the bank's balances in a currency; for a delegate, the balance of the issuance account
     #[command(after_help = "Example:\n  heronfield account position EUR --config bank.toml")]
     Position {
         /// The ISO 4217 code

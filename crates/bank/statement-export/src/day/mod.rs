@@ -5,6 +5,7 @@
 //! add up to. XML lists the entries by account, so they wait in a temporary file.
 
 mod document;
+mod later_changes;
 mod spool;
 mod summary;
 
@@ -17,6 +18,7 @@ use heronfield_iso20022::{Turnover, get_time_zone, read_statement_contents, spli
 use heronfield_protocol::{AccountId, AccountState, Amount, Currency, Record, Timestamp};
 
 use self::document::Document;
+use self::later_changes::LaterChanges;
 use self::summary::CurrencyTotals;
 pub use self::summary::{AccountSummary, DaySummary, Figures};
 use crate::StatementError;
@@ -46,7 +48,7 @@ pub enum DayFormat {
     Json,
 }
 
-/// The bytes of one day's statement. A day that has ended always gives the same entries and balances.
+/// The bytes of one day's statement. A day that has ended always gives the same accounts, entries and balances.
 pub struct DayExport {
     client: Client,
     day: BusinessDay,
@@ -55,6 +57,9 @@ pub struct DayExport {
     totals: CurrencyTotals,
     reset_number: u64,
     feed: PageReader,
+    later_changes: LaterChanges,
+    /// The bank's oldest account, which is written if no other is, because the schemas require one.
+    first_account: (AccountId, Balances),
     turnovers: HashMap<AccountId, Turnover>,
     /// Not written yet.
     accounts: VecDeque<AccountState>,
@@ -105,16 +110,19 @@ impl DayExport {
             .first()
             .ok_or(StatementError::NoAccount)?;
         let balances = client.read_balances(first_account.account_id, day.start, end);
-        let range = match balances.await {
+        let first_balances = match balances.await {
             Err(QueryError::OpenPeriod { .. }) => return Err(StatementError::OpenDay(day)),
-            result => result?.range,
+            result => result?,
         };
+        let range = first_balances.range;
         // Only now does the list have every account that was opened before `end`.
         let accounts = VecDeque::from(
             client
                 .list_all_accounts(client.get_bank_id(), |_| ())
                 .await?,
         );
+        let record_count = client.find_range(None, None, None).await?.record_count;
+        let later_feed = client.open_page_reader(None, range.end_index..record_count);
         let summary = DaySummary::new(client.get_bank_id(), day, end);
         Ok(Self {
             client: client.clone(),
@@ -123,6 +131,8 @@ impl DayExport {
             totals: CurrencyTotals::default(),
             reset_number,
             feed: client.open_page_reader(None, range.start_index..range.end_index),
+            later_changes: LaterChanges::new(later_feed),
+            first_account: (first_account.account_id, first_balances),
             turnovers: HashMap::new(),
             account_count: accounts.len(),
             accounts,
@@ -217,11 +227,19 @@ impl DayExport {
             });
             self.balances = try_join_all(reads).await?.into();
         }
-        let (Some(account), Some(balances)) =
-            (self.accounts.pop_front(), self.balances.pop_front())
+        let (Some(&account), Some(&balances)) = (self.accounts.front(), self.balances.front())
         else {
             return Ok(());
         };
+        // Only for such an account does it matter when it was opened or closed.
+        let is_unused =
+            balances.closing.0 == 0 && !self.turnovers.contains_key(&account.account_id);
+        if is_unused && self.later_changes.read_page().await? {
+            self.document.write_keepalive();
+            return Ok(());
+        }
+        self.accounts.pop_front();
+        self.balances.pop_front();
         let turnover = self
             .turnovers
             .remove(&account.account_id)
@@ -229,14 +247,25 @@ impl DayExport {
         if i128::from(balances.opening.0) + turnover.get_net_sum() != balances.closing.0.into() {
             return Err(StatementError::Inconsistent);
         }
-        let is_unused =
-            account.is_closed && turnover == Turnover::default() && balances.closing.0 == 0;
-        // The schemas require one account.
-        if !is_unused || self.accounts.is_empty() && self.totals.is_empty() {
-            self.totals.add_account(&balances, turnover);
-            self.document
-                .start_account(account.account_id, &balances, turnover)?;
+        if !is_unused || self.later_changes.was_open(&account) {
+            self.write_account(account.account_id, balances, turnover)
+        } else if self.accounts.is_empty() && self.totals.is_empty() {
+            let (account_id, balances) = self.first_account;
+            self.write_account(account_id, balances, Turnover::default())
+        } else {
+            Ok(())
         }
+    }
+
+    fn write_account(
+        &mut self,
+        account_id: AccountId,
+        balances: Balances,
+        turnover: Turnover,
+    ) -> Result<(), StatementError> {
+        self.totals.add_account(&balances, turnover);
+        self.document
+            .start_account(account_id, &balances, turnover)?;
         Ok(())
     }
 

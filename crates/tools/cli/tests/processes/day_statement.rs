@@ -149,3 +149,31 @@ fn export_the_previous_and_the_current_day_by_command() {
     run_command(&format!("day-statement --date {today}")).expect_failure("ends only at");
     run_command("day-statement --date 1999-01-01").expect_failure("first business day");
 }
+
+#[test]
+fn keep_the_accounts_of_an_ended_day_after_later_openings_and_closings() {
+    let cluster = TestCluster::start_cluster("");
+    let run_commands = |commands: [&str; 2]| {
+        for arguments in commands {
+            let command = format!("account {arguments} --config bank-1/bank.toml");
+            cluster.run_command(&command).expect_success();
+        }
+    };
+    run_commands(["open 900001 --currency EUR", "open 900002 --currency EUR"]);
+    run_commands(["open 900003 --currency EUR", "close 900003"]);
+    let client = cluster.connect_bank(1);
+    let now = block_on(client.find_range(None, None, None)).unwrap();
+    let day = BusinessDay {
+        date: "2027-01-01".parse().unwrap(),
+        number: 1,
+        start: Timestamp(0),
+        end: Timestamp(now.timestamp.0 + 1),
+    };
+    let expected = export_day(&client, day, DayFormat::Json);
+    let is_listed =
+        ["900001", "900002", "900003"].map(|id| expected.contains(&format!("\"{id}\"")));
+    assert_eq!(is_listed, [true, true, false]);
+    run_commands(["close 900002", "open 900004 --currency EUR"]);
+    run_commands(["open 900005 --currency EUR", "close 900005"]);
+    assert_eq!(export_day(&client, day, DayFormat::Json), expected);
+}

@@ -94,11 +94,12 @@ pub(super) async fn submit_proposal(
         .expect("the check does not panic")
     {
         (Some(approved), None) => approved,
-        // No refusal is final before the ledger has answered that it does not know the proposal.
-        (approved, refusal) => match (client.find_proposal_result(&proposal).await, approved) {
-            (Err(error), _) => return build_response(write_id, Err(error)),
-            (Ok(Some(_)), Some(approved)) => approved,
-            (Ok(_), _) => return Err(refusal.expect("a check without a write is a refusal")),
+        (None, refusal) => return Err(refusal.expect("a check without a write is a refusal")),
+        // The operators of an earlier epoch may have enacted it.
+        (Some(approved), Some(refusal)) => match client.find_proposal_result(&proposal).await {
+            Err(error) => return build_response(write_id, Err(error)),
+            Ok(Some(_)) => approved,
+            Ok(None) => return Err(refusal),
         },
     };
     let write = write_id.build_write(approved.write.command);

@@ -249,6 +249,13 @@ impl Client {
         }
     }
 
+    /// Makes the pending operations of all handles of this client time out now, so that none of them is sent, or sent again.
+    /// One request holds the operations of many callers, so a single one cannot be withdrawn.
+    pub fn abandon_operations(&self) {
+        let client_index = self.state.client_index;
+        (self.state.pool).send_command(client_index, Command::Abandon { client_index });
+    }
+
     pub(crate) fn send_query_command(&self, command: QueryCommand) {
         let client_index = self.state.client_index;
         self.state.pool.send_command(

@@ -99,6 +99,9 @@ pub(crate) enum Command {
         client_index: u32,
         command: QueryCommand,
     },
+    Abandon {
+        client_index: u32,
+    },
     Close {
         client_index: u32,
     },
@@ -370,6 +373,9 @@ impl Handler for NetworkThread {
                 client_index,
                 command,
             } => self.apply_query_command(connections, client_index, command),
+            Command::Abandon { client_index } => {
+                self.apply_input(connections, client_index, Input::Abandon)
+            }
             Command::Close { client_index } => self.close_client(connections, client_index),
         }
     }

@@ -14,7 +14,7 @@ mod used_ids;
 use heronfield_client::{CallResult, Client, ClientError};
 use heronfield_formats::identity::convert_to_id;
 use heronfield_protocol::{
-    Digest, Operation, OperationId, ResultCode, StoredWrite, Timestamp, WriteKind,
+    Digest, Operation, OperationId, ResultCode, RulesVersion, StoredWrite, Timestamp, WriteKind,
 };
 use heronfield_submission::execution::{
     Marker, WriteStatus, get_result_code, get_stored_write, write_markers,
@@ -30,7 +30,6 @@ use super::fingerprints::get_element_fingerprints;
 use super::origin::{AgentKey, Origin};
 use super::passes::Attempt;
 use super::refused_ids::find_min_payment_date;
-use super::reused_ids::derive_ambiguity_id;
 use super::{Instruction, Payment, Transaction, TransactionStatus};
 
 pub(super) fn derive_agent_id(id: OperationId, agent: AgentKey) -> OperationId {
@@ -220,35 +219,26 @@ pub(super) async fn prepare_agent_attempts<'a>(
             attempts[attempt_index].withhold_payment(refuse_renamed_payment());
         }
     }
-    withhold_rejected_branches(client, &mut attempts).await;
+    withhold_branch_payments(client, &mut attempts);
     (indexes, attempts)
 }
 
-/// Withholds each payment with a branch id whose conflict has left a marker. Release 0.4 has rejected such a payment, so
-/// the bank may have paid it under another id.
-async fn withhold_rejected_branches(client: &Client, attempts: &mut [Attempt<'_>]) {
-    let (attempts, lookups): (Vec<_>, Vec<_>) = attempts
-        .iter_mut()
-        .filter_map(|attempt| {
-            let (transaction, payment) = (attempt.transaction, attempt.transaction.get_payment()?);
-            let end_to_end_id = transaction.references.end_to_end_id.as_deref();
-            let marker_id =
-                derive_ambiguity_id(transaction.id, end_to_end_id, Some(payment.amount));
-            let branch_id = derive_branch_id(transaction.id, payment.origin.debtor_agent?)?;
-            (attempt.id == branch_id).then(|| (attempt, build_lookup(marker_id)))
-        })
-        .unzip();
-    for (attempt, answer) in attempts
-        .into_iter()
-        .zip(client.execute_in_order(&lookups, |_| {}).await)
-    {
-        match is_used(&answer) {
-            Ok(false) => {}
-            Ok(true) => attempt.withhold_payment(refuse_payment(
+/// Withholds each payment with a branch id in a network that release 0.4 can use. A gateway of that release rejects such
+/// a payment finally, before or after its settlement, so the bank may pay it under another id.
+fn withhold_branch_payments(client: &Client, attempts: &mut [Attempt<'_>]) {
+    if client.get_genesis().get_rules_version() >= RulesVersion::V5 {
+        return;
+    }
+    for attempt in attempts {
+        let transaction = attempt.transaction;
+        let agent = transaction
+            .get_payment()
+            .and_then(|payment| payment.origin.debtor_agent);
+        if agent.and_then(|agent| derive_branch_id(transaction.id, agent)) == Some(attempt.id) {
+            attempt.withhold_payment(refuse_payment(
                 "AM05",
-                "may have been rejected under this id before; a new payment needs a UETR",
-            )),
-            Err(_) => attempt.withhold_payment(TransactionStatus::from_answer(&answer)),
+                "another branch of its debtor agent has used this id; a new payment needs a UETR",
+            ));
         }
     }
 }

@@ -72,6 +72,8 @@ pub enum Input {
     Message(ReplicaIndex, BankMessage),
     /// The time of [`Session::get_next_deadline`] has come.
     Tick,
+    /// Every pending submission times out now.
+    Abandon,
 }
 
 /// What the driver of a [`Session`] must do.

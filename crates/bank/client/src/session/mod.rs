@@ -217,6 +217,18 @@ impl<Token> Session<Token> {
             }
             // The driver verifies the proof, and calls `enter_epoch`.
             Input::Message(_, BankMessage::EpochProof(_)) | Input::Tick => {}
+            Input::Abandon => {
+                for batch in &mut self.in_flight {
+                    batch.deadline = now.monotonic;
+                }
+                while let Some(batch) = self.queue.lock().pop_oldest_if(|_| true) {
+                    push_failure(
+                        batch.submissions,
+                        NotSent::Timeout(self.timeout).into(),
+                        actions,
+                    );
+                }
+            }
         }
         self.expire_batches(now.monotonic, actions);
         self.retry_batches(now, actions);

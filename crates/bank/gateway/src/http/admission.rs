@@ -23,6 +23,7 @@ use super::body::{BodyBudget, reserve_bytes};
 use super::idle::ConnectionActivity;
 use super::json_shape::ArrayProperties;
 use super::metrics::Metrics;
+use super::orphaned_writes::{AbandonOperations, WriteGuard};
 use super::problem::{Problem, convert_to_problem};
 use super::shared_limit::SharedLimit;
 use super::tokens::{Caller, Tokens};
@@ -39,6 +40,7 @@ pub(super) struct Admission {
     /// No write reads the query, so a parameter such as `dry_run=true` would be ignored and money would move.
     read_only_router: Router,
     tokens: Tokens,
+    abandon_operations: AbandonOperations,
     budget: BodyBudget,
     connection_shares: SharedLimit,
     anonymous_budget: Arc<Semaphore>,
@@ -47,7 +49,12 @@ pub(super) struct Admission {
 }
 
 impl Admission {
-    pub(super) fn new(router: Router, tokens: Tokens, metrics: Arc<Metrics>) -> Self {
+    pub(super) fn new(
+        router: Router,
+        tokens: Tokens,
+        metrics: Arc<Metrics>,
+        abandon_operations: AbandonOperations,
+    ) -> Self {
         let document = super::build_openapi();
         let paths = &document.paths.paths;
         let write_paths = paths.iter().filter(|(_, item)| item.post.is_some());
@@ -60,6 +67,7 @@ impl Admission {
             router,
             read_only_router,
             tokens,
+            abandon_operations,
             connection_shares: SharedLimit::new(metrics.connection_limit.max_count * 3 / 4),
             metrics,
             budget: BodyBudget::default(),
@@ -229,6 +237,7 @@ async fn admit_request(
     }
     let mut request = Request::from_parts(parts, Body::from(contents));
     DefaultBodyLimit::disable().apply(&mut request);
+    let write_guard = WriteGuard(is_write.then_some((&caller, &admission.abandon_operations)));
     let handler = caller.run_while_valid(router.clone().call(request));
     let result = match is_write {
         true => activity
@@ -252,6 +261,7 @@ async fn admit_request(
         }
         false => build_token_problem(),
     })?;
+    write_guard.finish_write();
     let mut response = convert_to_problem(response).await;
     // The response to a write is about as large as its request, and must not be refused.
     if !is_write {
@@ -284,7 +294,7 @@ mod tests {
 
     fn build_admission(router: Router) -> Admission {
         let metrics = Metrics::new(ConnectionLimit::new(1024, 7).into(), Tokens::default());
-        Admission::new(router, Tokens::default(), metrics.into())
+        Admission::new(router, Tokens::default(), metrics.into(), Arc::new(|| {}))
     }
 
     /// Returns the holder of a token with all roles, and a function that revokes it.

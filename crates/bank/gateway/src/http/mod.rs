@@ -27,6 +27,7 @@ mod json_shape;
 mod lists;
 mod membership;
 mod metrics;
+mod orphaned_writes;
 mod payment_end;
 mod payment_view;
 mod payments;

@@ -124,6 +124,8 @@ impl Server {
         let replica_count = client.get_genesis().replicas.len();
         let connection_limit = Arc::new(ConnectionLimit::new(file_limit, replica_count));
         let metrics = Arc::new(Metrics::new(connection_limit.clone(), tokens.clone()));
+        let abandoning_client = client.clone();
+        let abandon_operations = Arc::new(move || abandoning_client.abandon_operations());
         let router = build_router(
             client,
             can_change_keys,
@@ -131,7 +133,7 @@ impl Server {
             metrics.clone(),
         );
         let context = ConnectionContext {
-            admission: Arc::new(Admission::new(router, tokens, metrics)),
+            admission: Arc::new(Admission::new(router, tokens, metrics, abandon_operations)),
             tls_config: self.tls_config,
             idle_timeout,
             is_stopping,

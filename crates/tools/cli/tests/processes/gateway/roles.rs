@@ -177,6 +177,40 @@ fn list_write_paths(gateway: &Gateway) -> Vec<String> {
 }
 
 #[test]
+fn send_no_waiting_write_of_a_revoked_token() {
+    let mut cluster = TestCluster::init_cluster("");
+    let tokens = ["stolen", "core"].map(|name| {
+        let create = format!("token create {name} --roles pay --tokens tokens.toml");
+        let token = &cluster.run_command(&create).expect_success()["token"];
+        token.as_str().unwrap().to_owned()
+    });
+    let mut gateway = Gateway::start_gateway(&cluster, 2, "");
+    let address = format!("127.0.0.1:{}", cluster.base_port + 14);
+    let arguments = format!(
+        "gateway --config bank-1/bank.toml --tokens tokens.toml --timeout 30 --listen {address}"
+    );
+    let mut process = BackgroundCommand::start_program(cluster.directory.get_root(), &arguments);
+    process.wait_for_message("token_file");
+    gateway.url = format!("http://{address}");
+    gateway.token.clone_from(&tokens[0]);
+    std::thread::scope(|scope| {
+        let request = scope.spawn(|| gateway.post_json("/v1/transfers", &build_transfer("500")));
+        process.wait_for_message(r#"token="stolen" path="/v1/transfers""#);
+        let revoke = "token revoke stolen --tokens tokens.toml";
+        cluster.run_command(revoke).expect_success();
+        process.send_signal(Signal::HUP);
+        assert_eq!(request.join().unwrap().0, 503);
+    });
+    cluster.restart_replicas(0..7);
+    gateway.token.clone_from(&tokens[1]);
+    assert_eq!(
+        gateway.post_write("/v1/transfers", build_transfer("1")),
+        "ok"
+    );
+    assert_eq!(cluster.read_balance(2), "1000000001.00");
+}
+
+#[test]
 fn enforce_log_and_reload_named_tokens() {
     let cluster = TestCluster::start_cluster("");
     let run_token_command =

@@ -407,6 +407,15 @@ fn pay_nothing_again_after_a_change_of_the_own_bic() {
 }
 
 #[test]
+fn send_no_payment_of_a_second_branch_that_a_gateway_of_release_0_4_would_reject() {
+    let cluster = TestCluster::start_cluster("--rules-version 4");
+    let statuses = ["AAAADEF1M01", "AAAADEF1S02"]
+        .map(|agent| submit_document(&cluster, 1, &format_sponsored_payment(agent, "1.00")));
+    assert_eq!(statuses[1], "PDNG AM05");
+    assert_eq!(cluster.read_balance(2), format_balance(100));
+}
+
+#[test]
 fn settle_equal_ids_of_agents_that_differ_only_in_the_branch_code() {
     let cluster = TestCluster::start_cluster("");
     // The first institution has the plain id, and the second an agent id.

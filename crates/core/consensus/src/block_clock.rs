@@ -64,8 +64,8 @@ pub(crate) struct BlockClock {
     median_wall: RunningClock,
     /// The highest filtered clock that f+1 replicas have reached, and so an honest one.
     confirmed_filtered: RunningClock,
-    /// The highest filtered clock that a quorum has reached. It includes f+1 honest replicas, so every
-    /// honest leader confirms the same step.
+    /// The highest filtered clock that all but f of the reporting replicas have reached. A replica without a report is
+    /// among the faulty ones, so those include f+1 honest replicas, and every honest leader confirms the same step.
     quorum_filtered: RunningClock,
     /// Committed block time, continued at three quarters of the monotonic rate. It bounds block time
     /// that is ahead of the clocks, which therefore catch up under a faulty leader too. It stays within
@@ -148,7 +148,7 @@ impl BlockClock {
             clocks
         });
         self.median_wall = walls[walls.len() / 2];
-        self.quorum_filtered = filtered[(2 * self.fault_limit).min(filtered.len() - 1)];
+        self.quorum_filtered = filtered[(filtered.len() - 1).saturating_sub(self.fault_limit)];
         self.confirmed_filtered = filtered[self.fault_limit.min(filtered.len() - 1)];
         if let Some(&confirmed) = filtered.get(self.fault_limit) {
             let wall = RunningClock::new(now.wall, now.monotonic);

@@ -167,6 +167,15 @@ fn vote_for_no_block_time_that_only_two_clocks_have_reached() {
 }
 
 #[test]
+fn follow_no_slow_clocks_while_two_replicas_are_down() {
+    let mut replica = TestReplica::new(0);
+    replica.receive_reports(&[1, 2], 0);
+    replica.receive_reports(&[3, 4], -9);
+    replica.commit_block(60);
+    assert_eq!(replica.committed_timestamp, build_time(60));
+}
+
+#[test]
 fn keep_block_time_while_reports_are_delayed() {
     let mut replica = TestReplica::new(0);
     let peers = [1, 2, 3, 4, 5, 6];

@@ -3,6 +3,7 @@
 Usage: check_status_page.py PAGE_URL CLUSTER_DIRECTORY
 """
 
+import json
 import os
 import re
 import shutil
@@ -23,6 +24,7 @@ LOAD_RATE = 500
 OUTAGE_MS = int(os.environ.get("STATUS_PAGE_OUTAGE_MS", 15_000))
 PAUSE_MS = 10_000
 SHORT_PAUSE_MS = 2000
+OBSERVER_INDEX = 100
 # Keeps the largest figures that the page has shown in `window.maxima`.
 MAXIMA_SCRIPT = """() => {
   window.maxima = { leaderCount: 0, rate: 0, p99: 0 };
@@ -203,6 +205,115 @@ def check_cut_off_replica(page: Page, cluster_directory: Path) -> None:
     check_catch_up(page)
 
 
+def check_restart_of_five(
+    page: Page, cluster_directory: Path, stack: ExitStack
+) -> None:
+    """Only f replicas see the stall."""
+    for index in range(2, 7):
+        send_signal(cluster_directory, index, signal.SIGKILL)
+    expect(page.get_by_role("status")).to_contain_text("reaches 1 of its 6 peers")
+    page.evaluate("maxima.p99 = 0")
+    page.wait_for_timeout(PAUSE_MS)
+    for index in range(2, 7):
+        start_replica(cluster_directory, index, stack)
+    check_healthy_cluster(page)
+    expect(page.locator("#p99")).to_have_text(re.compile(r"^p99 \d"))
+    max_latency_ms = page.evaluate("maxima.p99")
+    assert max_latency_ms > PAUSE_MS / 2, f"{max_latency_ms=}"
+
+
+def check_blocked_links(page: Page, cluster_directory: Path, stack: ExitStack) -> None:
+    summary = page.get_by_role("status")
+    config_file = cluster_directory / "replica-0" / "replica.toml"
+    config = config_file.read_text()
+    other_settings = re.sub(r"(?m)^blocked_peers .*$", "", config)
+    config_file.write_text(f"blocked_peers = [1, 2]\n{other_settings}")
+    expect(page.locator("#alarms")).to_contain_text("Replica 0, has no link to 1, 2")
+    expect(summary).to_have_class("warning")
+    for index in [5, 6]:
+        send_signal(cluster_directory, index, signal.SIGKILL)
+    expect(summary).to_contain_text("Commits continue. 5 of 7 replicas are reachable")
+    save_screenshot(page, "blocked-links")
+    config_file.write_text(config)
+    for index in [5, 6]:
+        start_replica(cluster_directory, index, stack)
+    check_healthy_cluster(page)
+
+
+def run_command(cluster_directory: Path, arguments: str) -> str:
+    command = ["heronfield", "--json", *arguments.split()]
+    output = subprocess.check_output(command, cwd=cluster_directory, text=True)
+    return output.splitlines()[-1]
+
+
+def enact_proposal(cluster_directory: Path, name: str, action: str) -> None:
+    run_command(cluster_directory, f"governance propose {name}.json {action}")
+    approvals = [f"{name}-{index}.json" for index in range(5)]
+    for index, approval in enumerate(approvals):
+        options = f"--config replica-{index}/operator.toml --output {approval}"
+        run_command(cluster_directory, f"governance approve {name}.json {options}")
+    options = f"{' '.join(approvals)} --config replica-0/operator.toml"
+    run_command(cluster_directory, f"governance submit {name}.json {options}")
+
+
+def check_narrow_layout(page: Page) -> None:
+    page.set_viewport_size({"width": 390, "height": 800})
+    hidden_width = page.locator(".panel").first.evaluate(
+        "(panel) => panel.scrollWidth - panel.clientWidth"
+    )
+    assert hidden_width == 0, f"{hidden_width=}"
+    save_screenshot(page, "narrow")
+
+
+def check_observer(
+    page: Page,
+    open_replica_page: Callable[[int], Page],
+    cluster_directory: Path,
+    stack: ExitStack,
+) -> None:
+    """It listens on the two ports after those of the voters' pages."""
+    with urlopen(f"{page.url}cluster.json") as response:
+        view = json.load(response)
+    addresses = ",".join(replica["address"] for replica in view["replicas"])
+    monitoring_address, address = (
+        urlsplit(build_page_url(page.url, offset)).netloc for offset in [7, 8]
+    )
+    name = f"replica-{OBSERVER_INDEX}"
+    run_command(cluster_directory, f"keys replica {name}")
+    options = f"--descriptor {name}/descriptor.json --address {address}"
+    action = f"admit-observer --index {OBSERVER_INDEX} {options}"
+    enact_proposal(cluster_directory, "admit", action)
+    expect(page.locator("#source")).to_contain_text("epoch 1")
+    row = page.locator("#replicas tr", has_text="observer")
+    expect(row).to_contain_text(f"since epoch 1, at {address}")
+    expect(row).to_contain_text("unreachable")
+    expect(page.get_by_role("status")).to_contain_text("0 of 1 observers are ready")
+    run_command(
+        cluster_directory,
+        f"replica join {name} --genesis genesis.json --addresses {addresses} "
+        f"--fingerprint {view['cluster_id']} --monitoring {monitoring_address}",
+    )
+    start_replica(cluster_directory, OBSERVER_INDEX, stack)
+    expect(row).to_contain_text("ready")
+    observer_page = open_replica_page(7)
+    summary = observer_page.get_by_role("status")
+    expect(summary).to_contain_text("1 of 1 observers are ready")
+    with (cluster_directory / name / "replica.toml").open("a") as config_file:
+        config_file.write("[")
+    expect(observer_page.locator("#alarms")).to_contain_text(
+        f"Replica {OBSERVER_INDEX}, config_invalid"
+    )
+    expect(summary).to_have_class("warning")
+    save_screenshot(observer_page, "observer")
+    check_narrow_layout(observer_page)
+    action = f"remove-observer --index {OBSERVER_INDEX}"
+    enact_proposal(cluster_directory, "remove", action)
+    expect(summary).to_contain_text("This replica is retired")
+    expect(observer_page.locator("table")).to_be_hidden()
+    save_screenshot(observer_page, "retired")
+    observer_page.close()
+
+
 def check_cold_start(page: Page, cluster_directory: Path, stack: ExitStack) -> None:
     summary = page.get_by_role("status")
     for index in range(7):
@@ -264,6 +375,9 @@ def main() -> None:
         check_resumed_replica(page_url, cluster_directory)
         check_cut_off_replica(page, cluster_directory)
         assert page.evaluate("maxima.leaderCount") == 1
+        check_restart_of_five(page, cluster_directory, stack)
+        check_blocked_links(page, cluster_directory, stack)
+        check_observer(page, open_replica_page, cluster_directory, stack)
         check_cold_start(page, cluster_directory, stack)
     assert not errors, f"script errors: {errors}"
 

@@ -46,7 +46,8 @@ pub use heap_reserve::HeapReserve;
 pub use process::run_replica;
 pub use runtime::{Environment, Replica};
 pub use status_query::{
-    STATUS_TIMEOUT, StatusQueryError, find_leader_index, query_observers, query_statuses,
+    STATUS_TIMEOUT, StatusQueryError, describe_retirement, find_leader_index, query_observers,
+    query_statuses,
 };
 pub use traffic::{Endpoint, TrafficFilter};
 pub use tuning::{StateTuning, WalTuning};

@@ -70,10 +70,27 @@ pub fn query_observers<'a>(
     key: &impl TlsKey,
     timeout: Duration,
 ) -> Result<Vec<Result<ReplicaStatus, StatusQueryError>>, TransportError> {
+    query_targets(list_observer_targets(cluster_id, observers, key)?, timeout)
+}
+
+pub(crate) fn list_observer_targets<'a>(
+    cluster_id: ClusterId,
+    observers: impl Iterator<Item = &'a Member>,
+    key: &impl TlsKey,
+) -> Result<Vec<DialOptions>, TransportError> {
     let observers =
         observers.map(|member| (member.address.map(String::from).unwrap_or_default(), member));
     let hello = Hello::new(cluster_id.0.0, ConnectionKind::Status);
-    query_targets(build_dial_options(observers, key, hello, LIMITS)?, timeout)
+    build_dial_options(observers, key, hello, LIMITS)
+}
+
+/// Tells the operator of a replica whose keys are not in `committee` what to do.
+pub fn describe_retirement(committee: &Committee) -> String {
+    format!(
+        "This replica is retired: its keys belong to no replica of epoch {}. After a rotation, restart it with the new keys. \
+         Otherwise stop it when `heronfield replica can-stop` succeeds. A present replica shows the cluster's state.",
+        committee.get_epoch()
+    )
 }
 
 pub(crate) fn list_status_targets(
@@ -99,10 +116,19 @@ pub fn find_leader_index(
     statuses: &[Option<&ReplicaStatus>],
     committee: &Committee,
 ) -> Option<usize> {
+    find_leader_among(statuses, committee, |status| status.is_ready)
+}
+
+/// Like [`find_leader_index`], for the claims of the replicas that satisfy `is_eligible`.
+pub(crate) fn find_leader_among(
+    statuses: &[Option<&ReplicaStatus>],
+    committee: &Committee,
+    is_eligible: impl Fn(&ReplicaStatus) -> bool,
+) -> Option<usize> {
     let views = statuses.iter().flatten().map(|status| status.view);
     let claims = statuses.iter().enumerate().filter_map(|(index, status)| {
         let view = status
-            .filter(|status| status.is_ready && status.is_leader)?
+            .filter(|status| status.is_leader && is_eligible(status))?
             .view;
         let ahead_count = views.clone().filter(|&other| other > view).count();
         let member_count = views.clone().filter(|&other| other == view).count();

@@ -4,19 +4,21 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use heronfield_protocol::status::{Percentiles, RecoveryProgress};
+use heronfield_protocol::status::{Percentiles, Phase, RecoveryProgress};
 use heronfield_protocol::{
-    ClusterId, Committee, Digest, Height, ReplicaIndex, ReplicaStatus, SigningKey, View,
+    ClusterId, Committee, Digest, Epoch, Height, ReplicaIndex, ReplicaStatus, SigningKey, View,
 };
 use heronfield_transport::{DialOptions, TransportError};
 
 use serde::Serialize;
 use tokio::sync::{Mutex, watch};
 
-use super::MonitoringSources;
+use super::{MonitoringSources, SharedStatus};
 use crate::peer_table::PeerTable;
-use crate::status_query::{list_status_targets, query_targets};
-use crate::{STATUS_TIMEOUT, find_leader_index};
+use crate::status_query::{
+    find_leader_among, list_observer_targets, list_status_targets, query_targets,
+};
+use crate::{STATUS_TIMEOUT, describe_retirement};
 
 /// All viewers share one answer of a replica within this time.
 const ANSWER_LIFETIME: Duration = Duration::from_millis(500);
@@ -30,8 +32,43 @@ pub(super) struct ClusterView {
     cluster_id: ClusterId,
     local_index: ReplicaIndex,
     quorum_size: usize,
-    replicas: Vec<ReplicaRow>,
+    epoch: Epoch,
+    epoch_fingerprint: Digest,
+    /// Set if the local replica is retired. The others do not answer it, so there are no rows.
+    retirement: Option<String>,
+    /// The voters.
+    replicas: Vec<MemberRow>,
+    observers: Vec<MemberRow>,
     latency: ClusterLatency,
+}
+
+#[derive(Serialize)]
+struct MemberRow {
+    index: ReplicaIndex,
+    address: String,
+    /// The epoch since which this index has had its keys and address.
+    since_epoch: Epoch,
+    #[serde(flatten)]
+    report: ReplicaRow,
+}
+
+fn find_since_epoch(committee: &Committee, index: ReplicaIndex) -> Epoch {
+    let member = committee.get_participant(index);
+    let unchanged = committee
+        .list_committees()
+        .take_while(|earlier| earlier.get_participant(index) == member);
+    unchanged.last().unwrap_or(committee).get_epoch()
+}
+
+/// An overloaded or badly connected leader is not ready, but leads until the view changes.
+fn find_acting_leader(statuses: &[Option<&ReplicaStatus>], committee: &Committee) -> Option<usize> {
+    use Phase::{NoCommits, NoQuorum, NotExecuting, NotVoting, Ready};
+    find_leader_among(statuses, committee, |status| {
+        matches!(
+            status.progress.phase,
+            Ready | NotExecuting | NotVoting | NoQuorum | NoCommits
+        )
+    })
 }
 
 /// How long the banks' calls have recently taken at least. A percentile is `None` without evidence.
@@ -44,6 +81,7 @@ struct ClusterLatency {
 impl ClusterLatency {
     /// Takes the larger of the leader's measurement and the wait for stalls. The latter is the median
     /// of at least f+1 replicas, because a paused or cut-off replica sees a stall that no bank does.
+    /// Fewer suffice if a quorum answers: the others have then just recovered, and only those have seen the outage.
     fn from_statuses(
         statuses: &[Option<&ReplicaStatus>],
         leader_index: Option<usize>,
@@ -55,7 +93,8 @@ impl ClusterLatency {
                 .flatten()
                 .filter_map(|status| status.stall_latency),
         );
-        if stalls.len() <= fault_limit {
+        let has_quorum = statuses.iter().flatten().count() >= statuses.len() - fault_limit;
+        if stalls.is_empty() || stalls.len() <= fault_limit && !has_quorum {
             return Self::default();
         }
         stalls.sort_unstable();
@@ -85,6 +124,8 @@ enum ReplicaRow {
         state_root: Option<Digest>,
         alarms: BTreeMap<String, String>,
         equivocation_count: usize,
+        /// The peers from which it gets no heartbeats. A status query does not show that.
+        disconnected_peers: Vec<ReplicaIndex>,
         version: String,
     },
     Unreachable {
@@ -94,7 +135,9 @@ enum ReplicaRow {
 
 impl From<ReplicaStatus> for ReplicaRow {
     fn from(status: ReplicaStatus) -> Self {
+        let disconnected_peers = status.peers.iter().filter(|peer| !peer.is_connected);
         Self::Reachable {
+            disconnected_peers: disconnected_peers.map(|peer| peer.index).collect(),
             is_ready: status.is_ready,
             is_leader: status.is_leader,
             progress: status.progress,
@@ -155,7 +198,7 @@ impl ReplicaPoller {
     }
 }
 
-/// A poller for each replica of one epoch.
+/// A poller for each voter of one epoch, and then for each observer.
 struct EpochPollers {
     committee: Committee,
     replicas: Vec<ReplicaPoller>,
@@ -164,7 +207,14 @@ struct EpochPollers {
 impl EpochPollers {
     fn new(peers: &PeerTable, tls_key: &SigningKey) -> Result<Arc<Self>, TransportError> {
         let committee = peers.get_committee();
-        let targets = list_status_targets(&committee, peers.list_locations(&committee), tls_key)?;
+        let mut targets =
+            list_status_targets(&committee, peers.list_locations(&committee), tls_key)?;
+        let observers = committee.get_observers().values();
+        targets.extend(list_observer_targets(
+            committee.get_cluster_id(),
+            observers,
+            tls_key,
+        )?);
         let replicas = Vec::from_iter(targets.into_iter().map(|target| ReplicaPoller {
             target,
             query_lock: Arc::default(),
@@ -180,6 +230,7 @@ impl EpochPollers {
 /// Queries the replicas while somebody views the page.
 pub(super) struct ClusterPoller {
     peers: Arc<PeerTable>,
+    status: Arc<SharedStatus>,
     tls_key: SigningKey,
     pollers: parking_lot::Mutex<Arc<EpochPollers>>,
 }
@@ -188,6 +239,7 @@ impl ClusterPoller {
     pub(super) fn new(sources: &MonitoringSources) -> Result<Self, TransportError> {
         Ok(Self {
             peers: sources.peers.clone(),
+            status: sources.status.clone(),
             tls_key: sources.tls_key.clone(),
             pollers: EpochPollers::new(&sources.peers, &sources.tls_key)?.into(),
         })
@@ -209,8 +261,32 @@ impl ClusterPoller {
             committee,
             replicas,
         } = &*pollers;
-        for (replica, location) in replicas.iter().zip(self.peers.list_locations(committee)) {
-            replica.start_query(&location.address);
+        let mut view = ClusterView {
+            cluster_id: committee.get_cluster_id(),
+            local_index: self.peers.get_own_index(),
+            quorum_size: committee.get_quorum_size(),
+            epoch: committee.get_epoch(),
+            epoch_fingerprint: committee.get_fingerprint(),
+            retirement: None,
+            replicas: Vec::new(),
+            observers: Vec::new(),
+            latency: ClusterLatency::default(),
+        };
+        let local_status = self.status.get_status();
+        if local_status.progress.phase == Phase::Retired {
+            view.retirement = Some(describe_retirement(committee));
+            return view;
+        }
+        let locations = self.peers.list_locations(committee);
+        let mut addresses = Vec::from_iter(locations.into_iter().map(|location| location.address));
+        let voter_count = addresses.len();
+        addresses.extend(
+            replicas[voter_count..]
+                .iter()
+                .map(|observer| observer.target.address.clone()),
+        );
+        for (replica, address) in replicas.iter().zip(&addresses) {
+            replica.start_query(address);
         }
         let collect_answers = async |max_age| {
             let mut answers = Vec::new();
@@ -224,27 +300,91 @@ impl ClusterPoller {
                 Ok(answers) => answers,
                 Err(_) => collect_answers(MAX_ANSWER_AGE).await,
             };
-        let statuses = Vec::from_iter(answers.iter().map(|answer| answer.as_ref().ok()));
-        let leader_index = find_leader_index(&statuses, committee);
-        let latency =
+        let statuses = Vec::from_iter(
+            answers[..voter_count]
+                .iter()
+                .map(|answer| answer.as_ref().ok()),
+        );
+        let leader_index = find_acting_leader(&statuses, committee);
+        view.latency =
             ClusterLatency::from_statuses(&statuses, leader_index, committee.get_fault_limit());
-        let rows = answers
-            .into_iter()
-            .enumerate()
-            .map(|(index, answer)| match answer {
+        for (((index, _), address), mut answer) in
+            committee.list_participants().zip(addresses).zip(answers)
+        {
+            // An observer sees itself even if its address is unreachable.
+            if index.is_observer() && index == view.local_index {
+                answer = Ok((*local_status).clone());
+            }
+            let report = match answer {
                 Ok(status) => ReplicaStatus {
-                    is_leader: leader_index == Some(index),
+                    is_leader: leader_index == Some(index.into()),
                     ..status
                 }
                 .into(),
                 Err(error) => ReplicaRow::Unreachable { error },
+            };
+            let rows = match index.is_observer() {
+                true => &mut view.observers,
+                false => &mut view.replicas,
+            };
+            rows.push(MemberRow {
+                index,
+                address,
+                since_epoch: find_since_epoch(committee, index),
+                report,
             });
-        ClusterView {
-            cluster_id: committee.get_cluster_id(),
-            local_index: self.peers.get_own_index(),
-            quorum_size: committee.get_quorum_size(),
-            replicas: rows.collect(),
-            latency,
+        }
+        view
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_percentiles(duration_ms: u64) -> Option<Percentiles> {
+        let [p50_us, p99_us] = [duration_ms * 1000; 2];
+        Some(Percentiles { p50_us, p99_us })
+    }
+
+    #[test]
+    fn show_the_leader_and_its_latency_while_execution_lags() {
+        let keys = (0..4).map(|seed| SigningKey::from_seed([seed; 32]).get_public_key());
+        let committee = Committee::new(ClusterId::default(), keys.collect());
+        let mut status = ReplicaStatus {
+            is_leader: true,
+            request_latency: build_percentiles(4000),
+            stall_latency: build_percentiles(0),
+            ..ReplicaStatus::default()
+        };
+        for (phase, expected) in [
+            (Phase::NotExecuting, Some(4000.0)),
+            (Phase::Handshake, None),
+        ] {
+            status.progress.phase = phase;
+            let statuses = [Some(&status); 4];
+            let leader_index = find_acting_leader(&statuses, &committee);
+            let latency = ClusterLatency::from_statuses(&statuses, leader_index, 1);
+            assert_eq!(latency.p99_ms, expected, "phase={phase:?}");
+        }
+    }
+
+    #[test]
+    fn show_a_stall_that_only_the_survivors_of_an_outage_have_seen() {
+        let [survivor, restarted, steady] = [build_percentiles(12_000), None, build_percentiles(0)]
+            .map(|stall_latency| ReplicaStatus {
+                stall_latency,
+                ..ReplicaStatus::default()
+            });
+        for (other, expected) in [
+            (Some(&restarted), Some(12_000.0)),
+            (Some(&steady), None),
+            (None, None),
+        ] {
+            let mut statuses = [other; 7];
+            statuses[..2].fill(Some(&survivor));
+            let latency = ClusterLatency::from_statuses(&statuses, None, 2);
+            assert_eq!(latency.p99_ms, expected, "other={other:?}");
         }
     }
 }

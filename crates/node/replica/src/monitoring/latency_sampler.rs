@@ -131,6 +131,7 @@ impl LatencySampler {
     }
 
     /// Forgets old samples, and returns the percentiles of those of [`LATENCY_WINDOW`], if there are any.
+    /// A committed sample that awaits execution counts with its age.
     pub fn update_percentiles(&mut self, now: Instant) -> Option<Percentiles> {
         self.remove_expired_samples(now);
         self.recent_latencies
@@ -140,6 +141,9 @@ impl LatencySampler {
                 .iter()
                 .map(|&(_, latency_us)| latency_us),
         );
+        let waiting_samples = self.committed_samples.iter();
+        latencies
+            .extend(waiting_samples.map(|&(_, arrived_at)| (now - arrived_at).as_micros() as u64));
         let mut select_percentile = |percent: usize| {
             let index = (latencies.len() * percent).div_ceil(100).checked_sub(1)?;
             Some(*latencies.select_nth_unstable(index).1)
@@ -164,5 +168,18 @@ impl LatencySampler {
             self.requests
                 .retain(|_, (_, arrived_at)| now < *arrived_at + SAMPLE_LIFETIME);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn count_the_age_of_a_sample_that_awaits_execution() {
+        let (mut sampler, origin) = (LatencySampler::new(Histogram::new([1.0])), Instant::now());
+        sampler.committed_samples.push_back((Height(5), origin));
+        let percentiles = sampler.update_percentiles(origin + Duration::from_secs(12));
+        assert_eq!(percentiles.map(|value| value.p99_us), Some(12_000_000));
     }
 }

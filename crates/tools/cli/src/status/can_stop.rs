@@ -202,9 +202,8 @@ mod tests {
             ..ReplicaReport::default()
         };
         StatusReport {
-            observers: Vec::new(),
-            epoch_conflict: None,
             replicas: (0..7).map(build_replica).collect(),
+            ..StatusReport::default()
         }
     }
 

@@ -18,8 +18,8 @@ use heronfield_protocol::{
     Committee, EpochConflict, Genesis, PublicKey, ReplicaIndex, ReplicaStatus, SigningKey,
 };
 use heronfield_replica::{
-    ReplicaConfig, STATUS_TIMEOUT, StatusQueryError, find_leader_index, query_observers,
-    query_statuses,
+    ReplicaConfig, STATUS_TIMEOUT, StatusQueryError, describe_retirement, find_leader_index,
+    query_observers, query_statuses,
 };
 use heronfield_setup::cluster::ClusterDirectory;
 use heronfield_signer::Signer;
@@ -228,6 +228,8 @@ impl ClusterMonitor {
         Ok(StatusReport {
             replicas: replicas.collect(),
             epoch_conflict: None,
+            retirement: (self.fallback_key.is_none() && self.is_key_retired())
+                .then(|| describe_retirement(&committee)),
             observers: self.fetch_observers(|index| Some(index) == self.find_own_index())?,
         })
     }

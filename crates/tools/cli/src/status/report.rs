@@ -22,6 +22,8 @@ pub struct StatusReport {
     pub observers: Vec<ReplicaReport>,
     /// A replica's proof that contradicts those of this program's key.
     pub epoch_conflict: Option<EpochConflict>,
+    /// What to do, if the key of the queries is that of a retired replica.
+    pub retirement: Option<String>,
 }
 
 impl Serialize for StatusReport {
@@ -30,6 +32,9 @@ impl Serialize for StatusReport {
         map.serialize_entry("replicas", &Vec::from_iter(self.list_all_replicas()))?;
         if let Some(conflict) = self.epoch_conflict {
             map.serialize_entry("epoch_conflict", &conflict.to_string())?;
+        }
+        if let Some(retirement) = &self.retirement {
+            map.serialize_entry("retirement", retirement)?;
         }
         map.end()
     }
@@ -158,6 +163,9 @@ impl StatusReport {
 
     /// Counts the ready replicas and describes each other one, in one line.
     pub fn summarize_readiness(&self) -> String {
+        if let Some(retirement) = &self.retirement {
+            return retirement.clone();
+        }
         let (ready, others): (Vec<_>, Vec<_>) = self
             .list_all_replicas()
             .partition(|replica| replica.is_ready());

@@ -67,10 +67,17 @@ impl Display for StatusReport {
             "RULES",
             "DETAIL",
         ];
-        formatter.write_str(&format_table(
+        let table = format_table(
             header,
             self.list_all_replicas().map(ReplicaReport::format_row),
-        ))?;
+        );
+        // The replicas refuse a retired TLS key, which says nothing about their state.
+        let has_answer = self.replicas.iter().any(|replica| replica.error.is_none());
+        match &self.retirement {
+            Some(retirement) if has_answer => write!(formatter, "{table}\n{retirement}")?,
+            Some(retirement) => formatter.write_str(retirement)?,
+            None => formatter.write_str(&table)?,
+        }
         let epochs = self
             .replicas
             .iter()

@@ -273,6 +273,21 @@ fn replace_replicas_and_rotate_keys_under_load_while_one_replica_sleeps() {
                 Phase::Retired.get_name()
             ))
     });
+    let retirement = "This replica is retired: its keys belong to no replica of epoch 1.";
+    let status = network
+        .cluster
+        .run_command("status --config replica-1/replica.toml")
+        .expect_success();
+    for text in [
+        status.to_string(),
+        network.cluster.fetch_monitoring_path(1, "/cluster.json"),
+    ] {
+        assert!(text.contains(retirement), "{text}");
+    }
+    wait_until("a voter's page shows the new member", || {
+        let response = network.cluster.fetch_monitoring_path(0, "/cluster.json");
+        response.contains("\"epoch\":1,") && response.matches("\"since_epoch\":1,").count() == 1
+    });
     load.wait_for_transfers(500);
     let repeat = "governance submit last-proposal.json approvals/replace-0.json approvals/replace-1.json \
         approvals/replace-2.json approvals/replace-3.json approvals/replace-4.json --config replica-2/operator.toml";

@@ -6,6 +6,7 @@ const FETCH_TIMEOUT_MS = 10_000;
 const MAX_AGE_SECONDS = 3.5;
 // The blocks of this time after a stall hold its backlog and every retry of it.
 const BACKLOG_SECONDS = 5;
+const RECOVERED_PHASES = ["ready", "no_quorum", "no_commits", "clock_skewed", "not_voting", "not_executing"];
 const PLOT_SECONDS = 120;
 const PLOT_AREA = { left: 62, right: 492, top: 12, bottom: 168 };
 
@@ -13,12 +14,15 @@ const samples = [];
 let previousCounters;
 // The last cluster.json, with its time and the network's height.
 let cluster;
+// The network's greatest height, and when it was first seen unless that was the first poll.
+let lastCommit;
 let fetchError;
 
 const readClock = () => Date.now() / 1000;
 const sleepFor = (durationMs) => new Promise((resolve) => setTimeout(resolve, durationMs));
 const isRecent = (record) => record !== undefined && Math.abs(readClock() - record.seconds) < MAX_AGE_SECONDS;
 const findElement = (id) => document.getElementById(id);
+const formatPhase = ({ phase }) => phase.replaceAll("_", " ");
 const formatNumber = (value) => value?.toLocaleString("en-US", { maximumFractionDigits: value < 100 ? 1 : 0 }) ?? "–";
 
 function createElement(name, properties, ...children) {
@@ -36,7 +40,7 @@ function createSvgElement(name, attributes, text = "") {
 
 function createStateCell({ is_ready, progress }) {
   const className = is_ready ? "ok" : "warning";
-  const cell = createElement("td", { className }, progress.phase.replaceAll("_", " "));
+  const cell = createElement("td", { className }, formatPhase(progress));
   if (!is_ready && progress.total > 0) {
     cell.append(createElement("progress", { max: progress.total, value: progress.completed }));
   }
@@ -46,8 +50,11 @@ function createStateCell({ is_ready, progress }) {
   return cell;
 }
 
-function createReplicaRow(replica, index) {
-  const nameCell = createElement("td", {}, `${index}`, replica.is_leader ? createElement("b", {}, " leader") : "");
+function createReplicaRow(replica) {
+  const { index, is_leader, since_epoch, address } = replica;
+  const role = is_leader ? createElement("b", {}, " leader") : cluster.observers.includes(replica) ? " observer" : "";
+  const origin = since_epoch > 0 ? createElement("small", {}, `since epoch ${since_epoch}, at ${address}`) : "";
+  const nameCell = createElement("td", {}, `${index}`, role, origin);
   if (replica.error !== undefined) {
     const detail = createElement("span", { className: "detail" }, replica.error);
     return createElement("tr", {}, nameCell, createElement("td", { className: "error", colSpan: 6 }, "unreachable", detail));
@@ -56,48 +63,74 @@ function createReplicaRow(replica, index) {
     createElement("td", { className: "number" }, formatNumber(value)),
   );
   const rootCell = createElement("td", { className: "digest" }, replica.state_root?.slice(0, 16) ?? "–");
-  return createElement("tr", {}, nameCell, createStateCell(replica), ...numberCells, rootCell, createElement("td", {}, replica.version));
+  const row = createElement("tr", {}, nameCell, createStateCell(replica), ...numberCells, rootCell, createElement("td", {}, replica.version));
+  // A narrow screen has no header row.
+  document.querySelectorAll("th").forEach((header, index) => (row.cells[index].dataset.label = header.textContent));
+  return row;
 }
 
-function listAlarms(replica, index) {
+// A peer that is down or starting has no links, and its own row says so.
+function listLostLinks(replica) {
+  const isRunning = (index) => RECOVERED_PHASES.includes(cluster.replicas[index]?.progress?.phase);
+  return isRunning(replica.index) ? replica.disconnected_peers.filter(isRunning) : [];
+}
+
+function listAlarms(replica) {
   const texts = Object.entries(replica.alarms ?? {}).map(([kind, text]) => `${kind}: ${text}`);
   if (replica.equivocation_count > 0) {
     texts.push(`holds proof of conflicting signatures by ${replica.equivocation_count} replica(s)`);
   }
-  return texts.map((text) => createElement("li", {}, `Replica ${index}, ${text}`));
+  const lostLinks = listLostLinks(replica);
+  if (lostLinks.length > 0) texts.push(`has no link to ${lostLinks.join(", ")}: blocked, cut or overloaded`);
+  return texts.map((text) => createElement("li", {}, `Replica ${replica.index}, ${text}`));
 }
 
-function describeMissingQuorum({ quorum_size, local_index, replicas }) {
+// Counts the reachable voters that are not ready, by their own reports.
+function describePhases(replicas) {
+  const phases = replicas.filter((replica) => replica.is_ready === false).map(({ progress }) => formatPhase(progress));
+  const counts = [...new Set(phases)].map((phase) => `${phases.filter((other) => other === phase).length} “${phase}”`);
+  return counts.length > 0 ? ` Not ready: ${counts.join(", ")}.` : "";
+}
+
+// Returns the summary's class and text while fewer than a quorum are ready.
+function summarizeMissingQuorum({ quorum_size, local_index, replicas }) {
   const reachable = replicas.filter((replica) => replica.error === undefined);
-  const unreachablePeerCount = replicas.filter((replica, index) => replica.error !== undefined && index !== local_index).length;
+  const peers = replicas.filter(({ index }) => index !== local_index);
+  const unreachablePeerCount = peers.filter((peer) => peer.error !== undefined).length;
   // The replicas that do not answer could commit by themselves.
   if (unreachablePeerCount >= quorum_size) {
-    const peerCount = replicas.length - 1;
-    return `This replica reaches ${peerCount - unreachablePeerCount} of its ${peerCount} peers. It is cut off or they are down, so the cluster's state is unknown.`;
+    return ["error", `This replica reaches ${peers.length - unreachablePeerCount} of its ${peers.length} peers. It is cut off or they are down, so the cluster's state is unknown.`];
   }
   const lostCount = reachable.filter((replica) => "voting_record_lost" in replica.alarms).length;
   if (replicas.length - lostCount < quorum_size) {
-    return `${lostCount} of ${replicas.length} replicas have lost their voting records. Commits need an original disk or a view reset.`;
+    return ["error", `${lostCount} of ${replicas.length} replicas have lost their voting records. Commits need an original disk or a view reset.`];
   }
   // One that is starting needs only a quorum to become ready.
   const isVoter = ({ alarms, progress }) => !("voting_record_lost" in alarms) && !["stopping", "clock_skewed"].includes(progress.phase);
   const voterCount = reachable.filter(isVoter).length;
   const missingCount = quorum_size - voterCount;
-  const remedy = missingCount > 0 ? `The quorum returns with ${missingCount} more.` : "They are recovering, or do not all reach each other.";
-  const stall = missingCount <= 0 && reachable.some(({ progress }) => progress.phase === "no_commits") ? "Nothing commits. " : "";
-  return `${stall}${voterCount} of ${replicas.length} replicas are reachable and can vote. Commits need ${quorum_size}. ${remedy}`;
+  const count = `${voterCount} of ${replicas.length} replicas are reachable and can vote. Commits need ${quorum_size}.`;
+  if (missingCount > 0) return ["error", `${count} The quorum returns with ${missingCount} more.`];
+  // Readiness demands more than a commit does, so only the height shows whether blocks commit.
+  if (isRecent(lastCommit)) return ["warning", `Commits continue. ${count}${describePhases(replicas)}`];
+  const stall = reachable.some(({ progress }) => progress.phase === "no_commits") ? "Nothing commits. " : "";
+  return ["error", `${stall}${count}${describePhases(replicas)}`];
 }
 
 // Returns the summary's class and text.
 function summarizeCluster(view) {
-  const { quorum_size, replicas } = view;
-  const readyCount = replicas.filter((replica) => replica.is_ready).length;
-  const spareCount = readyCount - quorum_size;
-  if (spareCount < 0) return ["error", describeMissingQuorum(view)];
-  const count = `${readyCount} of ${replicas.length} replicas are ready`;
-  const isHealthy = readyCount === replicas.length && replicas.flatMap(listAlarms).length === 0;
-  const margin = spareCount === 0 ? "None may stop." : `Commits continue if ${spareCount} more stop${spareCount === 1 ? "s" : ""}.`;
-  return [isHealthy ? "ok" : "warning", `${count}. ${margin}`];
+  const { quorum_size, replicas, observers, retirement } = view;
+  if (retirement) return ["warning", retirement];
+  const countReady = (members) => members.filter((member) => member.is_ready).length;
+  const spareCount = countReady(replicas) - quorum_size;
+  if (spareCount < 0) return summarizeMissingQuorum(view);
+  const count = `${countReady(replicas)} of ${replicas.length} replicas are ready`;
+  const isHealthy = [...replicas, ...observers].every((member) => member.is_ready && listAlarms(member).length === 0);
+  let margin = `Commits continue if ${spareCount} more stop${spareCount === 1 ? "s" : ""}.`;
+  if (spareCount === 0) margin = "None may stop.";
+  else if (replicas.flatMap(listLostLinks).length > 0) margin = "Links between them are down, so a further stop may end the commits.";
+  const observerCount = observers.length > 0 ? ` ${countReady(observers)} of ${observers.length} observers are ready.` : "";
+  return [isHealthy ? "ok" : "warning", `${count}. ${margin}${observerCount}`];
 }
 
 function renderSummary([className, textContent]) {
@@ -112,15 +145,18 @@ function recordCluster(view) {
   const heights = view.replicas.flatMap((replica) => replica.height ?? []).sort((first, second) => second - first);
   const height = heights.slice(0, view.replicas.length - view.quorum_size + 1).at(-1);
   cluster = { ...view, seconds: readClock(), height };
+  if (height > (lastCommit?.height ?? -1)) lastCommit = { height, seconds: lastCommit ? cluster.seconds : 0 };
 }
 
 function renderCluster() {
-  const { cluster_id, local_index, replicas } = cluster;
-  document.body.classList.remove("stale");
+  const { cluster_id, local_index, epoch, epoch_fingerprint, retirement } = cluster;
+  const members = [...cluster.replicas, ...cluster.observers];
+  document.body.className = retirement ? "retired" : "";
   renderSummary(summarizeCluster(cluster));
-  findElement("source").textContent = `Cluster ${cluster_id.slice(0, 16)}, seen from replica ${local_index}`;
-  findElement("replicas").replaceChildren(...replicas.map(createReplicaRow));
-  findElement("alarms").replaceChildren(...replicas.flatMap(listAlarms));
+  findElement("source").textContent =
+    `Cluster ${cluster_id.slice(0, 16)}, epoch ${epoch} (fingerprint ${epoch_fingerprint.slice(0, 16)}), seen from replica ${local_index}`;
+  findElement("replicas").replaceChildren(...members.map(createReplicaRow));
+  findElement("alarms").replaceChildren(...members.flatMap(listAlarms));
 }
 
 function renderStaleness() {
@@ -129,15 +165,15 @@ function renderStaleness() {
   const age = cluster ? ` The figures below are stale: ${Math.round(readClock() - cluster.seconds)} s old.` : "";
   renderSummary(["error", `This replica does not answer${cause}.${age}`]);
   document.body.classList.add("stale");
-  for (const { cells, sectionRowIndex } of findElement("replicas").rows) {
-    cells[0].textContent = sectionRowIndex;
+  for (const { cells } of findElement("replicas").rows) {
+    cells[0].querySelector("b")?.remove();
     Object.assign(cells[1], { className: "", textContent: "unknown" });
   }
 }
 
 function parseCounters(text) {
   const readMetric = (name) => Number(text.match(new RegExp(`^heronfield_${name} (.+)`, "m"))[1]);
-  const hasRecovered = /^heronfield_phase\{phase="(ready|no_quorum|no_commits|clock_skewed|not_voting)"\}/m.test(text);
+  const hasRecovered = RECOVERED_PHASES.includes(text.match(/^heronfield_phase\{phase="(\w+)"\}/m)?.[1]);
   return {
     seconds: readClock(),
     startTime: readMetric("start_time_seconds"),

@@ -21,6 +21,8 @@ An entry describes the code of its time; [`docs/`](../docs) describes the presen
 - [View reset](decisions/view-reset.md)
 - [Voting record](decisions/voting-record.md)
 - [The write-ahead log](decisions/write-ahead-log.md)
+- [When a key has never signed](decisions/first-use.md)
+- [What a lossy reset starts from, and what it ends](decisions/reset-sources.md)
 
 ## Dissemination and leader changes
 
@@ -57,6 +59,8 @@ An entry describes the code of its time; [`docs/`](../docs) describes the presen
 - [Repeated ids](decisions/repeated-ids.md)
 - [Scheme control](decisions/scheme-control.md)
 - [Fresh transfers were `too_old` with a retention of 1 MB](decisions/too-old-with-small-retention.md)
+- [Offsetting with a guarantee](decisions/offsetting.md)
+- [The ledger links a payment to its end and its return](decisions/payment-links.md)
 
 ## State and history
 
@@ -71,6 +75,8 @@ An entry describes the code of its time; [`docs/`](../docs) describes the presen
 - [State transfer](decisions/state-transfer.md)
 - [Statement indexes](decisions/statement-indexes.md)
 - [Volume markers](decisions/volume-markers.md)
+- [One verdict on a segment and its payment details](decisions/segment-verdicts.md)
+- [Execution waits for a file](decisions/execution-waits-for-files.md)
 
 ## SDK and feeds
 
@@ -100,6 +106,10 @@ An entry describes the code of its time; [`docs/`](../docs) describes the presen
 - [Integers of 2^53 or more in JSON](decisions/large-json-integers.md)
 - [The gateway's budget for request bodies](decisions/request-body-budget.md)
 - [Confirming a pacs.028](decisions/status-requests.md)
+- [One resolver for every message that names a payment](decisions/payment-resolver.md)
+- [A converted id under a new date](decisions/converted-ids.md)
+- [When a gateway's write stops being valid](decisions/final-not-found.md)
+- [A payment that cannot be encrypted](decisions/no-fallback-to-clear-text.md)
 
 ## Operations
 
@@ -135,8 +145,10 @@ An entry describes the code of its time; [`docs/`](../docs) describes the presen
 - [Load, bandwidth and processor time in the simulator](decisions/simulated-load.md)
 - [The simulator](decisions/simulator.md)
 - [The quick test tier](decisions/quick-tests.md)
+- [The tests that changed with version 5, and their checks](decisions/changed-tests-of-version-5.md)
 
 ## Structure
 
 - [Keeping each crate to its job](decisions/crate-duties.md)
 - [The shared types of version 4](decisions/version-4-types.md)
+- [The shared types of version 5](decisions/version-5-types.md)

@@ -1,0 +1,51 @@
+# The tests that changed with version 5, and their checks
+
+Each verdict is by a model that wrote none of the changes, from the diffs alone.
+
+## ISO 20022, errors and clocks
+
+| Test | Commit | Verdict | Why |
+|---|---|---|---|
+| `exactly_once::reused_ids::confirm_only_the_settled_payment_to_status_request` | f4c6c38b | As strict | The two `RJCT AM05` were for payments that had never been sent, which section 6 forbids. Each is now an exact `PDNG AM05` with exit code 3, and the old `RJCT AM05` with exit code 1 is still asserted, for the payment and the request, once the payment was sent. |
+| `fingerprints::tests::expect_unconfirmed` | f4c6c38b | As strict | Same cases and same expected element names. It merges `Unverifiable` and `Contradicted`, which the old function did not tell apart either. |
+| `pay_a_bank_without_an_encryption_key_as_earlier_releases_did`, now `send_no_remittance_text_to_a_bank_without_an_encryption_key` | f81de06f | As strict | The old one asserted remittance text in the clear (section 7). `ACSC without details`, the repeat after the key's publication and the exact references of the statement remain; two refusals are new. The assertion `exceeds 456 bytes` went with the clear-text path. It does not read what the replicas store, but a payment with `RmtInf` must be refused, and `E-1` is the whole reference of the other. |
+| `gateway/queue.rs` (3 calls), `payments/commands.rs` (2) | 4d3cd626 | As strict | `expect_pending` asserts exactly exit code 3 and the text `has moved no money yet`, so a timeout's 3 does not pass. The assertions on the results are unchanged, and `commands.rs` gains one. |
+| `gateway/pending.rs` (1) | 4d3cd626 | As strict | One exact exit code for each result as before; only `offered` changes, from 0 to 3. |
+| `.ci/gateway-checks` | 40547cd9 | As strict in its assertions; its input is easier | No assertion changed, but the set-up now avoids an input that 0.4 paid: a marked account of another bank whose agent is not in the directory. That refusal is intended, in `docs/iso20022.md`, and asserted (for a `NOTPROVIDED` agent) by `send_no_plain_transfer_to_an_account_whose_bank_no_agent_names`. It is an incompatibility for banks, so it belongs in the changelog. |
+| `client/src/payments/encryption.rs` unit tests | 19b8c6f9 | As strict | New signature; `is_none` became `is_err` for the same all-zero key. |
+
+## Voting records, returns and the queue
+
+| Test | Verdict | Why |
+|---|---|---|
+| Simulator `epochs`, `membership`: the next change waits while `has_unclaimed_voter` | **Weaker** | It was added after seed 1097 failed, and changes the timing of a fault test (rule 5). In 6ef87c41 a rotated or promoted key stayed intact across a following change, so the stall is a new cost in availability, which a new assumption in promises.md covers (rule 6). No safety invariant was relaxed. But the wait is wider than that assumption: it lasts until every non-faulty new voter *runs* in the epoch without `first_use_pending` or `voting_record_lost`. So no seed starts a change while such a voter is stopped (even with a granted claim), is in an earlier epoch, or has a claim in flight, and safety is no longer checked for those either. The real `approve` and `submit` do not wait like that: on real processes I enacted a second change before the rotated key had started, and neither refused. (With that one fault the network recovered.) As strict would be: start the change anyway and count the unclaimed key among the f faults, waiting only if that exceeds f; or refuse such a change in `check_next_voters`, so that the simulator models the product. Keep seed 1097 as an expected failure otherwise |
+| The same: repeated set-ups, no free record for successors, coverage of `claim_repeated` | Stricter | One more fault, and successors take the real path. By the journal, 120 seeds pass under `grant-every-claim`, so only the directed tests guard the witness's rule. Founders still get `new_unused` directly, so `init` and its marker are not simulated |
+| processes/setup.rs, permissions.rs: reserved ports | As strict | Only the ports differ; the case with three addresses still removes the fourth |
+| safety `tests/epochs.rs`: the added index argument | As strict | The same assertions, for a key that stays |
+| `mutations/skip-fence.patch`, `trust-an-epoch-for-ever.patch` | As strict | The same mutations (`>` to `>=`, period x 10,000). `skip-fence` does not mutate the new arm `ClaimedAboveFence`, which has its own `view > fence` |
+| `key_roles.rs` `submit_command` with UUIDv7 ids | As strict | Necessary: otherwise the id would cause `missing_role` and hide the check of the role. `keep_a_key_without_pay_from_taking_the_id_of_a_payment` covers other ids under rules 5 and 4 |
+| Workload `draw_key_change` with UUIDv7 ids | As strict for what it checked | No draw changed. Gap: this traffic never sends another id, so it does not compare the new refusal with the model |
+| `agree_with_the_model_on_payments_through_expiry_and_restarts` | Stricter | Adds reads, and consumes no random number. It reads only the links of returns, not of ends |
+| `enforce_log_and_reload_named_tokens` | Stricter | One more assertion, none removed |
+| Chaos `settlement/member.rs`: `execute_batch_verbatim` | As strict as in 6ef87c41 | It is `execute_batch` without the step `resolve_unknown_targets`, which is new; the model, limits and seed are unchanged. Gap: banks call `execute_batch`, whose added step no fault test checks; `report_how_transfers_and_holds_have_ended_after_their_ends_have_expired` is the directed test |
+| `refuse_truncated_hello_and_excessive_delay` | As strict | The skipped prefix is byte for byte the hello of a dialer with one version, which must be accepted. Every prefix that was tested before still is, and one more. It could assert that the skipped one decodes |
+| `end_stolen_keys_within_the_block` | As strict under rules 5, with a gap for rules 4 | The second revocation is `Ok` by the intended rule, and key 59 keeps a case of `UnknownKey`. The old assertion (an ended key is `UnknownKey`) is still the frozen behaviour of rules 4, on which a mixed network must agree, and this test no longer checks it; the model was changed with the ledger. Add it with `RulesVersion::V4` |
+| check_alert_rules.py, "no quorum" | As strict | The check compares the exact set of fired alerts, so it now forbids `QuorumAtRisk`, whose text is false during an outage. `NoQuorum` keeps its 120 s, and a scenario was added |
+
+## Details, resets and the id index
+
+| Test | Verdict | Why |
+|---|---|---|
+| `payments::expiry::return_archived_payments_once_and_export_their_details` | As strict (stricter) | The old assertion was the bug. The intact audit must still succeed; the damaged one must fail and name the file; two fetches are added, with a byte comparison |
+| `details::omit_damaged_details_and_raise_the_alarm_until_a_peer_has_them`, `details::refill_the_details_of_records_that_a_state_transfer_has_skipped` | As strict as in 6ef87c41, which ran them under rules 4 | Assertions, block counts and timing are unchanged. They no longer run under the default rules 5; a variant with a larger `retention_bytes` would cover those |
+| `can_stop::tests::build_report` | As strict | Only the fixture changes, to what a ready replica reports. A new test covers an absent status |
+| `payments::keep_all_details_through_key_rotations_and_the_loss_of_all_original_disks` | As strict | The wait also needs a current replica and a verified archive. The final reads of all 6,000 details are unchanged |
+| Simulator `check_details_complete` (E9) | As strict (stricter) | With at most f losses it needs `unverified_segments` empty, which is the old `is_complete`, without the exemption for `state_damaged`. With more it used to check nothing. Its excuse rests on the replicas' own status and a file's name |
+| `mutations/skip-details-sync.patch`, `trust-id-page.patch` | As strict | Context only |
+| `mutations/certify-seal-once.patch` | As strict | Returning early above the seal's height is the removed call for blocks after the seal. `Expect` is unchanged |
+| `dropped_state::keep_dropped_records_that_are_all_in_the_open_segment` | As strict | The old test asserted the overwriting that section 2 forbids. The same 4 cases and 4 more need `fork`, no feed, a running process and equal records. An expired segment is tested only with a recorded reset |
+| `epochs/resets.rs`, `lose_epoch_proofs` | As strict | The same two replacements, erased directories and refusals. The backup now must succeed at once |
+| `agree_with_the_model_across_resets_and_restarts` | As strict | The oracle is unchanged. The draw is `0..18` instead of `0..14`, so the seeds give other sequences and each earlier kind is drawn 22% less often |
+| Simulator's model check of a reset's block | As strict | That request is no bank's, and the model now applies its restrictions. It skips the request with `EARLIER_STATE_TAG`, so `list_operator_changes` has no model |
+| Copy of `reset-forgets-revocation-of-dropped-key/repro.py` with `check=False` | As strict for the promise | The verdict is still that the revoked key cannot fund. It now passes by either defence (`proposal_expired` or `key_in_use`); two new ledger tests check each alone |
+| `index_expired_ids` in `state/tests/recovery/ids.rs` | As strict | Split into helpers; both errors are still unwrapped |

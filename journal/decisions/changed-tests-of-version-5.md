@@ -49,3 +49,17 @@ Each verdict is by a model that wrote none of the changes, from the diffs alone.
 | Simulator's model check of a reset's block | As strict | That request is no bank's, and the model now applies its restrictions. It skips the request with `EARLIER_STATE_TAG`, so `list_operator_changes` has no model |
 | Copy of `reset-forgets-revocation-of-dropped-key/repro.py` with `check=False` | As strict for the promise | The verdict is still that the revoked key cannot fund. It now passes by either defence (`proposal_expired` or `key_in_use`); two new ledger tests check each alone |
 | `index_expired_ids` in `state/tests/recovery/ids.rs` | As strict | Split into helpers; both errors are still unwrapped |
+
+## Ids of files
+
+| Test | Verdict | Why |
+|---|---|---|
+| `pay_no_expired_id_again_without_its_diacritics` | **Stricter on double payment, weaker on availability** | The refusal of `Lodz-1` under the later date is back, also after an archive gap, and the balance is unchanged. But at 6ef87c41 the unrelated `rent-2` was paid after the gap without an option; it now passes only with `--new-payments`. That hides a real regression (`finds/pruned-week-refuses-every-text-id`). That the test before E1 expected `index_behind` does not make it as strict as the last release. Assert the refusal without the option, and record it as a cost |
+| `settle_no_expired_id_again_without_its_diacritics` | **As strict for what it names; one case lost** | It adds the later date for ISO 20022 and CSV, and `AM05 diacritics` is unsent like `too_old`, with the same balance. It now writes the marker itself under rules 4, so it no longer shows that a converted id under the first date stays unpaid after expiry *without* a marker (`too_old`). Keep that with a second id. The hand-written marker proves nothing about compatibility, but the repro with the real 19bb28b passes |
+| `pay_other_file_after_markers_of_an_appended_row_have_expired` | **Stricter** | The deleted refusal of `Lodz-2` is back, with the same input. Only its message differs |
+| `pay_equal_amounts_that_are_other_payments` | **Weaker** | The input was changed so that the test passes: `2027/1` and then `acme-27` ten minutes later were two payments, and the second is now refused. The pair in `refuse_a_paid_row_under_a_rewritten_id` has the *same* time, so it never contradicted this one. The test now has no convertible id at all. The trade-off can be defended, but the old input should stay as an expected failure, or as an asserted refusal with a known issue (`finds/honest-csv-refused-as-conversion`) |
+| `keep_iso_statuses_final_across_directory_changes` | **Stricter** | `PDNG` was the bug K80. It now expects the first outcome, with the same balances |
+| `initiation.rs`, the `EqvtAmt` case | **Stricter** | The old input was not a valid `EqvtAmt`, and expected the bug's message. A missing amount is still tested, and a valid `EqvtAmt` is refused by name |
+| `initiation.rs`, `ReqdExctnDt` | **As strict** | Only the name of the condition changed, to that of pain.001 |
+| `keep_bank_data_private_under_any_umask` (not on the list) | **Stricter** | One more command |
+| `find_a_plain_id_that_a_spreadsheet_has_turned_into_a_date` (not on the list; added and replaced in this session) | **Stricter** | Its pair is now a passing case, and another expected failure covers the rest |

@@ -13,7 +13,8 @@ use heronfield_protocol::{BankId, BankMessage, ClusterId, PublicKey, RefusalReas
 
 use crate::budget::{ByteBudget, Charge};
 use crate::credit::{
-    CreditEvent, CreditOutput, MIN_TIMER_INTERVAL, SessionKey, SharedCreditScheduler,
+    CreditEvent, CreditOutput, MAX_SESSION_PAUSE, MIN_TIMER_INTERVAL, SessionKey,
+    SharedCreditScheduler,
 };
 use crate::reply_backlog::ReplyBacklog;
 use crate::request_limiter::RequestLimiter;
@@ -24,6 +25,8 @@ const ORDERING_BUDGET_SIZE: usize = 32 << 20;
 const BUSY_PAUSE: Duration = Duration::from_millis(20);
 /// An invalid signature fails the batch for every bank in it, so it causes a long pause.
 const UNAUTHORIZED_PAUSE: Duration = Duration::from_secs(1);
+/// A smaller read is charged only with its frame, which saves an event for each single call.
+const MIN_CHARGED_READ_BYTES: usize = 1 << 10;
 
 /// The authenticated remote end of a bank's connection.
 #[derive(Clone, Copy, Debug)]
@@ -40,6 +43,8 @@ struct Bank<Id> {
     /// Oldest first.
     sessions: Vec<(BankSession, Id)>,
     limiter: RequestLimiter,
+    /// When the pause for exceeding its credit ends.
+    credit_pause_end: Instant,
 }
 
 /// The policy of one bank loop.
@@ -81,12 +86,17 @@ impl<Id: Copy + Ord> BankStage<Id> {
         directory: &KeyDirectory,
     ) {
         let now = connections.get_time();
-        let Bank { sessions, limiter } =
-            self.banks.entry(session.bank_id).or_insert_with(|| Bank {
-                sessions: Vec::new(),
-                limiter: RequestLimiter::new(now),
-            });
-        if let Some(duration) = limiter.get_required_pause(now) {
+        let Bank {
+            sessions,
+            limiter,
+            credit_pause_end,
+        } = self.banks.entry(session.bank_id).or_insert_with(|| Bank {
+            sessions: Vec::new(),
+            limiter: RequestLimiter::new(now),
+            credit_pause_end: now,
+        });
+        let credit_pause = (now < *credit_pause_end).then(|| *credit_pause_end - now);
+        if let Some(duration) = limiter.get_required_pause(now).max(credit_pause) {
             self.pauses.pause_connection(connections, id, duration);
         }
         let replaced_index = sessions
@@ -167,6 +177,14 @@ impl<Id: Copy + Ord> BankStage<Id> {
         }
     }
 
+    /// Charges `byte_count` bytes from the socket of the session `key` to its credit, before their frame is complete.
+    pub fn record_read(&mut self, key: (BankId, SessionId), byte_count: usize) {
+        if byte_count >= MIN_CHARGED_READ_BYTES {
+            self.credit_events
+                .push((key, CreditEvent::Read { byte_count }));
+        }
+    }
+
     /// Queues a demand from the connection `id`, or adds a request to the batch. Any other frame closes the connection.
     pub fn handle_frame(
         &mut self,
@@ -194,7 +212,7 @@ impl<Id: Copy + Ord> BankStage<Id> {
     }
 
     /// Returns the messages about credit that are due, which may be for the banks of any loop, and pauses
-    /// the sessions that ignore their credit.
+    /// the banks that ignore their credit.
     pub fn schedule_credit(
         &mut self,
         connections: &mut impl ConnectionTable<Id = Id>,
@@ -210,9 +228,13 @@ impl<Id: Copy + Ord> BankStage<Id> {
             }
             None => Some(now + MIN_TIMER_INTERVAL),
         };
-        for (key, duration) in output.pauses {
-            if let Some(id) = self.find_connection(key) {
-                self.pauses.pause_connection(connections, id, duration);
+        for ((bank_id, _), duration) in output.pauses {
+            if let Some(bank) = self.banks.get_mut(&bank_id) {
+                let duration = duration.min(MAX_SESSION_PAUSE * bank.sessions.len().max(1) as u32);
+                bank.credit_pause_end = bank.credit_pause_end.max(now + duration);
+                for &(_, id) in &bank.sessions {
+                    self.pauses.pause_connection(connections, id, duration);
+                }
             }
         }
         output.messages
@@ -301,7 +323,9 @@ fn get_refusal_pause(reason: RefusalReason) -> Option<Duration> {
 mod tests {
     use std::collections::BTreeSet;
 
-    use heronfield_protocol::{Digest, Request, RequestHeader, Route, SigningKey, Timestamp};
+    use heronfield_protocol::{
+        Digest, ReplicaIndex, Request, RequestHeader, Route, SigningKey, Timestamp,
+    };
 
     use super::*;
     use crate::CreditScheduler;
@@ -361,5 +385,41 @@ mod tests {
             }
         }
         assert_eq!(connections.1, BTreeSet::from([2]));
+    }
+
+    /// Each of the 16 sessions stays below one request, and completes no frame.
+    #[test]
+    fn pause_every_session_of_a_bank_whose_reads_together_exceed_its_credit() {
+        let public_key = SigningKey::from_seed([1; 32]).get_public_key();
+        let mut connections = PausedConnections(Instant::now(), BTreeSet::new());
+        let scheduler = CreditScheduler::new_shared(connections.0);
+        let mut stage = BankStage::new(ClusterId::default(), scheduler.clone());
+        let get_key = |id: u32| (BankId(id / 100), SessionId(id.into()));
+        let add_session = |stage: &mut BankStage<u32>, connections: &mut PausedConnections, id| {
+            let (bank_id, session_id) = get_key(id);
+            let session = BankSession {
+                bank_id,
+                session_id,
+                public_key,
+            };
+            stage.add_session(connections, id, session, &KeyDirectory::default());
+        };
+        for id in (100..116).chain([200]) {
+            add_session(&mut stage, &mut connections, id);
+        }
+        for id in (100..116).cycle().take(16 * 15) {
+            if connections.1.contains(&id) {
+                break;
+            }
+            connections.0 += Duration::from_millis(5);
+            let delay = Duration::from_millis(50);
+            scheduler
+                .lock()
+                .record_peer_delay(ReplicaIndex(1), delay, connections.0);
+            stage.record_read(get_key(id), 32 << 10);
+            stage.schedule_credit(&mut connections);
+        }
+        add_session(&mut stage, &mut connections, 116);
+        assert_eq!(connections.1, BTreeSet::from_iter(100..117));
     }
 }

@@ -6,6 +6,7 @@
 //! While the link is idle, each request that has arrived returns its bytes to the bucket. The rate then bounds
 //! only how fast the bytes on their way may grow, so a sender waits only behind bytes that the link has not delivered.
 
+mod excess;
 mod rate;
 #[cfg(test)]
 mod tests;
@@ -16,10 +17,11 @@ use std::time::{Duration, Instant};
 
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::credit::{Allowance, Demand, Grant, MAX_GRANT_BYTES, MIN_GRANT_BYTES};
-use heronfield_protocol::request::MAX_REQUEST_BYTES;
+use heronfield_protocol::request::{MAX_BANK_SESSION_COUNT, MAX_REQUEST_BYTES};
 use heronfield_protocol::{BankId, BankMessage, ReplicaIndex, SessionId};
 use parking_lot::Mutex;
 
+use self::excess::Excess;
 use self::rate::RateController;
 
 /// The bucket holds the rate of this time: otherwise, and while the replica is limiting.
@@ -30,6 +32,9 @@ const ROUND_DURATIONS: [Duration; 2] = [Duration::from_millis(500), Duration::fr
 const MAX_DEBT_DURATION: Duration = Duration::from_millis(100);
 /// The headers of a frame's first packet, and the acknowledgement of its answer.
 const FRAME_COST_BYTES: usize = 150;
+/// What TLS and the frame header add to a record of a frame, and the most payload in one.
+const RECORD_HEADER_BYTES: usize = 26;
+const MAX_RECORD_BYTES: usize = 16 << 10;
 /// What a request costs the link apart from its operations: its header, signature, digest, demand and packets.
 const REQUEST_COST_BYTES: f64 = 400.0;
 /// While limiting, that cost of the small requests is at most this fraction of the capacity.
@@ -43,11 +48,17 @@ const ALLOWANCE_DURATION: Duration = Duration::from_millis(200);
 const MIN_EXHAUSTION: Duration = Duration::from_millis(50);
 /// It stays so for this long, which spans the intervals in which the rate is below the capacity.
 const LIMITING_DURATION: Duration = Duration::from_secs(1);
-/// While limiting, a session that sends more than this beyond its grants and its share is not read for a while.
+/// While limiting, a bank that sends more than this beyond its grants and its share is not read for a while.
 const MAX_EXCESS_BYTES: f64 = 65_536.0;
 /// That share over what this replica grants to a backlog. A session needs only the grants of the faster replicas.
 const SHARE_GAIN: f64 = 1.25;
-const MAX_PAUSE: Duration = Duration::from_secs(2);
+/// While limiting, a bank's share is at most this fraction of the capacity, so one that fills the link has an excess.
+const MAX_CAPACITY_SHARE: f64 = 0.75;
+/// The longest pause of a bank, for each of its sessions: every connection is read once between two pauses.
+pub(crate) const MAX_SESSION_PAUSE: Duration = Duration::from_secs(2);
+const MAX_PAUSE: Duration = MAX_SESSION_PAUSE.saturating_mul(MAX_BANK_SESSION_COUNT as u32);
+/// How long a pause is remembered after its end.
+const PAUSE_RETENTION: Duration = Duration::from_secs(4);
 /// The shortest time between two wake-ups for grants.
 pub(crate) const MIN_TIMER_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -59,7 +70,13 @@ pub(crate) type SessionKey = (BankId, SessionId);
 /// What a bank loop has seen of a session.
 #[derive(Clone, Copy)]
 pub(crate) enum CreditEvent {
-    Request { byte_count: usize },
+    /// Bytes from the socket, whose frames follow.
+    Read {
+        byte_count: usize,
+    },
+    Request {
+        byte_count: usize,
+    },
     Demand(Demand),
     Closed,
 }
@@ -68,7 +85,7 @@ pub(crate) enum CreditEvent {
 pub(crate) struct CreditOutput {
     /// For the sessions of any bank loop.
     pub messages: Vec<AddressedMessage>,
-    /// Sessions of the events that ignore their credit, and how long each must not be read.
+    /// Sessions of the events that ignore their credit, and how long no session of their bank must be read.
     pub pauses: Vec<(SessionKey, Duration)>,
 }
 
@@ -82,8 +99,8 @@ struct SessionCredit {
     queue_key: Option<QueueKey>,
     /// What the session was last told, or `None` if it has never sent a demand.
     allowance: Option<Allowance>,
-    /// The bytes beyond the session's grants and share, at a time.
-    excess: Option<(f64, Instant)>,
+    /// The bytes that were charged when they were read, and whose frames have not arrived.
+    read_ahead_bytes: usize,
     active_at: Option<Instant>,
 }
 
@@ -121,8 +138,10 @@ pub struct CreditScheduler {
     /// The bytes that a session would have been granted if it had always waited.
     virtual_time: u64,
     demand_count: u64,
-    /// When each session that ignores its credit was last paused.
-    pause_times: BTreeMap<SessionKey, Instant>,
+    /// An entry outlives the bank's sessions.
+    excesses: HashMap<BankId, Excess>,
+    /// When the last pause of each bank that ignores its credit ends.
+    pause_ends: BTreeMap<BankId, Instant>,
 }
 
 impl CreditScheduler {
@@ -142,7 +161,8 @@ impl CreditScheduler {
             queue: BTreeMap::new(),
             virtual_time: 0,
             demand_count: 0,
-            pause_times: BTreeMap::new(),
+            excesses: HashMap::new(),
+            pause_ends: BTreeMap::new(),
         }))
     }
 
@@ -174,6 +194,7 @@ impl CreditScheduler {
         self.refill_bucket(now);
         for (key, event) in events {
             match event {
+                CreditEvent::Read { byte_count } => self.charge_read(key, byte_count, output),
                 CreditEvent::Request { byte_count } => self.charge_request(key, byte_count, output),
                 CreditEvent::Demand(demand) => self.queue_demand(key, demand, output),
                 CreditEvent::Closed => {
@@ -216,51 +237,121 @@ impl CreditScheduler {
         }
     }
 
-    fn charge_frame(&mut self, ungranted_bytes: f64) {
-        self.rate.record_arrival(FRAME_COST_BYTES);
+    fn charge_bucket(&mut self, cost_bytes: usize) {
         let min_balance = self
             .balance_bytes
             .min(-self.count_bytes_in(MAX_DEBT_DURATION));
-        let cost_bytes = ungranted_bytes + FRAME_COST_BYTES as f64;
-        self.balance_bytes = min_balance.max(self.balance_bytes - cost_bytes);
+        self.balance_bytes = min_balance.max(self.balance_bytes - cost_bytes as f64);
+    }
+
+    fn charge_read(&mut self, key: SessionKey, byte_count: usize, output: &mut CreditOutput) {
+        let session = self.sessions.entry(key).or_default();
+        let request_bytes = session.read_ahead_bytes;
+        session.read_ahead_bytes += byte_count;
+        self.charge_input(key, byte_count, 0, request_bytes, output);
     }
 
     fn charge_request(&mut self, key: SessionKey, byte_count: usize, output: &mut CreditOutput) {
-        self.rate.record_arrival(byte_count);
         let session = self.sessions.entry(key).or_default();
         self.active_sessions
             .record_frame(&mut session.active_at, self.refilled_at);
-        let ungranted_bytes = byte_count.saturating_sub(session.granted_bytes) as f64;
+        let charged_bytes = byte_count.min(session.read_ahead_bytes);
+        let stream_bytes = byte_count + RECORD_HEADER_BYTES * byte_count.div_ceil(MAX_RECORD_BYTES);
+        session.read_ahead_bytes = session.read_ahead_bytes.saturating_sub(stream_bytes);
+        self.charge_input(
+            key,
+            byte_count - charged_bytes,
+            FRAME_COST_BYTES,
+            charged_bytes,
+            output,
+        );
+    }
+
+    /// Charges `byte_count` bytes of a request, which follow `preceding_bytes` of it. No grant covers `overhead_bytes`.
+    fn charge_input(
+        &mut self,
+        key: SessionKey,
+        byte_count: usize,
+        overhead_bytes: usize,
+        preceding_bytes: usize,
+        output: &mut CreditOutput,
+    ) {
+        let session = self.sessions.entry(key).or_default();
+        let ungranted_bytes = byte_count.saturating_sub(session.granted_bytes);
         session.granted_bytes = session.granted_bytes.saturating_sub(byte_count);
-        self.charge_frame(ungranted_bytes);
+        let was_paused = self.was_paused(key.0);
+        // What has waited in a receive buffer is read faster than any link.
+        let buffered_bytes = if was_paused { ungranted_bytes } else { 0 };
+        self.rate
+            .record_arrival(byte_count - buffered_bytes + overhead_bytes);
+        self.charge_bucket(ungranted_bytes + overhead_bytes);
         if self.rate.is_idle() {
-            self.add_tokens((byte_count + FRAME_COST_BYTES) as f64);
+            self.add_tokens((byte_count + overhead_bytes) as f64);
         }
-        if ungranted_bytes > 0.0 && self.is_limiting(self.refilled_at) {
-            let pause = self.charge_excess(key, ungranted_bytes);
+        if ungranted_bytes > 0 && (self.is_limiting(self.refilled_at) || was_paused) {
+            // One request of any size is never an excess.
+            let max_bytes = MAX_EXCESS_BYTES + preceding_bytes.min(MAX_REQUEST_BYTES) as f64;
+            let pause = self.charge_excess(key.0, ungranted_bytes as f64, max_bytes);
             output.pauses.extend(pause.map(|duration| (key, duration)));
         }
     }
 
-    /// Returns how long the session must not be read. One request of any size is never an excess.
-    fn charge_excess(&mut self, key: SessionKey, byte_count: f64) -> Option<Duration> {
+    /// A pause itself ends the congestion, so a bank's excess counts until it has needed none for a while.
+    fn was_paused(&self, bank_id: BankId) -> bool {
+        let pause_end = self.pause_ends.get(&bank_id);
+        pause_end.is_some_and(|&time| self.refilled_at < time + PAUSE_RETENTION)
+    }
+
+    /// Returns how long `bank_id` must not be read, if its excess before `byte_count` is above `max_bytes`.
+    fn charge_excess(
+        &mut self,
+        bank_id: BankId,
+        byte_count: f64,
+        max_bytes: f64,
+    ) -> Option<Duration> {
         let now = self.refilled_at;
-        let excess = &mut self.sessions.entry(key).or_default().excess;
-        let (earlier_bytes, since) = *excess.get_or_insert((0.0, now));
-        *excess = Some((earlier_bytes + byte_count, since));
-        if earlier_bytes <= MAX_EXCESS_BYTES {
+        let initial_rate = MAX_CAPACITY_SHARE * self.rate.get_capacity();
+        let excess = self.excesses.entry(bank_id).or_insert(Excess {
+            byte_count: 0.0,
+            updated_at: now,
+            max_rate: initial_rate,
+        });
+        let earlier = *excess;
+        excess.byte_count += byte_count;
+        if earlier.byte_count <= max_bytes {
             return None;
         }
-        let share = SHARE_GAIN * self.compute_backlog_rate();
-        let earlier_bytes = (earlier_bytes - share * (now - since).as_secs_f64()).max(0.0);
-        self.sessions.entry(key).or_default().excess = Some((earlier_bytes + byte_count, now));
-        (earlier_bytes > MAX_EXCESS_BYTES).then(|| {
-            self.pause_times
-                .retain(|_, time| now < *time + 2 * MAX_PAUSE);
-            self.pause_times.insert(key, now);
-            let pause = (earlier_bytes + byte_count - MAX_EXCESS_BYTES) / share;
-            MAX_PAUSE.min(Duration::from_secs_f64(pause))
+        let max_rate = match self.was_paused(bank_id) {
+            true => earlier.compute_max_rate(self.limiting_until, now),
+            false => initial_rate,
+        };
+        let share = match self.is_limiting(now) {
+            true => max_rate.min(SHARE_GAIN * self.compute_bank_rate(bank_id)),
+            false => max_rate,
+        };
+        let earlier_bytes = (earlier.byte_count - share * (now - earlier.updated_at).as_secs_f64())
+            .clamp(0.0, max_bytes + MAX_REQUEST_BYTES as f64);
+        let excess = Excess {
+            byte_count: earlier_bytes + byte_count,
+            updated_at: now,
+            max_rate,
+        };
+        self.excesses.insert(bank_id, excess);
+        (earlier_bytes > max_bytes).then(|| {
+            self.pause_ends
+                .retain(|_, time| now < *time + PAUSE_RETENTION);
+            let pause_s = (earlier_bytes + byte_count - MAX_EXCESS_BYTES) / share;
+            let pause = MAX_PAUSE.min(Duration::from_secs_f64(pause_s));
+            self.pause_ends.insert(bank_id, now + pause);
+            pause
         })
+    }
+
+    /// Returns the bytes per second that the backlogs of `bank_id` are granted, counting at least one.
+    fn compute_bank_rate(&self, bank_id: BankId) -> f64 {
+        let demands = self.queue.values();
+        let demand_count = demands.filter(|(key, ..)| key.0 == bank_id).count();
+        self.compute_backlog_rate() * demand_count.max(1) as f64
     }
 
     /// Returns the bytes per second that a session with a backlog is granted. That includes what the sessions with
@@ -269,7 +360,7 @@ impl CreditScheduler {
         let share_bytes = self.compute_share_bytes();
         let demands = self.queue.values();
         let grants = demands.map(|&(_, demand, _)| compute_grant_bytes(demand, share_bytes));
-        let round_bytes = grants.sum::<usize>() + self.pause_times.len() * share_bytes;
+        let round_bytes = grants.sum::<usize>() + self.pause_ends.len() * share_bytes;
         self.rate.get_capacity() * share_bytes as f64 / round_bytes.max(share_bytes) as f64
     }
 
@@ -294,7 +385,8 @@ impl CreditScheduler {
 
     fn queue_demand(&mut self, key: SessionKey, demand: Demand, output: &mut CreditOutput) {
         self.cancel_credit(key);
-        self.charge_frame(0.0);
+        self.rate.record_arrival(FRAME_COST_BYTES);
+        self.charge_bucket(FRAME_COST_BYTES);
         let session = self.sessions.entry(key).or_default();
         self.active_sessions
             .record_frame(&mut session.active_at, self.refilled_at);

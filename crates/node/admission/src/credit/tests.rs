@@ -1,4 +1,4 @@
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use super::*;
 
@@ -187,4 +187,70 @@ fn keep_the_capacity_after_a_short_queue_without_a_backlog() {
     harness.peer_delays_ms.fill(30);
     (0..100).for_each(|_| drop(harness.run_step(Vec::new())));
     assert_eq!(harness.scheduler.lock().get_capacity(), capacity);
+}
+
+/// Known issue: a policer drops packets without delaying any, and the delay is the only signal of a full link.
+#[test]
+#[should_panic(expected = "the grants exceed the policed link")]
+fn grant_only_what_a_policed_link_delivers() {
+    const LINK_BYTES_PER_MS: usize = 3_750;
+    let (mut harness, demand) = (Harness::new(), CreditEvent::Demand(LARGE_DEMAND));
+    let mut events = Vec::from_iter((0..1_500).map(|id| (id, demand)));
+    // The senders retransmit what the policer of 30 Mbit/s drops.
+    let (mut undelivered_grants, mut link_bytes) = (VecDeque::new(), 0);
+    for _ in 0..2_000 {
+        undelivered_grants.extend(list_grants(harness.run_step(std::mem::take(&mut events))));
+        link_bytes += LINK_BYTES_PER_MS;
+        while let Some((id, byte_count)) =
+            undelivered_grants.pop_front_if(|grant| grant.1 <= link_bytes)
+        {
+            link_bytes -= byte_count;
+            events.extend([(id, CreditEvent::Request { byte_count }), (id, demand)]);
+        }
+    }
+    let undelivered_bytes: usize = undelivered_grants.iter().map(|grant| grant.1).sum();
+    let backlog_ms = undelivered_bytes / LINK_BYTES_PER_MS;
+    assert!(
+        backlog_ms < 500,
+        "the grants exceed the policed link by backlog_ms={backlog_ms}"
+    );
+}
+
+/// Known issue: the estimate of the jitter is frozen while the replica is limiting, which the jitter itself causes.
+#[test]
+#[should_panic(expected = "jitter throttles an idle link with idle_ms=0")]
+fn restore_the_rate_when_the_delay_does_not_fall_with_it() {
+    for idle_ms in [5_000, 0] {
+        let mut harness = Harness::new();
+        // What remains of a jitter of 0 to 60 ms in the median of the peers' lowest samples.
+        harness.peer_delays_ms.fill(20);
+        (0..idle_ms).for_each(|_| drop(harness.run_step(Vec::new())));
+        harness.run_backlog(10_000);
+        let granted_bytes = harness.run_backlog(1_000);
+        assert!(
+            granted_bytes > 5_000_000,
+            "jitter throttles an idle link with idle_ms={idle_ms}: granted_bytes={granted_bytes}"
+        );
+    }
+}
+
+/// The link of 20 Mbit/s is congested until the first pause has lasted a second, and then shows no delay.
+#[test]
+fn keep_limiting_a_flood_after_its_pause_has_ended_the_congestion() {
+    let (mut harness, byte_count) = (Harness::new(), 2_500);
+    harness.peer_delays_ms.fill(50);
+    let (mut resume_at, mut first_pause_at, mut read_bytes) = (harness.now, None, 0);
+    for _ in 0..10_000 {
+        let is_read = harness.now >= resume_at;
+        read_bytes += usize::from(is_read) * byte_count;
+        let events = is_read.then_some((1, CreditEvent::Request { byte_count }));
+        for (_, duration) in harness.run_step(Vec::from_iter(events)).pauses {
+            resume_at = harness.now + duration;
+            first_pause_at.get_or_insert(harness.now);
+        }
+        if first_pause_at.is_some_and(|time| harness.now > time + 1_000 * MILLISECOND) {
+            harness.peer_delays_ms.fill(0);
+        }
+    }
+    assert!(read_bytes < 3_000_000, "read_bytes={read_bytes}");
 }

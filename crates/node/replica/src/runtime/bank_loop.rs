@@ -153,6 +153,12 @@ impl Handler for BankLoop {
         }
     }
 
+    fn handle_read(&mut self, connections: &mut Connections, id: ConnectionId, byte_count: usize) {
+        if let Some(key) = self.identify_session(connections.get_peer(id)) {
+            self.stage.record_read(key, byte_count);
+        }
+    }
+
     fn handle_frame(&mut self, connections: &mut Connections, id: ConnectionId, frame: &[u8]) {
         let Some((bank_id, session_id)) = self.identify_session(connections.get_peer(id)) else {
             return;

@@ -274,10 +274,13 @@ impl<H: Handler> Driver<H> {
         connection.liveness.record_input(now);
         self.last_input_at = now;
         let has_delay = !connection.link.peer.hello.get_injected_delay().is_zero();
-        match due_at.filter(|_| has_delay) {
+        let delayed_until = due_at
+            .filter(|_| has_delay)
+            .map(|due_at| connection.delay_input(&buffer[..size], due_at));
+        self.handler.handle_read(&mut self.connections, id, size);
+        match delayed_until {
             None => self.deliver_input(id, &buffer[..size], due_at)?,
             Some(due_at) => {
-                let due_at = connection.delay_input(&buffer[..size], due_at);
                 self.connections
                     .timers
                     .push(Reverse((due_at, TimerKind::DelayedInput, id)));

@@ -40,6 +40,15 @@ pub trait Handler: Send + 'static {
     /// Handles a connection that is authenticated and can carry frames, also after a redial.
     fn handle_connected(&mut self, connections: &mut Connections, id: ConnectionId, peer: &Peer);
 
+    /// Handles a read of `byte_count` bytes from the socket, before the frames that they belong to.
+    fn handle_read(
+        &mut self,
+        _connections: &mut Connections,
+        _id: ConnectionId,
+        _byte_count: usize,
+    ) {
+    }
+
     /// Handles a frame, which is never empty.
     fn handle_frame(&mut self, connections: &mut Connections, id: ConnectionId, frame: &[u8]);
 

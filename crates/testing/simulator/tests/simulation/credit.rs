@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use heronfield_byzantine::ByzantineBehavior;
-use heronfield_simulator::{Hardware, LoadReport, MONTH_END_EXPONENT, Settings, Simulation};
+use heronfield_simulator::{Crash, Hardware, LoadReport, MONTH_END_EXPONENT, Settings, Simulation};
 
 use crate::scenario::{SECOND, Scenario};
 
@@ -257,4 +257,36 @@ fn answer_every_call_of_busy_banks_when_syncs_start_to_take_over_a_second() {
         report.p50_ms > 3_000.0 && report.failed_count + report.dropped_count == 0,
         "{report}"
     );
+}
+
+/// Checks that commits continue during the next `duration`.
+#[track_caller]
+fn assert_commits_continue(cluster: &mut Simulation, duration: Duration, case: &str) {
+    let period = cluster.run_period(duration);
+    cluster.assert_no_violations();
+    let report = cluster.measure_load(&period);
+    assert!(
+        report.max_commit_gap_ms <= 1_000.0,
+        "commits stalled {case}: {report}"
+    );
+}
+
+/// Known issue: the grants of the four fast replicas release broadcasts to the two thin links, and the quorum
+/// needs one of those.
+#[test]
+#[should_panic(expected = "commits stalled with fast_count=4")]
+fn carry_a_burst_while_one_replica_is_down_and_two_have_thinner_links() {
+    for fast_count in [0, 4] {
+        let mut cluster = start_thin_links();
+        cluster.crash_replica(cluster.get_follower(6), Crash::Kill);
+        for offset in 0..fast_count {
+            cluster.change_hardware(cluster.get_follower(offset), |hardware| {
+                hardware.megabits_per_second = 500.0
+            });
+        }
+        cluster.run_for(SECOND);
+        submit_burst(&mut cluster);
+        let case = format!("with fast_count={fast_count}");
+        assert_commits_continue(&mut cluster, 3 * SECOND, &case);
+    }
 }

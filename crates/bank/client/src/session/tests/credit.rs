@@ -320,3 +320,26 @@ fn answer_10_000_calls_of_a_new_session_within_six_round_trips_of_380_ms() {
     let answered_count: usize = completions.map(|batch| batch.submissions.len()).sum();
     assert_eq!(answered_count, 10_000);
 }
+
+/// Known issue: a new connection gets every request in flight, so banks that reconnect together fill the links.
+#[test]
+#[should_panic(expected = "a reconnection resends without credit")]
+fn resend_a_backlog_after_a_reconnection_only_with_a_grant() {
+    let mut bank = submit_backlog(Harness::connect_session(Limits::default()), 300);
+    while bank.deliver_grant() {}
+    assert_ne!(bank.take_requests(), []);
+    send_allowances(&mut bank, 0..7, CONGESTED);
+    for build_input in [Input::Disconnected, Input::Connected] {
+        (0..7).for_each(|index| bank.apply_input(build_input(ReplicaIndex(index))));
+    }
+    bank.advance_time(SECOND);
+    let requests = bank.take_requests();
+    let sent_bytes: usize = requests
+        .iter()
+        .map(|request| request.as_bytes().len())
+        .sum();
+    assert!(
+        sent_bytes <= 2 << 10,
+        "a reconnection resends without credit: sent_bytes={sent_bytes}"
+    );
+}

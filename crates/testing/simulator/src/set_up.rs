@@ -33,11 +33,26 @@ impl Simulation {
         }
     }
 
-    /// Returns whether the next epoch would begin before the first use of a key that does not count among the faults.
-    /// That key would then be lost, which is one more fault.
-    pub(super) fn has_unclaimed_voter(&self) -> bool {
+    /// Counts the new voters that may miss their claim among the faults, because the next epoch would make their records
+    /// lost. Returns `false` instead if that exceeds f, where `approve` and `submit` find no quorum of ready voters.
+    pub(super) fn try_count_unclaimed_voters(&mut self) -> bool {
+        let unclaimed = self.list_unclaimed_voters();
+        let faulty = (0..self.list_spares().end).filter(|&machine| self.is_faulty(machine));
+        if !unclaimed.is_empty()
+            && unclaimed.len() + faulty.count() > self.settings.get_fault_limit()
+        {
+            return false;
+        }
+        for machine in unclaimed {
+            self.invariants.record_overtaken_claim(machine);
+        }
+        true
+    }
+
+    /// Returns the new voters that do not count among the faults, and do not run with an intact record in the newest epoch.
+    fn list_unclaimed_voters(&self) -> Vec<NodeId> {
         let committee = self.get_newest_committee();
-        (0..self.list_spares().end).any(|machine| {
+        Vec::from_iter((0..self.list_spares().end).filter(|&machine| {
             let index = self.machines[machine].find_index(committee);
             let has_record = |status: ReplicaStatus| {
                 status.height.get_epoch() == committee.get_epoch()
@@ -48,7 +63,7 @@ impl Simulation {
             index.is_some_and(|index| committee.is_new_voter(index))
                 && !self.is_faulty(machine)
                 && !self.get_status(machine).is_some_and(has_record)
-        })
+        }))
     }
 
     /// Often repeats the set-up of some of the newest epoch's new voters, before or after they first vote.

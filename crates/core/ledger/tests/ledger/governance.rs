@@ -253,7 +253,13 @@ fn rotate_a_key_with_an_overlap() {
 
 #[test]
 fn end_stolen_keys_within_the_block() {
+    end_stolen_keys(RulesVersion::V4, UnknownKey);
+    end_stolen_keys(RulesVersion::V5, Ok);
+}
+
+fn end_stolen_keys(rules: RulesVersion, repeated_revocation_result: ResultCode) {
     let mut ledger = TestLedger::default();
+    ledger.rules = rules;
     ledger.expect_results((38..54).map(|seed| {
         (
             1,
@@ -264,7 +270,7 @@ fn end_stolen_keys_within_the_block() {
     ledger.expect_governance([
         (RevokeKey(get_bank_key(0)), UnknownKey),
         (RevokeKey(get_bank_key(50)), Ok),
-        (RevokeKey(get_bank_key(50)), Ok),
+        (RevokeKey(get_bank_key(50)), repeated_revocation_result),
         (RevokeKey(get_bank_key(59)), UnknownKey),
     ]);
     ledger.expect_results([(1, build_addition(CLUSTER_ID, 50), KeyInUse)]);

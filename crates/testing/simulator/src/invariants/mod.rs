@@ -102,6 +102,8 @@ struct MachineFacts {
     fence: Option<View>,
     /// Whether the machine has executed an altered block since it last loaded its state.
     has_diverged: bool,
+    /// Whether a change has begun before its claim was known to be granted, until it has voted to commit. It exempts from no check.
+    is_claim_overtaken: bool,
     /// The epoch of the signatures above.
     epoch: Epoch,
     /// The `statements` and `highest_position` of each other one.
@@ -246,9 +248,14 @@ impl Invariants {
         self.machines[machine].last_commit_time
     }
 
-    /// Returns whether `machine` has forgotten signatures, or diverged, and not yet recovered.
+    /// Returns whether `machine` has forgotten signatures, diverged or missed its claim, and not yet recovered.
     pub fn is_recovering_from_fault(&self, machine: NodeId) -> bool {
-        self.machines[machine].erased_position.is_some() || self.machines[machine].has_diverged
+        let facts = &self.machines[machine];
+        facts.erased_position.is_some() || facts.has_diverged || facts.is_claim_overtaken
+    }
+
+    pub fn record_overtaken_claim(&mut self, machine: NodeId) {
+        self.machines[machine].is_claim_overtaken = true;
     }
 
     pub fn record_behavior(&mut self, machine: NodeId) {

@@ -281,6 +281,7 @@ impl Invariants {
             SignedStatement::Commit(vote) => {
                 facts.last_votes.commit_slot = Some(vote.statement.0.get_slot());
                 facts.last_commit_time = now;
+                facts.is_claim_overtaken = false;
                 if facts
                     .erased_position
                     .take_if(|erased| position > *erased)

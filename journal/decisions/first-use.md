@@ -27,10 +27,12 @@ carried the old record over. So a repeated command after a lost disk [forked the
   The price is that two quorums share f witnesses after a replacement, not f+1: f Byzantine voters and a repeated set-up, which are f+1 faults, can get a second grant.
 - **`join` claims at once,** on status connections, because the witnesses have just enacted the change and may be down at the first start.
 - **A claim is valid only in the key's first epoch.** A voter that first starts later is lost, and the network has shown that it commits without it.
-  That is a cost for a rotated or promoted key, which used to stay intact; the simulator's seed 1097 stalled on it beside two lost disks, and its operators now wait for the claim.
+  That is a cost for a rotated or promoted key, which used to stay intact; the simulator's seed 1097 stalled on it beside two lost disks. Its operators first waited for every claim, which an independent check found wider than what `approve` does.
+  They now start the change and count that key among the f faults, and wait only if that exceeds f, where `approve` finds no quorum of ready voters.
   Letting such a key carry its old record past that epoch was rejected: it could then sign while a witness quorum that has not seen the next proof still grants a repeated `join`.
 - **A pending claim has its own alarm.** It first raised `voting_record_lost`, which the chaos test rightly reported as a loss without damage.
 - **The nonce outlives the fence.** The first version erased it when a lost record's handshake completed. In seed 1211 a faulty witness's refusal let that handshake overtake an honest witness's grant, and commits stopped with one fault.
+- **A grant is stored as `Witnessed`.** It was `Complete`, which release 0.4's `join` [writes without a claim](../bugs/old-join-skips-first-use.md).
 - **Only epochs with rules 5 have witnesses,** because a replica of release 0.4 would vote without a claim. So no key of an earlier epoch can get a grant.
 
 A whole disk that is rolled back to before the grant still gets it again. That is a rollback like any other, and counts among the f faults unless a peer shows a vote.
@@ -38,6 +40,7 @@ A whole disk that is rolled back to before the grant still gets it again. That i
 ## Founders
 
 The assumption is that no founder puts back a `consensus.uses` from before `replica init`. `init` also asks the other founders, and writes a lost record if one has committed.
+The first version consumed the marker only in `init`, [which a founder can skip](../bugs/joined-founder-keeps-unused-marker.md).
 A faulty founder can so keep a new network from starting, which it shows before any money is in it.
 
 ## Checked

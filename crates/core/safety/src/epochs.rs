@@ -6,6 +6,7 @@
 use heronfield_protocol::{Committee, Epoch, ReplicaIndex};
 
 use crate::VotingRecord;
+use crate::record::Coverage;
 
 /// Why a voting record cannot continue in the epoch of a committee.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -34,6 +35,13 @@ impl VotingRecord {
         committee: &Committee,
         replica: ReplicaIndex,
     ) -> Result<Self, EpochRefusal> {
+        if self.lacks_grant(committee, replica) {
+            let lost = Self {
+                coverage: Coverage::Lost,
+                ..self.clone()
+            };
+            return lost.enter_epoch(committee, replica);
+        }
         let epoch = self.get_epoch();
         if epoch == committee.get_epoch() {
             return Ok(self.clone());

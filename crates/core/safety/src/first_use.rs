@@ -119,9 +119,17 @@ impl VotingRecord {
     pub fn accept_claim(&mut self, claim: &FirstUseClaim) -> bool {
         let is_accepted = claim.is_granted() && self.get_claimed_nonce() == claim.expected.nonce;
         if is_accepted {
-            self.coverage = Coverage::Complete;
+            self.coverage = Coverage::Witnessed(WitnessedNonces::default());
         }
         is_accepted
+    }
+
+    /// Returns whether the record is of the new voter `replica`, and calls itself complete without a grant. Release 0.4's
+    /// `replica join` writes such a record, however often it is repeated.
+    pub(crate) fn lacks_grant(&self, committee: &Committee, replica: ReplicaIndex) -> bool {
+        let own_committee = committee.find_committee(self.get_epoch());
+        self.coverage == Coverage::Complete
+            && own_committee.is_some_and(|committee| committee.requires_first_use(replica))
     }
 
     /// Returns the nonce of the claim whose grant would let the key vote.

@@ -20,7 +20,8 @@ pub(crate) enum Coverage {
     AboveFence(View),
     /// Like `Lost`, and the key has claimed its first use with this nonce. Only an epoch with rules 5 has this.
     Claimed(u64),
-    /// Like `Complete`, with the claims that the replica has witnessed. Only an epoch with rules 5 has this.
+    /// Like `Complete`, with the claims that the replica has witnessed. Only an epoch with rules 5 has this. A granted
+    /// claim gives it too, because release 0.4 cannot write it.
     Witnessed(WitnessedNonces),
     /// Like `AboveFence`, and a late grant of the claim with this nonce would still lift the fence.
     ClaimedAboveFence(u64, View),
@@ -132,10 +133,9 @@ impl VotingRecord {
     /// Returns whether the record covers every signature made in `view`.
     pub(crate) fn covers_view(&self, view: View) -> bool {
         match self.coverage {
-            Coverage::ClaimedAboveFence(_, fence) => view > fence,
             Coverage::Complete | Coverage::Witnessed(_) => true,
             Coverage::Lost | Coverage::Claimed(_) => false,
-            Coverage::AboveFence(fence) => view > fence,
+            Coverage::AboveFence(fence) | Coverage::ClaimedAboveFence(_, fence) => view > fence,
         }
     }
 

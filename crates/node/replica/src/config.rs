@@ -178,24 +178,29 @@ impl ReplicaConfig {
 
     /// Reads the file `path` and resolves its relative paths against the file's directory.
     pub fn read_file(path: &Path) -> Result<Self, ConfigError> {
-        let mut config: Self = std::fs::read_to_string(path)
+        let config: Self = std::fs::read_to_string(path)
             .and_then(|text| toml::from_str(&text).map_err(io::Error::other))
             .map_err(|cause| ConfigError::File {
                 path: path.to_owned(),
                 cause,
             })?;
+        Ok(config.resolve_paths(path))
+    }
+
+    /// Returns the configuration as it would be read from the file `path`.
+    pub fn resolve_paths(mut self, path: &Path) -> Self {
         let directory = path.parent().unwrap_or(Path::new(""));
         for field in [
-            &mut config.genesis_file,
-            &mut config.consensus_key_file,
-            &mut config.tls_key_file,
-            &mut config.data_directory,
-            &mut config.pid_file,
+            &mut self.genesis_file,
+            &mut self.consensus_key_file,
+            &mut self.tls_key_file,
+            &mut self.data_directory,
+            &mut self.pid_file,
         ] {
             *field = directory.join(&field);
         }
-        config.file_path = Some(path.to_owned());
-        Ok(config)
+        self.file_path = Some(path.to_owned());
+        self
     }
 
     /// Writes the file `path`, with the paths exactly as they are.

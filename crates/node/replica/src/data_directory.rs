@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use heronfield_consensus_stage::{VotingRecord, create_voting_record, encode_first_append};
 use heronfield_files::{create_private_directories, restrict_directory, transfer_empty_directory};
+use heronfield_membership::FoundingMarker;
 use heronfield_protocol::Committee;
 use heronfield_storage::{
     DataDirectory, DataDirectoryError, FileSystem, Identity, IoError, OsFileSystem, VolumeMarker,
@@ -73,6 +74,7 @@ pub fn verify_unused_directory(
 }
 
 /// Locks the data directory until the result is dropped. It never creates a voting record.
+/// Everything that signs with the consensus key calls this first, so the key no longer counts as unused.
 pub fn open_data_directory(
     file_system: &dyn FileSystem,
     config: &ReplicaConfig,
@@ -82,6 +84,8 @@ pub fn open_data_directory(
     verify_required_mounts(config).map_err(DataDirectoryError::from)?;
     prepare_top_directory(config);
     let directory = DataDirectory::open_for_replica(file_system, &config.data_directory, identity)?;
+    FoundingMarker::delete_unused(&config.consensus_key_file, committee)
+        .map_err(ReplicaError::FoundingMarker)?;
     for path in [directory.get_wal_path(), directory.get_state_path()] {
         warn_on_error(&path, restrict_directory(&path));
     }

@@ -41,6 +41,8 @@ pub enum ReplicaError {
     EpochFile(StateError),
     #[error(transparent)]
     SavedProofs(io::Error),
+    #[error("the consensus key must not sign while it counts as unused: {0}")]
+    FoundingMarker(io::Error),
     #[error("state stage {stage_name} failed: {cause}")]
     State {
         stage_name: &'static str,

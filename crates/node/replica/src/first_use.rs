@@ -39,7 +39,9 @@ pub fn claim_first_use(config: &ReplicaConfig, keys: &ReplicaKeys) -> Result<boo
     let (mut wal, mut log) = WalStage::open_log(file_system, &wal_path, wal_config, committee)
         .map_err(ReplicaError::Wal)?;
     // The logged blocks of an earlier epoch may be the only way to its sealed state.
-    if log.record.get_epoch() == committee.get_epoch()
+    let is_same_epoch = log.record.get_epoch() == committee.get_epoch();
+    log.enter_epoch(committee, keys.index)?;
+    if is_same_epoch
         && let Some(mut claim) = log
             .record
             .start_claim(committee, keys.index, rand::random())

@@ -3,6 +3,7 @@
 //! Epoch proofs verify themselves, so they may come from any listener. Each party saves those that it has verified
 //! beside its key or in `$STATE_DIRECTORY`, and so never again trusts the keys that they retire.
 
+mod founding_marker;
 mod history;
 mod readiness;
 mod trust;
@@ -24,6 +25,7 @@ use heronfield_transport::{
     RawPublicKey, query_each_cancellable,
 };
 
+pub use self::founding_marker::FoundingMarker;
 pub use self::readiness::{ChangeRefusal, OutageAllowance, check_next_voters};
 pub use self::trust::{Confirmation, confirm_committee, search_conflict};
 

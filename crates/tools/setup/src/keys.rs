@@ -12,6 +12,7 @@ use heronfield_console::parsers::parse_bank_id;
 use heronfield_files::{Access, create_private_directories};
 use heronfield_formats::governance::ReplicaKeys;
 use heronfield_formats::identity::parse_public_key;
+use heronfield_membership::FoundingMarker;
 use heronfield_protocol::{
     BankId, Bic, Digest, GenesisBank, GenesisReplica, PublicKey, SigningKey,
 };
@@ -19,7 +20,6 @@ use heronfield_signer::Signer;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use crate::founding_marker::FoundingMarker;
 use crate::hsm_options::HsmOptions;
 use crate::unfinished_run::UnfinishedRun;
 

@@ -9,7 +9,6 @@
 
 pub mod accounts_file;
 pub mod cluster;
-mod founding_marker;
 mod genesis;
 mod genesis_entry;
 mod hsm_options;

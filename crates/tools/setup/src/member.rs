@@ -11,6 +11,7 @@ use heronfield_client::{BankConfig, ReplicaEndpoint};
 use heronfield_console::Output;
 use heronfield_console::TextFormat;
 use heronfield_console::parsers::parse_bank_id;
+use heronfield_membership::FoundingMarker;
 use heronfield_protocol::{BankId, Committee, Digest, Genesis, ReplicaIndex, SigningKey};
 use heronfield_replica::{
     ReplicaAddress, ReplicaConfig, initialize_data_directory, query_statuses,
@@ -27,7 +28,6 @@ use super::genesis_entry::{
 use super::keys::{BANK_KEY_NAME, OPERATOR_KEY_NAME, TLS_KEY_NAME};
 use super::opening_state::{Prefill, compute_opening_root, write_opening_state};
 use crate::accounts_file::read_accounts;
-use crate::founding_marker::FoundingMarker;
 
 const GENESIS_NAME: &str = "genesis.json";
 const ACCOUNTS_NAME: &str = "accounts.csv";
@@ -181,7 +181,9 @@ pub fn run_replica_init(arguments: &ReplicaInitArguments, output: &Output) -> Re
     if !is_key_unused {
         output.print_message(
             "Nothing shows that the consensus key has never signed in this network, so the replica starts with a lost \
-             voting record, and votes once 2f+1 others commit. To found a network, use the directory that `keys replica` has written.",
+             voting record, and votes once 2f+1 others commit. A network that has never committed needs 2f+1 intact founders. \
+             To found it, assemble the genesis file again and initialize each member once, with the `consensus.uses` that `keys replica` \
+             of this release has written. Without that file, generate new keys first.",
         );
     }
     output.print_result(

@@ -73,3 +73,35 @@ fn carry_no_intact_record_over_to_a_new_key() {
     let mut lost_record = VotingRecord::new_lost(&committee);
     assert!(lost_record.start_claim(&committee, OWN_INDEX, 1).is_none());
 }
+
+#[test]
+fn count_the_record_of_a_new_voter_as_lost_until_a_claim_is_granted() {
+    let committee = build_next_committee();
+    // Release 0.4's `replica join` writes this record.
+    let joined = VotingRecord::new_unused(&committee);
+    assert_eq!(joined.enter_epoch(&committee, OWN_INDEX).unwrap(), joined);
+    let mut record = joined.enter_epoch(&committee, NEW_INDEX).unwrap();
+    assert!(record.is_lost());
+
+    let mut claim = record.start_claim(&committee, NEW_INDEX, 1).unwrap();
+    let answer = FirstUse {
+        epoch: Epoch(1),
+        replica: NEW_INDEX,
+        nonce: Some(1),
+    };
+    for witness in committee.list_witnesses() {
+        claim.record_answer(witness, answer);
+    }
+    assert!(record.accept_claim(&claim));
+    assert!(!record.enter_epoch(&committee, NEW_INDEX).unwrap().is_lost());
+}
+
+/// The known issue: four voters that release 0.4 grows to seven do not commit with new voters of this release.
+#[test]
+#[should_panic(expected = "the new voter cannot get an intact record")]
+fn claim_a_first_use_under_rules_4() {
+    let committee =
+        build_next_committee().with_rules_version(heronfield_protocol::RulesVersion::V4);
+    let claim = VotingRecord::new_lost(&committee).start_claim(&committee, NEW_INDEX, 1);
+    claim.expect("the new voter cannot get an intact record");
+}

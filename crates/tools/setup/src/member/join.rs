@@ -8,11 +8,14 @@ use heronfield_console::Output;
 use heronfield_membership::{
     Location, fetch_committee, read_saved_committee, resolve_locations, save_committee,
 };
-use heronfield_protocol::{ReplicaIndex, SigningKey};
-use heronfield_replica::{ReplicaConfig, claim_first_use};
+use heronfield_protocol::{Committee, ReplicaIndex, ReplicaStatus, SigningKey};
+use heronfield_replica::{ReplicaConfig, claim_first_use, query_statuses};
 use serde_json::json;
 
-use super::{GENESIS_NAME, JoinOptions, REPLICA_CONFIG_NAME, parse_address, write_replica_configs};
+use super::{
+    GENESIS_NAME, JoinOptions, PROBE_TIMEOUT, REPLICA_CONFIG_NAME, parse_address,
+    write_replica_configs,
+};
 use crate::genesis::refuse_existing_file;
 use crate::genesis_entry::verify_replica_entry;
 use crate::keys::TLS_KEY_NAME;
@@ -72,6 +75,19 @@ pub fn run_replica_join(arguments: &ReplicaJoinArguments, output: &Output) -> Re
     );
     let mut locations = resolve_locations(&committee, &configured);
     let index = ReplicaIndex(index.try_into()?);
+    if is_quorum_unreachable(&committee, index) {
+        let statuses = query_statuses(&committee, locations.clone(), &key, PROBE_TIMEOUT)?;
+        let statuses = Vec::from_iter(statuses.into_iter().map(Result::ok));
+        ensure!(
+            !has_never_committed(&committee, &statuses),
+            "commits would not resume: under rules version {}, this release gives a new voter a lost voting record, which \
+             needs {} intact voters, and only {} have stayed. If this key has never run, use `replica join` of release 0.4, \
+             which has enacted the change, and then either release to run it. Otherwise repeat this command once commits resume",
+            committee.get_rules_version(),
+            committee.get_quorum_size(),
+            committee.list_witnesses().count()
+        );
+    }
     let observer_address = committee
         .get_observers()
         .get(&index)
@@ -90,10 +106,11 @@ pub fn run_replica_join(arguments: &ReplicaJoinArguments, output: &Output) -> Re
     config.monitoring_address.clone_from(&arguments.monitoring);
     genesis.write_file(&directory.join(GENESIS_NAME))?;
     save_committee(&key_file, &committee)?;
-    let config = write_replica_configs(directory, &config, &genesis)?;
-    // An unwritable data directory must not prevent a repetition.
-    let is_record_intact = claim_first_use(&config, &config.load_keys(&genesis)?)
-        .inspect_err(|_| _ = std::fs::remove_file(&config_path))?;
+    let resolved_config = config.clone().resolve_paths(&config_path);
+    let is_record_intact =
+        claim_first_use(&resolved_config, &resolved_config.load_keys(&genesis)?)?;
+    // `replica.toml` prevents a repetition, so it follows the claim, which may fail or be killed.
+    write_replica_configs(directory, &config, &genesis)?;
     if !is_record_intact && !index.is_observer() {
         output.print_message(
             "Too few voters have attested that the consensus key has never signed. Unless they do at its start, \
@@ -113,4 +130,59 @@ pub fn run_replica_join(arguments: &ReplicaJoinArguments, output: &Output) -> Re
             config_path.display()
         ),
     )
+}
+
+/// Returns whether `index` is a new voter without witnesses, in an epoch whose staying voters are no quorum.
+fn is_quorum_unreachable(committee: &Committee, index: ReplicaIndex) -> bool {
+    committee.is_new_voter(index)
+        && !committee.requires_first_use(index)
+        && !committee.is_quorum(committee.list_witnesses().count())
+}
+
+/// Returns whether the voters' `statuses` show that the epoch has no commit: too few are left for a quorum beside the
+/// staying voters that are intact at its start.
+fn has_never_committed(committee: &Committee, statuses: &[Option<ReplicaStatus>]) -> bool {
+    let start_height = committee.get_start_block().height;
+    let waiting_count = committee
+        .list_witnesses()
+        .filter_map(|witness| statuses[usize::from(witness)].as_ref())
+        .filter(|status| {
+            status.height == start_height && !status.alarms.contains_key("voting_record_lost")
+        })
+        .count();
+    !committee.is_quorum(committee.get_replica_count() - waiting_count)
+        && statuses
+            .iter()
+            .flatten()
+            .all(|status| status.height <= start_height)
+}
+
+#[cfg(test)]
+mod tests {
+    use heronfield_protocol::ClusterId;
+
+    use super::*;
+
+    #[test]
+    fn find_an_epoch_uncommitted_only_if_intact_voters_show_it() {
+        let keys = (0..7).map(|seed| SigningKey::from_seed([seed; 32]).get_public_key());
+        let committee = Committee::new(ClusterId::default(), keys.collect());
+        let waiting = ReplicaStatus::default();
+        let (mut lost, mut committed) = (waiting.clone(), waiting.clone());
+        lost.alarms
+            .insert("voting_record_lost".to_owned(), String::new());
+        committed.height = waiting.height.get_next();
+        let check_statuses = |others: &[&ReplicaStatus]| {
+            let answers = [&waiting, &waiting]
+                .into_iter()
+                .chain(others.iter().copied());
+            let mut statuses = Vec::from_iter(answers.cloned().map(Some));
+            statuses.resize(7, None);
+            has_never_committed(&committee, &statuses)
+        };
+        assert!(check_statuses(&[&waiting]));
+        assert!(!check_statuses(&[]));
+        assert!(!check_statuses(&[&lost]));
+        assert!(!check_statuses(&[&waiting, &committed]));
+    }
 }

@@ -1,6 +1,6 @@
 //! No repeated set-up gives a key an intact voting record twice.
 
-use heronfield_setup::cluster::ReplicaProcesses;
+use heronfield_setup::cluster::{ReplicaProcesses, Signal};
 
 use super::*;
 
@@ -20,8 +20,8 @@ fn set_up_copy(cluster: &TestCluster, source: &str, directory: &str, subcommand:
     cluster.run_command(&command).expect_success()["is_record_intact"] == true
 }
 
-#[test]
-fn give_only_the_first_of_two_copies_of_a_new_key_an_intact_record() {
+/// Returns four replicas that have replaced replica 3 by the keys in `new`.
+fn admit_new_key() -> Network {
     let mut network = start_small_network();
     let variables = format!("NEW=new INDEX=3 ADDRESS={}", network.format_address(53));
     let script = r#"heronfield keys replica "$NEW"
@@ -30,13 +30,14 @@ fn give_only_the_first_of_two_copies_of_a_new_key_an_intact_record() {
     let result = network.run_script(script, "0 1 2", &variables);
     assert_eq!(result.exit_code, Some(0), "{result:#?}");
     network.wait_for_epoch(1, 0..3);
+    network
+}
+
+#[test]
+fn give_only_the_first_of_two_copies_of_a_new_key_an_intact_record() {
+    let mut network = admit_new_key();
     let cluster = &network.cluster;
-    let genesis = Genesis::read_file(&cluster.directory.get_genesis_path()).unwrap();
-    let join = format!(
-        "join --genesis genesis.json --fingerprint {} --addresses {}",
-        genesis.compute_cluster_id(),
-        cluster.fetch_addresses()
-    );
+    let join = format!("join {}", format_join_options(cluster));
     assert!(set_up_copy(cluster, "new", "first", &join));
     network.cluster.kill_replicas(0..3);
     network.cluster.restart_replicas(0..3);
@@ -64,4 +65,68 @@ fn give_a_founder_an_intact_record_only_once() {
     cluster.restart_replicas(0..4);
     cluster.wait_for_new_checkpoint();
     assert!(!set_up_copy(&cluster, "backup-2", "earlier-copy", &init));
+}
+
+#[test]
+fn give_no_intact_record_to_a_founder_that_has_run_without_init() {
+    let mut options = String::new();
+    let mut cluster = TestCluster::build_cluster(|directory, base_port| {
+        options = crate::setup::assemble_genesis(directory.get_root(), base_port);
+    });
+    let init = format!("init {options} --accounts-file public/accounts.csv");
+    let root = cluster.directory.get_root().to_owned();
+    let marker_path = root.join("replica-0/consensus.uses");
+    let unused_marker = fs::read(&marker_path).unwrap();
+    let result = cluster.run_command(&format!("replica join replica-0 {options}"));
+    assert_eq!(result.expect_success()["is_record_intact"], false);
+    assert!(!set_up_copy(&cluster, "replica-0", "after-join", &init));
+
+    // Release 0.4's `replica init` and a hand-written configuration leave the marker as it is.
+    fs::write(&marker_path, unused_marker).unwrap();
+    assert!(set_up_copy(&cluster, "replica-0", "before-run", &init));
+    cluster.processes = ReplicaProcesses::new(cluster.directory.clone(), PROGRAM);
+    cluster.start_replicas([0]);
+    wait_until("the marker is deleted", || !marker_path.exists());
+    cluster.kill_replicas([0]);
+    assert!(!set_up_copy(&cluster, "replica-0", "after-run", &init));
+}
+
+fn format_join_options(cluster: &TestCluster) -> String {
+    let genesis = Genesis::read_file(&cluster.directory.get_genesis_path()).unwrap();
+    format!(
+        "--genesis genesis.json --fingerprint {} --addresses {}",
+        genesis.compute_cluster_id(),
+        cluster.fetch_addresses()
+    )
+}
+
+#[test]
+fn repeat_a_join_that_was_killed_during_its_claim() {
+    let mut network = admit_new_key();
+    let join = format!("replica join new {}", format_join_options(&network.cluster));
+    let root = network.cluster.directory.get_root().to_owned();
+    network.cluster.kill_replicas(1..3);
+    let command = BackgroundCommand::start_program(&root, &join);
+    wait_until("the claim has begun", || root.join("new/data/wal").exists());
+    command.send_signal(Signal::KILL);
+    assert_eq!(command.wait_for_exit().exit_code, None);
+    network.cluster.restart_replicas(1..3);
+    let result = network.cluster.run_command(&join).expect_success();
+    assert_eq!(result["is_record_intact"], true);
+}
+
+/// The known issue: a founder's repeated `replica init` gives a lost record even if its key has never run.
+#[test]
+#[should_panic(expected = "the repeated init has given a lost record")]
+fn keep_the_record_of_a_founder_that_repeats_init_before_its_first_start() {
+    let mut options = String::new();
+    let cluster = TestCluster::build_cluster(|directory, base_port| {
+        options = crate::setup::assemble_genesis(directory.get_root(), base_port);
+    });
+    let init = format!("init {options} --accounts-file public/accounts.csv");
+    assert!(set_up_copy(&cluster, "replica-0", "first", &init));
+    assert!(
+        set_up_copy(&cluster, "first", "second", &init),
+        "the repeated init has given a lost record"
+    );
 }

@@ -63,3 +63,10 @@ Each verdict is by a model that wrote none of the changes, from the diffs alone.
 | `initiation.rs`, `ReqdExctnDt` | **As strict** | Only the name of the condition changed, to that of pain.001 |
 | `keep_bank_data_private_under_any_umask` (not on the list) | **Stricter** | One more command |
 | `find_a_plain_id_that_a_spreadsheet_has_turned_into_a_date` (not on the list; added and replaced in this session) | **Stricter** | Its pair is now a passing case, and another expected failure covers the rest |
+
+## After the check
+
+- The simulator's wait for claims is replaced by `try_count_unclaimed_voters`. A change starts although a new voter is stopped, behind or still claiming, and that voter counts among the f faults until it votes to commit, with every check still applied to it.
+  The change waits only if that exceeds f. Seeds 0 to 599, 1097 and 1211 of `epochs` and 0 to 249 of `membership` passed. Nobody but its author has checked the replacement.
+- `skip-fence` mutates both fenced variants, which now share one arm.
+- `end_stolen_keys_within_the_block` runs under rules 4 and 5.

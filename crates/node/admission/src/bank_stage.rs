@@ -1,6 +1,6 @@
 //! The sessions of a share of the banks: admits their requests and finds the connection of a reply.
 //!
-//! A connection that causes refusals, or whose bank exceeds its request rate, is not read for a
+//! A connection that causes refusals, or whose [`Principal`] exceeds its request rate, is not read for a
 //! while, so a flood waits in its own TCP window.
 
 use std::collections::HashMap;
@@ -9,7 +9,9 @@ use std::time::{Duration, Instant};
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::credit::Demand;
 use heronfield_protocol::request::MAX_BANK_SESSION_COUNT;
-use heronfield_protocol::{BankId, BankMessage, ClusterId, PublicKey, RefusalReason, SessionId};
+use heronfield_protocol::{
+    BankId, BankMessage, ClusterId, Principal, PublicKey, RefusalReason, SessionId,
+};
 
 use crate::budget::{ByteBudget, Charge};
 use crate::credit::{
@@ -39,19 +41,70 @@ pub struct BankSession {
     pub public_key: PublicKey,
 }
 
-struct Bank<Id> {
+impl BankSession {
+    fn get_principal(&self) -> Principal {
+        Principal::new(self.bank_id, &self.public_key)
+    }
+
+    fn get_key(&self) -> SessionKey {
+        (self.get_principal(), self.session_id)
+    }
+}
+
+struct OpenSession<Id> {
+    session: BankSession,
+    id: Id,
+    /// Whether it has sent a request since a refusal last paused it.
+    has_sent_request: bool,
+}
+
+/// What one [`Principal`] uses.
+struct Sender<Id> {
+    principal: Principal,
     /// Oldest first.
-    sessions: Vec<(BankSession, Id)>,
+    sessions: Vec<OpenSession<Id>>,
     limiter: RequestLimiter,
     /// When the pause for exceeding its credit ends.
     credit_pause_end: Instant,
 }
 
+impl<Id: Copy + Ord> Sender<Id> {
+    /// Calls `update`, and pauses all connections if the sender then exceeds its rate.
+    fn update_limiter(
+        &mut self,
+        connections: &mut impl ConnectionTable<Id = Id>,
+        pauses: &mut PauseSchedule<Id>,
+        update: impl FnOnce(&mut RequestLimiter, Instant),
+    ) {
+        let now = connections.get_time();
+        update(&mut self.limiter, now);
+        if let Some(duration) = self.limiter.get_required_pause(now) {
+            for open in &self.sessions {
+                pauses.pause_connection(connections, open.id, duration);
+            }
+        }
+    }
+}
+
+/// A bank has one sender, and [`BankId::OPERATORS`] has one for each key.
+struct Senders<Id>(HashMap<BankId, Vec<Sender<Id>>>);
+
+impl<Id> Senders<Id> {
+    fn list_senders(&mut self, bank_id: BankId) -> impl Iterator<Item = &mut Sender<Id>> {
+        self.0.get_mut(&bank_id).into_iter().flatten()
+    }
+
+    fn find_sender(&mut self, principal: Principal) -> Option<&mut Sender<Id>> {
+        self.list_senders(principal.bank_id)
+            .find(|sender| sender.principal == principal)
+    }
+}
+
 /// The policy of one bank loop.
 pub struct BankStage<Id> {
     admission: AdmissionStage,
-    /// An entry outlives the bank's connections, so reconnecting does not reset its limiter.
-    banks: HashMap<BankId, Bank<Id>>,
+    /// An entry outlives the sender's connections, so reconnecting does not reset its limiter.
+    senders: Senders<Id>,
     ordering_budget: ByteBudget,
     pauses: PauseSchedule<Id>,
     reply_backlog: ReplyBacklog<Id>,
@@ -67,7 +120,7 @@ impl<Id: Copy + Ord> BankStage<Id> {
     pub fn new(cluster_id: ClusterId, credit_scheduler: SharedCreditScheduler) -> Self {
         Self {
             admission: AdmissionStage::new(cluster_id),
-            banks: HashMap::new(),
+            senders: Senders(HashMap::new()),
             ordering_budget: ByteBudget::new(ORDERING_BUDGET_SIZE),
             pauses: PauseSchedule::default(),
             reply_backlog: ReplyBacklog::default(),
@@ -86,43 +139,56 @@ impl<Id: Copy + Ord> BankStage<Id> {
         directory: &KeyDirectory,
     ) {
         let now = connections.get_time();
-        let Bank {
+        let principal = session.get_principal();
+        let senders = self.senders.0.entry(session.bank_id).or_default();
+        let index = senders
+            .iter()
+            .position(|sender| sender.principal == principal);
+        let index = index.unwrap_or_else(|| {
+            senders.push(Sender {
+                principal,
+                sessions: Vec::new(),
+                limiter: RequestLimiter::new(now),
+                credit_pause_end: now,
+            });
+            senders.len() - 1
+        });
+        let Sender {
             sessions,
             limiter,
             credit_pause_end,
-        } = self.banks.entry(session.bank_id).or_insert_with(|| Bank {
-            sessions: Vec::new(),
-            limiter: RequestLimiter::new(now),
-            credit_pause_end: now,
-        });
+            ..
+        } = &mut senders[index];
         let credit_pause = (now < *credit_pause_end).then(|| *credit_pause_end - now);
         if let Some(duration) = limiter.get_required_pause(now).max(credit_pause) {
             self.pauses.pause_connection(connections, id, duration);
         }
         let replaced_index = sessions
             .iter()
-            .position(|(other, _)| other.session_id == session.session_id);
+            .position(|open| open.session.session_id == session.session_id);
         if let Some(index) =
             replaced_index.or((sessions.len() >= MAX_BANK_SESSION_COUNT).then_some(0))
         {
-            let (old_session, old_id) = sessions.remove(index);
-            connections.close_connection(old_id);
-            self.credit_events.push((
-                (session.bank_id, old_session.session_id),
-                CreditEvent::Closed,
-            ));
+            let old = sessions.remove(index);
+            connections.close_connection(old.id);
+            self.credit_events
+                .push((old.session.get_key(), CreditEvent::Closed));
         }
-        sessions.push((session, id));
+        sessions.push(OpenSession {
+            session,
+            id,
+            has_sent_request: false,
+        });
         // The key may have been revoked since the handshake.
         self.close_revoked_sessions(connections, session.bank_id, directory);
     }
 
     /// Forgets the closed connection `id` of `bank_id`.
     pub fn remove_session(&mut self, id: Id, bank_id: BankId) {
-        if let Some(bank) = self.banks.get_mut(&bank_id) {
-            for (session, _) in bank.sessions.extract_if(.., |(_, other)| *other == id) {
+        for sender in self.senders.list_senders(bank_id) {
+            for open in sender.sessions.extract_if(.., |open| open.id == id) {
                 self.credit_events
-                    .push(((bank_id, session.session_id), CreditEvent::Closed));
+                    .push((open.session.get_key(), CreditEvent::Closed));
             }
         }
     }
@@ -134,20 +200,27 @@ impl<Id: Copy + Ord> BankStage<Id> {
         bank_id: BankId,
         directory: &KeyDirectory,
     ) {
-        for (session, id) in self.get_sessions(bank_id) {
-            if !directory.is_bank_key(bank_id, &session.public_key) {
-                connections.close_connection(*id);
+        let senders = self.senders.0.get(&bank_id).into_iter().flatten();
+        for open in senders.flat_map(|sender| &sender.sessions) {
+            if !directory.is_bank_key(bank_id, &open.session.public_key) {
+                connections.close_connection(open.id);
             }
         }
     }
 
-    /// Counts a frame of `bank_id`, and pauses all its connections if it exceeds its rate.
+    /// Counts a frame of `session`, and pauses all connections of its principal if that exceeds its rate.
     pub fn limit_request_rate(
         &mut self,
         connections: &mut impl ConnectionTable<Id = Id>,
-        bank_id: BankId,
+        session: &BankSession,
     ) {
-        self.update_limiter(connections, bank_id, RequestLimiter::record_request);
+        if let Some(sender) = self.senders.find_sender(session.get_principal()) {
+            sender.update_limiter(
+                connections,
+                &mut self.pauses,
+                RequestLimiter::record_request,
+            );
+        }
     }
 
     /// Makes the operations of `bank_id` count toward its rate for a while, because its look-ups were throttled.
@@ -156,32 +229,20 @@ impl<Id: Copy + Ord> BankStage<Id> {
         connections: &mut impl ConnectionTable<Id = Id>,
         bank_id: BankId,
     ) {
-        self.update_limiter(connections, bank_id, RequestLimiter::limit_operations);
-    }
-
-    fn update_limiter(
-        &mut self,
-        connections: &mut impl ConnectionTable<Id = Id>,
-        bank_id: BankId,
-        update: impl FnOnce(&mut RequestLimiter, Instant),
-    ) {
-        let Some(bank) = self.banks.get_mut(&bank_id) else {
-            return;
-        };
-        let now = connections.get_time();
-        update(&mut bank.limiter, now);
-        if let Some(duration) = bank.limiter.get_required_pause(now) {
-            for &(_, id) in &bank.sessions {
-                self.pauses.pause_connection(connections, id, duration);
-            }
+        for sender in self.senders.list_senders(bank_id) {
+            sender.update_limiter(
+                connections,
+                &mut self.pauses,
+                RequestLimiter::limit_operations,
+            );
         }
     }
 
-    /// Charges `byte_count` bytes from the socket of the session `key` to its credit, before their frame is complete.
-    pub fn record_read(&mut self, key: (BankId, SessionId), byte_count: usize) {
+    /// Charges `byte_count` bytes from the socket of `session` to its credit, before their frame is complete.
+    pub fn record_read(&mut self, session: &BankSession, byte_count: usize) {
         if byte_count >= MIN_CHARGED_READ_BYTES {
             self.credit_events
-                .push((key, CreditEvent::Read { byte_count }));
+                .push((session.get_key(), CreditEvent::Read { byte_count }));
         }
     }
 
@@ -190,10 +251,10 @@ impl<Id: Copy + Ord> BankStage<Id> {
         &mut self,
         connections: &mut impl ConnectionTable<Id = Id>,
         id: Id,
-        (bank_id, session_id): (BankId, SessionId),
+        session: &BankSession,
         frame: &[u8],
     ) {
-        let key = (bank_id, session_id);
+        let (key, bank_id, session_id) = (session.get_key(), session.bank_id, session.session_id);
         if let Some(demand) = Demand::parse_frame(frame) {
             return self.credit_events.push((key, CreditEvent::Demand(demand)));
         }
@@ -201,9 +262,17 @@ impl<Id: Copy + Ord> BankStage<Id> {
         self.credit_events
             .push((key, CreditEvent::Request { byte_count }));
         match self.admission.handle_frame(bank_id, session_id, frame) {
-            Ok(operation_count) => self.update_limiter(connections, bank_id, |limiter, now| {
-                limiter.record_operations(operation_count, now)
-            }),
+            Ok(operation_count) => {
+                let Some(sender) = self.senders.find_sender(key.0) else {
+                    return;
+                };
+                for open in &mut sender.sessions {
+                    open.has_sent_request |= open.id == id;
+                }
+                sender.update_limiter(connections, &mut self.pauses, |limiter, now| {
+                    limiter.record_operations(operation_count, now)
+                })
+            }
             Err(error) => {
                 tracing::debug!(%bank_id, %error, "malformed request");
                 connections.close_connection(id);
@@ -228,12 +297,13 @@ impl<Id: Copy + Ord> BankStage<Id> {
             }
             None => Some(now + MIN_TIMER_INTERVAL),
         };
-        for ((bank_id, _), duration) in output.pauses {
-            if let Some(bank) = self.banks.get_mut(&bank_id) {
-                let duration = duration.min(MAX_SESSION_PAUSE * bank.sessions.len().max(1) as u32);
-                bank.credit_pause_end = bank.credit_pause_end.max(now + duration);
-                for &(_, id) in &bank.sessions {
-                    self.pauses.pause_connection(connections, id, duration);
+        for ((principal, _), duration) in output.pauses {
+            if let Some(sender) = self.senders.find_sender(principal) {
+                let duration =
+                    duration.min(MAX_SESSION_PAUSE * sender.sessions.len().max(1) as u32);
+                sender.credit_pause_end = sender.credit_pause_end.max(now + duration);
+                for open in &sender.sessions {
+                    self.pauses.pause_connection(connections, open.id, duration);
                 }
             }
         }
@@ -256,33 +326,46 @@ impl<Id: Copy + Ord> BankStage<Id> {
         (output, charge)
     }
 
-    /// Calls `send_frame` with the connection of the session that `addressed` names, if it has one.
+    /// Calls `send_frame` with the connection of each session that `addressed` names. There are several only if one
+    /// operator has copied the session id of another, which its replica sees.
     pub fn send_message<Table: ConnectionTable<Id = Id>>(
         &mut self,
         connections: &mut Table,
         addressed: &AddressedMessage,
-        send_frame: impl FnOnce(&mut Table, Id),
+        mut send_frame: impl FnMut(&mut Table, Id),
     ) {
-        let Some(id) = self.find_connection((addressed.bank_id, addressed.session_id)) else {
-            return;
-        };
-        if let BankMessage::Refusal { reason, .. } = addressed.message
-            && let Some(duration) = get_refusal_pause(reason)
-        {
-            self.pauses.pause_connection(connections, id, duration);
+        let senders = self.senders.list_senders(addressed.bank_id);
+        let sessions = senders.flat_map(|sender| &mut sender.sessions);
+        for open in sessions.filter(|open| open.session.session_id == addressed.session_id) {
+            // An operator can cause refusals for the session of another, which must still be read in between.
+            if let BankMessage::Refusal { reason, .. } = addressed.message
+                && let Some(duration) = get_refusal_pause(reason)
+                && (std::mem::take(&mut open.has_sent_request)
+                    || addressed.bank_id != BankId::OPERATORS)
+            {
+                self.pauses.pause_connection(connections, open.id, duration);
+            }
+            send_frame(connections, open.id);
+            self.reply_backlog.record_send(connections, open.id);
         }
-        send_frame(connections, id);
-        self.reply_backlog.record_send(connections, id);
     }
 
     /// Returns a copy of `message` for every connected session, in order of bank id.
     pub fn address_all_sessions(&self, message: &BankMessage) -> Vec<AddressedMessage> {
-        let sessions = self.banks.values().flat_map(|bank| &bank.sessions);
-        let mut messages = Vec::from_iter(sessions.map(|(session, _)| AddressedMessage {
-            bank_id: session.bank_id,
-            session_id: session.session_id,
-            message: message.clone(),
-        }));
+        let sessions = self
+            .senders
+            .0
+            .values()
+            .flatten()
+            .flat_map(|sender| &sender.sessions);
+        let mut messages =
+            Vec::from_iter(
+                sessions.map(|OpenSession { session, .. }| AddressedMessage {
+                    bank_id: session.bank_id,
+                    session_id: session.session_id,
+                    message: message.clone(),
+                }),
+            );
         messages.sort_by_key(|addressed| addressed.bank_id);
         messages
     }
@@ -295,19 +378,6 @@ impl<Id: Copy + Ord> BankStage<Id> {
     ) -> Option<Instant> {
         let resume_at = self.pauses.resume_connections(connections);
         resume_at.into_iter().chain(self.next_grant_at).min()
-    }
-
-    fn find_connection(&self, (bank_id, session_id): SessionKey) -> Option<Id> {
-        let mut sessions = self.get_sessions(bank_id).iter();
-        Some(
-            sessions
-                .find(|(other, _)| other.session_id == session_id)?
-                .1,
-        )
-    }
-
-    fn get_sessions(&self, bank_id: BankId) -> &[(BankSession, Id)] {
-        self.banks.get(&bank_id).map_or(&[], |bank| &bank.sessions)
     }
 }
 
@@ -367,24 +437,55 @@ mod tests {
             expires_at: Timestamp(1),
             operation_count: 4096,
         });
+        let build_session = |header: RequestHeader| BankSession {
+            bank_id: header.bank_id,
+            session_id: header.session_id,
+            public_key: header.public_key,
+        };
         for header in headers {
-            let session = BankSession {
-                bank_id: header.bank_id,
-                session_id: header.session_id,
-                public_key: header.public_key,
-            };
-            let id = header.bank_id.0;
+            let (id, session) = (header.bank_id.0, build_session(header));
             stage.add_session(&mut connections, id, session, &KeyDirectory::default());
         }
         stage.limit_operation_rate(&mut connections, BankId(2));
         for header in headers {
             let request = Request::build_signed(header, b"payload", cluster_id, &key).unwrap();
-            let (id, sender) = (header.bank_id.0, (header.bank_id, header.session_id));
+            let (id, sender) = (header.bank_id.0, build_session(header));
             for _ in 0..6 {
-                stage.handle_frame(&mut connections, id, sender, request.as_bytes());
+                stage.handle_frame(&mut connections, id, &sender, request.as_bytes());
             }
         }
         assert_eq!(connections.1, BTreeSet::from([2]));
+    }
+
+    #[test]
+    fn serve_an_operator_while_another_floods_and_copies_its_session_id() {
+        let mut connections = PausedConnections(Instant::now(), BTreeSet::new());
+        let scheduler = CreditScheduler::new_shared(connections.0);
+        let mut stage = BankStage::new(ClusterId::default(), scheduler);
+        let build_session = |key_byte, session_id| BankSession {
+            bank_id: BankId::OPERATORS,
+            session_id: SessionId(session_id),
+            public_key: PublicKey([key_byte; 32]),
+        };
+        let directory = KeyDirectory::default();
+        stage.add_session(&mut connections, 0, build_session(1, 100), &directory);
+        for id in 1..=100 {
+            let session = build_session(2, id.into());
+            stage.add_session(&mut connections, id, session, &directory);
+            (0..100).for_each(|_| stage.limit_request_rate(&mut connections, &session));
+        }
+        let refusal = AddressedMessage {
+            bank_id: BankId::OPERATORS,
+            session_id: SessionId(100),
+            message: BankMessage::Refusal {
+                request_digest: Digest::default(),
+                reason: RefusalReason::Unauthorized,
+            },
+        };
+        let mut receivers = Vec::new();
+        stage.send_message(&mut connections, &refusal, |_, id| receivers.push(id));
+        assert_eq!(receivers, [0, 100]);
+        assert!(!connections.1.contains(&0) && connections.1.contains(&100));
     }
 
     /// Each of the 16 sessions stays below one request, and completes no frame.
@@ -394,14 +495,13 @@ mod tests {
         let mut connections = PausedConnections(Instant::now(), BTreeSet::new());
         let scheduler = CreditScheduler::new_shared(connections.0);
         let mut stage = BankStage::new(ClusterId::default(), scheduler.clone());
-        let get_key = |id: u32| (BankId(id / 100), SessionId(id.into()));
+        let build_session = |id: u32| BankSession {
+            bank_id: BankId(id / 100),
+            session_id: SessionId(id.into()),
+            public_key,
+        };
         let add_session = |stage: &mut BankStage<u32>, connections: &mut PausedConnections, id| {
-            let (bank_id, session_id) = get_key(id);
-            let session = BankSession {
-                bank_id,
-                session_id,
-                public_key,
-            };
+            let session = build_session(id);
             stage.add_session(connections, id, session, &KeyDirectory::default());
         };
         for id in (100..116).chain([200]) {
@@ -416,7 +516,7 @@ mod tests {
             scheduler
                 .lock()
                 .record_peer_delay(ReplicaIndex(1), delay, connections.0);
-            stage.record_read(get_key(id), 32 << 10);
+            stage.record_read(&build_session(id), 32 << 10);
             stage.schedule_credit(&mut connections);
         }
         add_session(&mut stage, &mut connections, 116);

@@ -174,9 +174,8 @@ impl BankLoop {
                 read_bytes += frame.len();
                 work.add_request_frame(frame.len());
                 if let Some(session) = self.sessions.get(&node) {
-                    self.stage.limit_request_rate(connections, session.bank_id);
-                    let sender = (session.bank_id, session.session_id);
-                    self.stage.handle_frame(connections, node, sender, &frame);
+                    self.stage.limit_request_rate(connections, session);
+                    self.stage.handle_frame(connections, node, session, &frame);
                 }
             }
             true

@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::credit::{Allowance, Demand, Grant, MAX_GRANT_BYTES, MIN_GRANT_BYTES};
 use heronfield_protocol::request::{MAX_BANK_SESSION_COUNT, MAX_REQUEST_BYTES};
-use heronfield_protocol::{BankId, BankMessage, ReplicaIndex, SessionId};
+use heronfield_protocol::{BankMessage, Principal, ReplicaIndex, SessionId};
 use parking_lot::Mutex;
 
 use self::excess::Excess;
@@ -65,7 +65,7 @@ pub(crate) const MIN_TIMER_INTERVAL: Duration = Duration::from_millis(1);
 /// Threads only try to lock it, so that one that has lost its core delays no other.
 pub type SharedCreditScheduler = Arc<Mutex<CreditScheduler>>;
 
-pub(crate) type SessionKey = (BankId, SessionId);
+pub(crate) type SessionKey = (Principal, SessionId);
 
 /// What a bank loop has seen of a session.
 #[derive(Clone, Copy)]
@@ -139,9 +139,9 @@ pub struct CreditScheduler {
     virtual_time: u64,
     demand_count: u64,
     /// An entry outlives the bank's sessions.
-    excesses: HashMap<BankId, Excess>,
+    excesses: HashMap<Principal, Excess>,
     /// When the last pause of each bank that ignores its credit ends.
-    pause_ends: BTreeMap<BankId, Instant>,
+    pause_ends: BTreeMap<Principal, Instant>,
 }
 
 impl CreditScheduler {
@@ -297,21 +297,21 @@ impl CreditScheduler {
     }
 
     /// A pause itself ends the congestion, so a bank's excess counts until it has needed none for a while.
-    fn was_paused(&self, bank_id: BankId) -> bool {
-        let pause_end = self.pause_ends.get(&bank_id);
+    fn was_paused(&self, principal: Principal) -> bool {
+        let pause_end = self.pause_ends.get(&principal);
         pause_end.is_some_and(|&time| self.refilled_at < time + PAUSE_RETENTION)
     }
 
-    /// Returns how long `bank_id` must not be read, if its excess before `byte_count` is above `max_bytes`.
+    /// Returns how long `principal` must not be read, if its excess before `byte_count` is above `max_bytes`.
     fn charge_excess(
         &mut self,
-        bank_id: BankId,
+        principal: Principal,
         byte_count: f64,
         max_bytes: f64,
     ) -> Option<Duration> {
         let now = self.refilled_at;
         let initial_rate = MAX_CAPACITY_SHARE * self.rate.get_capacity();
-        let excess = self.excesses.entry(bank_id).or_insert(Excess {
+        let excess = self.excesses.entry(principal).or_insert(Excess {
             byte_count: 0.0,
             updated_at: now,
             max_rate: initial_rate,
@@ -321,12 +321,12 @@ impl CreditScheduler {
         if earlier.byte_count <= max_bytes {
             return None;
         }
-        let max_rate = match self.was_paused(bank_id) {
+        let max_rate = match self.was_paused(principal) {
             true => earlier.compute_max_rate(self.limiting_until, now),
             false => initial_rate,
         };
         let share = match self.is_limiting(now) {
-            true => max_rate.min(SHARE_GAIN * self.compute_bank_rate(bank_id)),
+            true => max_rate.min(SHARE_GAIN * self.compute_bank_rate(principal)),
             false => max_rate,
         };
         let earlier_bytes = (earlier.byte_count - share * (now - earlier.updated_at).as_secs_f64())
@@ -336,21 +336,21 @@ impl CreditScheduler {
             updated_at: now,
             max_rate,
         };
-        self.excesses.insert(bank_id, excess);
+        self.excesses.insert(principal, excess);
         (earlier_bytes > max_bytes).then(|| {
             self.pause_ends
                 .retain(|_, time| now < *time + PAUSE_RETENTION);
             let pause_s = (earlier_bytes + byte_count - MAX_EXCESS_BYTES) / share;
             let pause = MAX_PAUSE.min(Duration::from_secs_f64(pause_s));
-            self.pause_ends.insert(bank_id, now + pause);
+            self.pause_ends.insert(principal, now + pause);
             pause
         })
     }
 
-    /// Returns the bytes per second that the backlogs of `bank_id` are granted, counting at least one.
-    fn compute_bank_rate(&self, bank_id: BankId) -> f64 {
+    /// Returns the bytes per second that the backlogs of `principal` are granted, counting at least one.
+    fn compute_bank_rate(&self, principal: Principal) -> f64 {
         let demands = self.queue.values();
-        let demand_count = demands.filter(|(key, ..)| key.0 == bank_id).count();
+        let demand_count = demands.filter(|(key, ..)| key.0 == principal).count();
         self.compute_backlog_rate() * demand_count.max(1) as f64
     }
 
@@ -462,12 +462,12 @@ fn compute_grant_bytes(demand: Demand, share_bytes: usize) -> usize {
 }
 
 fn push_message(
-    (bank_id, session_id): SessionKey,
+    (principal, session_id): SessionKey,
     message: BankMessage,
     output: &mut CreditOutput,
 ) {
     output.messages.push(AddressedMessage {
-        bank_id,
+        bank_id: principal.bank_id,
         session_id,
         message,
     });

@@ -1,5 +1,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
+use heronfield_protocol::{BankId, PublicKey};
+
 use super::*;
 
 const MILLISECOND: Duration = Duration::from_millis(1);
@@ -33,7 +35,15 @@ impl Harness {
         for (peer, delay_ms) in (0..).map(ReplicaIndex).zip(self.peer_delays_ms) {
             scheduler.record_peer_delay(peer, delay_ms * MILLISECOND, self.now);
         }
-        let add_session = |(id, event)| ((BankId(id), SessionId(1)), event);
+        let add_session = |(id, event)| {
+            (
+                (
+                    Principal::new(BankId(id), &PublicKey([0; 32])),
+                    SessionId(1),
+                ),
+                event,
+            )
+        };
         scheduler.schedule_grants(events.into_iter().map(add_session), self.now, &mut output);
         output
     }
@@ -149,7 +159,12 @@ fn pause_no_session_that_sends_what_a_backlog_is_granted_beside_small_demands() 
     let mut paused_ids = BTreeSet::new();
     for _ in 0..10_000 {
         let output = harness.run_step(std::mem::take(&mut events));
-        paused_ids.extend(output.pauses.iter().map(|((bank_id, _), _)| bank_id.0));
+        paused_ids.extend(
+            output
+                .pauses
+                .iter()
+                .map(|((principal, _), _)| principal.bank_id.0),
+        );
         for (id, byte_count) in list_grants(output) {
             let request = CreditEvent::Request { byte_count };
             events.extend([(id, request), build_demand(id)]);

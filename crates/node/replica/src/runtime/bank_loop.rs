@@ -10,7 +10,7 @@ use heronfield_protocol::authenticator::{SessionCredential, SessionKey};
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::credit::Demand;
 use heronfield_protocol::encoding::encode_into;
-use heronfield_protocol::{BankId, BankMessage, PublicKey, SessionId};
+use heronfield_protocol::{BankId, BankMessage, PublicKey};
 use heronfield_transport::{CloseReason, ConnectionId, Connections, Handler, Peer};
 
 use super::block_schedule::LeadTime;
@@ -89,9 +89,13 @@ impl BankLoop {
         self.send_messages(connections, refusals);
     }
 
-    fn identify_session(&self, peer: Option<&Peer>) -> Option<(BankId, SessionId)> {
+    fn identify_session(&self, peer: Option<&Peer>) -> Option<BankSession> {
         match self.router.identify_endpoint(peer?)? {
-            Endpoint::Bank(bank_id, session_id) => Some((bank_id, session_id)),
+            Endpoint::Bank(bank_id, session_id) => Some(BankSession {
+                bank_id,
+                session_id,
+                public_key: PublicKey(peer?.public_key),
+            }),
             _ => None,
         }
     }
@@ -119,15 +123,14 @@ impl Handler for BankLoop {
 
     fn handle_connected(&mut self, connections: &mut Connections, id: ConnectionId, peer: &Peer) {
         self.router.metrics.bank_connections.inc();
-        let Some((bank_id, session_id)) = self.identify_session(Some(peer)) else {
+        let Some(session) = self.identify_session(Some(peer)) else {
             return connections.close_connection(id);
         };
-        let public_key = PublicKey(peer.public_key);
-        let session = BankSession {
+        let BankSession {
             bank_id,
             session_id,
             public_key,
-        };
+        } = session;
         self.stage
             .add_session(connections, id, session, &self.router.bank_keys.read());
         if let Some(proof) = self.router.peers.get_committee().get_opening_proof() {
@@ -154,23 +157,22 @@ impl Handler for BankLoop {
     }
 
     fn handle_read(&mut self, connections: &mut Connections, id: ConnectionId, byte_count: usize) {
-        if let Some(key) = self.identify_session(connections.get_peer(id)) {
-            self.stage.record_read(key, byte_count);
+        if let Some(session) = self.identify_session(connections.get_peer(id)) {
+            self.stage.record_read(&session, byte_count);
         }
     }
 
     fn handle_frame(&mut self, connections: &mut Connections, id: ConnectionId, frame: &[u8]) {
-        let Some((bank_id, session_id)) = self.identify_session(connections.get_peer(id)) else {
+        let Some(session) = self.identify_session(connections.get_peer(id)) else {
             return;
         };
-        self.stage.limit_request_rate(connections, bank_id);
+        self.stage.limit_request_rate(connections, &session);
         self.awaits_request = Demand::parse_frame(frame).is_some();
         if self
             .io
-            .accept_frame(Endpoint::Bank(bank_id, session_id), frame)
+            .accept_frame(Endpoint::Bank(session.bank_id, session.session_id), frame)
         {
-            self.stage
-                .handle_frame(connections, id, (bank_id, session_id), frame);
+            self.stage.handle_frame(connections, id, &session, frame);
         }
     }
 

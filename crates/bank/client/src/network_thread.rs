@@ -196,6 +196,7 @@ impl NetworkThread {
             self.timers
                 .extend(deadline.map(|deadline| (deadline, client_index)));
         }
+        let mut has_failure = false;
         for action in self.actions.drain(..) {
             match action {
                 Action::Send(replica, request) => {
@@ -214,6 +215,7 @@ impl NetworkThread {
                         .send_encoded(connections, id, encode_value(&demand));
                 }
                 Action::Complete(mut completion) => {
+                    has_failure |= completion.result.is_err();
                     completion.result = completion
                         .result
                         .map_err(|error| client.signing_queue.explain_error(error));
@@ -226,6 +228,11 @@ impl NetworkThread {
                     completion.deliver_results(|callback, results| callback(results))
                 }
             }
+        }
+        if has_failure {
+            client
+                .signing_queue
+                .retain_batches(connections, |digest| client.session.is_in_flight(digest));
         }
     }
 

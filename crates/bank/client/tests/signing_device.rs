@@ -194,3 +194,21 @@ fn find_a_lost_token_beside_a_second_key_in_softhsm() {
         .iter()
         .for_each(|signer| wait_for_result(signer, true));
 }
+
+#[test]
+fn send_no_abandoned_batch_when_its_signature_arrives() {
+    let cluster = MockCluster::start_replicas([Behavior::AnswersUpTo(1); 7]);
+    let device = MockDevice::default();
+    let client = connect_client(&cluster, &device, Duration::ZERO);
+    let guard = device.signature_count.lock();
+    let (sender, receiver) = mpsc::channel();
+    client.submit_operations(&[READ, READ], move |results| {
+        _ = sender.send(results[0].is_err())
+    });
+    std::thread::sleep(Duration::from_millis(200));
+    client.abandon_operations();
+    assert!(receiver.recv().unwrap());
+    drop(guard);
+    block_on(client.execute_operation(READ)).unwrap();
+    assert!(cluster.ignored_queries.lock().unwrap().is_empty());
+}

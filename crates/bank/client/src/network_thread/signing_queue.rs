@@ -150,6 +150,19 @@ impl SigningQueue {
         self.flush_frames(connections);
     }
 
+    /// Drops the waiting requests of batches for which `is_in_flight` is false, so that a late signature sends none.
+    pub fn retain_batches(
+        &mut self,
+        connections: &mut Connections,
+        is_in_flight: impl Fn(Digest) -> bool,
+    ) {
+        self.frames[SigningLane::Batches as usize].retain(|(_, frame)| match frame {
+            Frame::Request(request) => is_in_flight(request.get_digest()),
+            Frame::Encoded(_) => true,
+        });
+        self.flush_frames(connections);
+    }
+
     /// Names the HSM as the cause of a timeout, if its last signature has failed or is overdue.
     pub fn explain_error(&self, error: ClientError) -> ClientError {
         let is_overdue = |time| time + MAX_SIGNATURE_DELAY <= self.origin.elapsed();

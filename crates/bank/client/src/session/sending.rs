@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use heronfield_protocol::credit::{Allowance, MIN_GRANT_BYTES};
 use heronfield_protocol::request::REQUEST_OVERHEAD_BYTES;
-use heronfield_protocol::{Now, PublicKey, ReplicaIndex};
+use heronfield_protocol::{Digest, Now, PublicKey, ReplicaIndex};
 
 use super::credit::compute_backlog_cost;
 use super::in_flight::InFlightBatch;
@@ -47,6 +47,13 @@ impl<Token> Session<Token> {
     /// Keeps batches open until the monotonic time `ready_at`, so that a slow signer signs larger requests.
     pub(crate) fn set_signer_ready_time(&mut self, ready_at: Duration) {
         self.signer_ready_at = ready_at;
+    }
+
+    /// Returns whether `digest` is the current request of a batch in flight.
+    pub(crate) fn is_in_flight(&self, digest: Digest) -> bool {
+        self.in_flight
+            .iter()
+            .any(|batch| batch.attempt.request.get_digest() == digest)
     }
 
     /// Returns the longest latency of a request that waits in no queue.

@@ -8,7 +8,7 @@ pub mod view_reset;
 pub use heronfield_state_files::reset_base::ResetBase;
 pub use offline::{
     AuditReport, ImportOptions, MissingFiles, OfflineError, SplitState, StateInventory,
-    StoredState, format_details_name, format_index_name, format_segment_name, parse_details_name,
-    parse_segment_name, withdraw_checkpoint,
+    StoredState, copy_unverified_files, format_details_name, format_index_name,
+    format_segment_name, parse_details_name, parse_segment_name, withdraw_checkpoint,
 };
 pub use replica_files::ReplicaFiles;

@@ -10,6 +10,7 @@ mod id_import;
 mod ids;
 mod installation;
 mod inventory;
+mod partial_copy;
 mod restore_space;
 mod segment_stream;
 mod unarchived;
@@ -35,6 +36,7 @@ use heronfield_storage::{FileSystem, IoError, OpenMode};
 pub use id_import::ImportOptions;
 pub use installation::MissingFiles;
 pub use inventory::{SplitState, StateInventory};
+pub use partial_copy::copy_unverified_files;
 
 /// Why a stored state cannot be copied or audited.
 #[derive(Debug, thiserror::Error)]

@@ -23,15 +23,17 @@ use heronfield_files::Access;
 use heronfield_formats::time::format_time;
 use heronfield_membership::fetch_committee;
 use heronfield_protocol::{
-    Committee, Genesis, ReplicaIndex, SigningKey, StableCertificate, Timestamp,
+    Committee, Genesis, ReplicaIndex, SigningKey, StableCertificate, Statement, Timestamp,
 };
 use heronfield_replica::{ReplicaConfig, open_data_directory};
 use heronfield_storage::{DataDirectory, OsFileSystem};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use self::report::{ReportArguments, find_source_backup, read_inventory, write_report};
-use self::split_state::{StatePart, find_complete_state};
+use self::report::{
+    ReportArguments, find_source_backup, locate_source_backup, read_inventory, write_report,
+};
+use self::split_state::{StatePart, copy_missing_files, find_complete_state};
 use crate::backup::restore_backup;
 use crate::replica::locate_replica_files;
 
@@ -206,6 +208,7 @@ impl PlanArguments {
             Timestamp::read_clock(),
         );
         let plan = Plan::derive_plan(&genesis, &committee, &reports, self.reset_number, clock)?;
+        require_usable_sources(&plan, &reports, &committee)?;
         if !plan.omitted_restrictions.is_empty() {
             tracing::warn!(
                 "the reset does not impose the {} omitted_restrictions; check that none is needed",
@@ -222,6 +225,29 @@ impl PlanArguments {
         }
         Ok((plan, reports))
     }
+}
+
+/// Files are combined only within the present epoch, so a plan would skip a damaged state of an earlier one.
+fn require_usable_sources(plan: &Plan, reports: &[Report], committee: &Committee) -> Result<()> {
+    let kept_state = plan.get_kept_state();
+    for report in reports.iter().filter(|report| !report.is_voter()) {
+        let Some(certificate) = report.inventory.get_certificate() else {
+            continue;
+        };
+        let state = certificate.statement;
+        ensure!(
+            state.get_epoch() == committee.get_epoch()
+                || (state.get_epoch(), state.get_position())
+                    <= (kept_state.get_epoch(), kept_state.get_position()),
+            "source {} has checkpoint={} of epoch {}, which is newer than the plan's but damaged; replace the file that \
+             its `report` names with a copy from another replica or a backup, or move its `state/checkpoint` away \
+             to give up that state, and report again there",
+            report.index,
+            state.number,
+            state.get_epoch()
+        );
+    }
+    Ok(())
 }
 
 fn approve_plan(arguments: &PlanArguments, accepts_loss: bool, path: &Path) -> Result<Value> {
@@ -289,6 +315,14 @@ fn approve_plan(arguments: &PlanArguments, accepts_loss: bool, path: &Path) -> R
             state.number,
             state.get_epoch()
         );
+    }
+    if let Some(state) = plan.split_state.as_ref().filter(|_| !holds_checkpoint) {
+        for path in &arguments.report_files {
+            let source = locate_source_backup(path, &files);
+            if source.directory.exists() {
+                copy_missing_files(state, &source, &files)?;
+            }
+        }
     }
     let state_part = plan
         .split_state

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use heronfield_protocol::merkle::compute_root;
-use heronfield_protocol::{StateSummary, Statement};
+use heronfield_protocol::{ImageRef, StateSummary, Statement};
 use heronfield_state_files::certified::{CertifiedState, read_certified_state};
 use heronfield_state_files::directory::{Directory, StateFile};
 use heronfield_state_files::history::Segment;
@@ -129,7 +129,7 @@ impl StoredState {
     ) -> Result<(StateFile, usize), OfflineError> {
         let mut missing_count = 0;
         // What a running replica drops first is copied first, and what needs no source comes last.
-        let image_file = self.copy_image(destination)?;
+        let image_file = self.copy_image(&self.get_summary().images, destination)?;
         let copy_new = |manifest| self.copy_new_partitions(manifest, destination);
         let unverified_partitions = id_manifest.map(copy_new).transpose()?.unwrap_or_default();
         let numbers = self.get_first_stored_segment()..self.get_segment_count();
@@ -176,10 +176,13 @@ impl StoredState {
         }))
     }
 
-    /// Copies the newest image that is on disk, unless `destination` has it intact, and returns its name.
-    fn copy_image(&self, destination: &Directory) -> Result<StateFile, OfflineError> {
-        let images = self.get_summary().images;
-        for image in images {
+    /// Copies the first of `images` that is on disk, unless `destination` has it intact, and returns its name.
+    pub(super) fn copy_image(
+        &self,
+        images: &[ImageRef],
+        destination: &Directory,
+    ) -> Result<StateFile, OfflineError> {
+        for &image in images {
             let Some((layout, file)) = open_image(&self.directory, self.geometry, image)? else {
                 continue;
             };

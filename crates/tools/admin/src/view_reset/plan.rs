@@ -84,7 +84,7 @@ pub struct Plan {
     pub is_lossless: bool,
     /// What the dropped history may have withdrawn, and the reset withdraws again.
     pub restrictions: ReportedRestrictions,
-    /// Those that have fewer than f+1 approvals, need later rules, or exceed what a reset can carry.
+    /// Those that have fewer than f+1 approvals of one epoch, need later rules, or exceed what a reset can carry.
     pub omitted_restrictions: ReportedRestrictions,
     pub(crate) report_nonces: BTreeMap<ReplicaIndex, u64>,
     /// The blocks after the checkpoint up to the reset block, and their newest certificates.
@@ -120,8 +120,7 @@ impl Plan {
             .filter_map(|report| report.find_stored_checkpoint(committee));
         let intact_checkpoint = stored.max_by_key(Statement::get_position);
         let intact_plan = derive_from(intact_checkpoint);
-        // Only voters exchange files.
-        let inventories = Vec::from_iter(list_voters(reports).map(|report| &report.inventory));
+        let inventories = Vec::from_iter(reports.iter().map(|report| &report.inventory));
         let get_position = |checkpoint: Option<Checkpoint>| checkpoint.map(|c| c.get_position());
         let Some(split_state) = SplitState::find_newest_state(genesis, committee, &inventories)
             .filter(|state| get_position(state.get_checkpoint()) > get_position(intact_checkpoint))
@@ -232,9 +231,14 @@ impl Plan {
         let calendar_lag = last_context.timestamp.duration_since(calendar_time);
         let (restrictions, omitted_restrictions) = match is_lossless {
             true => Default::default(),
-            false => {
-                collect_restrictions(committee, reports, last_timestamp, calendar_lag, is_kept)
-            }
+            false => collect_restrictions(
+                committee,
+                reports,
+                kept_state.get_epoch(),
+                last_timestamp,
+                calendar_lag,
+                is_kept,
+            ),
         };
         let reported_at = (!is_lossless).then(|| choose_report_time(committee, reports));
         let requests = build_reset_requests(

@@ -63,7 +63,10 @@ pub struct Report {
 pub enum ReportError {
     #[error("the file is not a report, or is truncated")]
     Malformed,
-    #[error("format_version is {0}, but this program supports {FORMAT_VERSION}")]
+    #[error(
+        "format_version is {0}, but this program supports {FORMAT_VERSION}; all operators must run \
+         `view-reset report` and `approve` with the newest release that any of them has"
+    )]
     FormatVersion(u32),
     #[error("the signature is not that of replica {0} of this cluster")]
     Signature(ReplicaIndex),

@@ -1,7 +1,8 @@
 //! Finds the restrictions of the history that a reset may drop, so that the reset imposes them again.
 //!
 //! They come from the logged blocks that the plan does not keep, from stored records, and from the approvals
-//! that operators have saved. A proposal counts with f+1 valid approvals, so f operators cannot forge one.
+//! that operators have saved. A proposal counts with valid approvals of f+1 operators of one epoch, that of the
+//! kept state or a later one, so f operators cannot forge one.
 //! A later write that lifted a restriction is ignored, since an even later one may be lost.
 
 use std::cmp::Reverse;
@@ -15,7 +16,7 @@ use heronfield_protocol::reset::{
     EARLIER_STATE_TAG, ImposedRestriction, KeyPrefix, MAX_RESTRICTION_COUNT,
 };
 use heronfield_protocol::{
-    BankId, BlockRef, CarriedRestriction, Checkpoint, Command, Committee, Compact, Event,
+    BankId, BlockRef, CarriedRestriction, Checkpoint, Command, Committee, Compact, Epoch, Event,
     Operation, OperationId, Proposal, Record, ReplicaIndex, Request, RequestHeader, ResetPayload,
     Restriction, ResultCode, Route, SessionId, SigningKey, Timestamp, Write,
 };
@@ -109,6 +110,7 @@ pub type ReportedRestrictions = BTreeMap<CarriedRestriction, BTreeSet<ReplicaInd
 pub(crate) fn collect_restrictions(
     committee: &Committee,
     reports: &[Report],
+    kept_epoch: Epoch,
     kept_time: Timestamp,
     calendar_lag: Duration,
     is_kept: impl Fn(&BlockRef) -> bool,
@@ -175,16 +177,18 @@ pub(crate) fn collect_restrictions(
     merge_recorded_requests(&mut restrictions);
     let mut omitted = ReportedRestrictions::new();
     for (carried, public_keys) in approvers {
-        let operator_keys = committee
-            .get_members()
-            .iter()
-            .map(|member| member.operator_key);
-        let approval_count = operator_keys
-            .filter(|key| public_keys.contains(key))
-            .count();
-        if !committee.is_weak_quorum(approval_count) {
+        let has_approved = |committee: &Committee| {
+            let members = committee.get_members().iter();
+            let approvers = members.filter(|member| public_keys.contains(&member.operator_key));
+            committee.is_weak_quorum(approvers.count())
+        };
+        let mut committees = committee
+            .list_committees()
+            .take_while(|committee| committee.get_epoch() >= kept_epoch);
+        if !committees.any(has_approved) {
             let entry = restrictions.remove_entry(&carried);
-            omitted.extend(entry.filter(|_| approval_count > 0));
+            // Unknown keys may be those of an epoch whose proof is lost.
+            omitted.extend(entry.filter(|_| !public_keys.is_empty()));
         }
     }
     let rules = committee.get_rules_version().get_switches();

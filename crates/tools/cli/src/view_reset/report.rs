@@ -1,6 +1,7 @@
 //! `view-reset report`: what survives on a voter, an observer or a retired replica.
 //!
 //! No voter fetches state from the last two, so their report comes with a backup, which `approve` restores.
+//! If their state is damaged, it comes with a copy of their files, with which `approve` completes a split state.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -8,9 +9,9 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use heronfield_admin::view_reset::{Plan, Report, RestrictingWrite};
-use heronfield_admin::{OfflineError, ReplicaFiles, StateInventory};
+use heronfield_admin::{OfflineError, ReplicaFiles, StateInventory, copy_unverified_files};
 use heronfield_console::progress::start_spinner;
-use heronfield_files::{Access, create_file};
+use heronfield_files::{Access, create_file, create_private_directories};
 use heronfield_protocol::{Checkpoint, Timestamp};
 use heronfield_replica::{ReplicaConfig, open_data_directory};
 use heronfield_storage::{FileSystem, OsFileSystem};
@@ -75,9 +76,12 @@ pub(super) fn write_report(arguments: ReportArguments) -> Result<Value> {
     // Every plan keeps the loadable state, so only later segments can be dropped.
     let first_number = loadable.map_or(0, |_| inventory.get_open_segment_number());
     let mut writes = read_restricting_writes(&files, &arguments.archives, first_number)?;
-    let backup = (!is_voter && stored.is_some()).then(|| locate_source_backup(report_path, &files));
-    if let Some(backup) = &backup {
-        write_source_backup(&files, backup, config_path)?;
+    let backup = (!is_voter && files.get_state_path().exists())
+        .then(|| locate_source_backup(report_path, &files));
+    match &backup {
+        Some(backup) if stored.is_some() => write_source_backup(&files, backup, config_path)?,
+        Some(backup) => write_unverified_copy(&files, backup)?,
+        None => {}
     }
     let mut report = match voter {
         Some(locked) => locked.replica.create_report(stored, rand::random())?,
@@ -112,7 +116,7 @@ pub(super) fn write_report(arguments: ReportArguments) -> Result<Value> {
     Ok(fields)
 }
 
-fn locate_source_backup(report_path: &Path, files: &ReplicaFiles) -> ReplicaFiles {
+pub(super) fn locate_source_backup(report_path: &Path, files: &ReplicaFiles) -> ReplicaFiles {
     ReplicaFiles {
         directory: report_path.with_added_extension("state"),
         ..files.clone()
@@ -132,6 +136,19 @@ fn write_source_backup(
         }
         result => result.map(drop),
     }
+}
+
+fn write_unverified_copy(files: &ReplicaFiles, copy: &ReplicaFiles) -> Result<()> {
+    let _spinner = start_spinner("Copying the state");
+    let (file_system, path): (Arc<dyn FileSystem>, _) = (Arc::new(OsFileSystem), &copy.directory);
+    ensure!(!path.exists(), "{} exists", path.display());
+    create_private_directories(path)
+        .with_context(|| format!("cannot create {}", path.display()))?;
+    Ok(copy_unverified_files(
+        &file_system,
+        &files.get_state_path(),
+        &copy.get_state_path(),
+    )?)
 }
 
 /// Returns a backup of the state that `plan` keeps, if one is beside its report. `paths` are those of `reports`.

@@ -34,6 +34,17 @@ impl StatePart {
     }
 }
 
+/// Copies the intact files of `state` that `files` lack from `source`.
+pub fn copy_missing_files(
+    state: &SplitState,
+    source: &ReplicaFiles,
+    files: &ReplicaFiles,
+) -> Result<()> {
+    open_state(state, source)?
+        .supply_missing_files(&files.get_state_path())
+        .with_context(|| format!("cannot copy the state in {}", source.directory.display()))
+}
+
 /// Returns a state of which `parts` together have every file, in the state directory of `files`.
 pub fn find_complete_state(
     parts: &[&StatePart],

@@ -16,7 +16,7 @@ use serde_json::{Value, json};
 use crate::support::{CommandResult, Load, TestCluster, flip_bit, wait_until};
 
 const TRANSFER: &str = "transfer --config bank-1/bank.toml --from 1 --to 2";
-const FIRST_SEGMENT: &str = "segment-0000000000";
+pub const FIRST_SEGMENT: &str = "segment-0000000000";
 const SECOND_SEGMENT: &str = "segment-0000000001";
 
 fn list_names(template: &str, indexes: impl IntoIterator<Item = usize>) -> String {
@@ -442,16 +442,20 @@ fn build_survivors() -> (TestCluster, Load) {
 /// For each replica index and prefix, damages the files of its state whose names have that prefix.
 fn damage_files<const N: usize>(cluster: &TestCluster, prefixes: [(usize, &str); N]) {
     for (index, prefix) in prefixes {
-        let state_path = cluster.directory.get_data_directory(index).join("state");
-        let names = OsFileSystem.list_directory(&state_path).unwrap();
-        let is_selected = |name: &&String| name.starts_with(prefix) && !name.ends_with(".tmp");
-        for name in names.iter().filter(is_selected) {
-            // The replicas share the files of the opening state through hard links.
-            let (path, copy_path) = (state_path.join(name), state_path.join("copy"));
-            fs::copy(&path, &copy_path).unwrap();
-            flip_bit(&copy_path);
-            fs::rename(copy_path, path).unwrap();
-        }
+        damage_state_files(&cluster.directory.get_data_directory(index), prefix);
+    }
+}
+
+pub fn damage_state_files(data_directory: &std::path::Path, prefix: &str) {
+    let state_path = data_directory.join("state");
+    let names = OsFileSystem.list_directory(&state_path).unwrap();
+    let is_selected = |name: &&String| name.starts_with(prefix) && !name.ends_with(".tmp");
+    for name in names.iter().filter(is_selected) {
+        // The replicas share the files of the opening state through hard links.
+        let (path, copy_path) = (state_path.join(name), state_path.join("copy"));
+        fs::copy(&path, &copy_path).unwrap();
+        flip_bit(&copy_path);
+        fs::rename(copy_path, path).unwrap();
     }
 }
 

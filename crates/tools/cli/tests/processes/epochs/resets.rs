@@ -1,7 +1,8 @@
 //! View resets across epochs, and from the states of replicas that do not vote.
 
 use super::*;
-use crate::view_reset::{remove_data, run_step, write_reports};
+use crate::sdk_queries::send_transfers;
+use crate::view_reset::{FIRST_SEGMENT, damage_state_files, remove_data, run_step, write_reports};
 
 const ERASED_DIRECTORIES: [&str; 3] = ["replica-1", "old-2", "old-3"];
 
@@ -19,7 +20,17 @@ fn wait_until_stored(cluster: &mut TestCluster, directory: &str) {
 
 /// Returns four replicas and their backup `saved`, which has one transfer.
 fn start_saved_network() -> Network {
-    let mut network = start_small_network();
+    save_network(start_small_network())
+}
+
+/// Returns four replicas and their backup `saved`, which has a sealed segment.
+fn start_saved_network_with_sealed_segment() -> Network {
+    let network = start_small_network();
+    send_transfers(&network.cluster.connect_bank(1), 3, 5000);
+    save_network(network)
+}
+
+fn save_network(mut network: Network) -> Network {
     network.cluster.run_command(TRANSFER).expect_success();
     wait_until_stored(&mut network.cluster, "replica-0");
     let backup = "backup create saved --config replica-0/replica.toml";
@@ -54,9 +65,8 @@ fn reset_from_backup(cluster: &mut TestCluster, sources: &[&str]) -> Value {
     plan
 }
 
-#[test]
-fn keep_the_transfers_that_only_an_observer_holds() {
-    let mut network = start_saved_network();
+/// Leaves the stopped observer `standby` with one more transfer, and returns that.
+fn store_transfer_on_observer(network: &mut Network) -> Value {
     let variables = format!(
         "NEW=standby INDEX=100 ADDRESS={}",
         network.format_address(57)
@@ -68,6 +78,71 @@ fn keep_the_transfers_that_only_an_observer_holds() {
     wait_until_stored(cluster, "standby");
     observer.send_signal(rustix::process::Signal::TERM);
     observer.wait_for_exit().expect_success();
+    transfer
+}
+
+#[test]
+fn keep_the_transfers_of_an_observer_with_a_damaged_segment() {
+    let mut network = start_saved_network_with_sealed_segment();
+    store_transfer_on_observer(&mut network);
+    let cluster = &mut network.cluster;
+    damage_state_files(
+        &cluster.directory.get_root().join("standby/data"),
+        FIRST_SEGMENT,
+    );
+    let plan = reset_from_backup(cluster, &["standby"]);
+    assert_eq!(cluster.read_balance(2), "1000000002.00");
+    assert_eq!(plan["is_state_split"], true);
+}
+
+/// The voters have that segment, but files are not combined for a state of an earlier epoch.
+#[test]
+#[should_panic(expected = "which is newer than the plan's but damaged")]
+fn keep_the_transfers_of_a_retired_replica_with_a_damaged_segment() {
+    let mut network = start_saved_network_with_sealed_segment();
+    network.cluster.run_command(TRANSFER).expect_success();
+    wait_until_stored(&mut network.cluster, "replica-3");
+    replace_replica(&mut network, 1, 3, "0 1 2");
+    let cluster = &mut network.cluster;
+    damage_state_files(
+        &cluster.directory.get_root().join("old-3/data"),
+        FIRST_SEGMENT,
+    );
+    reset_from_backup(cluster, &["old-3"]);
+    assert_eq!(cluster.read_balance(2), "1000000002.00");
+}
+
+/// Only one of the three approvers is still an operator.
+#[test]
+fn keep_a_suspension_that_the_operators_of_an_earlier_epoch_approved() {
+    let mut network = start_saved_network();
+    let script =
+        "heronfield governance propose suspension.json set-suspended --bank-id 1 --suspended true
+        enact_proposal suspension";
+    let result = network.run_script(script, "1 2 3", "");
+    assert_eq!(result.exit_code, Some(0), "{result:#?}");
+    replace_replica(&mut network, 1, 3, "0 1 2");
+    replace_replica(&mut network, 2, 2, "0 1 3");
+    // The approvals that the retired operators have saved pass to their successors.
+    for index in [2, 3] {
+        network.rename_path(
+            &format!("old-{index}/restrictions"),
+            &format!("replica-{index}/restrictions"),
+        );
+    }
+    let plan = reset_from_backup(&mut network.cluster, &[]);
+    assert_eq!(plan["restrictions"][0]["type"], "suspend_bank", "{plan}");
+    network
+        .cluster
+        .run_command(TRANSFER)
+        .expect_failure("bank_suspended");
+}
+
+#[test]
+fn keep_the_transfers_that_only_an_observer_holds() {
+    let mut network = start_saved_network();
+    let transfer = store_transfer_on_observer(&mut network);
+    let cluster = &mut network.cluster;
     let plan = reset_from_backup(cluster, &["standby"]);
     assert_eq!(plan["checkpoint_holders"], serde_json::json!([100]));
     assert_eq!(plan["last_sequence"], transfer["sequence"]);

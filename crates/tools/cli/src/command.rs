@@ -183,8 +183,8 @@ pub enum Command {
     Archive(archive::ArchiveCommand),
     /// Recompute the certified state from a data directory or a backup, and sum each currency
     ///
-    /// Without --accounts-file, missing archive segments are only listed. Payment details without an intact copy are
-    /// counted in `missing_details_count`.
+    /// Without --accounts-file, missing archive segments are only listed. Missing or damaged payment details
+    /// fail the audit.
     #[command(
         after_help = "Example:\n  heronfield audit /mnt/backup --genesis genesis.json --archive /mnt/archive"
     )]

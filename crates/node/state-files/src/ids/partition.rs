@@ -135,6 +135,8 @@ pub struct Partition {
     /// Held while the file is written.
     write_lock: Mutex<()>,
     is_damaged: AtomicBool,
+    /// Whether a read error has been logged since the file was last written.
+    has_logged_error: AtomicBool,
 }
 
 impl fmt::Debug for Partition {
@@ -176,6 +178,7 @@ impl Partition {
             unwritten_contents: Some(contents.into()).into(),
             write_lock: Mutex::default(),
             is_damaged: false.into(),
+            has_logged_error: false.into(),
         })
     }
 
@@ -220,6 +223,7 @@ impl Partition {
             unwritten_contents: RwLock::default(),
             write_lock: Mutex::default(),
             is_damaged: false.into(),
+            has_logged_error: false.into(),
         })
     }
 
@@ -264,7 +268,13 @@ impl Partition {
             return Ok(Some(contents.slice(range)));
         }
         let result = self.directory.read_range(self.reference.get_file(), range);
-        match result.inspect_err(|error| tracing::warn!(%error, "cannot read the id index")) {
+        // Execution repeats the look-ups of a block for as long as it waits.
+        if let Err(error) = &result
+            && !self.has_logged_error.swap(true, Ordering::Relaxed)
+        {
+            tracing::warn!(%error, "cannot read the id index");
+        }
+        match result {
             Err(error) if error.is_transient() => {
                 Err(PartitionError::Unavailable(self.reference.name))
             }
@@ -326,6 +336,7 @@ impl Partition {
             .replace_file(self.reference.get_file(), contents)?;
         *self.unwritten_contents.write() = None;
         self.is_damaged.store(false, Ordering::Relaxed);
+        self.has_logged_error.store(false, Ordering::Relaxed);
         Ok(())
     }
 }

@@ -105,6 +105,8 @@ fn continue_wait(
         BlockError::File(BuildError::Damaged(file) | BuildError::Unavailable(file)) => Some(file),
         _ => None,
     };
+    // The reads of a block run in parallel, so each attempt may fail on another file.
+    let is_first_attempt = previous.is_none();
     let previous = previous.filter(|wait| wait.file == file);
     let started_at = previous.as_ref().map_or(now, |wait| wait.started_at);
     let waited = now - started_at;
@@ -128,7 +130,7 @@ fn continue_wait(
             return Ok(None);
         }
     }
-    if previous.is_none() {
+    if is_first_attempt {
         tracing::warn!(reason = %error, "execution waits");
     }
     Ok(Some(Wait {

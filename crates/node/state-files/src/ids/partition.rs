@@ -350,3 +350,42 @@ fn encode_entries(entries: &[Entry], output: &mut Vec<u8>) {
 pub(super) fn decode_entries(bytes: &[u8]) -> impl Iterator<Item = Entry> {
     bytes.as_chunks().0.iter().copied().map(Entry::from_bytes)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use heronfield_storage::OsFileSystem;
+
+    use super::*;
+
+    #[test]
+    fn log_one_read_error_until_the_file_is_repaired() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = Directory::new(Arc::new(OsFileSystem), root.path());
+        let (name, entry) = (
+            PartitionName { step: 0, level: 0 },
+            Entry::from_bytes([1; _]),
+        );
+        let partition = Partition::from_entries(&directory, name, &[entry]).unwrap();
+        let contents = partition.unwritten_contents.read().clone().unwrap();
+        let log_path = root.path().join("log");
+        let subscriber =
+            tracing_subscriber::fmt().with_writer(std::fs::File::create(&log_path).unwrap());
+        let _guard = tracing::subscriber::set_default(subscriber.finish());
+        for expected_count in 1..=2 {
+            partition.repair_file(&contents).unwrap();
+            directory
+                .remove_file(partition.reference.get_file())
+                .unwrap();
+            for _ in 0..3 {
+                assert!(partition.read_pages(0..1).is_err());
+            }
+            let log = std::fs::read_to_string(&log_path).unwrap();
+            assert_eq!(
+                log.matches("cannot read the id index").count(),
+                expected_count
+            );
+        }
+    }
+}

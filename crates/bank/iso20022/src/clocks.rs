@@ -1,12 +1,16 @@
 //! Compares the times in a message with both the bank's clock and the ledger's time.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use heronfield_client::{Client, ClientError, get_result_code};
 use heronfield_protocol::{Operation, ResultCode, Timestamp};
 
 use super::conditions::Condition;
+
+/// How long a start time that has passed by the bank's clock waits for the ledger's time.
+const START_TIMEOUT: Duration = Duration::from_secs(5);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The present by two clocks. A payment settles only if both permit it, and is rejected only if both have passed its deadline.
 #[derive(Clone, Copy, Debug)]
@@ -27,9 +31,30 @@ impl From<Timestamp> for ClockReadings {
     }
 }
 
-/// Returns readings that decide each of `conditions`. It asks the ledger only about times that have just passed: the
-/// replicas refuse every request of a bank whose clock is further ahead than the lifetime of a request.
+/// Returns readings that decide each of `conditions`. A bank may state its present time as a start time, so that waits for
+/// the ledger's time, for up to [`START_TIMEOUT`].
 pub(super) async fn read_clocks<'a>(
+    client: &Client,
+    conditions: impl Iterator<Item = &'a Condition> + Clone,
+) -> Result<ClockReadings, ClientError> {
+    let start_instant = Instant::now();
+    loop {
+        let now = compare_clocks(client, conditions.clone()).await?;
+        let mut starts = conditions
+            .clone()
+            .filter_map(|condition| condition.get_start(now.bank_time));
+        if start_instant.elapsed() >= START_TIMEOUT
+            || !starts.any(|(_, start)| now.confirmed_time < start && start <= now.bank_time)
+        {
+            return Ok(now);
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Asks the ledger only about times that have just passed: the replicas refuse every request of a bank whose clock is
+/// further ahead than the lifetime of a request.
+async fn compare_clocks<'a>(
     client: &Client,
     conditions: impl Iterator<Item = &'a Condition>,
 ) -> Result<ClockReadings, ClientError> {
@@ -79,6 +104,18 @@ mod tests {
 
     use super::*;
     use crate::decision::check_conditions;
+
+    #[tokio::test]
+    async fn start_a_payment_at_the_present_time_of_a_clock_that_is_slightly_ahead() {
+        let cluster = MockCluster::start_replicas([Behavior::LagsBy(Duration::from_secs(1)); 7]);
+        let client = Client::connect_bank(&cluster.config).unwrap();
+        let conditions = [Condition::NotBefore("BizPrcgDt", Timestamp::read_clock())];
+        let readings = read_clocks(&client, conditions.iter()).await.unwrap();
+        assert!(
+            check_conditions(&conditions, readings).is_ok(),
+            "readings={readings:?}"
+        );
+    }
 
     #[tokio::test]
     async fn start_and_reject_no_payment_ahead_of_the_time_of_the_ledger() {

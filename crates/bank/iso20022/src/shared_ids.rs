@@ -14,14 +14,16 @@ mod used_ids;
 use heronfield_client::{CallResult, Client, ClientError};
 use heronfield_formats::identity::convert_to_id;
 use heronfield_protocol::{
-    Digest, Operation, OperationId, ResultCode, RulesVersion, StoredWrite, Timestamp, WriteKind,
+    Digest, Operation, OperationId, ResultCode, RulesVersion, StoredWrite, TermsDigest, Timestamp,
+    WriteKind,
 };
 use heronfield_submission::execution::{
     Marker, WriteStatus, get_result_code, get_stored_write, write_markers,
 };
 
 use self::aliases::{
-    build_own_name_marker, derive_naming_id, is_own_agent, may_be_renamed, refuse_renamed_payment,
+    build_branch_marker, build_own_name_marker, derive_naming_id, is_own_agent, may_be_renamed,
+    refuse_renamed_payment,
 };
 pub(super) use self::used_ids::find_used_agent_ids;
 use super::decision::refuse_payment;
@@ -168,8 +170,8 @@ pub(super) async fn prepare_agent_attempts<'a>(
 ) -> (Vec<usize>, Vec<Attempt<'a>>) {
     let (mut indexes, mut attempts) = (Vec::new(), Vec::new());
     let (mut marked_indexes, mut markers) = (Vec::new(), Vec::<Marker>::new());
-    // The index of the attempt and of the marker of each of the bank's own payments.
-    let mut own_names = Vec::new();
+    // The index of the attempt and of the marker that conflicts if its payment was sent under another name.
+    let mut name_markers = Vec::new();
     for (index, (transaction, answer)) in transactions.iter().zip(&*answers).enumerate() {
         let agent_id = find_agent_id(transaction, answer);
         // A payment with an unknown agent may get an agent id when it is resent under another name.
@@ -181,7 +183,11 @@ pub(super) async fn prepare_agent_attempts<'a>(
         }
         if transaction.get_payment().is_some() {
             let message_ids = [None, transaction.get_message_id()];
-            markers.extend(message_ids.map(|id| (derive_sharing_id(transaction.id, id), None)));
+            // The digest tells these markers from those of release 0.4, which left none for a name.
+            let digest = Some(TermsDigest::hash_fields(&[]));
+            markers.extend(
+                message_ids.map(|id| (derive_sharing_id(transaction.id, id), digest.clone())),
+            );
         }
         marked_indexes.push(index);
         let Some(id) = agent_id else {
@@ -199,9 +205,15 @@ pub(super) async fn prepare_agent_attempts<'a>(
                 .is_some_and(|write| may_be_renamed(payment, write, directory))
             {
                 attempt.withhold_payment(refuse_renamed_payment());
-            } else if is_own_agent(key, payment, directory) {
-                own_names.push((attempts.len(), markers.len()));
-                markers.extend(key.map(|key| build_own_name_marker(transaction.id, key)));
+            } else if let Some(key) = key {
+                let own_name = is_own_agent(Some(key), payment, directory)
+                    .then(|| build_own_name_marker(transaction.id, key));
+                let branch = (derive_branch_id(transaction.id, key) == Some(id))
+                    .then(|| build_branch_marker(transaction.id, key, payment));
+                for marker in own_name.into_iter().chain(branch) {
+                    name_markers.push((attempts.len(), markers.len()));
+                    markers.push(marker);
+                }
             }
         }
         indexes.push(index);
@@ -214,7 +226,7 @@ pub(super) async fn prepare_agent_attempts<'a>(
         }
         return Default::default();
     }
-    for (attempt_index, marker_index) in own_names {
+    for (attempt_index, marker_index) in name_markers {
         if get_result_code(&marker_answers[marker_index]) == Some(ResultCode::IdConflict) {
             attempts[attempt_index].withhold_payment(refuse_renamed_payment());
         }

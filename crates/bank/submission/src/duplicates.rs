@@ -22,7 +22,7 @@ pub const TIME_UNITS_US: [u64; 3] = [1, 1_000_000, MINUTE_US];
 /// The microseconds in a minute.
 pub const MINUTE_US: u64 = 60_000_000;
 /// A spreadsheet rounds an integer with more digits.
-const MAX_EXACT_DIGIT_COUNT: usize = 15;
+pub const MAX_EXACT_DIGIT_COUNT: usize = 15;
 /// How often the history is read if its oldest records expire during the read.
 const MAX_READ_COUNT: usize = 3;
 const TOO_OLD: QueryError = QueryError::Refused(ResultCode::TooOld);
@@ -91,12 +91,12 @@ pub fn hash_digit_mask(text: &str) -> Fingerprint {
     digest.0.as_chunks().0[0]
 }
 
-/// Builds the digest of a CSV row from the [digit mask](hash_digit_mask) and the form of its id.
-pub fn build_row_digest(fingerprints: [Fingerprint; 2]) -> TermsDigest {
+/// Builds the digest of a CSV row from the [digit mask](hash_digit_mask), the form and the letters of its id.
+pub fn build_row_digest(fingerprints: [Fingerprint; 3]) -> TermsDigest {
     let fingerprints = fingerprints
         .to_vec()
         .try_into()
-        .expect("two fingerprints fit");
+        .expect("three fingerprints fit");
     ROW_DIGEST.clone().with_fingerprints(fingerprints)
 }
 

@@ -26,6 +26,19 @@ pub struct NewNotice<'a> {
     pub message_id: Option<&'a [u8]>,
 }
 
+impl NewNotice<'_> {
+    fn build_notice(&self, original: &Payment) -> Notice {
+        Notice {
+            kind: self.kind,
+            original: original.get_ref(),
+            credit_bank_id: original
+                .credit_bank_id
+                .unwrap_or(original.key.debit_bank_id),
+            reason: self.reason,
+        }
+    }
+}
+
 /// A notice that is in the feeds of both banks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct NoticeOutcome {
@@ -94,6 +107,36 @@ impl Client {
         client.send_found_notice(&original, notice).await
     }
 
+    /// Returns the outcome and the details of the notice that has the kind and the reason of `notice`, but no `message_id`.
+    /// Release 0.4 has stored that identifier only among the details.
+    pub async fn find_unidentified_notice(
+        &self,
+        original: &Payment,
+        notice: NewNotice<'_>,
+    ) -> Result<Option<(NoticeOutcome, Vec<u8>)>, PaymentError> {
+        let client = self.with_shared_timeout();
+        let id = notice.build_notice(original).derive_id();
+        let lookup = client.build_lookup(id, Some(Timestamp(u64::MAX)));
+        let Detail::StoredWrite(write) = client.execute_operation(lookup).await?.detail else {
+            return Ok(None);
+        };
+        let index = write.record_index;
+        let page = client
+            .build_reader()
+            .read_page(index..index.saturating_add(1))
+            .await?;
+        // A rejected write is in no feed.
+        let Some((_, record)) = page.entries.iterate_records().next() else {
+            return Ok(None);
+        };
+        let details = client.read_details(&[(index, &record)]).await.remove(0)?;
+        let outcome = NoticeOutcome {
+            sequence: write.sequence,
+            repeat_of: Some(write.created_at),
+        };
+        Ok(details.map(|details| (outcome, details)))
+    }
+
     /// Like [`Self::send_notice`], if the payment has been looked up as `original`.
     pub async fn send_found_notice(
         &self,
@@ -102,14 +145,7 @@ impl Client {
     ) -> Result<NoticeOutcome, PaymentError> {
         let client = self.with_shared_timeout();
         require_returnable(original)?;
-        let notice = Notice {
-            kind: new_notice.kind,
-            original: original.get_ref(),
-            credit_bank_id: original
-                .credit_bank_id
-                .unwrap_or(original.key.debit_bank_id),
-            reason: new_notice.reason,
-        };
+        let notice = new_notice.build_notice(original);
         let [sender_id, receiver_id] = notice.get_sender_and_receiver();
         if sender_id != client.get_bank_id() {
             return Err(PaymentError::WrongParty(match notice.kind {

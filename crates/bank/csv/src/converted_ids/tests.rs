@@ -1,4 +1,7 @@
+use std::collections::HashSet;
+
 use heronfield_formats::table::TableOptions;
+use heronfield_protocol::{Reference, TermsDigest};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -36,6 +39,7 @@ fn count_duplicates(paid_rows: &[TransferRow], new_rows: &[TransferRow], hash_id
             row.id,
             hash_id(&row.source_id).as_ref(),
             row.get_movement(),
+            row.reference.as_str(),
             1,
         );
     }
@@ -65,6 +69,10 @@ fn find_a_conversion_in_either_direction() {
         ("1001", "1,001"),
         ("2027-01", "Jan-27"),
         ("1-3", "01.03.2027"),
+        ("2027-01-05", "5-Jan-27"),
+        ("01.03.2027", "46447"),
+        ("2027-0017", "20270017"),
+        ("0001234567890123456", "1234567890123456"),
     ] {
         for hash_id in [CURRENT_RELEASE, RELEASE_0_4] {
             assert!(
@@ -76,6 +84,18 @@ fn find_a_conversion_in_either_direction() {
             is_duplicate(copy, original, CURRENT_RELEASE),
             "original={original} copy={copy}"
         );
+    }
+    for (original, copy) in [
+        ("3234567890123456789", "3234567890123450000"),
+        ("3234567890123456", "3234567890123450"),
+        ("Feb-27", "46419"),
+    ] {
+        for hash_id in [CURRENT_RELEASE, RELEASE_0_4] {
+            assert!(
+                is_duplicate(original, copy, hash_id),
+                "original={original} copy={copy}"
+            );
+        }
     }
     assert!(is_duplicate("Lodz-1", "Łódź-1", FORMAT_3_RELEASE));
     assert!(is_duplicate("2027-01", "Jan-27", FORMAT_3_RELEASE));
@@ -96,6 +116,12 @@ fn pass_equal_amounts_under_other_ids() {
         ("Müller-17", "acme-18"),
         ("099", "100"),
         ("2027-01", "2027-02"),
+        ("Miete-2027-01-Müller", "Miete-2027-01-Schmidt"),
+        ("Gehalt-Jäger", "Miete-Schulz"),
+        ("2028-0017", "rent-55"),
+        ("2027/99", "2027/100"),
+        ("Rent-1", "Fee-1"),
+        ("3234567890123449", "3234567890123450"),
     ] {
         assert!(
             !is_duplicate(first, second, CURRENT_RELEASE),
@@ -104,6 +130,44 @@ fn pass_equal_amounts_under_other_ids() {
     }
     assert!(!is_duplicate("rent-1", "rent-2", FORMAT_3_RELEASE));
     assert!(!is_duplicate("2027-01", "2027-02", FORMAT_3_RELEASE));
+}
+
+#[test]
+fn pass_other_payments_after_release_0_4() {
+    for (first, second) in [
+        ("2027-0017", "2027-0018"),
+        ("invoice-99", "invoice-100"),
+        ("999", "1000"),
+    ] {
+        assert!(
+            !is_duplicate(first, second, RELEASE_0_4),
+            "first={first} second={second}"
+        );
+    }
+    for (first, second, expected_count) in [
+        ("Rent", "Salary", 0),
+        ("Rent", "RENT", 1),
+        ("Müller", "Mueller", 1),
+        ("Mueller", "", 1),
+    ] {
+        let [paid_rows, new_rows] =
+            [("alice-01", first), ("bob-77", second)].map(|(id, reference)| {
+                let mut rows = read_rows([(id.into(), 2, 100)]);
+                rows[0].reference = Reference::new(reference).unwrap();
+                rows
+            });
+        assert_eq!(
+            count_duplicates(&paid_rows, &new_rows, RELEASE_0_4),
+            expected_count,
+            "first={first} second={second}"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "is_duplicate")]
+fn pass_an_id_of_another_series_without_a_reference_after_release_0_4() {
+    assert!(!is_duplicate("rent-alice-01", "salary-bob-77", RELEASE_0_4));
 }
 
 /// A week of 1,000 rows a day to 50 accounts, half of them with one of 20 round amounts. Prints how many rows of the last day
@@ -146,7 +210,7 @@ fn withhold_few_recurring_payments() {
         (
             "year and unpadded counter",
             |number, _| format!("2027/{number}"),
-            188,
+            0,
         ),
     ];
     for (name, format_id, max_count) in schemes {

@@ -8,6 +8,7 @@ use heronfield_client::{Client, ClientError};
 use heronfield_protocol::{NoticeKind, Outcome, Payment, PaymentState};
 use heronfield_submission::execution::WriteStatus;
 
+use super::repeats::{find_repeated_notice, find_repeated_return};
 use super::resolution::{Failure, resolve_actions};
 use super::{Action, ActionKind};
 use crate::TransactionStatus;
@@ -211,7 +212,10 @@ async fn send_action(
             details,
             message_id,
         };
-        let outcome = client.send_found_notice(payment, notice).await?;
+        let outcome = match find_repeated_notice(client, action, payment, notice).await? {
+            Some(outcome) => outcome,
+            None => client.send_found_notice(payment, notice).await?,
+        };
         Ok::<_, PaymentError>(TransactionStatus {
             acknowledgement: Some(Acknowledgement::Delivered),
             ..TransactionStatus::from_answer(&Ok(outcome.into()))
@@ -239,9 +243,17 @@ async fn send_action(
                 amount: Some(amount),
                 details,
             };
-            let outcome = client
+            let outcome = match client
                 .return_found_payment(payment, options, message_id)
-                .await?;
+                .await
+            {
+                Err(error) if error == PaymentError::AlreadyReturned(amount) => {
+                    find_repeated_return(client, action, payment)
+                        .await?
+                        .ok_or(error)?
+                }
+                result => result?,
+            };
             TransactionStatus {
                 repeat_of: outcome.is_repeat.then_some(outcome.payment.timestamp),
                 ..settled

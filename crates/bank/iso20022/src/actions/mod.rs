@@ -3,6 +3,7 @@
 
 mod execution;
 mod reading;
+mod repeats;
 mod resolution;
 mod schema;
 #[cfg(test)]
@@ -33,6 +34,16 @@ pub enum ActionKind {
 }
 
 impl ActionKind {
+    /// Returns the name of the element with the transaction's own identifier.
+    fn get_id_element(self) -> &'static str {
+        match self {
+            Self::Accept | Self::Reject => "StsId",
+            Self::Return(..) => "RtrId",
+            Self::Recall => "CxlId",
+            Self::RefuseRecall => "CxlStsId",
+        }
+    }
+
     /// Returns the snake-case name.
     pub fn as_str(self) -> &'static str {
         match self {

@@ -249,12 +249,7 @@ impl MessageContext<'_> {
     /// A return is identified by its `RtrId`. Any other transaction is a repeat only with the same content too, and
     /// without an id of its own only in the same message.
     fn derive_message_id(&self, fields: Fields, kind: ActionKind) -> Result<Digest, IsoError> {
-        let name = match kind {
-            ActionKind::Accept | ActionKind::Reject => "StsId",
-            ActionKind::Return(..) => "RtrId",
-            ActionKind::Recall => "CxlId",
-            ActionKind::RefuseRecall => "CxlStsId",
-        };
+        let name = kind.get_id_element();
         let own_id = fields
             .find_text(name)?
             .filter(|text| !is_not_provided(text));

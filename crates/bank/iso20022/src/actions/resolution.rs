@@ -12,6 +12,7 @@ use super::{Action, ActionKind};
 use crate::TransactionStatus;
 use crate::decision::refuse_payment;
 use crate::directory::BankDirectory;
+use crate::fingerprints::COMPOSITE_ELEMENTS;
 use crate::incoming::find_member;
 use crate::resolver::{Candidate, Naming, Requirement, Resolution, read_missing_evidence};
 use crate::reused_ids::read_markers;
@@ -233,6 +234,18 @@ impl<'a> Search<'a> {
             Resolution::None(None) => return Err(PaymentError::UnknownPayment(self.keys[0]).into()),
             Resolution::None(Some("IntrBkSttlmAmt")) => {
                 return Err(describe_amount(&self.payments[0]));
+            }
+            Resolution::None(Some(name))
+                if COMPOSITE_ELEMENTS.contains(&name)
+                    && self
+                        .candidates
+                        .iter()
+                        .any(Candidate::has_unreadable_details) =>
+            {
+                let reason = format!(
+                    "the payment's details are unreadable here, so {name} must be a whole copy, or absent"
+                );
+                return Err(Failure::refuse_action("NARR", &reason));
             }
             Resolution::None(Some(name)) => {
                 let reason = format!(

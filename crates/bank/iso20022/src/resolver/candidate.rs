@@ -61,6 +61,12 @@ impl Candidate {
         Self::new(payment.key, write, payment.credit_bank_id)
     }
 
+    pub(crate) fn has_unreadable_details(&self) -> bool {
+        self.content
+            .as_ref()
+            .is_some_and(|content| content.has_unreadable_details)
+    }
+
     pub(crate) fn new(key: PaymentKey, write: StoredWrite, credit_bank_id: Option<BankId>) -> Self {
         Self {
             key,

@@ -312,6 +312,15 @@ impl<'a> Naming<'a> {
                 Comparison::Confirmed
             }
             ElementKind::InstructedAmount if !stored.is_empty() => Comparison::Contradicted(name),
+            ElementKind::Other
+                if name == "ClrSysRef"
+                    && candidate
+                        .content
+                        .as_ref()
+                        .is_some_and(|content| content.has_clearing_reference) =>
+            {
+                Comparison::Contradicted(name)
+            }
             ElementKind::InstructedAmount | ElementKind::Other => Comparison::Unverifiable(name),
         }
     }
@@ -371,6 +380,8 @@ impl<'a> Naming<'a> {
                     }
                 }
             }
+            // Under a text id, the element may be all that tells two payments apart.
+            _ if candidate.has_unreadable_details() && self.has_uuid() => true,
             _ => stored.is_empty() || self.is_settling_agent(name, candidate),
         };
         match may_be_true {

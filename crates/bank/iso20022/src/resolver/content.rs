@@ -5,16 +5,20 @@ use std::collections::BTreeSet;
 use heronfield_formats::time::{CivilTime, parse_civil_time};
 use heronfield_protocol::operation::Fingerprint;
 
-use crate::RecordedPayment;
 use crate::fingerprints::{COMPOSITE_ELEMENTS, Leaf, hash_leaf, hash_message_id, hash_text};
 use crate::inbox::credit_transfer::add_reference;
 use crate::inbox::identifiers::Identifiers;
+use crate::{RecordedPayment, is_not_provided};
 
 #[derive(Debug, Default)]
 pub(super) struct Content {
     /// Whether the details were read. Otherwise the other fields have only what the ledger's record gives.
     pub(super) has_details: bool,
+    /// Whether the payment has details that are expired, lost, or encrypted to a secret that this client lacks.
+    pub(super) has_unreadable_details: bool,
     pub(super) has_end_to_end_id: bool,
+    /// Whether the sender has stated a `ClrSysRef`.
+    pub(super) has_clearing_reference: bool,
     /// The sender's identifiers, and those that the credited bank has received.
     pub(super) identifiers: Vec<Fingerprint>,
     /// `CreDtTm` as it was delivered. Without a network's time zone, two banks may read it differently.
@@ -33,6 +37,10 @@ impl Content {
         add_reference(&mut delivered, recorded.payment.transfer.reference.as_str());
         let mut content = Self {
             has_details: details.is_some(),
+            has_unreadable_details: matches!(recorded.details, Some(Err(_))),
+            has_clearing_reference: stated
+                .find_text("PmtId/ClrSysRef")
+                .is_some_and(|text| !is_not_provided(text)),
             has_end_to_end_id: stated.find_text("PmtId/EndToEndId").is_some(),
             created_at: details.and_then(|details| {
                 parse_civil_time(details.header.find_text("CreDtTm")?, None).ok()

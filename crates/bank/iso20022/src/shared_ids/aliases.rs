@@ -29,6 +29,20 @@ pub(super) fn build_own_name_marker(id: OperationId, name: AgentKey) -> Marker {
     )
 }
 
+/// Builds the marker which says whether `agent` had a branch code when `payment` got a branch id for `id`. It conflicts
+/// with the marker of an equal payment whose BIC has lost or gained that code.
+pub(super) fn build_branch_marker(id: OperationId, agent: AgentKey, payment: &Payment) -> Marker {
+    let end_to_end_id = payment.get_plain_reference();
+    let fields = (id.0, agent.hash, payment.amount.0, end_to_end_id.as_str());
+    (
+        convert_to_id(Digest::compute_encoded(
+            "heronfield/branch-code-id",
+            &fields,
+        )),
+        Some(TermsDigest::hash_fields(&[&agent.has_branch().to_string()])),
+    )
+}
+
 /// Returns whether `agent` is the bank that submits `payment`, by the present directory. A BIC without a branch code
 /// includes its branches.
 pub(super) fn is_own_agent(

@@ -2,6 +2,7 @@
 
 use heronfield_client::{Client, ClientError};
 use heronfield_protocol::ResultCode;
+use heronfield_submission::execution::get_stored_write;
 
 use super::aliases::{
     build_own_name_marker, derive_naming_id, is_own_agent, refuse_renamed_payment,
@@ -59,11 +60,12 @@ pub(crate) async fn find_used_agent_ids<'a>(
             id,
             derive_naming_id(id, !key.is_bic),
             build_own_name_marker(id, key).0,
+            derive_sharing_id(id, None),
         ]
         .map(build_lookup)
     }));
     let answers = client.execute_in_order(&lookups, |_| {}).await;
-    for ((index, transaction, key, used_id), [plain, naming, own_name]) in
+    for ((index, transaction, key, used_id), [plain, naming, own_name, sharing]) in
         shared.into_iter().zip(answers.as_chunks().0)
     {
         let mut attempt = Attempt::new(transaction);
@@ -79,6 +81,13 @@ pub(crate) async fn find_used_agent_ids<'a>(
             }
             attempt.id = used_id;
         } else if !is_used(plain)? && (is_used(naming)? || is_own_payment && is_used(own_name)?) {
+            attempt.withhold_payment(refuse_renamed_payment());
+        } else if is_own_payment
+            && key.is_bic
+            && get_stored_write(sharing).is_some_and(|marker| marker.terms_digest.is_none())
+            && (!is_used(plain)? || find_agent_id(transaction, plain).is_some())
+        {
+            // Release 0.4 has paid under some agent id, which may be that of the bank's earlier BIC.
             attempt.withhold_payment(refuse_renamed_payment());
         } else {
             continue;

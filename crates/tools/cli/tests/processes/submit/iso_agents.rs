@@ -63,7 +63,7 @@ fn submit_document(cluster: &TestCluster, bank_id: u32, text: &str) -> String {
 }
 
 /// Like [`submit_document`], with the `bank.toml` in `key_directory`.
-fn submit_with_key(cluster: &TestCluster, key_directory: &str, text: &str) -> String {
+pub(super) fn submit_with_key(cluster: &TestCluster, key_directory: &str, text: &str) -> String {
     write_file(cluster, "message.xml", text);
     let result = cluster.run_command(&format!(
         "submit message.xml --config {key_directory}/bank.toml"
@@ -459,4 +459,60 @@ fn settle_equal_ids_of_agents_that_differ_only_in_the_branch_code() {
         "PDNG AM05"
     );
     assert_eq!(cluster.read_balance(2), format_balance(400));
+}
+
+#[test]
+fn pay_a_second_branch_once_with_and_without_its_branch_code() {
+    let cluster = TestCluster::start_cluster("");
+    for (id, first, second) in [
+        ("T-1", "AAAADEF1S02", "AAAADEF1"),
+        ("T-2", "AAAADEF1", "AAAADEF1S02"),
+    ] {
+        for (agent, amount, expected) in [
+            ("AAAADEF1M01", "1.00", "ACSC"),
+            (first, "2.00", "ACSC"),
+            (second, "2.00", "PDNG AM05"),
+            (first, "2.00", "ACSC"),
+            (second, "4.00", "ACSC"),
+        ] {
+            let text = format_sponsored_payment(agent, amount).replace("TILL01", id);
+            let status = submit_document(&cluster, 1, &text);
+            assert!(
+                status.starts_with(expected),
+                "id={id} agent={agent} amount={amount} status={status}"
+            );
+        }
+    }
+    assert_eq!(cluster.read_balance(2), format_balance(1400));
+}
+
+#[test]
+fn withhold_an_own_payment_under_an_id_that_release_0_4_has_shared() {
+    let cluster = TestCluster::start_cluster("--rules-version 4");
+    enact_action(
+        &cluster,
+        "bic",
+        "set-directory-entry --bank-id 1 --bic NEWBDEFF --settlement-account 1",
+    );
+    let first = format_sponsored_payment("AAAADEFF", "1.00");
+    cluster.expect_status_report(&first, 0, &["ACSC"]);
+    // That release left only this marker when it paid under the agent id of the bank's earlier BIC.
+    let document = read_document(first.as_bytes(), &BusinessTimeZone::UTC).unwrap();
+    let transaction = &document.transactions[0];
+    let fields = (transaction.id.0, None::<&str>);
+    let id = convert_to_id(Digest::compute_encoded("heronfield/sharing-id", &fields));
+    let marker = Operation::build_write(id, transaction.created_at, Command::Marker);
+    block_on(cluster.connect_bank(1).execute_operation(marker)).unwrap();
+    for (agent, expected) in [
+        ("NEWBDEFF", "PDNG AM05"),
+        ("CCCCDEFF", "ACSC"),
+        ("NEWBDEFF", "PDNG AM05"),
+    ] {
+        let status = submit_document(&cluster, 1, &format_sponsored_payment(agent, "2.00"));
+        assert!(
+            status.starts_with(expected),
+            "agent={agent} status={status}"
+        );
+    }
+    assert_eq!(cluster.read_balance(2), format_balance(300));
 }

@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
+use heronfield_client::payments::ReturnOptions;
 use heronfield_formats::time::format_time;
-use heronfield_protocol::{ReceivingMode, Timestamp};
+use heronfield_protocol::{Amount, BankId, PaymentKey, ReasonCode, ReceivingMode, Timestamp};
 use pollster::block_on;
 
 use super::format_balance;
-use super::iso_agents::{format_agent, format_sponsored_payment};
+use super::iso_agents::{format_agent, format_sponsored_payment, submit_with_key};
 use super::iso_payments::{list_inbox_values, submit_document};
+use crate::gateway::roles::add_key;
 use crate::membership::enact_action;
 use crate::support::{IsoPayment, TestCluster, wait_until};
 
@@ -331,4 +333,136 @@ fn report_the_cause_of_each_expiry() {
         ["AB05 TM01 DS02", "AB05 DS02"].contains(&&*reasons),
         "reasons={reasons}"
     );
+}
+
+/// Settles a payment with [`UETR`], after `edit_text` has changed its message. Returns its key and its `OrgnlUETR`.
+fn settle_payment(
+    cluster: &TestCluster,
+    edit_text: impl Fn(String) -> String,
+) -> (PaymentKey, String) {
+    let payment = IsoPayment {
+        identifier: ("UETR", UETR),
+        ..IsoPayment::FIRST
+    };
+    assert_eq!(
+        submit_document(cluster, 1, &edit_text(payment.format_payment())),
+        "0 ACSC"
+    );
+    let key = PaymentKey {
+        debit_bank_id: BankId(1),
+        id: UETR.parse().unwrap(),
+    };
+    (key, format!("<OrgnlUETR>{UETR}</OrgnlUETR>"))
+}
+
+#[test]
+fn contradict_no_party_whose_details_are_unreadable() {
+    let cluster = TestCluster::start_cluster("");
+    add_key(&cluster, "payer", "--roles pay");
+    let extend_debtor = |text: String| {
+        text.replace(
+            "</Dbtr>",
+            "<Id><OrgId><LEI>529900T8BM49AURSDO55</LEI></OrgId></Id></Dbtr>",
+        )
+    };
+    let (_, uetr) = settle_payment(&cluster, extend_debtor);
+    let text = extend_debtor(IsoPayment::FIRST.format_payment());
+    assert_eq!(submit_document(&cluster, 1, &text), "0 ACSC");
+    let terms = format_terms("<Dbtr><Pty><Nm>Customer</Nm></Pty></Dbtr>");
+    // Only the parties may tell two payments with one text id apart.
+    for (original, expected) in [(&*uetr, "RCVD"), (TRANSACTION_ID, "PDNG NARR")] {
+        let status = submit_with_key(
+            &cluster,
+            "payer",
+            &format_recall(&format!("{original}{terms}")),
+        );
+        assert!(
+            status.starts_with(expected),
+            "original={original} status={status}"
+        );
+    }
+}
+
+#[test]
+fn return_no_payment_with_another_clearing_reference() {
+    let cluster = TestCluster::start_cluster("");
+    let (_, original) = settle_payment(&cluster, |text| {
+        text.replace("</PmtId>", "<ClrSysRef>REF-A</ClrSysRef></PmtId>")
+    });
+    for (reference, expected) in [("REF-B", "1 PDNG AG09"), ("REF-A", "0 ACSC")] {
+        let text = format_return(&format!(
+            "{original}<OrgnlClrSysRef>{reference}</OrgnlClrSysRef>"
+        ));
+        assert_eq!(submit_document(&cluster, 2, &text), expected);
+    }
+}
+
+/// Encodes the details of a `TxInf` with the children `leaves`, under an empty header. Each name is a literal.
+fn encode_details(leaves: [(&str, &str); 2]) -> Vec<u8> {
+    let encode_text = |text: &str| [&[2 * text.len() as u8 + 1], text.as_bytes()].concat();
+    let encode_leaf = |(name, text)| [vec![2], encode_text(name), encode_text(text)].concat();
+    let prefix = [("MsgNmId", ""), ("GrpHdr", "")].map(encode_leaf).concat();
+    let children = leaves.map(encode_leaf).concat();
+    [
+        vec![1],
+        prefix,
+        vec![3],
+        encode_text("TxInf"),
+        children,
+        vec![0],
+    ]
+    .concat()
+}
+
+#[test]
+fn repeat_no_recall_or_return_of_release_0_4() {
+    let cluster = TestCluster::start_cluster("--rules-version 4");
+    let (key, original) = settle_payment(&cluster, |text| text);
+    let reason = ReasonCode::NOT_SPECIFIED;
+    // That release passed no identifier of the message to the SDK.
+    let details = encode_details([("CxlId", "C-1"), ("OrgnlUETR", UETR)]);
+    block_on(
+        cluster
+            .connect_bank(1)
+            .recall_payment(key, reason, Some(&details)),
+    )
+    .unwrap();
+    for id in ["C-1", "C-2"] {
+        let text = format_recall(&format!("<CxlId>{id}</CxlId>{original}"));
+        assert_eq!(submit_document(&cluster, 1, &text), "0 RCVD");
+    }
+    assert_eq!(
+        list_inbox_values(&cluster, 2, "camt.056", &["CxlId"]),
+        ["C-1", "C-2"]
+    );
+
+    let details = encode_details([("RtrId", "R-1"), ("OrgnlUETR", UETR)]);
+    let options = ReturnOptions {
+        reason,
+        amount: Some(Amount(100)),
+        details: Some(&details),
+    };
+    block_on(cluster.connect_bank(2).return_payment(key, options)).unwrap();
+    for (id, expected) in [("R-1", "0 ACSC"), ("R-2", "1 PDNG ARDT")] {
+        let text = format_return(&format!("<RtrId>{id}</RtrId>{original}"));
+        assert_eq!(submit_document(&cluster, 2, &text), expected);
+    }
+}
+
+#[test]
+#[should_panic(expected = "recall_count=2")]
+fn deliver_a_recall_once_if_release_0_4_resends_it() {
+    let cluster = TestCluster::start_cluster("--rules-version 4");
+    let (key, original) = settle_payment(&cluster, |text| text);
+    let text = format_recall(&format!("<CxlId>C-1</CxlId>{original}"));
+    assert_eq!(submit_document(&cluster, 1, &text), "0 RCVD");
+    let details = encode_details([("CxlId", "C-1"), ("OrgnlUETR", UETR)]);
+    block_on(cluster.connect_bank(1).recall_payment(
+        key,
+        ReasonCode::NOT_SPECIFIED,
+        Some(&details),
+    ))
+    .unwrap();
+    let recall_count = list_inbox_values(&cluster, 2, "camt.056", &["CxlId"]).len();
+    assert!(recall_count == 1, "recall_count={recall_count}");
 }

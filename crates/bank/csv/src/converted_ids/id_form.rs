@@ -1,0 +1,168 @@
+//! What a conversion preserves of a text id. The ledger stores it, so its encoding is part of the format.
+
+use heronfield_formats::table::is_digits;
+use heronfield_protocol::operation::Fingerprint;
+use heronfield_protocol::{Digest, TermsDigest};
+use heronfield_submission::duplicates::{MAX_EXACT_DIGIT_COUNT, build_row_digest, hash_digit_mask};
+
+/// The digits of a date with a four-digit year.
+const MAX_DATE_DIGIT_COUNT: usize = 8;
+/// The numbers by which a spreadsheet stores the days from 2000 to 2099.
+const SERIAL_DAYS: std::ops::RangeInclusive<u32> = 36_526..=73_050;
+/// The same days as `YYYYMMDD`.
+const COMPACT_DAYS: std::ops::RangeInclusive<u32> = 20_000_101..=20_991_231;
+
+/// The hash of the digits of an id, without leading zeros. Of a long integer, only the exact ones count.
+type DigitHash = [u8; 3];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum IdForm {
+    /// ASCII text with a letter, or an integer without leading zeros.
+    Plain(DigitHash),
+    /// Text outside ASCII, another number, or a number beside what may be a month. A conversion preserves its digits.
+    Convertible(DigitHash),
+    /// Possibly a date, or text with digits outside ASCII. A conversion preserves nothing.
+    Unstable,
+}
+
+impl IdForm {
+    pub(super) fn classify_id(text: &str) -> Self {
+        let digits = String::from_iter(text.chars().filter(|next| next.is_numeric()));
+        let has_letter = text.contains(char::is_alphabetic);
+        let may_be_date = !has_letter
+            && !is_digits(text)
+            && digits.len() <= MAX_DATE_DIGIT_COUNT
+            && !lacks_month(text);
+        if may_be_date || !digits.is_ascii() {
+            return Self::Unstable;
+        }
+        let number = digits.trim_start_matches('0');
+        let exact_digits = number
+            .get(..MAX_EXACT_DIGIT_COUNT)
+            .filter(|_| !has_letter)
+            .unwrap_or(number);
+        let digest = Digest::hash_bytes("heronfield/id-digits", exact_digits.as_bytes());
+        match text.is_ascii()
+            && !may_name_month(text)
+            && !may_be_rounded(text)
+            && (has_letter || text == number || text == "0")
+        {
+            true => Self::Plain(digest.0.as_chunks().0[0]),
+            false => Self::Convertible(digest.0.as_chunks().0[0]),
+        }
+    }
+
+    pub(super) fn is_plain(self) -> bool {
+        matches!(self, Self::Plain(_))
+    }
+
+    fn to_fingerprint(self) -> Fingerprint {
+        match self {
+            Self::Plain([first, second, third]) => [0, first, second, third],
+            Self::Convertible([first, second, third]) => [1, first, second, third],
+            Self::Unstable => [2, 0, 0, 0],
+        }
+    }
+
+    pub(super) fn from_fingerprint([tag, hash @ ..]: Fingerprint) -> Self {
+        match tag {
+            0 => Self::Plain(hash),
+            1 => Self::Convertible(hash),
+            _ => Self::Unstable,
+        }
+    }
+}
+
+/// The set of the ASCII letters of an id, in either case, and whether it [may name a month](may_name_month).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct IdLetters(u32);
+
+impl IdLetters {
+    const MONTH_FLAG: u32 = 1 << 31;
+
+    pub(super) fn from_id(text: &str) -> Self {
+        let letters = text.bytes().filter(u8::is_ascii_alphabetic);
+        let flags = u32::from(may_name_month(text)) * Self::MONTH_FLAG;
+        Self(letters.fold(flags, |bits, letter| {
+            bits | 1 << (letter.to_ascii_lowercase() - b'a')
+        }))
+    }
+
+    pub(super) fn from_fingerprint(fingerprint: Fingerprint) -> Self {
+        Self(u32::from_le_bytes(fingerprint))
+    }
+
+    pub(super) fn has_month(self) -> bool {
+        self.0 & Self::MONTH_FLAG != 0
+    }
+
+    /// A transliteration only adds ASCII letters, and the abbreviation of a month only removes them.
+    pub(super) fn may_convert_to(self, other: Self) -> bool {
+        let [first, second] = [self, other].map(|letters| letters.0 & !Self::MONTH_FLAG);
+        [first, second].contains(&(first & second))
+    }
+}
+
+/// Returns whether `text` is two numbers of which neither is a month, such as `2027-0017`.
+fn lacks_month(text: &str) -> bool {
+    text.split_once(['-', '/']).is_some_and(|(first, second)| {
+        [first, second]
+            .iter()
+            .all(|part| part.parse::<u32>().is_ok_and(|number| number > 12))
+    })
+}
+
+/// Returns whether `text` is a long integer with only zeros after its exact digits.
+pub(super) fn may_be_rounded(text: &str) -> bool {
+    let excess = text.get(MAX_EXACT_DIGIT_COUNT..).unwrap_or_default();
+    is_digits(text) && !excess.is_empty() && excess.bytes().all(|digit| digit == b'0')
+}
+
+/// Returns whether `text` may be a date as a number, such as `46447` or `20270301`.
+pub(super) fn may_be_day_number(text: &str) -> bool {
+    text.parse()
+        .is_ok_and(|number| SERIAL_DAYS.contains(&number) || COMPACT_DAYS.contains(&number))
+}
+
+/// Returns whether `text` has the shape of `5-Jan-27` or `Jan 5, 2027`.
+pub(super) fn may_name_day(text: &str) -> bool {
+    let parts = Vec::from_iter(
+        text.split(|next: char| !next.is_alphanumeric())
+            .filter(|part| !part.is_empty()),
+    );
+    let &[first, second, year] = &parts[..] else {
+        return false;
+    };
+    let is_day_and_month = |day: &str, month: &str| {
+        is_digits(day) && day.len() <= 2 && month.chars().all(char::is_alphabetic)
+    };
+    is_digits(year)
+        && matches!(year.len(), 2 | 4)
+        && (is_day_and_month(first, second) || is_day_and_month(second, first))
+}
+
+/// Returns whether `text` has the shape of `2-Sep` or `Jan-27`, into which a spreadsheet turns `SEPT2` and `JAN27`.
+fn may_name_month(text: &str) -> bool {
+    let is_number = |part: &str| is_digits(part) && part.len() <= 2;
+    let is_word = |part: &str| {
+        (3..=4).contains(&part.len()) && part.bytes().all(|byte| byte.is_ascii_alphabetic())
+    };
+    let is_capitalized = |part: &str| {
+        part.as_bytes()[0].is_ascii_uppercase() && part.as_bytes()[1].is_ascii_lowercase()
+    };
+    text.split_once(|next: char| !next.is_ascii_alphanumeric())
+        .is_some_and(|(first, second)| {
+            let second = second.trim_matches([' ', '.']);
+            is_number(first) && is_word(second)
+                || is_word(first) && is_capitalized(first) && is_number(second)
+        })
+}
+
+/// Builds the digest with which the ledger stores the digit mask, the form and the letters of the text id `text`.
+pub(crate) fn hash_text_id(text: &str) -> TermsDigest {
+    build_row_digest([
+        hash_digit_mask(text),
+        IdForm::classify_id(text).to_fingerprint(),
+        IdLetters::from_id(text).0.to_le_bytes(),
+    ])
+}

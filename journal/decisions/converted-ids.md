@@ -35,6 +35,20 @@ Each row now stores the form of its id: plain, convertible with the hash of its 
 - It stored nothing for ids such as `2027-01`. About 100,000 hashes recover those.
 - 0.4 stored only the digit mask, so its rows count as unstable: the middle column applies to them for a week after the upgrade. It left no marker for the week, so a file with plain ids searches only the ledger's newest 16.8 million records for them.
 
+## Corrections after independent tests
+
+The table above gave each bank one scheme with a unique serial number. Real ids share a period (`Miete-2027-01-Müller`), and every bank has rows of 0.4 in its first week, so 9 of 9 everyday files were refused.
+
+| Problem | Change | Rejected |
+|---|---|---|
+| Equal digits, other names | A row also stores the set of its id's ASCII letters (4 bytes). One set must contain the other | A hash of the letters: a transliteration adds some |
+| `2027/99` was a date | Two numbers above 12 are none. The last line of the table is now 0 | |
+| Rows of 0.4 matched every id | Not those of the same series, nor those with another ASCII reference. The originals of a number are tried by their hashes | Ignoring these rows, which pays a converted one twice. Without references, 482 of 1,000 rows with random ids are still withheld in that week |
+| Pruned history refused every text id | Zero-padded ids have a marker for each width, and the id index finds the original. Other convertible ids still refuse | Searching only the retained records, which pays twice |
+| An upgraded network read its week forever | A search that finds no row of an earlier release leaves a marker, in steps of 65,536 records | Ending a week after rules 5: `submit` 0.4 still works then |
+
+A file with text ids now takes 80 look-ups, and up to 256 more on an upgraded network.
+
 ## What remains
 
 Two ASCII ids with letters are compared only under the same time, unless one has the shape of `2-Sep` or `Jan-27`. So `INV-1` for `inv_1` is paid again under a new date, as it was by 19bb28b. Comparing them would make every file read its week.

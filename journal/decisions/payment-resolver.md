@@ -8,7 +8,7 @@ A status needs all confirmed, and an action none contradicted. The result is one
 
 | Question | Options | Choice |
 |---|---|---|
-| How is a party compared? | By its fingerprint alone, as the pacs.028 did. That costs no query, but a return with only the debtor's name, or with a `Ccy` added to the account, would be refused, and 0.4 executed both | The fingerprint first. If it differs, the details are read and compared value by value, without letter case and white space. Without details, a differing fingerprint contradicts |
+| How is a party compared? | By its fingerprint alone, as the pacs.028 did. That costs no query, but a return with only the debtor's name, or with a `Ccy` added to the account, would be refused, and 0.4 executed both | The fingerprint first. If it differs, the details are read and compared value by value, without letter case and white space. Without details, a differing fingerprint contradicts. With [unreadable ones](../bugs/unreadable-details-contradict-true-party.md), it does so only under a text id |
 | What excludes a rival? | Any element that the rival lacks: wrong, because a partial copy differs from both payments' fingerprints | Only a whole copy of the settled payment's element, an amount or a message |
 | What does a conflict marker hold? | Nothing, as in 0.4: one rejected payment then blocks every recall of the settled one. A refusal slot: 0.4 gateways would confirm a request for a rival that was resent in another message | The same marker ids, with the rival's fingerprints and its status. A second rival under one marker id leaves an overflow marker, which fits everything |
 | Is `NOTPROVIDED` absent? | Always: then a return of `TxId` 1 with `NOTPROVIDED` hits another agent's `TxId` 1 with `E-1` | Absent, except as the `EndToEndId` beside a text id |

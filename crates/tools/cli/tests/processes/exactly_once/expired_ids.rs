@@ -603,3 +603,33 @@ fn pay_file_whose_markers_expire_during_its_submission() {
         .expect_success();
     assert_eq!(summary["applied_count"], 5_000);
 }
+
+#[test]
+fn compare_zero_padded_ids_without_their_records() {
+    let mut cluster = start_cluster("keep");
+    let submit_id = |cluster: &TestCluster, id: &str, date: &str, amount: u32| {
+        cluster.submit_content(
+            "rows.csv",
+            &format!("{CSV_HEADER}{id},{date},1,2,{amount},\n"),
+        )
+    };
+    submit_id(&cluster, "000017", FIRST_DATE, 1).expect_success();
+    delete_records(&mut cluster);
+    submit_id(&cluster, "17", LATER_DATE, 1).expect_failure("history_unavailable");
+    submit_id(&cluster, "000018", LATER_DATE, 2).expect_success();
+    submit_id(&cluster, "invoice-1", LATER_DATE, 4).expect_success();
+    assert_eq!(cluster.read_balance(2), "1000000007.00");
+}
+
+#[test]
+#[should_panic(expected = "history_unavailable")]
+fn pay_another_id_after_the_record_of_one_with_diacritics_is_deleted() {
+    let mut cluster = start_cluster("keep");
+    cluster
+        .submit_csv(format!("{CSV_HEADER}Łódź-1,{FIRST_DATE},1,2,1,\n"), "")
+        .expect_success();
+    delete_records(&mut cluster);
+    cluster
+        .submit_csv(format!("{CSV_HEADER}invoice-2,{LATER_DATE},1,2,2,\n"), "")
+        .expect_success();
+}

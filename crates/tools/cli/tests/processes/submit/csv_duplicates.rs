@@ -1,6 +1,12 @@
 //! CSV files whose ids or references another program has rewritten.
 
+use std::cell::Cell;
+
+use heronfield_client::WriteId;
+use heronfield_csv::TransferFile;
 use heronfield_formats::identity::derive_id;
+use heronfield_protocol::Command;
+use heronfield_submission::Progress;
 
 use super::csv::{HEADER, TERMS};
 use super::{format_balance, write_file};
@@ -157,4 +163,34 @@ fn give_the_first_outcome_to_a_payment_in_the_other_format() {
     cluster.submit_csv(text, "").expect_success();
     cluster.expect_status_report(&document.replace("TILL01", "TILL02"), 0, &["ACSC"]);
     assert_eq!(cluster.read_balance(2), format_balance(1700));
+}
+
+#[test]
+fn search_the_records_once_for_rows_of_earlier_releases() {
+    let cluster = TestCluster::start_cluster("--rules-version 4");
+    let client = cluster.connect_bank(1);
+    let markers = (0..70_000).map(|_| WriteId::generate_unique().build_write(Command::Marker));
+    pollster::block_on(client.execute_batch(&Vec::from_iter(markers)));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    // The last read is that of the week.
+    let record_counts = [(); 2].map(|()| {
+        let text = format_file("invoice-1", TIME, 1);
+        let mut file = TransferFile::read_file(text.as_bytes(), Default::default()).unwrap();
+        let last_count = Cell::new(0);
+        let record_progress = |progress| {
+            if let Progress::CheckingDuplicates { record_count, .. } = progress {
+                last_count.set(record_count);
+            }
+        };
+        assert!(
+            runtime
+                .block_on(file.check_duplicates(&client, record_progress))
+                .is_ok()
+        );
+        last_count.get()
+    });
+    assert!(
+        record_counts[0] >= 70_000 && record_counts[1] < 10_000,
+        "record_counts={record_counts:?}"
+    );
 }

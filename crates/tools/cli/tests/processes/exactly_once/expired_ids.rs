@@ -471,7 +471,8 @@ fn execute_no_used_id_while_archives_have_gap() {
             for path in list_entries(&source) {
                 fs::rename(&path, destination.join(path.file_name().unwrap())).unwrap();
             }
-            fs::remove_dir(source).unwrap();
+            // `rename` keeps a file if its destination is a hard link to it, as one that was archived again is.
+            fs::remove_dir_all(source).unwrap();
         }
         cluster.restart_replicas(0..7);
     };

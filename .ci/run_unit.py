@@ -20,8 +20,9 @@ from pathlib import Path
 
 # These concern only the supervisor.
 IGNORED_DIRECTIVES = (
-    "Type TimeoutStartSec TimeoutStopSec Restart RestartSec RestartPreventExitStatus ExecReload".split()
-)
+    "Type TimeoutStartSec TimeoutStopSec Restart RestartSec "
+    "RestartPreventExitStatus ExecReload"
+).split()
 SOCKET_SYSCALLS = {"x86_64": 41, "aarch64": 198}
 PR_SET_SECCOMP, PR_SET_NO_NEW_PRIVS = 22, 38
 

@@ -1,6 +1,6 @@
 # A settled transfer was `queued` again at the end of the id window
 
-**Found by.** A tester of the fixes to release 0.4.
+**Found by.** An independent model testing release 0.4.
 
 **How it showed.** Once the id index had dropped the write but still had a repeat of it, look-ups gave the state at the time of the write.
 

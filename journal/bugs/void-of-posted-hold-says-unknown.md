@@ -1,6 +1,6 @@
 # Voiding a posted hold said `unknown_hold`
 
-**Found by.** A tester of the fixes to release 0.4, twice (also as `posted-hold-becomes-unknown-hold`).
+**Found by.** An independent model testing release 0.4, twice (also as `posted-hold-becomes-unknown-hold`).
 
 **How it showed.** Once the end of a hold had left the state, a void or a posting got that final result, although the hold had paid.
 

@@ -62,7 +62,7 @@ Each verdict is by a model that wrote none of the changes, from the diffs alone.
 | `initiation.rs`, the `EqvtAmt` case | **Stricter** | The old input was not a valid `EqvtAmt`, and expected the bug's message. A missing amount is still tested, and a valid `EqvtAmt` is refused by name |
 | `initiation.rs`, `ReqdExctnDt` | **As strict** | Only the name of the condition changed, to that of pain.001 |
 | `keep_bank_data_private_under_any_umask` (not on the list) | **Stricter** | One more command |
-| `find_a_plain_id_that_a_spreadsheet_has_turned_into_a_date` (not on the list; added and replaced in this session) | **Stricter** | Its pair is now a passing case, and another expected failure covers the rest |
+| `find_a_plain_id_that_a_spreadsheet_has_turned_into_a_date` | **Stricter** | Its pair is now a passing case, and another expected failure covers the rest |
 
 ## After the check
 

@@ -1,7 +1,7 @@
 # The ledger links a payment to its end and its return
 
 **Problem.** Returns were a convention of the SDK on ids that any write of the bank could take, and an expired end was found by scanning the feed.
-Testers of release 0.4 made a customer's payment count as a return, blocked returns with 59 rejections or one tombstone, and timed out every call about a
+Models testing release 0.4 made a customer's payment count as a return, blocked returns with 59 rejections or one tombstone, and timed out every call about a
 transfer that had waited during 400,000 others.
 
 **Constraints.** The id index is a function of the history alone: look-ahead, replay and import build it without knowing the rules of a block. A gateway of

@@ -1,6 +1,6 @@
 # One resolver for every message that names a payment
 
-**Problem.** Testers of 0.4 found nine ways in which a message acted on, or reported, another payment. There were four comparisons: the payer's pacs.028, the receiver's,
+**Problem.** Models testing 0.4 found nine ways in which a message acted on, or reported, another payment. There were four comparisons: the payer's pacs.028, the receiver's,
 a recall, and the credited bank's actions. The last two compared only the amount.
 
 **Design.** The identifiers give the ids to look up. One function compares all that the message states with each payment found, and each element is *confirmed*, *unverifiable* or *contradicted*.

@@ -30,6 +30,11 @@ fn is_earlier_hold(lookup: &Outcome, sequence: u64) -> bool {
         && matches!(&lookup.detail, Detail::StoredWrite(write) if write.held_transfer.is_some() && write.sequence < sequence)
 }
 
+/// Returns whether `lookup` has found a write that the ledger executed after the one with `answer`.
+fn is_later_write(lookup: &CallResult, answer: &CallResult) -> bool {
+    matches!((lookup, answer), (Ok(Outcome { detail: Detail::StoredWrite(write), .. }), Ok(outcome)) if write.sequence > outcome.sequence)
+}
+
 impl Client {
     /// Replaces `unknown_payment` among `answers` with how the transfer has ended, and `unknown_hold` with `too_old` if
     /// the hold may have ended before the retained history. The box keeps the look-ups out of the future of every call.
@@ -67,7 +72,14 @@ impl Client {
             return None;
         }
         Some(Box::pin(async move {
-            let (keys, answers): (Vec<_>, Vec<_>) = transfers.into_iter().unzip();
+            let lookups = transfers
+                .iter()
+                .map(|(key, _)| self.build_lookup(key.id, None));
+            let writes = self.execute_batch_verbatim(&Vec::from_iter(lookups)).await;
+            let (keys, answers): (Vec<_>, Vec<_>) = (transfers.into_iter().zip(writes))
+                .filter(|((_, answer), write)| !is_later_write(write, answer))
+                .map(|(transfer, _)| transfer)
+                .unzip();
             for (state, answer) in self
                 .get_payment_states(&keys)
                 .await

@@ -439,6 +439,18 @@ fn limit_the_queries_for_the_claims_of_one_sender() {
 }
 
 #[test]
+fn repeat_the_result_of_a_cancellation_that_has_preceded_its_transfer() {
+    run_with_both_rules("", |[payer, ..], _| {
+        let (id, transfer) = build_write(build_queueing(1));
+        let cancellation = build_write(Command::CancelQueued(id)).1;
+        let results = [cancellation.clone(), transfer, cancellation]
+            .map(|write| block_on(payer.execute_operation(write)).unwrap().result);
+        let unknown = ResultCode::UnknownPayment;
+        assert_eq!(results, [unknown, ResultCode::Ok, unknown]);
+    });
+}
+
+#[test]
 fn report_how_transfers_and_holds_have_ended_after_their_ends_have_expired() {
     run_with_both_rules(SMALL_RETENTION, |[payer, ..], _| {
         let settled = send_payment(&payer, build_queueing(1));

@@ -19,7 +19,9 @@ use super::outgoing::verify_status_requests;
 use super::passes::{Attempt, SKIPPED, execute_attempts};
 use super::refused_ids::record_refusals;
 use super::reused_ids::record_reused_ids;
-use super::shared_ids::{find_used_agent_ids, prepare_agent_attempts, verify_debtor_agents};
+use super::shared_ids::{
+    find_used_agent_ids, prepare_agent_attempts, verify_branch_conflicts, verify_debtor_agents,
+};
 use super::status::{build_payment_status, build_status, find_owner_claim};
 use super::{Document, IsoError, Transaction, TransactionStatus};
 
@@ -129,6 +131,7 @@ pub async fn process_document(
             None => build_status(answer, None),
         },
     ));
+    verify_branch_conflicts(client, transactions, &mut statuses).await;
     let unrecorded = record_refusals(client, transactions, &answers, &mut statuses).await;
     record_reused_ids(client, transactions, &answers, &unrecorded, &mut statuses).await;
     for ((attempt, status), is_offer) in attempts.iter().zip(&mut statuses).zip(offer_flags) {

@@ -255,6 +255,41 @@ fn withhold_branch_payments(client: &Client, attempts: &mut [Attempt<'_>]) {
     }
 }
 
+/// Withholds the rejection of each conflicting payment that may have a branch id under its BIC with or without a branch code.
+pub(super) async fn verify_branch_conflicts(
+    client: &Client,
+    transactions: &[Transaction],
+    statuses: &mut [TransactionStatus],
+) {
+    let (mut rejections, mut lookups) = (Vec::new(), Vec::new());
+    for (transaction, status) in transactions.iter().zip(statuses) {
+        if status.status == WriteStatus::Rejected
+            && status.is_conflict
+            && let Some(payment) = transaction.get_payment()
+            && let Some(key) = get_debtor_key(transaction).filter(|key| key.is_bic)
+        {
+            let (id, digest) = build_branch_marker(transaction.id, key, payment);
+            lookups.push(build_lookup(id));
+            rejections.push((status, digest));
+        }
+    }
+    let markers = client.execute_in_order(&lookups, |_| {}).await;
+    for ((status, digest), marker) in rejections.into_iter().zip(&markers) {
+        match is_used(marker) {
+            Err(error) => *status = TransactionStatus::from_answer(&Err(error)),
+            Ok(true)
+                if get_stored_write(marker).is_none_or(|write| write.terms_digest != digest) =>
+            {
+                *status = TransactionStatus::from_ambiguity(
+                    status.sequence,
+                    refuse_renamed_payment().description,
+                );
+            }
+            Ok(_) => {}
+        }
+    }
+}
+
 /// Returns the id of the payment that this bank has sent for `agent` under the text id `id`, or `None` if several
 /// agents have used that id and `agent` selects none.
 pub(super) async fn resolve_own_id(

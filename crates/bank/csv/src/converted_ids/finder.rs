@@ -16,6 +16,8 @@ use crate::duplicate_check::Movement;
 const MAX_SERIAL_DIGIT_COUNT: usize = 24;
 /// The most digits of a rounded number whose originals are listed.
 const MAX_LISTED_DIGIT_COUNT: usize = MAX_EXACT_DIGIT_COUNT + 2;
+/// The most ids before a new one in its series that are recognized by their hashes. It covers the days of a month.
+const MAX_PREDECESSOR_COUNT: u32 = 31;
 const SEPARATORS: [&str; 3] = ["-", "/", "."];
 
 /// The ids such as `2027-01` and `1/3`, for which earlier releases stored no digest, each with its digit mask.
@@ -144,6 +146,24 @@ fn is_same_series(text: &str, mask: Fingerprint) -> bool {
         .any(|length| hash_digit_mask(&[prefix, &"9".repeat(length), suffix].concat()) == mask)
 }
 
+/// Maps the ids that precede the possible dates among `rows`, as `2027-001` precedes `2027-002`, to their digit masks.
+fn build_predecessor_masks(rows: &[&TransferRow]) -> HashMap<OperationId, Fingerprint> {
+    let mut masks = HashMap::new();
+    for text in rows.iter().map(|row| &*row.source_id) {
+        let prefix = text.trim_end_matches(|next: char| next.is_ascii_digit());
+        if IdForm::classify_id(text) == IdForm::Unstable
+            && let Ok(number) = text[prefix.len()..].parse::<u32>()
+        {
+            let (width, mask) = (text.len() - prefix.len(), hash_digit_mask(text));
+            let numbers = number.saturating_sub(MAX_PREDECESSOR_COUNT)..number;
+            masks.extend(
+                numbers.map(|number| (derive_id(&format!("{prefix}{number:0width$}")), mask)),
+            );
+        }
+    }
+    masks
+}
+
 /// Digit masks, each with the sequence number of a transfer. Of a full list, one is outside the series of any row.
 type PaidMasks = Vec<(Option<Fingerprint>, u64)>;
 
@@ -154,6 +174,8 @@ pub(super) struct ConversionFinder<'a> {
     paid_masks: HashMap<(Movement, Group), HashMap<IdLetters, PaidMasks>>,
     /// The sequence numbers of the transfers that have no form.
     earlier_ids: HashMap<Movement, HashMap<OperationId, u64>>,
+    /// The result of [`build_predecessor_masks`], once a transfer without a digest needs it.
+    predecessor_masks: Option<HashMap<OperationId, Fingerprint>>,
 }
 
 impl<'a> ConversionFinder<'a> {
@@ -163,6 +185,7 @@ impl<'a> ConversionFinder<'a> {
             movements: rows.iter().map(|row| row.get_movement()).collect(),
             paid_masks: HashMap::new(),
             earlier_ids: HashMap::new(),
+            predecessor_masks: None,
         }
     }
 
@@ -210,6 +233,13 @@ impl<'a> ConversionFinder<'a> {
                 Vec::from(filters.map(|filter| (build_group(filter), no_letters)))
             }
         };
+        // The transfer stays in `Group::Unknown`, so its mask only exempts the rows of its series.
+        let mask = mask.or_else(|| {
+            let masks = self
+                .predecessor_masks
+                .get_or_insert_with(|| build_predecessor_masks(self.rows));
+            masks.get(&id).copied()
+        });
         for (group, letters) in groups {
             let masks = self
                 .paid_masks

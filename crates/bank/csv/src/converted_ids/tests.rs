@@ -170,6 +170,37 @@ fn pass_an_id_of_another_series_without_a_reference_after_release_0_4() {
     assert!(!is_duplicate("rent-alice-01", "salary-bob-77", RELEASE_0_4));
 }
 
+#[test]
+fn pass_the_next_id_in_the_shape_of_a_date_after_release_0_4() {
+    for (first, second, expected) in [
+        ("2027-0001", "2027-0002", false),
+        ("2027-001", "2027-012", false),
+        ("2026-12-09", "2026-12-10", false),
+        ("2027-0001", "2027-1", true),
+        ("2027-0001", "2027-2", true),
+        ("2026-12-09", "09.12.2026", true),
+    ] {
+        assert_eq!(
+            is_duplicate(first, second, RELEASE_0_4),
+            expected,
+            "first={first} second={second}"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "is_duplicate")]
+fn pass_the_next_long_integer_that_ends_in_zeros_after_release_0_4() {
+    let (first, second) = ("202701090000000000", "202701100000000000");
+    assert!(!is_duplicate(first, second, RELEASE_0_4));
+}
+
+#[test]
+#[should_panic(expected = "is_duplicate")]
+fn pass_unrelated_ids_without_ascii_letters() {
+    assert!(!is_duplicate("Зарплата-7", "Аренда-7", CURRENT_RELEASE));
+}
+
 /// A week of 1,000 rows a day to 50 accounts, half of them with one of 20 round amounts. Prints how many rows of the last day
 /// are withheld.
 #[test]

@@ -487,6 +487,31 @@ fn pay_a_second_branch_once_with_and_without_its_branch_code() {
 }
 
 #[test]
+fn reject_no_paid_branch_that_is_resent_under_the_bic_of_the_first_agent() {
+    let cluster = TestCluster::start_cluster("");
+    for (id, first, second) in [
+        ("T-1", "AAAADEF1", "AAAADEF1S02"),
+        ("T-2", "AAAADEF1S02", "AAAADEF1"),
+    ] {
+        for (agent, amount, expected) in [
+            (first, "1.00", "ACSC"),
+            (second, "2.00", "ACSC"),
+            (first, "2.00", "PDNG AM05"),
+            (first, "4.00", "RJCT AM05"),
+            (second, "2.00", "ACSC"),
+        ] {
+            let text = format_sponsored_payment(agent, amount).replace("TILL01", id);
+            let status = submit_document(&cluster, 1, &text);
+            assert!(
+                status.starts_with(expected),
+                "id={id} agent={agent} amount={amount} status={status}"
+            );
+        }
+    }
+    assert_eq!(cluster.read_balance(2), format_balance(600));
+}
+
+#[test]
 fn withhold_an_own_payment_under_an_id_that_release_0_4_has_shared() {
     let cluster = TestCluster::start_cluster("--rules-version 4");
     enact_action(

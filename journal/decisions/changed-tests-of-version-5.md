@@ -70,3 +70,14 @@ Each verdict is by a model that wrote none of the changes, from the diffs alone.
   The change waits only if that exceeds f. Seeds 0 to 599, 1097 and 1211 of `epochs` and 0 to 249 of `membership` passed. Nobody but its author has checked the replacement.
 - `skip-fence` mutates both fenced variants, which now share one arm.
 - `end_stolen_keys_within_the_block` runs under rules 4 and 5.
+
+## The replacements and later changes
+
+| Test | Verdict | Why |
+|---|---|---|
+| Simulator, `try_count_unclaimed_voters` (ee9db274), against 6ef87c41 | **Weaker** in its schedules; assertions as strict. Stricter than `has_unclaimed_voter` | No invariant is exempted: `is_claim_overtaken` feeds only `is_faulty`, and an endless wait fails `finish_epoch_changes`. But 6ef87c41 started every change unconditionally, with f faults beside a rotated or promoted key. Now the change waits, or that key uses up one of the f faults. That matches the recorded availability cost (seed 1097), but it narrows a fault test after a failure. The comment's reason holds only in part: `approve` counts self-reported readiness, whereas `is_faulty` also counts Byzantine voters, which can report ready, and wrong clocks and pending divergence or damage. With f of those and one unclaimed key the real change can proceed, and the simulator never runs it. Smaller: a granted voter that is only down counts as unclaimed; the flag stays set on a machine that is retired before a commit vote; no coverage counter shows that the overtaken path runs. Suggested: a directed test of f faults plus an overtaken key (safety holds, commits resume when one fault ends; expected to fail for liveness), a known-issues row, and `count_path` |
+| `end_stolen_keys_within_the_block` (ee9db274) | As strict | Rules 4 expects `UnknownKey` for the repeated revocation again, and rules 5 `Ok`; nothing else changed |
+| `execute_no_used_id_while_archives_have_gap` (e1982d40) | As strict | Only the helper changed. Each entry's `rename` must still succeed, so `remove_dir_all` deletes only hard links whose file is at the destination. The gap, the `id_used`, the sequence and the balance are asserted as before. The stated cause fits `rename(2)`, but was not reproduced |
+| `withhold_few_recurring_payments` (4d059a60) | Stricter | One limit falls from 188 to 0; same seed, rows and schemes. `count_duplicates` now also passes each row's reference. As before, only the current release's count is asserted; those of 0.4 and format 3 are printed |
+| `view_reset.rs`, `damage_state_files` (b4d50017) | As strict | The loop's body moved unchanged |
+| `epochs/resets.rs`, `save_network` and `store_transfer_on_observer` (b4d50017) | As strict | `keep_the_transfers_that_only_an_observer_holds` has the same steps and assertions. The sealed segment is only in the set-up of new tests |

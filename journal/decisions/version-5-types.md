@@ -19,3 +19,14 @@ A genesis file that 0.4 cannot read also proves that no gateway of 0.4 exists, w
 
 `format-4-network` was recorded with the binary of 6ef87c41. Its ids never leave the id index, because the tests would otherwise change their answers seven days later.
 `.ci/upgrade-checks` builds that commit and upgrades a live network of it. Its first run, with a debug build on a loaded machine, had 30,750 transfers and 77 returned payments, each sent through an old and a new gateway at once, with answers at most 0.06 s apart.
+
+## What the fixes cost the main job
+
+1,800 banks, 2 million accounts and 70,000 transfers/s through `restarts-32-s.csv` at 20 ms, alternately on one idle 32-core machine, with the command in [the measurements of format 4](measurements-of-format-4.md).
+
+| | p99, ms | p99.9, ms | Longest commit gap, ms |
+|---|---|---|---|
+| 6ef87c41 | 58.9, 55.2, 54.3 | 90.4, 87.9, 85.2 | 61, 60, 57 |
+| c82838b7 | 54.4, 55.6, 54.2 | 87.4, 89.9, 88.1 | 60, 62, 60 |
+
+The medians are within the release's range. The gateway, files, payments, the queue and higher rates were not timed.

@@ -269,3 +269,38 @@ fn keep_limiting_a_flood_after_its_pause_has_ended_the_congestion() {
     }
     assert!(read_bytes < 3_000_000, "read_bytes={read_bytes}");
 }
+
+/// Known issue: a paused bank gets no grant here, so what it sends on the other replicas' grants renews its pause.
+#[test]
+#[should_panic(expected = "is still paused")]
+fn end_the_pauses_of_a_bank_that_asks_for_credit_once_the_link_is_idle() {
+    let (mut harness, byte_count) = (Harness::new(), 2_500);
+    let (mut resume_at, mut read_bytes) = (harness.now, 0);
+    for time_ms in 0..10_000 {
+        harness
+            .peer_delays_ms
+            .fill(if time_ms < 4_000 { 50 } else { 0 });
+        let is_read = harness.now >= resume_at;
+        read_bytes += usize::from(is_read && time_ms >= 8_000) * byte_count;
+        // Faster replicas have granted these bytes.
+        let events = [
+            CreditEvent::Request { byte_count },
+            CreditEvent::Request { byte_count },
+            CreditEvent::Demand(Demand {
+                max_bytes: byte_count as u32,
+                ..LARGE_DEMAND
+            }),
+        ];
+        let events = events
+            .map(|event| (1, event))
+            .into_iter()
+            .filter(|_| is_read);
+        for (_, duration) in harness.run_step(events.collect()).pauses {
+            resume_at = harness.now + duration;
+        }
+    }
+    assert!(
+        read_bytes > 4_000_000,
+        "4 s after the congestion, the bank is still paused: read_bytes={read_bytes}"
+    );
+}

@@ -29,4 +29,5 @@ A genesis file that 0.4 cannot read also proves that no gateway of 0.4 exists, w
 | 6ef87c41 | 58.9, 55.2, 54.3 | 90.4, 87.9, 85.2 | 61, 60, 57 |
 | c82838b7 | 54.4, 55.6, 54.2 | 87.4, 89.9, 88.1 | 60, 62, 60 |
 
-The medians are within the release's range. The gateway, files, payments, the queue and higher rates were not timed.
+The medians are within the release's range. So are those of `benchmarks/gateway` at 20,000 single transfers/s and 20 ms: a p99 of 49.6, 49.0 and 49.1 ms at 78058e35, against 49.5, 49.1 and 49.3.
+Files, the inbox, payments, the queue and higher rates were not timed.

@@ -18,6 +18,7 @@ pub mod genesis;
 pub mod merkle;
 pub mod parameters;
 pub mod peer_message;
+pub mod phase_log;
 mod principal;
 pub mod receipt;
 pub mod request;

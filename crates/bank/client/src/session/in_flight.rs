@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use heronfield_protocol::phase_log;
 use heronfield_protocol::request::REQUEST_OVERHEAD_BYTES;
 use heronfield_protocol::{
     Delivery, Digest, Now, RefusalReason, ReplicaIndex, ReplicaMask, Request, Route, Timestamp,
@@ -169,6 +170,8 @@ pub(super) struct InFlightBatch<Token> {
     pub(super) was_queued: bool,
     /// The offset in the session's allowance that its answer acknowledges.
     pub(super) credit_offset: usize,
+    /// The part of its time in the queue for which the session lacked credit.
+    pub(super) credit_wait: Duration,
     pub(super) has_priority: bool,
 }
 
@@ -190,6 +193,32 @@ impl<Token> InFlightBatch<Token> {
         attempts
             .find(|attempt| attempt.0 == digest)
             .map(|attempt| (attempt.1, attempt.2))
+    }
+
+    /// Logs the waits of a sampled batch whose request with `digest` has got its last reply from `replica`.
+    pub(super) fn log_phases(
+        &self,
+        digest: Digest,
+        replica: ReplicaIndex,
+        timeout: Duration,
+        now: Duration,
+    ) {
+        if phase_log::is_sampled(digest)
+            && let Some((signed_at, _)) = self.find_attempt(digest)
+        {
+            let first_signed_at = self.get_first_signing_time();
+            tracing::trace!(
+                target: phase_log::TARGET,
+                ?digest,
+                %replica,
+                operation_count = self.attempt.request.get_operation_count(),
+                queue_us = (first_signed_at + timeout).saturating_sub(self.deadline).as_micros(),
+                credit_us = self.credit_wait.as_micros(),
+                retry_us = (signed_at - first_signed_at).as_micros(),
+                flight_us = (now - signed_at).as_micros(),
+                "answered"
+            );
+        }
     }
 
     /// Records that `replica` may not reply to the newest request any more. Once that suggests that the

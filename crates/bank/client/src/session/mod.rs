@@ -93,6 +93,8 @@ pub struct Session<Token> {
     retry_timer: RetryTimer,
     /// Since when requests have been sent and none has been answered.
     unanswered_since: Option<Duration>,
+    /// Since when the next batch has been due without credit.
+    lacks_credit_since: Option<Duration>,
     /// When a reported view last moved the direct requests to another replica.
     leader_moved_at: Option<Duration>,
     /// When the newest answered request was signed.
@@ -138,6 +140,7 @@ impl<Token> Session<Token> {
             window: Window::new(limits.timeout),
             retry_timer: RetryTimer::new(limits.timeout, jitter),
             unanswered_since: None,
+            lacks_credit_since: None,
             leader_moved_at: None,
             answered_until: Duration::ZERO,
             confirmed_sequence: ConfirmedSequence::default(),
@@ -466,6 +469,7 @@ impl<Token> Session<Token> {
             return;
         }
         let batch = self.in_flight.remove(index);
+        batch.log_phases(reply.request_digest, replica, self.timeout, now);
         // Only the oldest request is copied while it may be on time, so the next one need not wait for its timer.
         if let Some(oldest) = self
             .in_flight

@@ -167,6 +167,8 @@ impl<Token> Session<Token> {
         let is_grant_due = waiting_batch
             .as_ref()
             .is_some_and(|next| grant.is_some() || next.due_at <= now.monotonic);
+        self.lacks_credit_since =
+            is_grant_due.then(|| self.lacks_credit_since.unwrap_or(now.monotonic));
         if is_grant_due && !self.credit.is_waiting()
             // A demand returns the rest of a grant to the replicas.
             || unused_bytes.is_some_and(|byte_count| byte_count > MIN_GRANT_BYTES)
@@ -270,6 +272,9 @@ impl<Token> Session<Token> {
             last_refusal: None,
             was_queued,
             credit_offset,
+            credit_wait: self.lacks_credit_since.map_or(Duration::ZERO, |time| {
+                now.monotonic.saturating_sub(time.max(batch.opened_at))
+            }),
             has_priority: batch.has_priority,
         });
     }

@@ -16,6 +16,7 @@ use heronfield_transport::{CloseReason, ConnectionId, Connections, Handler, Peer
 use super::block_schedule::LeadTime;
 use super::filtered_io::FilteredIo;
 use super::ordering_loop::OrderingCommand;
+use super::phase_log;
 use super::router::Router;
 use crate::monitoring::Histogram;
 use crate::{Endpoint, ReplicaConfig};
@@ -62,6 +63,7 @@ impl BankLoop {
                 if let BankMessage::Refusal { reason, .. } = addressed.message {
                     self.router.metrics.count_refusal(reason);
                 }
+                phase_log::log_reply(&addressed.message);
                 self.frame.clear();
                 encode_into(&addressed.message, &mut self.frame);
                 self.io.send_frame(connections, id, endpoint, &self.frame);

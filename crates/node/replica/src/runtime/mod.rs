@@ -10,6 +10,7 @@ mod epochs;
 mod filtered_io;
 mod ordering_loop;
 mod peer_links;
+mod phase_log;
 mod port_hints;
 mod router;
 mod startup;

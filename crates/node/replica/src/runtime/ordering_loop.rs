@@ -21,6 +21,7 @@ use super::busy_polling::BusyPolling;
 use super::epochs::EpochFiles;
 use super::filtered_io::FilteredIo;
 use super::peer_links::{PeerLinks, get_peer_index};
+use super::phase_log;
 use super::router::Router;
 use super::time_slice::shorten_time_slice;
 use super::verifier::submit_job;
@@ -119,6 +120,7 @@ impl OrderingLoop {
     }
 
     fn broadcast_message(&mut self, connections: &mut Connections, message: &PeerMessage) {
+        phase_log::log_peer_message(message, true);
         self.send_message(connections, self.links.list_replicas(), message);
     }
 
@@ -143,6 +145,7 @@ impl OrderingLoop {
             OrderingAction::Wal(command) => self.router.send_to_wal(*command),
             OrderingAction::State(command) => {
                 if let StateCommand::Execute { block, .. } = &command {
+                    phase_log::log_commit(block);
                     self.latency_sampler.record_commit(block);
                     self.busy_polling
                         .record_commit(block.block.height, connections.get_time());
@@ -190,6 +193,7 @@ impl Handler for OrderingLoop {
     fn handle_command(&mut self, connections: &mut Connections, command: OrderingCommand) {
         match command {
             OrderingCommand::Requests(requests, _charge, arrived_at) => {
+                phase_log::log_admission(&requests, arrived_at);
                 if self.was_leader {
                     self.latency_sampler.record_requests(&requests, arrived_at);
                 }
@@ -247,7 +251,10 @@ impl Handler for OrderingLoop {
             return;
         }
         match decode_value(frame) {
-            Ok(message) => self.handle_input(OrderingInput::Peer { sender, message }),
+            Ok(message) => {
+                phase_log::log_peer_message(&message, false);
+                self.handle_input(OrderingInput::Peer { sender, message })
+            }
             Err(error) => {
                 tracing::warn!(%sender, %error, "malformed consensus message");
                 connections.close_connection(id);

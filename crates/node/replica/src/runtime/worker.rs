@@ -11,6 +11,7 @@ use heronfield_protocol::encode_value;
 use heronfield_state::{FeedInput, FeedStage, StageId, StateAction, StateInput, StateStage};
 
 use super::ordering_loop::OrderingCommand;
+use super::phase_log;
 use super::router::{ChargedStateInput, Router};
 use super::time_slice::shorten_time_slice;
 use super::transfer_loop::TransferCommand;
@@ -98,6 +99,7 @@ pub(super) fn run_wal_stage(
         router
             .ordering_loop
             .send_command(OrderingCommand::Persisted(persisted));
+        phase_log::log_sync(started_at.elapsed());
         sync_seconds.observe(started_at.elapsed().as_secs_f64());
         router
             .metrics
@@ -125,6 +127,10 @@ pub(super) fn run_state_stage(
         stage
             .handle_input(input, now, &mut actions)
             .map_err(|cause| ReplicaError::State { stage_name, cause })?;
+        let is_reply = |action| matches!(action, &StateAction::Replies(_));
+        if stage_id == StageId::Execution && actions.iter().any(is_reply) {
+            phase_log::log_execution();
+        }
         actions
             .drain(..)
             .for_each(|action| perform_state_action(router, action));

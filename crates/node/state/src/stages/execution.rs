@@ -203,6 +203,7 @@ impl Execution {
     ) -> Result<(), BlockError> {
         let block = &committed.block;
         assert_eq!(block.height, self.height.get_next(), "heights have a gap");
+        tracing::trace!(target: heronfield_protocol::phase_log::TARGET, height = block.height.0, "executing");
         let block_context = match self.seal {
             Some(seal) => seal.find_execution_context(block),
             None => Some(block.get_context()),

@@ -161,11 +161,13 @@ def print_restart(events: Events, process: Process) -> None:
         rows.append(row + [""] * (9 - len(row)))
     label = f"Restart of replica {process.name}"
     print_table([label, "Seconds", "Busy cores", "Busiest thread", *USAGE_HEADER], rows)
+    # A start also repeats the last votes of the WAL.
     votes_ms = [
         time_ms
-        for (name, _), steps in events.steps.items()
-        for time_ms, replica in steps
-        if (name, replica) == ("voted", process.name) and time_ms > start_ms
+        for (name, height), proposals in events.steps.items()
+        if name == "proposed" and proposals[-1][0] > start_ms
+        for time_ms, replica in events.steps.get(("voted", height), [])
+        if replica == process.name
     ]
     vote = f"{(min(votes_ms) - start_ms) / 1000:.1f} s" if votes_ms else "none"
     last_s = (changes[-1][0] - start_ms) / 1000

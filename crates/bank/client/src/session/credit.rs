@@ -12,6 +12,7 @@ use std::time::Duration;
 use heronfield_protocol::ReplicaIndex;
 use heronfield_protocol::credit::{Allowance, Demand, Grant, MAX_GRANT_BYTES};
 
+use super::grants::{Grants, Release};
 use super::leaders::LeaderTracker;
 
 /// What a new or idle session may send at once.
@@ -34,7 +35,7 @@ struct PendingDemand {
     preceding_bytes: usize,
     /// The [`CreditTracker::sent_offset`] that its grants acknowledge.
     offset: usize,
-    grants: Vec<(ReplicaIndex, Grant)>,
+    grants: Grants,
 }
 
 /// Returns what a backlog would count against the allowance if each submission took its own request.
@@ -69,7 +70,7 @@ pub(super) struct CreditTracker {
     phase: f64,
     /// By replica index.
     allowances: Vec<Allowance>,
-    /// The (f+1)-th lowest of those, which faulty replicas can neither lower nor raise.
+    /// The highest that a quorum allows, which f faulty or disconnected replicas can neither lower nor raise.
     allowance: Allowance,
     /// The cost of all requests that were sent without a grant, and of those that are known to have arrived.
     sent_offset: usize,
@@ -274,7 +275,7 @@ impl CreditTracker {
             sent_at,
             preceding_bytes,
             offset: self.sent_offset,
-            grants: Vec::new(),
+            grants: Grants::default(),
         });
         demand
     }
@@ -303,47 +304,41 @@ impl CreditTracker {
             Vec::from_iter(replicas.map(|replica| self.allowances[usize::from(replica)]));
         allowances.sort_unstable();
         let fault_limit = leaders.get_committee().get_fault_limit();
-        self.allowance = allowances.get(fault_limit).copied().unwrap_or_default();
+        let index = (allowances.len()).saturating_sub(leaders.get_committee().get_quorum_size());
+        self.allowance = allowances.get(index).copied().unwrap_or_default();
         // Among fewer replicas, that one may be faulty and above every honest one.
         if allowances.len() <= 2 * fault_limit {
             self.allowance = self.allowance.min(Allowance::default());
         }
     }
 
-    pub(super) fn record_grant(&mut self, replica: ReplicaIndex, grant: Grant) {
+    pub(super) fn record_grant(&mut self, replica: ReplicaIndex, grant: Grant, now: Duration) {
         if let Some(pending) = &mut self.pending
             && pending.demand.number == grant.demand_number
-            && pending.grants.iter().all(|other| other.0 != replica)
         {
-            pending.grants.push((replica, grant));
+            pending.grants.record_grant(replica, grant, now);
         }
     }
 
-    /// Returns the bytes that may be sent now, once all but f of the connected replicas have granted the demand.
-    /// Faulty replicas can thus neither withhold nor enlarge a grant.
+    /// Returns what the grants of the pending demand allow, and when.
+    pub(super) fn find_release(&self, leaders: &LeaderTracker) -> Option<Release> {
+        let pending = self.pending.as_ref()?;
+        (pending.grants).find_release(pending.demand, leaders, self.phase)
+    }
+
+    /// Returns the bytes that may be sent now, once the pending demand has its grants.
     pub(super) fn take_grant(&mut self, leaders: &LeaderTracker, now: Duration) -> Option<usize> {
-        let fault_limit = leaders.get_committee().get_fault_limit();
-        let connected_count = leaders.get_connected().count_replicas();
-        let required_count = connected_count.max(2 * fault_limit + 1) - fault_limit;
-        let pending = self
-            .pending
-            .take_if(|pending| pending.grants.len() >= required_count)?;
-        let select_value = |get_value: fn(&Grant) -> u32| {
-            let mut values =
-                Vec::from_iter(pending.grants.iter().map(|(_, grant)| get_value(grant)));
-            values.sort_unstable();
-            values[values.len() - 1 - fault_limit]
-        };
-        let wait = Duration::from_micros(select_value(|grant| grant.wait_us).into());
+        let Release { due_at, byte_count } = self.find_release(leaders)?;
+        let pending = self.pending.take_if(|_| due_at <= now)?;
+        let (answered_at, wait) = pending.grants.find_answer_time(leaders)?;
         self.was_delayed = !wait.is_zero();
-        let latency = (now - pending.sent_at).saturating_sub(wait);
+        let latency = answered_at.saturating_sub(pending.sent_at + wait);
         let link_time = latency.saturating_sub(self.round_trip.unwrap_or_default());
         self.round_trip = Some(self.round_trip.unwrap_or(latency).min(latency));
         let link_bytes = estimate_link_bytes(pending.preceding_bytes, link_time);
         if link_bytes > self.link_bytes || link_time > LINK_PERIOD && pending.preceding_bytes > 0 {
             self.link_bytes = link_bytes;
         }
-        let byte_count = select_value(|grant| grant.byte_count) as usize;
         self.acknowledge_requests(pending.offset, now);
         (pending.demand.max_bytes > 0).then_some(byte_count.min(self.link_bytes))
     }

@@ -12,6 +12,7 @@
 
 mod credit;
 mod epoch;
+mod grants;
 mod in_flight;
 mod interface;
 mod leaders;
@@ -208,7 +209,7 @@ impl<Token> Session<Token> {
                 },
             ) => self.record_refusal(replica, request_digest, reason, now.monotonic),
             Input::Message(replica, BankMessage::Grant(grant)) => {
-                self.credit.record_grant(replica, grant)
+                self.credit.record_grant(replica, grant, now.monotonic)
             }
             Input::Message(replica, BankMessage::Allowance(allowance)) => {
                 self.record_allowance(replica, allowance)
@@ -283,6 +284,8 @@ impl<Token> Session<Token> {
             .in_flight
             .iter()
             .map(|batch| batch.deadline.min(batch.retry_at));
+        let release = self.credit.find_release(&self.leaders);
+        let timers = timers.chain(release.map(|release| release.due_at));
         timers.chain(self.get_queue_deadline()).min()
     }
 

@@ -271,10 +271,8 @@ fn assert_commits_continue(cluster: &mut Simulation, duration: Duration, case: &
     );
 }
 
-/// Known issue: the grants of the four fast replicas release broadcasts to the two thin links, and the quorum
-/// needs one of those.
+/// The quorum needs one of the two thin links, so the grants of the four fast replicas must not suffice.
 #[test]
-#[should_panic(expected = "commits stalled with fast_count=4")]
 fn carry_a_burst_while_one_replica_is_down_and_two_have_thinner_links() {
     for fast_count in [0, 4] {
         let mut cluster = start_thin_links();

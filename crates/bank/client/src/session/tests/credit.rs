@@ -23,6 +23,16 @@ fn submit_backlog(mut bank: Harness, count: u64) -> Harness {
     bank
 }
 
+/// Like [`submit_backlog`], with writes that a batch can be divided between.
+fn submit_markers(mut bank: Harness, count: u64) -> Harness {
+    for _ in 0..count {
+        let write = [WriteId::generate_unique().build_write(Command::Marker)];
+        let result = bank.session.submit_operations(&write, 0, bank.time);
+        result.unwrap();
+    }
+    submit_backlog(bank, 0)
+}
+
 fn send_allowances(bank: &mut Harness, indexes: std::ops::Range<u16>, allowance: Allowance) {
     for replica in indexes.map(ReplicaIndex) {
         bank.apply_input(Input::Message(replica, BankMessage::Allowance(allowance)));
@@ -32,14 +42,7 @@ fn send_allowances(bank: &mut Harness, indexes: std::ops::Range<u16>, allowance:
 #[test]
 fn send_a_backlog_only_after_all_but_f_grants_and_within_an_honest_one() {
     for faulty_bytes in [0, u32::MAX] {
-        let mut bank = Harness::connect_session(Limits::default());
-        for _ in 0..1_000 {
-            let write = [WriteId::generate_unique().build_write(Command::Marker)];
-            bank.session
-                .submit_operations(&write, 0, bank.time)
-                .unwrap();
-        }
-        let mut bank = submit_backlog(bank, 0);
+        let mut bank = submit_markers(Harness::connect_session(Limits::default()), 1_000);
         for (replica, grant) in &mut bank.grants {
             grant.byte_count = if replica.0 < 2 { faulty_bytes } else { 3_000 };
         }
@@ -295,7 +298,10 @@ fn repeat_the_demand_on_a_new_connection_and_not_wait_for_disconnected_replicas(
     for replica in (0..5).map(ReplicaIndex) {
         bank.apply_input(Input::Connected(replica));
     }
-    (0..3).for_each(|_| assert!(bank.deliver_grant()));
+    for _ in 0..5 {
+        assert_eq!(bank.take_requests(), []);
+        assert!(bank.deliver_grant());
+    }
     assert_eq!(bank.take_requests().len(), 1);
 }
 
@@ -342,4 +348,51 @@ fn resend_a_backlog_after_a_reconnection_only_with_a_grant() {
         sent_bytes <= 2 << 10,
         "a reconnection resends without credit: sent_bytes={sent_bytes}"
     );
+}
+
+/// Returns a session with a measured link and a backlog, while `disconnected_count` replicas are down.
+fn submit_backlog_without_replicas(disconnected_count: u16) -> Harness {
+    let mut bank = Harness::connect_session(Limits::default());
+    count_granted_bytes(&mut bank);
+    count_granted_bytes(&mut bank);
+    bank.advance_time(60 * SECOND);
+    for replica in (7 - disconnected_count..7).map(ReplicaIndex) {
+        bank.apply_input(Input::Disconnected(replica));
+    }
+    submit_markers(bank, 5_000)
+}
+
+/// Delivers the next grants with `byte_counts`, and returns the size of the request that they release.
+fn deliver_grants(bank: &mut Harness, byte_counts: &[u32]) -> usize {
+    for &byte_count in byte_counts {
+        bank.grants[0].1.byte_count = byte_count;
+        bank.deliver_grant();
+    }
+    let sizes = bank.sent.drain(..).map(|sent| sent.1.as_bytes().len());
+    sizes.max().unwrap_or(0)
+}
+
+#[test]
+fn follow_the_smallest_grant_of_a_quorum_while_two_replicas_are_down() {
+    let mut bank = submit_backlog_without_replicas(2);
+    assert_eq!(deliver_grants(&mut bank, &[50_000; 4]), 0);
+    assert!((7_000..=8_000).contains(&deliver_grants(&mut bank, &[8_000])));
+}
+
+#[test]
+fn replace_the_small_grants_of_f_replicas_with_later_ones() {
+    let mut bank = submit_backlog_without_replicas(0);
+    let byte_counts = [0, 0, 20_000, 20_000, 20_000, 20_000];
+    assert_eq!(deliver_grants(&mut bank, &byte_counts), 0);
+    assert!((19_000..=20_000).contains(&deliver_grants(&mut bank, &[20_000])));
+}
+
+#[test]
+fn send_slowly_if_a_quorum_lacks_the_grant_of_a_connected_replica() {
+    let mut bank = submit_backlog_without_replicas(2);
+    assert_eq!(deliver_grants(&mut bank, &[50_000; 3]), 0);
+    let deadline = bank.session.get_next_deadline().unwrap();
+    assert!(deadline <= bank.time + 12 * SECOND, "deadline={deadline:?}");
+    bank.advance_time(deadline - bank.time);
+    assert!((3_000..=4_096).contains(&deliver_grants(&mut bank, &[])));
 }

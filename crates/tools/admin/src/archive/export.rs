@@ -53,7 +53,7 @@ impl ExportOptions {
     pub fn open_store(&self, files: &ReplicaFiles) -> Result<Box<dyn Store>> {
         self.store.verify_mount(files)?;
         if self.prune_above.is_some() && !self.read_identity(files)?.is_recorded() {
-            self.store.verify_new_directory()?;
+            self.store.verify_new_directory(&files.directory)?;
         }
         self.store.open_for_export(&files.directory)
     }

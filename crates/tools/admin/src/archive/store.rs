@@ -123,24 +123,32 @@ impl StoreLocation {
         self.open_store()
     }
 
-    /// Fails if the store would be a new directory where a volume may be unmounted or the path mistyped: below a
-    /// missing directory, or in or below an empty one that is no mount point.
-    pub fn verify_new_directory(&self) -> Result<()> {
+    /// Fails if the store would be a new directory that a later mount could hide. An unmounted mount point looks like any
+    /// directory, so the store or its parent must be known not to be one: a volume is mounted there, or the replica's
+    /// `data_directory` is below it. A path that does not exist is no mount point.
+    pub fn verify_new_directory(&self, data_directory: &Path) -> Result<()> {
         let Some(directory) = self.get_directory().map(std::path::absolute).transpose()? else {
             return Ok(());
         };
-        let remedy = "mount the volume or correct the path; to create the store there anyway, export once without --prune-above";
+        if directory.join(super::CLUSTER_ID_NAME).exists() {
+            return Ok(());
+        }
+        let remedy = "mount the volume or correct the path; if the path is right, export there once without --prune-above";
         let Some(existing) = directory.ancestors().take(2).find(|path| path.exists()) else {
             bail!(
                 "nothing is pruned into {}, because its parent does not exist; {remedy}",
                 directory.display()
             );
         };
+        ensure_outside(existing, data_directory)?;
         let get_device = |path: &Path| path.metadata().map(|metadata| metadata.dev());
         let is_mount_point = get_device(existing)? != get_device(&existing.join(".."))?;
+        let has_data_directory = data_directory
+            .canonicalize()?
+            .starts_with(existing.canonicalize()?);
         ensure!(
-            is_mount_point || !OsFileSystem.list_directory(existing)?.is_empty(),
-            "nothing is pruned into {}, because {} is empty and no volume is mounted there; {remedy}",
+            is_mount_point || has_data_directory,
+            "nothing is pruned into the new store {}, because {} may be a mount point and no volume is mounted there; {remedy}",
             directory.display(),
             existing.display()
         );

@@ -37,8 +37,9 @@ pub enum ArchiveCommand {
     ///
     /// It refuses a store that is the archive or lies in the data directory. With --prune-above it refuses a store
     /// without the `store-id-N` of the first export, such as an unmounted one; if you have replaced the store, delete
-    /// `state/export-stores`. It prunes nothing into a new store until you have copied the old one into it. If a new
-    /// directory could be an unmounted volume or a typing error, create it by an export without --prune-above.
+    /// `state/export-stores`. It prunes nothing into a new store until you have copied the old one into it. A new
+    /// directory could be beneath an unmounted volume, so create it by an export without --prune-above, unless it is at
+    /// the top of a mounted volume, or beside the data directory or a parent of that.
     #[command(
         after_help = "Example:\n  heronfield archive export https://s3.example.net/ledger/replica-2 \\\n    \
         --config replica.toml --prune-above 2TB --follow 60"

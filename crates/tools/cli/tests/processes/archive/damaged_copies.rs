@@ -229,6 +229,39 @@ fn prune_nothing_into_a_new_store_that_may_be_unmounted_or_mistyped() {
 }
 
 #[test]
+fn prune_nothing_into_an_unmounted_mount_point_with_other_files_at_the_first_export() {
+    let cluster = build_backup_and_store();
+    let (data_directory, root) = (
+        cluster.directory.get_data_directory(0),
+        cluster.directory.get_root(),
+    );
+    fs::remove_file(data_directory.join("state/export-stores")).unwrap();
+    let expected_numbers = list_segment_numbers(&data_directory.join("archive"));
+    fs::create_dir_all(root.join("volume/ledger")).unwrap();
+    fs::write(root.join("volume/ledger/NOT_MOUNTED"), "").unwrap();
+    for store in [
+        "volume",
+        "volume/store",
+        "volume/ledger",
+        "volume/ledger/store",
+    ] {
+        let command = format!("archive export {store} {CONFIG} --prune-above 0");
+        cluster
+            .run_command(&command)
+            .expect_failure("no volume is mounted there");
+        assert_eq!(
+            list_segment_numbers(&data_directory.join("archive")),
+            expected_numbers
+        );
+    }
+    // An existing store needs no recorded id, as after the replacement of the replica's disk.
+    fs::rename(root.join("store"), root.join("volume/store")).unwrap();
+    let command = format!("archive export volume/store {CONFIG} --prune-above 0");
+    let summary = cluster.run_command(&command).expect_success();
+    assert_eq!(summary["pruned_count"], expected_numbers.len());
+}
+
+#[test]
 fn prune_nothing_into_a_mount_point_that_holds_copies_of_the_pruned_segments() {
     let cluster = build_backup_and_store();
     let archive = cluster.directory.get_data_directory(0).join("archive");

@@ -229,4 +229,7 @@ pub struct ReplicaStatus {
     pub rules_version: RulesVersion,
     /// The newest rules that its program has.
     pub max_rules_version: RulesVersion,
+    /// The voters of which it holds a vote of its epoch, itself included. They have a question of their own.
+    #[borsh(skip)]
+    pub seen_voters: Vec<ReplicaIndex>,
 }

@@ -3,6 +3,7 @@
 //! Epoch proofs verify themselves, so they may come from any listener. Each party saves those that it has verified
 //! beside its key or in `$STATE_DIRECTORY`, and so never again trusts the keys that they retire.
 
+mod first_votes;
 mod founding_marker;
 mod history;
 mod readiness;
@@ -40,6 +41,8 @@ const COMPLETENESS_TAG: u8 = 2;
 const READINESS_TAG: u8 = 10;
 /// This byte and an epoch ask whether the replica is ready in that epoch, and for its [`Holdings`]. Release 0.4 lacks it.
 const HOLDINGS_TAG: u8 = 20;
+/// This byte and an epoch ask for the voters of which the replica holds a vote of that epoch. Release 0.4 lacks it.
+const SEEN_VOTERS_TAG: u8 = 21;
 /// This many proofs of the largest committee fit in a frame.
 const MAX_ANSWER_PROOF_COUNT: usize = 64;
 const LIMITS: ConnectionLimits = ConnectionLimits {
@@ -275,6 +278,10 @@ pub fn answer_question(
             is_ready_in(epoch),
             Holdings::from_status(status),
         ))),
+        (SEEN_VOTERS_TAG, epoch) => Some(match status.height.get_epoch() == epoch {
+            true => encode_value(&status.seen_voters),
+            false => encode_value(&Vec::<ReplicaIndex>::new()),
+        }),
         (READINESS_TAG, epoch) => Some(encode_value(&(
             is_ready_in(epoch),
             status.max_rules_version,

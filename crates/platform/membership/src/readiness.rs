@@ -9,6 +9,7 @@ use heronfield_protocol::{
 };
 use heronfield_signer::TlsKey;
 
+use crate::first_votes::list_unproven_voters;
 use crate::history::{check_history, has_same_keys};
 use crate::{Location, READINESS_TAG, fetch_committee, resolve_member_locations, send_question};
 
@@ -19,7 +20,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The harm that an operator accepts from a change. The default accepts none.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct OutageAllowance {
-    /// How many voters may lack the rules to activate, or not answer. It counts as at most f.
+    /// How many voters may lack the rules to activate or not answer, or be new and not have voted. It counts as at most f.
     pub max_stopped_count: usize,
     /// Whether commits may stop until enough of the next voters are ready.
     pub accepts_outage: bool,
@@ -53,6 +54,12 @@ pub enum ChangeRefusal {
          activate rules version 5 first"
     )]
     NoWitnesses(RulesVersion),
+    /// A new voter would miss the claim of its first use.
+    #[error(
+        "replica {0} has a new consensus key and is not known to have voted in this epoch, so the next one could cost it \
+         its voting record. Start it and wait until it is ready, replace it, or count it among the f faults with --max-stopped"
+    )]
+    UnprovenVoter(ReplicaIndex),
     /// History would remain only on retired replicas.
     #[error(
         "a leaving replica may have segment {segment_number}, which fewer than {required_count} voters of the next epoch \
@@ -116,8 +123,9 @@ impl VoterState {
 }
 
 /// Checks that 2f+1 voters of the epoch that `proposal` starts are ready at their addresses in that epoch, and that all
-/// have any rules that it activates, and that f+1 hold the history of the leaving ones. A proposal that starts no epoch, or is already enacted, passes. It blocks while
-/// enough voters are running but too few are ready.
+/// have any rules that it activates, that the new voters that stay have voted, and that f+1 hold the history of the leaving
+/// ones. A proposal that starts no epoch, or is already enacted, passes. It blocks while enough voters are running but too
+/// few are ready.
 pub fn check_next_voters(
     proposal: &Proposal,
     committee: &Committee,
@@ -150,9 +158,20 @@ pub fn check_next_voters(
         let running = states.iter().filter(|state| state.has_rules(rules_version));
         let result = match check_quorum(&next, &states, rules_version) {
             Err(refusal) if !allowance.accepts_outage => Err(refusal),
-            _ if allowance.accepts_stranded_history => Ok(()),
-            _ => check_history(&committee, &next, configured, key),
+            Ok(()) if !allowance.accepts_outage => {
+                let unproven = list_unproven_voters(&committee, &next, configured, key);
+                let allowed_count = allowance.max_stopped_count.min(next.get_fault_limit());
+                match unproven.get(allowed_count) {
+                    Some(&index) => Err(ChangeRefusal::UnprovenVoter(index)),
+                    None => Ok(()),
+                }
+            }
+            _ => Ok(()),
         };
+        let result = result.and_then(|()| match allowance.accepts_stranded_history {
+            true => Ok(()),
+            false => check_history(&committee, &next, configured, key),
+        });
         match result {
             Err(_) if next.is_quorum(running.count()) && Instant::now() < deadline => {}
             result => return result,

@@ -248,7 +248,7 @@ impl Simulation {
         }
         let max_delay = Duration::from_millis(random.draw_item(&[10, 500, 3_000]));
         self.schedule_action(random.draw_duration(max_delay), move |simulation| {
-            if !simulation.try_count_unclaimed_voters() {
+            if !simulation.try_count_unproven_voters() {
                 return simulation.schedule_epoch_changes(change_count, random);
             }
             if simulation.settings.spare_count > 0 {

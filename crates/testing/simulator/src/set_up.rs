@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use heronfield_consensus_stage::OrderingInput;
-use heronfield_protocol::ReplicaStatus;
 use heronfield_workload::Random;
 
 use super::{NodeId, Simulation};
@@ -33,37 +32,38 @@ impl Simulation {
         }
     }
 
-    /// Counts the new voters that may miss their claim among the faults, because the next epoch would make their records
-    /// lost. Returns `false` instead if that exceeds f, where `approve` and `submit` find no quorum of ready voters.
-    pub(super) fn try_count_unclaimed_voters(&mut self) -> bool {
-        let unclaimed = self.list_unclaimed_voters();
+    /// Applies the check of `governance approve` to the voters' statuses, and returns whether the operators start a change.
+    /// While it refuses, they pass `--max-stopped` if those voters fit among the f faults, and otherwise try again.
+    pub(super) fn try_count_unproven_voters(&mut self) -> bool {
+        let mut unproven = self.list_unproven_voters();
+        unproven.retain(|&machine| !self.is_faulty(machine));
         let faulty = (0..self.list_spares().end).filter(|&machine| self.is_faulty(machine));
-        if !unclaimed.is_empty()
-            && unclaimed.len() + faulty.count() > self.settings.get_fault_limit()
+        if !unproven.is_empty() && unproven.len() + faulty.count() > self.settings.get_fault_limit()
         {
+            self.coverage.count_path("change_refused");
             return false;
         }
-        for machine in unclaimed {
+        for machine in unproven {
+            self.coverage.count_path("claim_overtaken");
             self.invariants.record_overtaken_claim(machine);
         }
         true
     }
 
-    /// Returns the new voters that do not count among the faults, and do not run with an intact record in the newest epoch.
-    fn list_unclaimed_voters(&self) -> Vec<NodeId> {
+    /// Returns the machines for which `governance approve` refuses a change of the newest epoch.
+    pub fn list_unproven_voters(&self) -> Vec<NodeId> {
         let committee = self.get_newest_committee();
-        Vec::from_iter((0..self.list_spares().end).filter(|&machine| {
-            let index = self.machines[machine].find_index(committee);
-            let has_record = |status: ReplicaStatus| {
-                status.height.get_epoch() == committee.get_epoch()
-                    && !["first_use_pending", "voting_record_lost"]
-                        .iter()
-                        .any(|&kind| status.alarms.contains_key(kind))
-            };
-            index.is_some_and(|index| committee.is_new_voter(index))
-                && !self.is_faulty(machine)
-                && !self.get_status(machine).is_some_and(has_record)
-        }))
+        let find_machine = |index| {
+            let mut machines = 0..self.list_spares().end;
+            machines.find(|&machine| self.machines[machine].find_index(committee) == Some(index))
+        };
+        let seen_voters = Vec::from_iter(committee.list_replicas().map(|index| {
+            let status = find_machine(index).and_then(|machine| self.get_status(machine));
+            let status = status.filter(|status| status.height.get_epoch() == committee.get_epoch());
+            status.map(|status| status.seen_voters).unwrap_or_default()
+        }));
+        let unproven = committee.list_unproven_voters(&seen_voters);
+        unproven.filter_map(find_machine).collect()
     }
 
     /// Often repeats the set-up of some of the newest epoch's new voters, before or after they first vote.

@@ -31,7 +31,7 @@ use crate::view_reset::saved_approvals::save_approval;
 /// What an operator accepts from a change of the replicas or the rules.
 #[derive(Clone, Copy, Debug, Args)]
 pub struct OutageOptions {
-    /// Activate rules although this many replicas, at most f, lack them or do not answer
+    /// Proceed although this many replicas, at most f, lack the rules to activate or do not answer, or are new and have not voted
     #[arg(long = "max-stopped", value_name = "COUNT", default_value_t = 0)]
     max_stopped_count: usize,
     /// Change the replicas although commits stop until 2f+1 of the next voters are ready

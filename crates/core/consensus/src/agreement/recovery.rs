@@ -148,6 +148,13 @@ impl Agreement {
         messages.chain(self.last_sent.values()).cloned().collect()
     }
 
+    /// Returns the voters of which this replica holds a vote or a timeout.
+    pub(crate) fn list_seen_voters(&self) -> Vec<ReplicaIndex> {
+        let replicas = self.epoch.committee.list_replicas();
+        let has_voted = |&signer: &_| self.get_witnessed_votes(signer) != WitnessedVotes::default();
+        replicas.filter(has_voted).collect()
+    }
+
     fn get_witnessed_votes(&self, signer: ReplicaIndex) -> WitnessedVotes {
         WitnessedVotes {
             prepare: self.prepares.get_latest(signer),

@@ -207,6 +207,7 @@ impl Consensus {
                 .chain(self.clock.list_alarms(tail.get_tip_timestamp(), now))
                 .collect(),
             equivocations: self.agreement.list_equivocations(),
+            seen_voters: self.agreement.list_seen_voters(),
             ..ReplicaStatus::default()
         }
     }

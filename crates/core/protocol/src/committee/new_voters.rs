@@ -16,6 +16,22 @@ impl Committee {
         self.rules_version >= RulesVersion::V5 && self.is_new_voter(replica)
     }
 
+    /// Returns the new voters that the next epoch may leave with a lost voting record. `seen_voters` lists, for each
+    /// voter in index order, those whose vote it holds. A vote follows a durable record, and is proven by the word of its
+    /// signer or of f+1 voters.
+    pub fn list_unproven_voters(
+        &self,
+        seen_voters: &[Vec<ReplicaIndex>],
+    ) -> impl Iterator<Item = ReplicaIndex> {
+        self.list_replicas().filter(move |&replica| {
+            let has_seen = |voters: &Vec<ReplicaIndex>| voters.contains(&replica);
+            let observation_count = seen_voters.iter().filter(|voters| has_seen(voters)).count();
+            self.requires_first_use(replica)
+                && !seen_voters.get(usize::from(replica)).is_some_and(has_seen)
+                && !self.is_weak_quorum(observation_count)
+        })
+    }
+
     /// Returns the voters that have stayed from the previous epoch.
     pub fn list_witnesses(&self) -> impl Iterator<Item = ReplicaIndex> {
         self.list_replicas()

@@ -174,3 +174,35 @@ fn accept_a_grant_that_arrives_after_the_fence() {
         cluster.verify_promises();
     }
 }
+
+/// The rotated replica is down during the next change, after which the quorum needs it.
+#[test]
+fn keep_the_record_of_a_rotated_key_through_any_change_that_the_check_allows() {
+    let mut has_changed = false;
+    for run_duration in (0..).map(|step| Duration::from_millis(2 * step * step)) {
+        let (mut cluster, key) = (start_small_cluster(0), SigningKey::from_seed([0xA1; 32]));
+        cluster.propose_replacement(2, &key);
+        wait_for_epoch(&mut cluster, 1);
+        cluster.start_successor(2, key, true);
+        cluster.run_for(run_duration);
+        let was_proven = cluster.list_unproven_voters().is_empty();
+        cluster.crash_replica(2, Crash::PowerLoss);
+        cluster.run_for(SECOND);
+        if !was_proven && cluster.list_unproven_voters() == [2] {
+            assert!(run_duration < 5 * SECOND, "the change stays refused");
+            continue;
+        }
+        cluster.propose_replacement(0, &cluster.get_consensus_key(0));
+        cluster.wait_until(|cluster| {
+            [0, 1, 3].map(|machine| cluster.get_epoch(machine)) == [Epoch(2); 3]
+        });
+        cluster.crash_replica(3, Crash::Kill);
+        cluster.start_replica(2);
+        cluster.run_for(SECOND);
+        cluster.check_commits_resume();
+        cluster.assert_no_violations();
+        if std::mem::replace(&mut has_changed, true) {
+            break;
+        }
+    }
+}

@@ -45,6 +45,45 @@ fn give_only_the_first_of_two_copies_of_a_new_key_an_intact_record() {
 }
 
 #[test]
+fn refuse_a_change_until_the_rotated_key_has_voted() {
+    let mut network = start_small_network();
+    let variables = format!(
+        "NEW=keys OLD=replica-3 INDEX=3 ADDRESS={}",
+        network.format_address(3)
+    );
+    network.enact_section("Rotate keys", "0 1 2", &variables);
+    network.cluster.kill_replicas([3]);
+    network.wait_for_epoch(1, 0..3);
+    let propose = format!(
+        "governance propose admit.json admit-observer --index 100 --descriptor standby/descriptor.json --address {}",
+        network.format_address(57)
+    );
+    for command in ["keys replica standby", &propose] {
+        network.cluster.run_command(command).expect_success();
+    }
+    let approve = "governance approve admit.json --config replica-0/operator.toml --output";
+    let result = network.cluster.run_command(&format!("{approve} refused"));
+    result.expect_failure("replica 3 has a new consensus key and is not known to have voted");
+    let result = network
+        .cluster
+        .run_command(&format!("{approve} forced --max-stopped 1"));
+    result.expect_success();
+
+    // Once it has voted, the others attest that while it is down.
+    network.cluster.restart_replicas([3]);
+    network.cluster.wait_for_new_checkpoint();
+    network.cluster.kill_replicas([3]);
+    let result = network.run_script("enact_proposal admit", "0 1 2", "");
+    assert_eq!(result.exit_code, Some(0), "{result:#?}");
+    network.wait_for_epoch(2, 0..3);
+    network.cluster.kill_replicas([2]);
+    network.cluster.start_replicas([3]);
+    network.wait_for_epoch(2, [0, 1, 3]);
+    let transfer = "transfer --config bank-1/bank.toml --from 1 --to 2 --amount 1";
+    network.cluster.run_command(transfer).expect_success();
+}
+
+#[test]
 fn give_a_founder_an_intact_record_only_once() {
     let mut options = String::new();
     let mut cluster = TestCluster::build_cluster(|directory, base_port| {

@@ -29,7 +29,8 @@ impl VotingRecord {
     ///
     /// A fence below the first view of an epoch was learned before the seal had committed, so the loss preceded that
     /// epoch. Any other loss may include signatures of the new epoch, and needs a fence from its members. So does the
-    /// record of a `replica` whose key has become a voter's, unless it [claims its first use](crate::FirstUseClaim).
+    /// record of a `replica` whose key has become a voter's, unless it [claims its first use](crate::FirstUseClaim),
+    /// and an empty record that release 0.4 may have written.
     pub fn enter_epoch(
         &self,
         committee: &Committee,
@@ -59,7 +60,9 @@ impl VotingRecord {
         let mut entered = committee
             .list_committees()
             .take_while(|entered| entered.get_epoch() > epoch);
-        if entered.any(|entered| entered.requires_first_use(replica)) {
+        if entered.any(|entered| entered.requires_first_use(replica))
+            || self.may_be_repeated_set_up(committee, replica)
+        {
             return Ok(Self::new_lost(committee));
         }
         Ok(match self.covers_view(first_view) {

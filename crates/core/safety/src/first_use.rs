@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 
 use heronfield_protocol::operation::MAX_CHANGED_MEMBER_COUNT;
 use heronfield_protocol::peer_message::FirstUse;
-use heronfield_protocol::{Committee, Epoch, PeerMessage, ReplicaIndex};
+use heronfield_protocol::{Committee, Epoch, PeerMessage, ReplicaIndex, RulesVersion};
 
 use crate::VotingRecord;
 use crate::record::Coverage;
@@ -130,6 +130,25 @@ impl VotingRecord {
         let own_committee = committee.find_committee(self.get_epoch());
         self.coverage == Coverage::Complete
             && own_committee.is_some_and(|committee| committee.requires_first_use(replica))
+    }
+
+    /// Returns whether release 0.4's `replica init` or `join` may have written the record for a key that had voted: it has
+    /// no signature, and is of the key's first epoch, whose rules that release has.
+    pub(crate) fn may_be_repeated_set_up(
+        &self,
+        committee: &Committee,
+        replica: ReplicaIndex,
+    ) -> bool {
+        let own_committee = committee.find_committee(self.get_epoch());
+        own_committee.is_some_and(|committee| {
+            let unused = Self {
+                report_nonce: self.report_nonce,
+                ..Self::new_unused(committee)
+            };
+            committee.get_rules_version() < RulesVersion::V5
+                && (committee.get_epoch() == Epoch(0) || committee.is_new_voter(replica))
+                && *self == unused
+        })
     }
 
     /// Returns the nonce of the claim whose grant would let the key vote.

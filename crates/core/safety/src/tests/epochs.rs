@@ -8,6 +8,15 @@ fn build_successor(seal_view: u64) -> Committee {
 
 /// Like [`build_successor`], in which replica 0 has `consensus_key`.
 pub(super) fn build_successor_with_key(seal_view: u64, consensus_key: &SigningKey) -> Committee {
+    build_successor_with_rules(seal_view, consensus_key, RulesVersion::CURRENT)
+}
+
+/// Like [`build_successor_with_key`], in a network that was founded with `rules_version`.
+pub(super) fn build_successor_with_rules(
+    seal_view: u64,
+    consensus_key: &SigningKey,
+    rules_version: RulesVersion,
+) -> Committee {
     let build_member = |index| NewMember {
         index: ReplicaIndex(index),
         consensus_key: build_key(index).get_public_key(),
@@ -21,7 +30,8 @@ pub(super) fn build_successor_with_key(seal_view: u64, consensus_key: &SigningKe
         (0..4)
             .map(|index| Member::from(&build_member(index)))
             .collect(),
-    );
+    )
+    .with_rules_version(rules_version);
     let change = ReplicaChange {
         members: [
             Some(NewMember {

@@ -1,6 +1,6 @@
 use heronfield_protocol::peer_message::FirstUse;
 
-use super::epochs::build_successor_with_key;
+use super::epochs::{build_successor_with_key, build_successor_with_rules};
 use super::*;
 
 const NEW_INDEX: ReplicaIndex = ReplicaIndex(0);
@@ -104,4 +104,32 @@ fn claim_a_first_use_under_rules_4() {
         build_next_committee().with_rules_version(heronfield_protocol::RulesVersion::V4);
     let claim = VotingRecord::new_lost(&committee).start_claim(&committee, NEW_INDEX, 1);
     claim.expect("the new voter cannot get an intact record");
+}
+
+#[test]
+fn carry_no_empty_record_of_a_founder_out_of_an_epoch_that_release_0_4_can_initialize() {
+    let [empty, used] = [false, true].map(|has_signed| {
+        let mut signer = start_unused_signer();
+        if has_signed {
+            signer.suspect_leader().unwrap();
+        }
+        [RulesVersion::V4, RulesVersion::V5].map(|rules_version| {
+            let next = build_successor_with_rules(5, &build_key(0), rules_version);
+            let record = signer.get_record().enter_epoch(&next, OWN_INDEX);
+            record.unwrap().is_lost()
+        })
+    });
+    assert_eq!([empty, used], [[true, false], [false, false]]);
+}
+
+/// The known issue: within the key's first epoch, these bytes are also those of a founder that starts late.
+#[test]
+#[should_panic(expected = "the record of a repeated init is intact")]
+fn distrust_the_record_of_a_repeated_init_of_release_0_4_within_the_first_epoch() {
+    let committee = build_committee().with_rules_version(RulesVersion::V4);
+    let record = VotingRecord::new_unused(&committee).enter_epoch(&committee, OWN_INDEX);
+    assert!(
+        record.unwrap().is_lost(),
+        "the record of a repeated init is intact"
+    );
 }

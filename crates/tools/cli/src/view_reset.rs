@@ -15,7 +15,7 @@ use clap::{Args, Subcommand};
 use heronfield_admin::view_reset::{
     Plan, Report, ReportedRestrictions, ResetApproval, ResetError, StoppedReplica,
 };
-use heronfield_admin::{ReplicaFiles, ResetBase, withdraw_checkpoint};
+use heronfield_admin::{ReplicaFiles, ResetBase, SplitState, withdraw_checkpoint};
 use heronfield_consensus_stage::WalStage;
 use heronfield_console::Output;
 use heronfield_console::json_file::{create_json_file, read_json_file};
@@ -33,7 +33,7 @@ use serde_json::{Value, json};
 use self::report::{
     ReportArguments, find_source_backup, locate_source_backup, read_inventory, write_report,
 };
-use self::split_state::{StatePart, copy_missing_files, find_complete_state};
+use self::split_state::{StatePart, copy_missing_files, find_complete_state, install_complete_state};
 use crate::backup::restore_backup;
 use crate::replica::locate_replica_files;
 
@@ -227,7 +227,7 @@ impl PlanArguments {
     }
 }
 
-/// Files are combined only within the present epoch, so a plan would skip a damaged state of an earlier one.
+/// The plan skips a state of which a file is intact in no report. For a source of an earlier epoch, that may drop much.
 fn require_usable_sources(plan: &Plan, reports: &[Report], committee: &Committee) -> Result<()> {
     let kept_state = plan.get_kept_state();
     for report in reports.iter().filter(|report| !report.is_voter()) {
@@ -285,10 +285,12 @@ fn approve_plan(arguments: &PlanArguments, accepts_loss: bool, path: &Path) -> R
         .ok_or(ResetError::MissingOwnReport(index))?;
     let get_statement = |stored: &StableCertificate| stored.statement;
     let stored = loadable.and(inventory.get_certificate()).map(get_statement);
-    // An earlier `approve` may have restored the state of a source.
+    // An earlier `approve` may have restored the state of a source, or completed a split one.
     let is_reported = |report: &Report| report.stored.as_ref().map(get_statement) == stored;
+    let split_checkpoint = plan.split_state.as_ref().and_then(SplitState::get_checkpoint);
     ensure!(
-        is_reported(own_report) || stored.is_some() && reports.iter().any(is_reported),
+        is_reported(own_report)
+            || stored.is_some() && (reports.iter().any(is_reported) || stored == split_checkpoint),
         "the state of replica {index} has changed since its report; all must use a new report of it"
     );
     let own_checkpoint = loadable.and_then(|stored| files.committee.to_own_checkpoint(stored));
@@ -306,16 +308,9 @@ fn approve_plan(arguments: &PlanArguments, accepts_loss: bool, path: &Path) -> R
         restore_backup(&backup, &files, &arguments.config)?;
         (locked, holds_checkpoint) = (LockedReplica::open_replica(&arguments.config)?, true);
     }
-    if let Some(state) = plan.earlier_state {
-        ensure!(
-            holds_checkpoint,
-            "no state of epoch {} has survived, so each approver needs the plan's checkpoint={} of epoch {}; restore a \
-             backup of one of its checkpoint_holders, and approve again",
-            files.committee.get_epoch(),
-            state.number,
-            state.get_epoch()
-        );
-    }
+    // Running replicas exchange the files of a split state only if it is of their epoch.
+    let is_exchanged =
+        split_checkpoint.is_some_and(|state| state.get_epoch() == files.committee.get_epoch());
     if let Some(state) = plan.split_state.as_ref().filter(|_| !holds_checkpoint) {
         for path in &arguments.report_files {
             let source = locate_source_backup(path, &files);
@@ -323,10 +318,23 @@ fn approve_plan(arguments: &PlanArguments, accepts_loss: bool, path: &Path) -> R
                 copy_missing_files(state, &source, &files)?;
             }
         }
+        holds_checkpoint = !is_exchanged && install_complete_state(state, &files)?;
+    }
+    if let Some(state) = plan.earlier_state {
+        ensure!(
+            holds_checkpoint,
+            "no state of epoch {} has survived, so each approver needs the plan's checkpoint={} of epoch {}; restore a \
+             backup of one of its checkpoint_holders, or if is_state_split, put the REPORT.state or a backup of each \
+             as REPORT.state beside its report, and approve again",
+            files.committee.get_epoch(),
+            state.number,
+            state.get_epoch()
+        );
     }
     let state_part = plan
         .split_state
         .as_ref()
+        .filter(|_| is_exchanged)
         .map(|state| StatePart::verify_files(state, &files))
         .transpose()?;
     let approval = locked.replica.approve_plan(&plan)?;

@@ -65,7 +65,7 @@ pub struct Plan {
     pub checkpoint: Checkpoint,
     /// The state of an earlier epoch that takes the place of `checkpoint`, which is then the start of the present one.
     pub earlier_state: Option<Checkpoint>,
-    /// The state of `checkpoint`, if no single replica has all its files.
+    /// The kept state, if no single replica has all its files.
     pub split_state: Option<SplitState>,
     /// The last block that is kept.
     pub last_block: BlockRef,
@@ -105,25 +105,22 @@ impl Plan {
         reset_number: Option<u32>,
         clock: Timestamp,
     ) -> Result<Self, PlanError> {
-        let derive_from = |checkpoint: Option<Checkpoint>| {
-            Self::derive_from_checkpoint(
-                genesis,
-                committee,
-                reports,
-                checkpoint,
-                reset_number,
-                clock,
-            )
+        let derive_from = |state: Option<Checkpoint>| {
+            Self::derive_from_state(genesis, committee, reports, state, reset_number, clock)
         };
-        let stored = reports
-            .iter()
-            .filter_map(|report| report.find_stored_checkpoint(committee));
-        let intact_checkpoint = stored.max_by_key(Statement::get_position);
-        let intact_plan = derive_from(intact_checkpoint);
+        let get_rank = |&state: &Checkpoint| {
+            let state = committee.to_own_checkpoint(state).unwrap_or(state);
+            (state.get_epoch(), state.get_position())
+        };
+        let stored = reports.iter().flat_map(|report| &report.stored);
+        let intact_state = stored.map(|stored| stored.statement).max_by_key(get_rank);
+        let intact_plan = derive_from(intact_state);
         let inventories = Vec::from_iter(reports.iter().map(|report| &report.inventory));
-        let get_position = |checkpoint: Option<Checkpoint>| checkpoint.map(|c| c.get_position());
-        let Some(split_state) = SplitState::find_newest_state(genesis, committee, &inventories)
-            .filter(|state| get_position(state.get_checkpoint()) > get_position(intact_checkpoint))
+        let is_newer = |state: &SplitState| {
+            state.get_checkpoint().as_ref().map(get_rank) > intact_state.as_ref().map(get_rank)
+        };
+        let Some(split_state) =
+            SplitState::find_newest_state(genesis, committee, &inventories).filter(is_newer)
         else {
             return intact_plan;
         };
@@ -138,21 +135,18 @@ impl Plan {
         })
     }
 
-    fn derive_from_checkpoint(
+    fn derive_from_state(
         genesis: &Genesis,
         committee: &Committee,
         reports: &[Report],
-        checkpoint: Option<Checkpoint>,
+        state: Option<Checkpoint>,
         reset_number: Option<u32>,
         clock: Timestamp,
     ) -> Result<Self, PlanError> {
         let report_nonces = collect_nonces(reports, committee.get_quorum_size())?;
         check_reports_current(reports)?;
-        let earlier_state = reports
-            .iter()
-            .filter_map(|report| Some(report.stored.as_ref()?.statement))
-            .filter(|_| checkpoint.is_none())
-            .max_by_key(|stored| (stored.get_epoch(), stored.get_position()));
+        let checkpoint = state.and_then(|state| committee.to_own_checkpoint(state));
+        let earlier_state = state.filter(|_| checkpoint.is_none());
         let checkpoint = checkpoint
             .or(earlier_state.and(committee.build_start_checkpoint()))
             .ok_or(PlanError::NoState)?;

@@ -2,6 +2,7 @@
 //!
 //! No voter fetches state from the last two, so their report comes with a backup, which `approve` restores.
 //! If their state is damaged, it comes with a copy of their files, with which `approve` completes a split state.
+//! So does that of a voter whose damaged state is of an earlier epoch.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -76,7 +77,10 @@ pub(super) fn write_report(arguments: ReportArguments) -> Result<Value> {
     // Every plan keeps the loadable state, so only later segments can be dropped.
     let first_number = loadable.map_or(0, |_| inventory.get_open_segment_number());
     let mut writes = read_restricting_writes(&files, &arguments.archives, first_number)?;
-    let backup = (!is_voter && files.get_state_path().exists())
+    let is_earlier_state_damaged = stored.is_none()
+        && (inventory.get_certificate())
+            .is_some_and(|stored| stored.statement.get_epoch() < files.committee.get_epoch());
+    let backup = (!is_voter && files.get_state_path().exists() || is_earlier_state_damaged)
         .then(|| locate_source_backup(report_path, &files));
     match &backup {
         Some(backup) if stored.is_some() => write_source_backup(&files, backup, config_path)?,

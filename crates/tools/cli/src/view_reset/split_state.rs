@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use heronfield_admin::{ReplicaFiles, SplitState, StoredState};
+use heronfield_admin::{ReplicaFiles, SplitState, StoredState, withdraw_checkpoint};
 use heronfield_protocol::{decode_value, encode_value};
 use heronfield_storage::{FileSystem, OsFileSystem};
 use serde::{Deserialize, Serialize};
@@ -43,6 +43,18 @@ pub fn copy_missing_files(
     open_state(state, source)?
         .supply_missing_files(&files.get_state_path())
         .with_context(|| format!("cannot copy the state in {}", source.directory.display()))
+}
+
+/// Makes `state` the stored one and returns `true`, if the state directory of `files` has all its files.
+pub fn install_complete_state(state: &SplitState, files: &ReplicaFiles) -> Result<bool> {
+    let part = StatePart::verify_files(state, files)?;
+    let Some(state) = find_complete_state(&[&part], files)? else {
+        return Ok(false);
+    };
+    // The checkpoint file of a damaged state may be newer.
+    withdraw_checkpoint(&OsFileSystem, &files.get_state_path())?;
+    state.install_checkpoint()?;
+    Ok(true)
 }
 
 /// Returns a state of which `parts` together have every file, in the state directory of `files`.

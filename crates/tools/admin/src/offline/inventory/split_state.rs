@@ -24,7 +24,7 @@ pub struct SplitState {
 }
 
 impl SplitState {
-    /// Returns the newest state of `inventories` of which each file is intact in one of them.
+    /// Returns the newest state of `inventories`, of any epoch, of which each file is intact in one of them.
     pub fn find_newest_state(
         genesis: &Genesis,
         committee: &Committee,
@@ -35,10 +35,7 @@ impl SplitState {
         let assemble_state = |holder: &&StateInventory| {
             let claim = holder.claim.clone()?;
             let state = claim.clone().verify_certificate(committee, &opening)?;
-            state
-                .certificate
-                .as_ref()
-                .filter(|_| state.checkpoint.get_epoch() == committee.get_epoch())?;
+            state.certificate.as_ref()?;
             let sealed_roots = assemble_roots(geometry, &state.summary, holder, inventories)?;
             let id_inventories = Vec::from_iter(inventories.iter().map(|inventory| &inventory.ids));
             let id_manifest =
@@ -55,9 +52,8 @@ impl SplitState {
             .iter()
             .filter_map(assemble_state)
             .max_by_key(|state| {
-                state
-                    .get_checkpoint()
-                    .map(|checkpoint| checkpoint.get_position())
+                let checkpoint = state.get_checkpoint()?;
+                Some((checkpoint.get_epoch(), checkpoint.get_position()))
             })
     }
 

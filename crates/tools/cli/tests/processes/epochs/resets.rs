@@ -95,9 +95,8 @@ fn keep_the_transfers_of_an_observer_with_a_damaged_segment() {
     assert_eq!(plan["is_state_split"], true);
 }
 
-/// The voters have that segment, but files are not combined for a state of an earlier epoch.
+/// The voters' backup has that segment.
 #[test]
-#[should_panic(expected = "which is newer than the plan's but damaged")]
 fn keep_the_transfers_of_a_retired_replica_with_a_damaged_segment() {
     let mut network = start_saved_network_with_sealed_segment();
     network.cluster.run_command(TRANSFER).expect_success();
@@ -109,6 +108,24 @@ fn keep_the_transfers_of_a_retired_replica_with_a_damaged_segment() {
         FIRST_SEGMENT,
     );
     reset_from_backup(cluster, &["old-3"]);
+    assert_eq!(cluster.read_balance(2), "1000000002.00");
+}
+
+/// The state of `old-3` does not end the previous epoch, so every approver completes it.
+#[test]
+fn complete_a_damaged_state_from_two_epochs_before() {
+    let mut network = start_saved_network_with_sealed_segment();
+    network.cluster.run_command(TRANSFER).expect_success();
+    wait_until_stored(&mut network.cluster, "replica-3");
+    replace_replica(&mut network, 1, 3, "0 1 2");
+    replace_replica(&mut network, 2, 2, "0 1 3");
+    let cluster = &mut network.cluster;
+    damage_state_files(
+        &cluster.directory.get_root().join("old-3/data"),
+        FIRST_SEGMENT,
+    );
+    let plan = reset_from_backup(cluster, &["old-3"]);
+    assert_eq!(plan["checkpoint_epoch"], 0);
     assert_eq!(cluster.read_balance(2), "1000000002.00");
 }
 

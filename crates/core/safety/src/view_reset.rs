@@ -90,6 +90,12 @@ pub enum ResetRefusal<E> {
     /// The certificate is not for the block that the replica has approved.
     #[error("this replica has not approved the reset that the approvals are for")]
     NotApproved,
+    /// The replica has left every view that the certificate opens.
+    #[error(
+        "this replica has approved reset_number={0}, which is higher than that of the approvals; if 2f+1 others apply \
+         these, delete its `wal` and start it, which counts as a lost voting record"
+    )]
+    HigherResetApproved(u64),
     /// The write or the sync failed.
     #[error(transparent)]
     Log(#[from] E),
@@ -197,7 +203,10 @@ impl ResetSigner {
             record.view_proof = Some((**proof).clone());
             record.timeout_evidence = None;
             record.report_nonce = None;
-        } else if approved.is_some() || record.get_view() <= proof.view {
+        } else if let Some(approved) = approved {
+            let reset_number = approved.view.get_reset_number();
+            return Err(ResetRefusal::HigherResetApproved(reset_number));
+        } else if record.get_view() <= proof.view {
             return Err(ResetRefusal::NotApproved);
         }
         Ok(log.append_and_sync(record)?)

@@ -18,7 +18,7 @@ use heronfield_membership::{
     OutageAllowance, check_next_voters, read_saved_committee, update_committee,
 };
 use heronfield_protocol::{
-    Approval, BankId, Committee, Genesis, GovernanceAction, IdImport, Proposal,
+    Approval, BankId, Committee, Genesis, GovernanceAction, IdImport, Proposal, Timestamp,
 };
 use heronfield_signer::Signer;
 use pollster::block_on;
@@ -27,6 +27,9 @@ use serde_json::json;
 use crate::bank::{ConnectionOptions, execute_write};
 use crate::replica::locate_replica_files;
 use crate::view_reset::saved_approvals::save_approval;
+
+/// The longest that `approve` waits for the `created_at` of a proposal.
+const MAX_PROPOSAL_LEAD: Duration = Duration::from_secs(60);
 
 /// What an operator accepts from a change of the replicas or the rules.
 #[derive(Clone, Copy, Debug, Args)]
@@ -255,6 +258,7 @@ fn sign_approval(
         config.key_file.display()
     );
     file.verify_possession(&committee)?;
+    wait_for_creation_time(&proposal)?;
     let proposal = bind_proposal(&proposal, &committee);
     if let Some(allowance) = allowance {
         check_next_voters(
@@ -270,6 +274,22 @@ fn sign_approval(
         public_key: key.get_public_key(),
         signature: key.sign_message(&proposal.build_message(committee.get_cluster_id()))?,
     })
+}
+
+/// A lossy view reset refuses the grants of permissions that are dated before its reports. So that this covers all that
+/// it may have dropped, none is approved before its `created_at`.
+fn wait_for_creation_time(proposal: &Proposal) -> Result<()> {
+    if proposal.action.may_grant_permission() {
+        let lead = proposal.created_at.duration_since(Timestamp::read_clock());
+        ensure!(
+            lead <= MAX_PROPOSAL_LEAD,
+            "nothing was approved: created_at={} is {} s ahead of this machine's clock; correct the clock, or propose again",
+            format_time(proposal.created_at),
+            lead.as_secs()
+        );
+        std::thread::sleep(lead);
+    }
+    Ok(())
 }
 
 /// Returns each approval with its path.

@@ -398,6 +398,22 @@ fn admit_a_replica_that_has_approved_another_plan() {
     load.verify_ledger();
 }
 
+/// Known issue: the replica has signed the timeout of a later view than the one that the others open.
+#[test]
+#[should_panic(expected = "delete its `wal`")]
+fn admit_a_replica_that_has_approved_a_higher_reset_number() {
+    let mut cluster = TestCluster::start_cluster("");
+    wait_until_stored(&mut cluster);
+    cluster.processes.kill_all_replicas();
+    let reports = write_reports(&cluster);
+    for index in 0..5 {
+        approve_reset(&cluster, index, &reports);
+    }
+    approve_reset(&cluster, 6, &format!("{reports} --reset-number 2"));
+    let apply = format!("apply {}", list_names("approval-N", 0..5));
+    run_step(&cluster, 6, &apply).expect_success();
+}
+
 #[test]
 fn refuse_a_reset_whose_state_no_approver_holds() {
     let mut cluster = TestCluster::start_cluster("");

@@ -132,3 +132,28 @@ fn refuse_a_cursor_of_an_earlier_reset_from_the_same_backup() {
     run_step(&cluster, 0, &plan).expect_failure("has applied reset_number=2");
     run_step(&cluster, 0, &format!("{plan} --reset-number 3")).expect_success();
 }
+
+/// Known issue: without `last-reset`, the second reset has the inputs of the first.
+#[test]
+#[should_panic(expected = "the cursor of the dropped history is accepted")]
+fn refuse_a_cursor_of_an_earlier_reset_whose_number_is_on_no_disk() {
+    let mut cluster = TestCluster::start_cluster("");
+    create_backup(&mut cluster);
+    let [dropped_cursors, _] = [1, 500].map(|transfer_count| {
+        restore_backup(&mut cluster, false);
+        reset_stopped_cluster(&mut cluster);
+        send_transfers(&cluster.connect_bank(1), 2, transfer_count);
+        remove_reset_files(&cluster);
+        for index in 0..7 {
+            let root = cluster.directory.get_root();
+            fs::remove_file(root.join(format!("replica-{index}/last-reset"))).unwrap();
+        }
+        list_cursors(&cluster, 0)
+    });
+    let result = cluster.run_command(&format!("{FEED} {}", dropped_cursors[0]));
+    assert_ne!(
+        result.exit_code,
+        Some(0),
+        "the cursor of the dropped history is accepted"
+    );
+}

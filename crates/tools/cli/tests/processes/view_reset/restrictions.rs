@@ -311,3 +311,60 @@ fn keep_a_key_whose_retirement_a_dropped_block_has_rejected() {
         "the reset has ended the key"
     );
 }
+
+#[test]
+fn refuse_a_dropped_proposal_that_its_author_has_dated_ahead() {
+    let mut cluster = TestCluster::start_cluster("");
+    create_backup(&mut cluster);
+    let propose = "governance propose lifting.json set-suspended --bank-id 2 --suspended false";
+    cluster.run_command(propose).expect_success();
+    let mut proposal: Value = serde_json::from_str(&cluster.read_file("lifting.json")).unwrap();
+    let created_at = Timestamp::read_clock().saturating_add(Duration::from_secs(8));
+    proposal["content"]["created_at"] = json!(format_time(created_at).to_string());
+    let path = cluster.directory.get_root().join("lifting.json");
+    fs::write(path, proposal.to_string()).unwrap();
+    for index in 0..5 {
+        let approve = format!(
+            "governance approve lifting.json --config replica-{index}/operator.toml --output lifting.{index}"
+        );
+        cluster.run_command(&approve).expect_success();
+    }
+    let submit = format!(
+        "governance submit lifting.json {} --config replica-6/operator.toml",
+        list_names("lifting.N", 0..5)
+    );
+    cluster.run_command(&submit).expect_success();
+    enact_action(
+        &cluster,
+        "suspension",
+        "set-suspended --bank-id 2 --suspended true",
+    );
+    restore_backup(&mut cluster, false);
+    reset_stopped_cluster(&mut cluster);
+    let result = cluster.run_command(&submit);
+    result.expect_failure("proposal_expired");
+    assert_transfer_fails(&cluster, 2, "bank_suspended");
+}
+
+/// Known issue: the operators hold the same bytes whether or not the bank has retired the key.
+#[test]
+#[should_panic(expected = "the retired key has paid")]
+fn keep_a_key_retired_whose_retirement_is_on_no_disk() {
+    let mut cluster = TestCluster::start_cluster("");
+    create_backup(&mut cluster);
+    let retirement = format!(
+        "bank retire-key {} --overlap 0 --config bank-4/bank.toml",
+        read_public_key(&cluster, 4)
+    );
+    for arguments in [
+        "keys bank next --bank-id 4",
+        "bank add-key next/bank.key --config bank-4/bank.toml",
+        &retirement,
+    ] {
+        cluster.run_command(arguments).expect_success();
+    }
+    restore_backup(&mut cluster, false);
+    reset_stopped_cluster(&mut cluster);
+    let result = cluster.run_command("transfer --from 4 --to 5 --amount 1 --config bank-4/bank.toml");
+    assert_ne!(result.exit_code, Some(0), "the retired key has paid");
+}

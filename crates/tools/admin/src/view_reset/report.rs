@@ -129,12 +129,6 @@ impl Report {
         self.high_certificate.statement.0.height.get_epoch()
     }
 
-    /// Returns the checkpoint of the epoch of `committee` that `stored` stands for. The sealed state of the epoch before
-    /// is at its start.
-    pub fn find_stored_checkpoint(&self, committee: &Committee) -> Option<Checkpoint> {
-        committee.to_own_checkpoint(self.stored.as_ref()?.statement)
-    }
-
     /// Returns the contents of the report's file.
     pub fn sign_report(&self, committee: &Committee, tls_key: &SigningKey) -> Vec<u8> {
         let signature = tls_key.sign_message(&self.build_message(committee));

@@ -11,6 +11,7 @@ use heronfield_storage::{OsFileSystem, replace_checksummed_file};
 use serde_json::json;
 
 use crate::support::{BackgroundCommand, run_command};
+use crate::view_reset::run_step;
 use fixture::{AUDIT, Fixture, RUN_REPLICA, VERIFY_RECEIPT};
 
 const UNKNOWN_VERSION: u32 = 99;
@@ -135,4 +136,22 @@ fn refuse_unknown_version_in_json_file() {
         run_command(fixture.get_root(), command)
             .expect_failure("format_version is 99, but this program supports 1");
     }
+}
+
+/// The known issue: all operators must run a view reset with one release.
+#[test]
+#[should_panic(expected = "all operators must run")]
+fn plan_a_view_reset_with_a_report_of_release_0_4() {
+    // What release 0.4 has written for replica 0 of the fixture, without its data directory.
+    const REPORT_HEX: &str = "6865726f6e6669656c642f72657365742d7265706f727404000000bccecb429df03712c135f9c9605745c70cfc4f6bdc48ccf9f9\
+        d984c1f9a6172e1b5bbd08be977cfe805940b227ff704ddd4c5815ac9b913476ad78a1b880eb040000798e36ff1fbd48de000000\
+        020000000000000000204aa9d1010000fd51c5a6abc6b598b6ddbb6d1dbc34e5de6fdf84f0308f8842194303f6155dfc00000000\
+        000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000000100000000";
+    let (cluster, _) = network::copy_network("format-4-network");
+    let path = cluster.directory.get_root().join("report-0");
+    fs::write(path, hex::decode(REPORT_HEX).unwrap()).unwrap();
+    for index in [1, 2] {
+        run_step(&cluster, index, &format!("report --output report-{index}")).expect_success();
+    }
+    run_step(&cluster, 1, "plan report-0 report-1 report-2").expect_success();
 }

@@ -33,7 +33,9 @@ use serde_json::{Value, json};
 use self::report::{
     ReportArguments, find_source_backup, locate_source_backup, read_inventory, write_report,
 };
-use self::split_state::{StatePart, copy_missing_files, find_complete_state, install_complete_state};
+use self::split_state::{
+    StatePart, copy_missing_files, find_complete_state, install_complete_state,
+};
 use crate::backup::restore_backup;
 use crate::replica::locate_replica_files;
 
@@ -287,7 +289,10 @@ fn approve_plan(arguments: &PlanArguments, accepts_loss: bool, path: &Path) -> R
     let stored = loadable.and(inventory.get_certificate()).map(get_statement);
     // An earlier `approve` may have restored the state of a source, or completed a split one.
     let is_reported = |report: &Report| report.stored.as_ref().map(get_statement) == stored;
-    let split_checkpoint = plan.split_state.as_ref().and_then(SplitState::get_checkpoint);
+    let split_checkpoint = plan
+        .split_state
+        .as_ref()
+        .and_then(SplitState::get_checkpoint);
     ensure!(
         is_reported(own_report)
             || stored.is_some() && (reports.iter().any(is_reported) || stored == split_checkpoint),

@@ -365,6 +365,7 @@ fn keep_a_key_retired_whose_retirement_is_on_no_disk() {
     }
     restore_backup(&mut cluster, false);
     reset_stopped_cluster(&mut cluster);
-    let result = cluster.run_command("transfer --from 4 --to 5 --amount 1 --config bank-4/bank.toml");
+    let result =
+        cluster.run_command("transfer --from 4 --to 5 --amount 1 --config bank-4/bank.toml");
     assert_ne!(result.exit_code, Some(0), "the retired key has paid");
 }

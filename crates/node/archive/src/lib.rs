@@ -52,23 +52,23 @@ pub trait ArchiveHost {
     /// Starts to fetch the pages of `target` that `local` lacks.
     fn start_download(&mut self, target: SegmentTarget, local: Segment, records_per_second: u64);
 
-    /// Abandons the download.
-    fn cancel_download(&mut self);
+    /// Abandons all downloads.
+    fn cancel_downloads(&mut self);
 
     /// Verifies the pages that have arrived.
     fn verify_answers(&mut self, now: Duration) -> Result<(), IoError>;
 
-    /// Sends the download's next requests.
+    /// Sends the downloads' next requests.
     fn send_requests(&mut self, now: Duration);
 
-    /// Returns the state of the download.
+    /// Returns the state of the downloads.
     fn get_download_progress(&self) -> DownloadProgress;
 
-    /// Ends the download if it is complete, and returns the result of writing its segment to `directory`.
-    fn finish_download(
+    /// Ends the downloads that are complete, and returns their segments after it has synced them in `directory`.
+    fn finish_downloads(
         &mut self,
         directory: &Directory,
-    ) -> Option<(SegmentTarget, Result<Segment, IoError>)>;
+    ) -> Result<Vec<(SegmentTarget, Segment)>, IoError>;
 
     /// Raises the alarm `kind` with `text`, or clears it.
     fn set_alarm(&mut self, kind: &'static str, text: Option<String>);
@@ -80,7 +80,7 @@ pub trait ArchiveHost {
     fn count_refill(&mut self);
 }
 
-/// The state of a segment's download.
+/// The state of the unfinished downloads.
 #[derive(Clone, Copy, Debug)]
 pub struct DownloadProgress {
     /// The verified bytes so far.

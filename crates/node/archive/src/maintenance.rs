@@ -197,7 +197,7 @@ impl ArchiveMaintenance {
             true => self.find_missing_segments(&inventory),
             false => RangeSet::new(),
         };
-        if let Some((number, length)) = self.refill.advance_refill(host, &needed, now)? {
+        for (number, length) in self.refill.advance_refill(host, &needed, now)? {
             inventory.archived.insert(build_unit_range(number));
             self.scrubber.skip_segment(number);
             self.verifier.skip_segment(number);

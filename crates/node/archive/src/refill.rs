@@ -1,10 +1,10 @@
-//! Fetches the segments that the archive lacks, one at a time and newest first.
+//! Fetches the segments that the archive lacks, newest first, in batches that share their round trips and syncs.
 //!
-//! Peers report what they store, and take turns in selecting the next segment, whose pages then come
+//! Peers report what they store, and take turns in selecting the next batch, whose pages then come
 //! from all of them. So segments that nobody has cost no request, and a peer that claims them falsely
 //! wastes only its own turn.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -39,7 +39,7 @@ struct Source {
     stored_segments: Vec<Range<u64>>,
     /// Until when its first answer is awaited.
     awaited_until: Duration,
-    /// The peer's last selection. The next is older, so an unobtainable segment blocks no other.
+    /// The oldest segment of the peer's last selection. The next is older, so an unobtainable segment blocks no other.
     last_number: u64,
     /// The number of its selections that have stalled since one was completed.
     stall_count: u32,
@@ -58,7 +58,12 @@ impl Source {
         }
     }
 
-    fn select_segment(&mut self, needed: &RangeSet<u64>) -> Option<u64> {
+    /// Returns up to `max_count` of the `needed` segments that the peer offers.
+    fn select_segments(
+        &mut self,
+        needed: &RangeSet<u64>,
+        max_count: usize,
+    ) -> Option<BTreeSet<u64>> {
         let find_newest = |end: u64| {
             let ranges = self
                 .stored_segments
@@ -69,13 +74,17 @@ impl Source {
                 Some(needed.overlapping(&range).next_back()?.end.min(range.end) - 1)
             })
         };
-        self.last_number = find_newest(self.last_number).or_else(|| find_newest(u64::MAX))?;
-        Some(self.last_number)
+        let newest_number = find_newest(self.last_number).or_else(|| find_newest(u64::MAX));
+        let numbers = std::iter::successors(newest_number, |&number| find_newest(number));
+        let numbers = BTreeSet::from_iter(numbers.take(max_count));
+        self.last_number = *numbers.first()?;
+        Some(numbers)
     }
 }
 
 struct CurrentDownload {
-    number: u64,
+    /// The segments of the batch that are not yet stored.
+    numbers: BTreeSet<u64>,
     byte_count: usize,
     last_progress_at: Duration,
 }
@@ -88,6 +97,8 @@ pub struct Refill {
     /// In the order of their turns. The last has selected the current download.
     sources: VecDeque<Source>,
     current: Option<CurrentDownload>,
+    /// The most segments of the next batch. It starts small, so that a faulty peer is found before it gets many requests.
+    batch_size: usize,
     /// `None` while no segment is needed.
     next_poll: Option<Duration>,
     /// Whether a download may be ready to start.
@@ -102,6 +113,7 @@ impl Refill {
             store,
             archive,
             current: None,
+            batch_size: 1,
             next_poll: None,
             has_changed: false,
         }
@@ -153,37 +165,61 @@ impl Refill {
             .or(self.next_poll)
     }
 
-    /// Starts, abandons or completes the download of a `needed` segment. Returns its number and its
-    /// length once it is stored.
+    /// Starts, abandons or completes the download of `needed` segments. Returns the number and the
+    /// length of each that it has stored.
     pub fn advance_refill(
         &mut self,
         host: &mut impl ArchiveHost,
         needed: &RangeSet<u64>,
         now: Duration,
-    ) -> Result<Option<(u64, u64)>, IoError> {
+    ) -> Result<Vec<(u64, u64)>, IoError> {
         self.has_changed = false;
         self.poll_peers(!needed.is_empty(), now, host);
-        if self
-            .current
-            .take_if(|current| !needed.contains(&current.number))
-            .is_some()
-        {
-            host.cancel_download();
+        let is_obsolete = |current: &mut CurrentDownload| {
+            current
+                .numbers
+                .iter()
+                .any(|number| !needed.contains(number))
+        };
+        if self.current.take_if(is_obsolete).is_some() {
+            host.cancel_downloads();
         }
-        if let Some((target, result)) = host.finish_download(&self.archive) {
+        let segments = host.finish_downloads(&self.archive).inspect_err(|_| {
             (self.current, self.has_changed) = (None, true);
-            if let Some(source) = self.sources.back_mut() {
-                source.stall_count = 0;
-            }
-            let segment = result?;
-            self.publish_segment(target, &segment)?;
-            return Ok(Some((target.number, segment.bytes.len() as u64)));
+            host.cancel_downloads();
+        })?;
+        if !segments.is_empty() {
+            self.record_progress(&segments, now);
+            self.publish_segments(&segments)?;
+            let lengths = segments
+                .iter()
+                .map(|(target, segment)| (target.number, segment.bytes.len() as u64));
+            return Ok(lengths.collect());
         }
         self.abandon_if_stalled(host, now);
         if self.current.is_none() {
             self.start_download(host, needed, now);
         }
-        Ok(None)
+        Ok(Vec::new())
+    }
+
+    fn record_progress(&mut self, segments: &[(SegmentTarget, Segment)], now: Duration) {
+        self.has_changed = true;
+        let Some(current) = &mut self.current else {
+            return;
+        };
+        for (target, _) in segments {
+            current.numbers.remove(&target.number);
+        }
+        (current.byte_count, current.last_progress_at) = (0, now);
+        if current.numbers.is_empty() {
+            self.current = None;
+            self.batch_size =
+                (2 * self.batch_size).min(self.store.geometry.get_batch_segment_count());
+            if let Some(source) = self.sources.back_mut() {
+                source.stall_count = 0;
+            }
+        }
     }
 
     fn poll_peers(&mut self, is_needed: bool, now: Duration, host: &mut impl ArchiveHost) {
@@ -221,8 +257,8 @@ impl Refill {
                 source.stored_segments.clear();
                 source.excluded_until = now + self.config.request_timeout * EXCLUSION_FACTOR;
             }
-            self.current = None;
-            host.cancel_download();
+            (self.current, self.batch_size) = (None, 1);
+            host.cancel_downloads();
         }
     }
 
@@ -232,16 +268,18 @@ impl Refill {
         needed: &RangeSet<u64>,
         now: Duration,
     ) {
-        let number = (0..self.sources.len()).find_map(|_| {
+        let numbers = (0..self.sources.len()).find_map(|_| {
             self.sources.rotate_left(1);
             let source = self
                 .sources
                 .back_mut()
                 .filter(|source| source.excluded_until <= now)?;
-            source.select_segment(needed)
+            source.select_segments(needed, self.batch_size)
         });
-        let target = number.and_then(|number| self.store.find_sealed_target(number));
-        let Some((target, certified)) = target.zip(self.store.get_certified()) else {
+        let numbers = numbers.into_iter().flatten();
+        let targets =
+            Vec::from_iter(numbers.filter_map(|number| self.store.find_sealed_target(number)));
+        let Some(certified) = self.store.get_certified().filter(|_| !targets.is_empty()) else {
             return;
         };
         let record_size = certified
@@ -249,9 +287,11 @@ impl Refill {
             .history_bytes
             .div_ceil(certified.summary.record_count);
         let records_per_second = self.config.refill_bytes_per_second / record_size;
-        host.start_download(target, self.read_local_pages(target), records_per_second);
+        for &target in &targets {
+            host.start_download(target, self.read_local_pages(target), records_per_second);
+        }
         self.current = Some(CurrentDownload {
-            number: target.number,
+            numbers: targets.iter().map(|target| target.number).collect(),
             byte_count: 0,
             last_progress_at: now,
         });
@@ -272,19 +312,23 @@ impl Refill {
         Segment::scan_bytes(self.store.geometry, target, bytes.unwrap_or_default())
     }
 
-    /// Makes the written `segment` durable and available to queries.
-    fn publish_segment(&self, target: SegmentTarget, segment: &Segment) -> Result<(), IoError> {
-        let (number, files) = (target.number, &self.store.index_files);
+    /// Makes the synced `segments` durable and available to queries.
+    fn publish_segments(&self, segments: &[(SegmentTarget, Segment)]) -> Result<(), IoError> {
+        let (files, mut indexes) = (&self.store.index_files, Vec::new());
         self.archive.sync_entries()?;
-        self.archive
-            .remove_file(StateFile::PartialSegment(number))?;
-        files.damaged_segments.lock().remove(&number);
-        if self.config.is_indexing_enabled
-            && let Ok(activity) =
-                build_activity_index(number, target.record_count, target.root, &segment.bytes)
-        {
-            files.write_segment_index(number, &segment.index, &activity);
+        for (target, segment) in segments {
+            let number = target.number;
+            self.archive
+                .remove_file(StateFile::PartialSegment(number))?;
+            files.damaged_segments.lock().remove(&number);
+            if self.config.is_indexing_enabled
+                && let Ok(activity) =
+                    build_activity_index(number, target.record_count, target.root, &segment.bytes)
+            {
+                indexes.push((number, &segment.index, activity));
+            }
         }
+        files.write_segment_indexes(&self.archive, &indexes);
         files.check_writes()
     }
 }

@@ -39,6 +39,7 @@ use heronfield_storage::{
 use crate::StateError;
 use crate::bulk_io::{IoPermit, IoSize};
 use crate::ids::PartitionName;
+use crate::sync_batch::UnsyncedFile;
 
 /// The version in the names of segments, images and indexes.
 const FORMAT_VERSION: u32 = 1;
@@ -389,6 +390,17 @@ impl Directory {
     ///
     /// The new directory entry is durable after [`Self::sync_entries`].
     pub fn replace_file(&self, file: StateFile, contents: &[u8]) -> Result<Arc<dyn File>, IoError> {
+        self.commit_files([self.write_replacement(file, contents)])?;
+        self.file_system
+            .open_file(&self.get_path(file), OpenMode::ReadWrite)
+    }
+
+    /// Writes `contents` under a temporary name. They replace `file` in [`Self::commit_files`].
+    pub fn write_replacement(
+        &self,
+        file: StateFile,
+        contents: &[u8],
+    ) -> Result<UnsyncedFile, IoError> {
         self.check_free_space(contents.len() as u64)?;
         let path = self.get_path(file);
         let temporary_path = path.with_added_extension(TEMPORARY_EXTENSION);
@@ -401,9 +413,10 @@ impl Directory {
             handle.write_bulk_at(offset, piece)?;
         }
         handle.write_at(sectors.len() as u64, rest)?;
-        handle.sync_data()?;
-        file_system.rename_file(&temporary_path, &path)?;
-        file_system.open_file(&path, OpenMode::ReadWrite)
+        Ok(UnsyncedFile {
+            handle,
+            rename: Some((temporary_path, path)),
+        })
     }
 
     /// Renames `source` to `destination`.
@@ -429,6 +442,16 @@ impl Directory {
         destination: &Self,
         name: StateFile,
     ) -> Result<(), IoError> {
+        destination.commit_files(self.link_or_copy_file(file, destination, name).transpose())
+    }
+
+    /// Like [`Self::share_file`], but leaves a copy to [`Self::commit_files`] on `destination`.
+    pub fn link_or_copy_file(
+        &self,
+        file: StateFile,
+        destination: &Self,
+        name: StateFile,
+    ) -> Result<Option<UnsyncedFile>, IoError> {
         destination.remove_file(name)?;
         let (source_path, destination_path) = (self.get_path(file), destination.get_path(name));
         let file_system = &self.file_system;
@@ -437,9 +460,9 @@ impl Directory {
                 let source = file_system.open_file(&source_path, OpenMode::Read)?;
                 let mut contents = AlignedBuffer::new(source.get_length()? as usize);
                 self.read_aligned(&*source, 0, &mut contents)?;
-                destination.replace_file(name, &contents).map(drop)
+                destination.write_replacement(name, &contents).map(Some)
             }
-            result => result,
+            result => result.map(|()| None),
         }
     }
 

@@ -109,8 +109,30 @@ impl IndexFiles {
 
     /// Stores the `activity` index of segment `number` with the page table of `pages`.
     pub fn write_segment_index(&self, number: u64, pages: &SegmentIndex, activity: &[u8]) {
-        let contents = [&pages.encode_page_table(), activity].concat();
-        self.write_index(Span::from_segment(0, number), &contents);
+        self.write_index(
+            Span::from_segment(0, number),
+            &encode_segment_index(pages, activity),
+        );
+    }
+
+    /// Like [`Self::write_segment_index`] for each of `indexes`, with one sync. Their segments are in `directory`.
+    pub fn write_segment_indexes(
+        &self,
+        directory: &Directory,
+        indexes: &[(u64, &SegmentIndex, Vec<u8>)],
+    ) {
+        let _guard = self.write_lock.lock();
+        self.store_error(directory.commit_files(indexes.iter().filter_map(
+            |(number, pages, activity)| {
+                let span = Span::from_segment(0, *number);
+                self.prepare_write(span).then(|| {
+                    directory.write_replacement(
+                        StateFile::Index(span),
+                        &encode_segment_index(pages, activity),
+                    )
+                })
+            },
+        )));
     }
 
     /// Reads a whole sealed segment. One that is found damaged is not read again until its repair.
@@ -147,8 +169,7 @@ impl IndexFiles {
 
     fn write_index(&self, span: Span, contents: &[u8]) {
         let _guard = self.write_lock.lock();
-        if !self.has_index(span) {
-            self.remove_index(span);
+        if self.prepare_write(span) {
             let last_segment = StateFile::Segment(span.get_segment_numbers().end - 1);
             self.read_existing(last_segment, |directory| {
                 self.store_error(
@@ -159,6 +180,15 @@ impl IndexFiles {
                 Some(())
             });
         }
+    }
+
+    /// Returns whether `span` needs an index, and then removes any unusable one.
+    fn prepare_write(&self, span: Span) -> bool {
+        let is_needed = !self.has_index(span);
+        if is_needed {
+            self.remove_index(span);
+        }
+        is_needed
     }
 
     fn is_archive_removal(&self, error: &IoError) -> bool {
@@ -209,6 +239,10 @@ impl IndexFiles {
             result => Some(result.unwrap_or_default()),
         }
     }
+}
+
+fn encode_segment_index(pages: &SegmentIndex, activity: &[u8]) -> Vec<u8> {
+    [&pages.encode_page_table(), activity].concat()
 }
 
 impl IndexSource for IndexFiles {

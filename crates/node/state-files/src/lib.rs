@@ -19,6 +19,7 @@ pub mod read_pool;
 pub mod reset_base;
 pub mod spare_files;
 mod state_store;
+pub mod sync_batch;
 pub mod verdicts;
 
 pub use error::StateError;

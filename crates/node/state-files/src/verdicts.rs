@@ -24,8 +24,8 @@ pub struct SegmentVerdicts {
     missing: RangeSet<u64>,
     /// The part of `missing` that no peer could complete.
     unobtainable: RangeSet<u64>,
-    /// The segment whose details are being checked, unless it has lost its verdict since the check began.
-    checked_number: Option<u64>,
+    /// The segments whose details are being checked, except those that have lost their verdict since the check began.
+    checked_numbers: BTreeSet<u64>,
     /// Whether the verdicts on details describe the loaded state.
     pub is_current: bool,
 }
@@ -74,7 +74,7 @@ impl SegmentVerdicts {
             .extract_if(.., |&number, _| is_forgotten(number));
         for (number, _) in Vec::from_iter(entries) {
             self.request_check(number..number + 1);
-            self.checked_number.take_if(|checked| *checked == number);
+            self.checked_numbers.remove(&number);
         }
     }
 
@@ -120,15 +120,15 @@ impl SegmentVerdicts {
             return;
         }
         // A scrub may have passed the bytes in question.
-        self.checked_number
-            .take_if(|number| numbers.contains(number) && !self.unverified.contains(number));
+        self.checked_numbers
+            .retain(|number| !numbers.contains(number) || self.unverified.contains(number));
         self.remove_details_lengths(numbers.clone());
         self.unverified.insert(numbers);
     }
 
     /// Notes that details of segment `number` may be gone, even ones that the current check has passed.
     pub fn report_loss(&mut self, number: u64) {
-        self.checked_number.take_if(|checked| *checked == number);
+        self.checked_numbers.remove(&number);
         self.details_lengths.remove(&number);
         self.report_gap(number);
     }
@@ -192,12 +192,17 @@ impl SegmentVerdicts {
 
     /// Notes that a check of the details of segment `number` begins.
     pub fn begin_check(&mut self, number: u64) {
-        self.checked_number = Some(number);
+        self.checked_numbers.insert(number);
+    }
+
+    /// Notes that all checks have ended without a verdict.
+    pub fn cancel_checks(&mut self) {
+        self.checked_numbers.clear();
     }
 
     /// Records the `verdict` of the check of segment `number`. Returns false, and records nothing, if it is outdated.
     pub fn finish_check(&mut self, number: u64, verdict: DetailsVerdict) -> bool {
-        if self.checked_number.take() != Some(number) {
+        if !self.checked_numbers.remove(&number) {
             return false;
         }
         match verdict {

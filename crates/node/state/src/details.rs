@@ -3,7 +3,7 @@
 //! A replica signs a checkpoint only after it has synced the details of the blocks that it has executed.
 //! It lacks those of the records that it has fetched instead, and a disk may lose others. So after a load
 //! this stage verifies every segment whose details the process has not written: first those that lack details,
-//! and the newest first. It fetches what is missing from the peers, and scrubs once nothing is left. Readiness
+//! and the newest first. It checks small segments in batches, fetches what is missing from the peers, and scrubs once nothing is left. Readiness
 //! waits for none of this. Its findings go into the verdicts that it shares with the archive.
 
 mod check;
@@ -25,7 +25,7 @@ use heronfield_state_files::verdicts::DetailsVerdict;
 use heronfield_storage::IoError;
 use rangemap::RangeSet;
 
-use self::check::{SegmentCheck, is_expired};
+use self::check::{SegmentCheck, finish_checks, is_expired};
 use self::fetcher::Fetcher;
 use crate::context::RecoveryContext;
 use crate::internal::Message;
@@ -54,7 +54,10 @@ pub struct DetailsStage {
     expired_numbers: Vec<u64>,
     /// The newest of `expired_numbers` at an earlier time, and that time, until it has moved.
     backlog_marker: Option<(u64, Duration)>,
-    check: Option<SegmentCheck>,
+    /// The checks of unverified segments, or else one of the scrubber.
+    checks: Vec<SegmentCheck>,
+    /// Whether `checks` has that of the scrubber.
+    is_scrubbing: bool,
     pacer: Pacer,
     /// Whether `pacer` was last charged at the scrubber's rate.
     is_paced_by_scrub: bool,
@@ -73,7 +76,8 @@ impl DetailsStage {
             scrub_end: 0,
             expired_numbers: Vec::new(),
             backlog_marker: None,
-            check: None,
+            checks: Vec::new(),
+            is_scrubbing: false,
             pacer: Pacer::default(),
             is_paced_by_scrub: false,
             next_poll: Duration::ZERO,
@@ -85,7 +89,7 @@ impl DetailsStage {
         match message {
             Message::SetLoaded(is_loaded) => {
                 self.is_loaded = is_loaded;
-                self.cancel_check();
+                self.cancel_checks();
                 self.tried.clear();
                 if is_loaded {
                     self.poll_segments()?;
@@ -102,8 +106,10 @@ impl DetailsStage {
         Ok(())
     }
 
-    fn cancel_check(&mut self) {
-        self.check = None;
+    fn cancel_checks(&mut self) {
+        self.checks.clear();
+        self.is_scrubbing = false;
+        self.context.store.verdicts.lock().cancel_checks();
         self.fetcher.cancel_all();
     }
 
@@ -138,6 +144,10 @@ impl DetailsStage {
         drop(verdicts);
         if self.find_due_segment().is_none() {
             self.tried.clear();
+            // A segment has one check at a time.
+            let checks = self.checks.iter().filter(|_| !self.is_scrubbing);
+            self.tried
+                .extend(checks.map(|check| check.number..check.number + 1));
         }
         if self.expired_numbers.is_empty() {
             self.backlog_marker = None;
@@ -148,10 +158,20 @@ impl DetailsStage {
         Ok(())
     }
 
-    fn is_scrubbing(&self) -> bool {
-        let verdicts = &self.context.store.verdicts;
-        let check = self.check.as_ref();
-        check.is_some_and(|check| !verdicts.lock().is_unverified(check.number))
+    /// Returns the unverified segment whose check can start now.
+    fn find_startable_segment(&self) -> Option<u64> {
+        let has_room = self.checks.len() < self.context.geometry.get_batch_segment_count();
+        (has_room || self.is_scrubbing).then(|| self.find_due_segment())?
+    }
+
+    fn is_complete(&self, check: &SegmentCheck) -> bool {
+        !check.has_unread_records() && !self.fetcher.has_span(check.number)
+    }
+
+    /// Returns whether a check has records to read, or another can start.
+    fn has_unread_records(&self) -> bool {
+        self.checks.iter().any(SegmentCheck::has_unread_records)
+            || self.find_startable_segment().is_some()
     }
 
     fn find_due_segment(&self) -> Option<u64> {
@@ -180,8 +200,12 @@ impl DetailsStage {
         self.backlog_marker = self
             .backlog_marker
             .or(newest_number.map(|&number| (number, now)));
-        if let Some(number) = self.expired_numbers.pop() {
-            match archive.tolerate_removal(details.expire_details(number))? {
+        let batch_count = self.context.geometry.get_batch_segment_count();
+        let numbers = self
+            .expired_numbers
+            .split_off(self.expired_numbers.len().saturating_sub(batch_count));
+        if let Some(&number) = numbers.first() {
+            match archive.tolerate_removal(details.expire_details(&numbers))? {
                 Some(_) => _ = self.backlog_marker.take_if(|marker| marker.0 <= number),
                 // The next poll tries again.
                 None => self.expired_numbers.clear(),
@@ -196,68 +220,112 @@ impl DetailsStage {
         Ok(())
     }
 
-    /// Does one step of the current check, or of a new one. Scrubbing gives way to any other.
-    fn advance_check(
-        &mut self,
-        now: Duration,
-        actions: &mut Vec<StateAction>,
-    ) -> Result<(), IoError> {
-        let (store, config) = (&self.context.store, &self.context.config);
-        if (self.check.is_none() || self.is_scrubbing())
-            && let Some(number) = self.find_due_segment()
+    /// Starts a check, unless one has records left to read. Scrubbing gives way to any other.
+    fn start_check(&mut self) {
+        let is_reading = self.checks.iter().any(SegmentCheck::has_unread_records);
+        let number = if (!is_reading || self.is_scrubbing)
+            && let Some(number) = self.find_startable_segment()
         {
+            if self.is_scrubbing {
+                self.cancel_checks();
+            }
             self.tried.insert(number..number + 1);
             // The scrubber's rate must not delay it.
             if std::mem::take(&mut self.is_paced_by_scrub) {
                 self.pacer = Pacer::default();
             }
-            self.check = Some(SegmentCheck::new(store, number));
-        } else if self.check.is_none()
+            number
+        } else if self.checks.is_empty()
             && let Some(number) = self.find_scrubbed_segment()
         {
-            self.scrub_end = number;
-            self.check = Some(SegmentCheck::new(store, number));
-        }
-        let Some(check) = &mut self.check else {
+            (self.scrub_end, self.is_scrubbing) = (number, true);
+            number
+        } else {
+            return;
+        };
+        self.checks
+            .push(SegmentCheck::new(&self.context.store, number));
+    }
+
+    /// Verifies the next records of the newest check, which is the only one that may have any left.
+    fn read_next_records(
+        &mut self,
+        now: Duration,
+        actions: &mut Vec<StateAction>,
+    ) -> Result<(), IoError> {
+        let (store, config) = (&self.context.store, &self.context.config);
+        let Some(check) = self
+            .checks
+            .last_mut()
+            .filter(|check| check.has_unread_records())
+        else {
             return Ok(());
         };
         let number = check.number;
-        if self.pacer.is_due(now) && self.fetcher.has_capacity() && check.has_unread_records() {
-            let byte_count =
-                check.verify_next_records(&self.context, &self.archive, &mut self.fetcher)?;
-            // The history's scrubber does not read the open segment.
-            if check.has_damaged_records {
-                let file = StateFile::Segment(check.number);
-                actions.push(Message::Damaged(file).address_to(StageId::Recovery));
-            }
-            if !self.fetcher.is_idle() {
-                store.verdicts.lock().report_gap(number);
-            }
-            self.is_paced_by_scrub = !store.verdicts.lock().is_unverified(number);
-            let rate = match self.is_paced_by_scrub {
-                true => config.scrub_bytes_per_second,
-                false => config.archive_refill_bytes_per_second,
-            };
-            self.pacer
-                .charge_work(byte_count.max(MIN_STEP_BYTES), rate, now);
+        let byte_count =
+            check.verify_next_records(&self.context, &self.archive, &mut self.fetcher)?;
+        // The history's scrubber does not read the open segment.
+        if check.has_damaged_records {
+            let file = StateFile::Segment(number);
+            actions.push(Message::Damaged(file).address_to(StageId::Recovery));
+        }
+        if self.fetcher.has_span(number) {
+            store.verdicts.lock().report_gap(number);
+        }
+        self.is_paced_by_scrub = !store.verdicts.lock().is_unverified(number);
+        let rate = match self.is_paced_by_scrub {
+            true => config.scrub_bytes_per_second,
+            false => config.archive_refill_bytes_per_second,
+        };
+        self.pacer
+            .charge_work(byte_count.max(MIN_STEP_BYTES), rate, now);
+        Ok(())
+    }
+
+    /// Does one step of the checks. Complete ones end only when no other can advance, so that they share their syncs.
+    fn advance_checks(
+        &mut self,
+        now: Duration,
+        actions: &mut Vec<StateAction>,
+    ) -> Result<(), IoError> {
+        // A scrub that has found a gap continues like any other check.
+        if self.is_scrubbing
+            && let number = self.checks[0].number
+            && self.context.store.verdicts.lock().is_unverified(number)
+        {
+            self.is_scrubbing = false;
+            self.tried.insert(number..number + 1);
+        }
+        self.start_check();
+        if self.pacer.is_due(now) && self.fetcher.has_capacity() {
+            self.read_next_records(now, actions)?;
         }
         let peers = self.context.list_peers();
-        check.has_gap |= self
-            .fetcher
-            .send_requests(check.number, &peers, now, actions);
-        if check.has_unread_records() || !self.fetcher.is_idle() {
+        let incomplete_numbers = self.fetcher.send_requests(&peers, now, actions);
+        for check in &mut self.checks {
+            check.has_gap |= incomplete_numbers.contains(&check.number);
+        }
+        if self.has_unread_records() {
             return Ok(());
         }
-        let needs_sync = store.verdicts.lock().is_unverified(number);
-        let verdict = check.finish_check(&self.context, needs_sync)?;
-        let is_complete = matches!(verdict, DetailsVerdict::Complete { .. });
-        if is_complete && check.is_refilled {
-            actions.push(StateAction::Count(StateCounter::DetailsRefilled));
+        let checks = std::mem::take(&mut self.checks).into_iter();
+        let (complete, waiting): (Vec<_>, Vec<_>) =
+            checks.partition(|check| self.is_complete(check));
+        self.is_scrubbing &= !waiting.is_empty();
+        self.checks = waiting;
+        for (check, verdict) in complete
+            .iter()
+            .zip(finish_checks(&self.context, &complete)?)
+        {
+            let (number, verdicts) = (check.number, &self.context.store.verdicts);
+            let is_complete = matches!(verdict, DetailsVerdict::Complete { .. });
+            if is_complete && check.is_refilled {
+                actions.push(StateAction::Count(StateCounter::DetailsRefilled));
+            }
+            if !verdicts.lock().finish_check(number, verdict) || is_complete {
+                self.tried.remove(number..number + 1);
+            }
         }
-        if !store.verdicts.lock().finish_check(number, verdict) || is_complete {
-            self.tried.remove(number..number + 1);
-        }
-        self.check = None;
         Ok(())
     }
 
@@ -267,7 +335,7 @@ impl DetailsStage {
             self.poll_segments()?;
         }
         self.expire_next_details(now)?;
-        self.advance_check(now, actions)
+        self.advance_checks(now, actions)
     }
 
     fn publish_changes(&mut self, actions: &mut Vec<StateAction>) {
@@ -314,11 +382,14 @@ impl StateStage for DetailsStage {
                     },
             } => {
                 let payload = payload.unwrap_or_default();
-                let runs = self
+                let answer = self
                     .fetcher
                     .take_answer(sender, request_id, &payload, now.monotonic);
-                self.check.as_mut().map_or(Ok(()), |check| {
-                    check.write_fetched_runs(&self.context, &runs)
+                answer.map_or(Ok(()), |(number, runs)| {
+                    let check = self.checks.iter_mut().find(|check| check.number == number);
+                    check
+                        .expect("spans are cancelled with their check")
+                        .write_fetched_runs(&self.context, &runs)
                 })
             }
             StateInput::Internal(message) => self.handle_message(*message.0),
@@ -326,7 +397,7 @@ impl StateStage for DetailsStage {
         };
         // The next pass tries the segment again.
         if self.context.archive.tolerate_removal(result)?.is_none() {
-            self.cancel_check();
+            self.cancel_checks();
         }
         self.publish_changes(actions);
         Ok(())
@@ -345,16 +416,15 @@ impl StateStage for DetailsStage {
             return None;
         }
         let next_start = self.pacer.get_next_start();
-        let check_deadline = match &self.check {
-            _ if !self.expired_numbers.is_empty() => Some(Duration::ZERO),
-            Some(check) if check.has_unread_records() => {
-                self.fetcher.has_capacity().then_some(next_start)
-            }
-            Some(_) => self.fetcher.is_idle().then_some(Duration::ZERO),
-            None => self
-                .find_scrubbed_segment()
-                .or(self.find_due_segment())
-                .map(|_| next_start),
+        let check_deadline = if !self.expired_numbers.is_empty() {
+            Some(Duration::ZERO)
+        } else if self.has_unread_records() {
+            self.fetcher.has_capacity().then_some(next_start)
+        } else if self.checks.is_empty() {
+            self.find_scrubbed_segment().map(|_| next_start)
+        } else {
+            let has_complete_check = self.checks.iter().any(|check| self.is_complete(check));
+            has_complete_check.then_some(Duration::ZERO)
         };
         [
             Some(self.next_poll),

@@ -23,7 +23,6 @@ pub const MAX_TRANSFER_MESSAGE_BYTES: usize = heronfield_state_files::image::MAX
 /// The most requests of the full size that a replica has outstanding at one peer.
 pub const MAX_REQUESTS_IN_FLIGHT: usize = 24;
 /// With this many small requests in place of each, a link of 380 ms carries 1,000 segments a second.
-/// A replica syncs each segment that it seals, so it makes no more.
 const MAX_REQUEST_FACTOR: u64 = 16;
 /// The size of a segment whose halves are requests of the full size.
 const FULL_REQUEST_SEGMENT_SIZE: u64 = 1 << 14;

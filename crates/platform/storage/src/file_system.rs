@@ -71,6 +71,12 @@ pub trait FileSystem: Debug + Send + Sync {
     /// Makes all earlier changes to the entries of the directory `path` durable.
     fn sync_directory(&self, path: &Path) -> Result<(), IoError>;
 
+    /// Does [`File::sync_data`] on each of `files`, which this file system has opened. The syncs of up to
+    /// [`MAX_CONCURRENT_SYNC_COUNT`](crate::MAX_CONCURRENT_SYNC_COUNT) files overlap, and end in any order.
+    fn sync_files(&self, files: &[Arc<dyn File>]) -> Result<(), IoError> {
+        crate::concurrent_sync::sync_concurrently(files)
+    }
+
     /// Takes an exclusive lock on the file `path`, creating it if necessary.
     ///
     /// Fails with [`ErrorKind::WouldBlock`] if the lock is held.

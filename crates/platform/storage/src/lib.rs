@@ -5,6 +5,7 @@
 
 mod aligned_buffer;
 mod atomic_file;
+mod concurrent_sync;
 mod data_directory;
 mod file_system;
 mod os_file_system;
@@ -17,6 +18,7 @@ pub use atomic_file::{
     ChecksummedFile, create_directory_durably, read_checksummed_file, read_file,
     replace_checksummed_file, replace_file,
 };
+pub use concurrent_sync::MAX_CONCURRENT_SYNC_COUNT;
 pub use data_directory::{DataDirectory, DataDirectoryError, Identity};
 pub use file_system::{File, FileLock, FileSystem, IoError, IoOperation, OpenMode, is_media_error};
 pub use os_file_system::OsFileSystem;

@@ -48,7 +48,7 @@ pub struct DiskSnapshot(Tree);
 pub struct DiskStatistics {
     /// Operations that change or sync a file or a directory.
     pub operation_count: u64,
-    /// Syncs of files and directories.
+    /// Syncs of files and directories. Those that `FileSystem::sync_files` overlaps count as one.
     pub sync_count: u64,
     /// Bytes read from files.
     pub read_bytes: u64,

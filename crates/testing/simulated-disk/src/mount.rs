@@ -5,7 +5,9 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use heronfield_storage::{File, FileLock, FileSystem, IoError, IoOperation, OpenMode};
+use heronfield_storage::{
+    File, FileLock, FileSystem, IoError, IoOperation, MAX_CONCURRENT_SYNC_COUNT, OpenMode,
+};
 use parking_lot::Mutex;
 
 use crate::contents::FileContents;
@@ -190,6 +192,19 @@ impl FileSystem for Mount {
             state.begin_sync()?;
             state.tree.sync_directory(path)
         })
+    }
+
+    /// Each file's sync is a crash point. They start at a varying file, because overlapping syncs have no order.
+    fn sync_files(&self, files: &[Arc<dyn File>]) -> Result<(), IoError> {
+        for files in files.chunks(MAX_CONCURRENT_SYNC_COUNT) {
+            let first_index = self.state.lock().statistics.operation_count as usize % files.len();
+            let (earlier_files, later_files) = files.split_at(first_index);
+            for file in later_files.iter().chain(earlier_files) {
+                file.sync_data()?;
+            }
+            self.state.lock().statistics.sync_count -= files.len() as u64 - 1;
+        }
+        Ok(())
     }
 
     fn lock_file(&self, path: &Path) -> Result<Box<dyn FileLock>, IoError> {

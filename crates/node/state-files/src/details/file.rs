@@ -8,8 +8,10 @@ use heronfield_storage::{File, IoError, OpenMode, SECTOR_SIZE, is_media_error};
 
 use super::DetailsSpan;
 use crate::directory::{Directory, StateFile};
+use crate::sync_batch::UnsyncedFile;
 
-/// The name of a copy until it is complete. One name bounds what crashes leave behind.
+/// The name of a copy until it is complete; later copies of a batch add their index. Reusing the names bounds what
+/// crashes leave behind.
 const PARTIAL_NAME: &str = "details.partial";
 const COPY_CHUNK_BYTES: u64 = 1 << 20;
 
@@ -115,18 +117,39 @@ impl DetailsFile<'_> {
 
     /// Makes the contents durable, if the file exists. Its directory entry needs [`Directory::sync_entries`].
     pub fn sync_file(self) -> Result<(), IoError> {
-        let file = self.directory.open_file(self.get_name())?;
-        file.map_or(Ok(()), |file| file.sync_data())
+        self.directory.commit_files(self.open_for_sync())
+    }
+
+    /// Returns the file for [`Directory::commit_files`], if it exists.
+    pub fn open_for_sync(self) -> Option<Result<UnsyncedFile, IoError>> {
+        let file = self.directory.open_file(self.get_name()).transpose()?;
+        Some(file.map(UnsyncedFile::new_in_place))
     }
 
     /// Durably replaces this file with the readable sectors of `source`, which may be this file.
     pub fn replace_with_copy(self, source: DetailsFile<'_>) -> Result<Integrity, IoError> {
-        let (file_system, path) = (
+        let Some((copy, integrity)) = self.write_copy(source, 0)? else {
+            return Ok(Integrity::Preserved);
+        };
+        self.directory.commit_files([Ok(copy)])?;
+        self.directory.sync_entries().map(|()| integrity)
+    }
+
+    /// Returns `None` if `source` does not exist.
+    fn write_copy(
+        self,
+        source: DetailsFile<'_>,
+        batch_index: usize,
+    ) -> Result<Option<(UnsyncedFile, Integrity)>, IoError> {
+        let (file_system, mut path) = (
             &self.directory.file_system,
             self.directory.path.join(PARTIAL_NAME),
         );
+        if batch_index > 0 {
+            path.add_extension(batch_index.to_string());
+        }
         let Some(source) = source.directory.open_file(source.get_name())? else {
-            return Ok(Integrity::Preserved);
+            return Ok(None);
         };
         let copy = file_system.open_file(&path, OpenMode::Create)?;
         let (length, mut integrity) = (source.get_length()?, Integrity::Preserved);
@@ -141,35 +164,49 @@ impl DetailsFile<'_> {
             };
             copy.write_bulk_at(start, &bytes)?;
         }
-        copy.sync_data()?;
-        file_system.rename_file(&path, &self.directory.get_path(self.get_name()))?;
-        self.directory.sync_entries().map(|()| integrity)
+        let copy = UnsyncedFile {
+            handle: copy,
+            rename: Some((path, self.directory.get_path(self.get_name()))),
+        };
+        Ok(Some((copy, integrity)))
     }
 
-    /// Durably moves this file to `archive`, by a hard link or a copy, or discards it if there is no archive.
-    /// Returns `None`, and changes nothing, if `archive` has a file of that name, which may hold details that
-    /// this one lacks.
-    pub fn move_to(self, archive: Option<&Directory>) -> Result<Option<Integrity>, IoError> {
-        let integrity = archive.map_or(Ok(Some(Integrity::Preserved)), |archive| {
-            self.share_with(archive)
-        })?;
-        if integrity.is_some() {
-            self.directory.remove_file(self.get_name())?;
-        }
-        Ok(integrity)
-    }
-
-    /// Like [`Self::move_to`], but keeps this file.
+    /// Does [`share_details`] for this file.
     pub fn share_with(self, archive: &Directory) -> Result<Option<Integrity>, IoError> {
+        Ok(share_details(self.directory, &[self.number], archive)?[0])
+    }
+}
+
+/// Durably adds the details files of `numbers` in `directory` to `archive`, by hard links or copies, which share their
+/// syncs. The result for a file is `None`, and nothing is changed, if `archive` has one of that name, which may hold
+/// details that this one lacks.
+pub(super) fn share_details(
+    directory: &Directory,
+    numbers: &[u64],
+    archive: &Directory,
+) -> Result<Vec<Option<Integrity>>, IoError> {
+    let (mut results, mut sources) = (Vec::new(), Vec::new());
+    for (index, &number) in numbers.iter().enumerate() {
+        let name = StateFile::Details(number);
+        let is_archived = archive.open_file(name)?.is_some();
+        results.push((!is_archived).then_some(Integrity::SectorsLost));
+        if !is_archived && directory.open_file(name)?.is_some() {
+            sources.push((index, DetailsFile { directory, number }));
+        }
+    }
+    if sources.is_empty() {
+        return Ok(results);
+    }
+    directory.commit_files(
+        sources
+            .iter()
+            .filter_map(|(_, source)| source.open_for_sync()),
+    )?;
+    let mut copies = Vec::new();
+    for (index, source) in sources {
         let [source_path, path] =
-            [self.directory, archive].map(|directory| directory.get_path(self.get_name()));
-        if archive.open_file(self.get_name())?.is_some() {
-            return Ok(None);
-        }
-        if self.directory.open_file(self.get_name())?.is_none() {
-            return Ok(Some(Integrity::SectorsLost));
-        }
-        self.sync_file()?;
+            [directory, archive].map(|directory| directory.get_path(source.get_name()));
+        results[index] = Some(Integrity::Preserved);
         match archive.file_system.create_hard_link(&source_path, &path) {
             Err(error)
                 if matches!(
@@ -177,17 +214,20 @@ impl DetailsFile<'_> {
                     ErrorKind::CrossesDevices | ErrorKind::AlreadyExists
                 ) =>
             {
-                let copy = DetailsFile {
+                let destination = DetailsFile {
                     directory: archive,
-                    ..self
+                    ..source
                 };
-                copy.replace_with_copy(self).map(Some)
+                if let Some((copy, integrity)) = destination.write_copy(source, copies.len())? {
+                    copies.push(Ok(copy));
+                    results[index] = Some(integrity);
+                }
             }
-            result => result
-                .and_then(|()| archive.sync_entries())
-                .map(|()| Some(Integrity::Preserved)),
+            result => result?,
         }
     }
+    archive.commit_files(copies)?;
+    archive.sync_entries().map(|()| results)
 }
 
 /// Returns `range` of `file`, which starts at a sector, with zeros in place of the unreadable sectors.

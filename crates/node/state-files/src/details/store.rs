@@ -10,8 +10,9 @@ use heronfield_protocol::DetailsRef;
 use heronfield_storage::IoError;
 use parking_lot::{Mutex, MutexGuard};
 
+use super::file::share_details;
 use super::{DetailsFile, Integrity};
-use crate::directory::Directory;
+use crate::directory::{Directory, StateFile};
 use crate::history::Geometry;
 use crate::verdicts::SegmentVerdicts;
 
@@ -95,19 +96,23 @@ impl DetailsStore {
         }
     }
 
-    /// Moves the details of the expired segment `number` to the archive, or discards them. Returns false if the
-    /// archive has a file for them too, with which a check will merge them.
-    pub fn expire_details(&self, number: u64) -> Result<bool, IoError> {
-        let file = DetailsFile {
-            directory: &self.directory,
-            number,
+    /// Moves the details of the expired segments `numbers`, at most one batch, to the archive, or discards them. Returns how
+    /// many it has moved. For the others the archive has a file too, with which a check will merge them.
+    pub fn expire_details(&self, numbers: &[u64]) -> Result<usize, IoError> {
+        let results = match &self.archive {
+            Some(archive) => share_details(&self.directory, numbers, archive)?,
+            None => vec![Some(Integrity::Preserved); numbers.len()],
         };
-        let result = file.move_to(self.archive.as_ref())?;
-        match result {
-            Some(integrity) => self.record_integrity(number, integrity),
-            None => self.verdicts.lock().request_check(number..number + 1),
+        for (&number, &result) in numbers.iter().zip(&results) {
+            match result {
+                Some(integrity) => {
+                    self.directory.remove_file(StateFile::Details(number))?;
+                    self.record_integrity(number, integrity)
+                }
+                None => self.verdicts.lock().request_check(number..number + 1),
+            }
         }
-        Ok(result.is_some())
+        Ok(results.iter().flatten().count())
     }
 
     /// Keeps the details of an executed block until they are written. Returns whether they are the first
@@ -139,13 +144,17 @@ impl DetailsStore {
     pub fn sync_details(&self, record_count: u64) -> Result<(), IoError> {
         let is_due = |run: &&Arc<DetailsRun>| run.first_record_index < record_count;
         let runs = Vec::from_iter(self.unwritten.lock().iter().take_while(is_due).cloned());
+        if runs.is_empty() {
+            return Ok(());
+        }
+        let mut synced_number = self.write_lock.lock();
+        let (mut files, mut has_new_entries) = (Vec::new(), false);
         for runs in runs.chunk_by(|first, second| self.get_number(first) == self.get_number(second))
         {
             let file = DetailsFile {
                 directory: &self.directory,
                 number: self.get_number(&runs[0]),
             };
-            let mut synced_number = self.write_lock.lock();
             let has_hole = file.get_length()? < runs[0].offset;
             let integrity = file.write_runs(&Vec::from_iter(
                 runs.iter().map(|run| (run.offset, &run.bytes[..])),
@@ -158,11 +167,15 @@ impl DetailsStore {
             let last_run = &runs[runs.len() - 1];
             let length = last_run.offset + last_run.bytes.len() as u64;
             self.verdicts.lock().set_details_length(file.number, length);
-            file.sync_file()?;
-            if synced_number.replace(file.number) != Some(file.number) {
-                self.directory.sync_entries()?;
-            }
+            has_new_entries |= synced_number.replace(file.number) != Some(file.number);
+            files.push(file);
         }
+        let files = files.into_iter().filter_map(DetailsFile::open_for_sync);
+        self.directory.commit_files(files)?;
+        if has_new_entries {
+            self.directory.sync_entries()?;
+        }
+        drop(synced_number);
         self.unwritten.lock().drain(..runs.len());
         Ok(())
     }

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use heronfield_protocol::Parameters;
 use heronfield_protocol::merkle::{FAN_OUT, compute_height};
+use heronfield_storage::MAX_CONCURRENT_SYNC_COUNT;
 
 /// 64 records, about 6 kB: the cost of one verified read against 36 bytes of memory.
 const MAX_PAGE_HEIGHT: usize = 3;
@@ -37,6 +38,13 @@ impl Geometry {
     /// Returns the number of records in a sealed segment.
     pub fn get_segment_size(self) -> u64 {
         (FAN_OUT as u64).pow(self.segment_height as u32)
+    }
+
+    /// Returns how many segments share a sync or a round trip: together they have at most the records of one
+    /// segment of the default size.
+    pub fn get_batch_segment_count(self) -> usize {
+        let count = Parameters::default().segment_record_count / self.get_segment_size();
+        (count as usize).clamp(1, MAX_CONCURRENT_SYNC_COUNT)
     }
 
     /// Returns the number of pages in a sealed segment.

@@ -6,6 +6,7 @@ use heronfield_storage::{AlignedBuffer, IoError};
 
 use super::{Geometry, SegmentIndex};
 use crate::directory::{Directory, StateFile};
+use crate::sync_batch::UnsyncedFile;
 
 /// The certified content of a segment.
 #[derive(Clone, Copy, Debug)]
@@ -74,10 +75,17 @@ impl Segment {
 }
 
 /// A killed process may have left a full segment unsynced, or with the padding of its last write.
-pub fn complete_seal(directory: &Directory, number: u64, segment: &Segment) -> Result<(), IoError> {
+/// The seal is complete once the result is [committed](Directory::commit_files).
+pub fn complete_seal(
+    directory: &Directory,
+    number: u64,
+    segment: &Segment,
+) -> Result<UnsyncedFile, IoError> {
     let name = StateFile::Segment(number);
     match directory.open_file(name)? {
-        Some(file) if file.get_length()? == segment.bytes.len() as u64 => file.sync_data(),
-        _ => directory.replace_file(name, &segment.bytes).map(drop),
+        Some(file) if file.get_length()? == segment.bytes.len() as u64 => {
+            Ok(UnsyncedFile::new_in_place(file))
+        }
+        _ => directory.write_replacement(name, &segment.bytes),
     }
 }

@@ -7,6 +7,8 @@
 //!
 //! The writer keeps the whole open segment in memory. Its newest records are not certified, so no peer
 //! could repair its file.
+//!
+//! Small segments are written when they fill, and synced in batches. Readers see a segment only once it is synced.
 
 use std::sync::Arc;
 
@@ -35,6 +37,8 @@ pub struct HistoryWriter {
     buffer: AlignedBuffer,
     /// The length of the prefix of `buffer` that is synced.
     synced_length: usize,
+    /// The newest sealed segments, which are written but not yet synced.
+    unsynced_segments: Vec<(Arc<dyn File>, SegmentIndex)>,
     /// Whether a segment file was created since the directory was last synced.
     has_unsynced_entries: bool,
 }
@@ -66,6 +70,7 @@ impl HistoryWriter {
             open_file: None,
             buffer: AlignedBuffer::default(),
             synced_length: 0,
+            unsynced_segments: Vec::new(),
             has_unsynced_entries: false,
         };
         writer.buffer.extend_from_slice(open_records);
@@ -75,6 +80,7 @@ impl HistoryWriter {
 
     /// Replaces the file of the open segment with a durable copy of every appended record, if there is one.
     pub fn rewrite_open_segment(&mut self) -> Result<(), IoError> {
+        self.sync_segments(None)?;
         self.replace_open_file()?;
         self.directory.sync_entries()
     }
@@ -90,7 +96,7 @@ impl HistoryWriter {
         Ok(())
     }
 
-    /// Hashes and buffers whole, well-formed `records`. A segment that fills is written and synced.
+    /// Hashes and buffers whole, well-formed `records`. A segment that fills is written, and synced with its batch.
     pub fn append_records(&mut self, mut records: &[u8]) -> Result<(), IoError> {
         self.history_bytes += records.len() as u64;
         while !records.is_empty() {
@@ -109,17 +115,38 @@ impl HistoryWriter {
 
     /// Makes every appended record durable and readable from its file.
     pub fn sync_records(&mut self) -> Result<(), IoError> {
-        self.sync_open_segment()?;
+        let open_file = self.write_open_segment()?;
+        let has_new_records = open_file.is_some();
+        self.sync_segments(open_file)?;
+        if has_new_records {
+            self.synced_length = self.buffer.len();
+            self.publish_open_segment();
+        }
         if std::mem::take(&mut self.has_unsynced_entries) {
             self.directory.sync_entries()?;
         }
         Ok(())
     }
 
-    fn sync_open_segment(&mut self) -> Result<(), IoError> {
+    /// Syncs `open_file` together with the unsynced sealed segments, and publishes those.
+    fn sync_segments(&mut self, open_file: Option<Arc<dyn File>>) -> Result<(), IoError> {
+        let first_number = self.get_synced_segment_count();
+        let (mut files, indexes): (Vec<_>, Vec<_>) = self.unsynced_segments.drain(..).unzip();
+        files.extend(open_file);
+        self.directory.file_system.sync_files(&files)?;
+        for (number, index) in (first_number..).zip(indexes) {
+            let root = self.sealed_tree.get_level(0)[number as usize];
+            self.store.publish_segment(number, Arc::new(index));
+            self.store.set_sealed_roots(number as usize, &[root]);
+        }
+        Ok(())
+    }
+
+    /// Writes the records of the open segment that are not synced, and returns its file if there were any.
+    fn write_open_segment(&mut self) -> Result<Option<Arc<dyn File>>, IoError> {
         let length = self.buffer.len();
         if self.synced_length == length {
-            return Ok(());
+            return Ok(None);
         }
         self.has_unsynced_entries |= self.open_file.is_none();
         let file = match &self.open_file {
@@ -140,12 +167,9 @@ impl HistoryWriter {
         if self.open_index.is_sealed() {
             file.set_length(length as u64)?;
         }
-        file.sync_data()?;
-        self.open_file = Some(file);
         self.buffer.set_length(length);
-        self.synced_length = length;
-        self.publish_open_segment();
-        Ok(())
+        self.open_file = Some(Arc::clone(&file));
+        Ok(Some(file))
     }
 
     /// Returns the number of appended records.
@@ -163,16 +187,24 @@ impl HistoryWriter {
     }
 
     fn seal_segment(&mut self) -> Result<(), IoError> {
-        self.sync_open_segment()?;
+        let file = self.write_open_segment()?.expect("the last record is new");
+        let index = std::mem::replace(&mut self.open_index, SegmentIndex::new(self.geometry));
         let number = self.get_open_number() as usize;
-        let root = self.open_index.compute_root();
-        self.store.set_sealed_roots(number, &[root]);
-        self.sealed_tree.set_leaves([(number, root)]);
-        self.open_index = SegmentIndex::new(self.geometry);
+        self.sealed_tree
+            .set_leaves([(number, index.compute_root())]);
+        self.unsynced_segments.push((file, index));
         self.open_file = None;
         self.buffer.set_length(0);
         self.synced_length = 0;
+        if self.unsynced_segments.len() == self.geometry.get_batch_segment_count() {
+            self.sync_segments(None)?;
+        }
         Ok(())
+    }
+
+    /// Returns the number of sealed segments whose contents are synced.
+    pub fn get_synced_segment_count(&self) -> u64 {
+        self.get_open_number() - self.unsynced_segments.len() as u64
     }
 
     /// Returns the number of the open segment.

@@ -6,6 +6,7 @@
 
 use std::fmt;
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
@@ -317,15 +318,31 @@ impl Partition {
             .map_or(0, Bytes::len)
     }
 
-    /// Writes and syncs the file, unless that was done. Its directory entry is not synced.
-    pub(super) fn write_file(&self) -> Result<(), IoError> {
-        let _guard = self.write_lock.lock();
-        let Some(contents) = self.unwritten_contents.read().clone() else {
-            return Ok(());
-        };
-        self.directory
-            .replace_file(self.reference.get_file(), &contents)?;
-        *self.unwritten_contents.write() = None;
+    /// Writes and syncs the files of `partitions` in `directory`, unless that was done. Their entries are not synced.
+    pub(super) fn write_files<'a>(
+        directory: &Directory,
+        partitions: impl Iterator<Item = &'a Arc<Self>>,
+    ) -> Result<(), IoError> {
+        let mut partitions =
+            Vec::from_iter(partitions.filter(|partition| partition.count_unwritten_bytes() > 0));
+        // Every caller takes the locks in this order.
+        partitions.sort_by_key(|partition| partition.reference.name);
+        let _guards = Vec::from_iter(
+            partitions
+                .iter()
+                .map(|partition| partition.write_lock.lock()),
+        );
+        directory.commit_files(partitions.iter().filter_map(|partition| {
+            let contents = partition.unwritten_contents.read().clone()?;
+            Some(
+                partition
+                    .directory
+                    .write_replacement(partition.reference.get_file(), &contents),
+            )
+        }))?;
+        for partition in &partitions {
+            *partition.unwritten_contents.write() = None;
+        }
         Ok(())
     }
 

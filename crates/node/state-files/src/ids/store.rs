@@ -123,15 +123,24 @@ impl IdStore {
             .insert(partition.reference.name, Arc::new(partition));
     }
 
-    /// Writes and publishes the partition of `reference`, in place of a damaged one. `contents` must be verified.
-    pub fn store_partition(&self, reference: PartitionRef, contents: &[u8]) -> Result<(), IoError> {
-        if let Some(partition) = self.get_partition(&reference) {
-            return partition.repair_file(contents);
+    /// Writes and publishes each partition, in place of a damaged one. Their contents must be verified.
+    pub fn store_partitions(&self, partitions: &[(PartitionRef, &[u8])]) -> Result<(), IoError> {
+        let mut new_partitions = Vec::new();
+        for &(reference, contents) in partitions {
+            match self.get_partition(&reference) {
+                Some(partition) => partition.repair_file(contents)?,
+                None => new_partitions.push((reference, contents)),
+            }
         }
         self.directory
-            .replace_file(reference.get_file(), contents)?;
-        let partition = Partition::from_contents(&self.directory, reference, contents);
-        self.publish_partition(partition.expect("the contents are verified"));
+            .commit_files(new_partitions.iter().map(|(reference, contents)| {
+                self.directory
+                    .write_replacement(reference.get_file(), contents)
+            }))?;
+        for (reference, contents) in new_partitions {
+            let partition = Partition::from_contents(&self.directory, reference, contents);
+            self.publish_partition(partition.expect("the contents are verified"));
+        }
         Ok(())
     }
 
@@ -313,9 +322,7 @@ impl IdStore {
         if self.count_unwritten_bytes() > MAX_UNWRITTEN_BYTES {
             let mut unwritten = Vec::from_iter(self.partitions.read().values().cloned());
             unwritten.retain(|partition| partition.count_unwritten_bytes() > 0);
-            unwritten
-                .iter()
-                .try_for_each(|partition| partition.write_file())?;
+            Partition::write_files(&self.directory, unwritten.iter())?;
         }
         Ok(())
     }
@@ -324,8 +331,7 @@ impl IdStore {
 impl IdIndex {
     /// Makes the partitions and the manifest durable in `directory`, which is that of the steps.
     pub fn write_files(&self, directory: &Directory) -> Result<(), IoError> {
-        self.iterate_partitions()
-            .try_for_each(|partition| partition.write_file())?;
+        Partition::write_files(directory, self.iterate_partitions())?;
         self.manifest.write_file(directory)?;
         directory.sync_entries()
     }

@@ -130,7 +130,7 @@ impl SegmentCheck {
             match directory.file_system.get_free_space(&directory.path)?
                 > context.config.low_disk_bytes / 2
             {
-                true => fetcher.add_span(span),
+                true => fetcher.add_span(self.number, span),
                 false => self.has_gap = true,
             }
         }
@@ -157,31 +157,52 @@ impl SegmentCheck {
         Ok(())
     }
 
-    /// With `needs_sync`, it makes the file durable, which a killed process may not have done.
-    pub fn finish_check(
-        &self,
-        context: &RecoveryContext,
-        needs_sync: bool,
-    ) -> Result<DetailsVerdict, IoError> {
-        let ((file, other_file), store) = (self.get_files(context), &context.store);
+    /// Returns whether the records were read, from the directory in which the details still belong.
+    fn is_conclusive(&self, store: &StateStore, needs_sync: bool) -> bool {
         // If the segment has expired meanwhile, its details may be in both files.
-        if self.lacks_records || (needs_sync && self.is_expired != is_expired(store, self.number)) {
-            return Ok(DetailsVerdict::Unknown);
+        !self.lacks_records && (!needs_sync || self.is_expired == is_expired(store, self.number))
+    }
+}
+
+/// Returns the verdict of each of `checks`. First it makes the files of unverified segments durable, which a killed
+/// process may not have done.
+pub fn finish_checks(
+    context: &RecoveryContext,
+    checks: &[SegmentCheck],
+) -> Result<Vec<DetailsVerdict>, IoError> {
+    let store = &context.store;
+    let (mut verdicts, mut merged_numbers) = (Vec::new(), Vec::new());
+    // Those in the state directory, and those in the archive.
+    let mut unsynced_files = [Vec::new(), Vec::new()];
+    for check in checks {
+        let needs_sync = store.verdicts.lock().is_unverified(check.number);
+        if !check.is_conclusive(store, needs_sync) {
+            verdicts.push(DetailsVerdict::Unknown);
+            continue;
         }
-        let state_file = other_file.filter(|_| self.is_expired);
-        let name = StateFile::Details(self.number);
-        if needs_sync
-            || state_file.is_some_and(|file| matches!(file.directory.open_file(name), Ok(Some(_))))
-        {
-            file.sync_file()?;
-            file.directory.sync_entries()?;
-            state_file.map_or(Ok(()), |file| file.directory.remove_file(name))?;
+        let (file, other_file) = check.get_files(context);
+        let is_archived = check.is_expired && other_file.is_some();
+        let name = StateFile::Details(check.number);
+        let is_merged = is_archived && matches!(store.directory.open_file(name), Ok(Some(_)));
+        if needs_sync || is_merged {
+            unsynced_files[usize::from(is_archived)].push(file);
+            merged_numbers.extend(is_archived.then_some(check.number));
         }
-        Ok(match self.has_gap {
+        verdicts.push(match check.has_gap {
             true => DetailsVerdict::Incomplete,
             false => DetailsVerdict::Complete {
-                length: self.length,
+                length: check.length,
             },
-        })
+        });
     }
+    for files in unsynced_files {
+        if let Some(&DetailsFile { directory, .. }) = files.first() {
+            directory.commit_files(files.into_iter().filter_map(DetailsFile::open_for_sync))?;
+            directory.sync_entries()?;
+        }
+    }
+    for number in merged_numbers {
+        store.directory.remove_file(StateFile::Details(number))?;
+    }
+    Ok(verdicts)
 }

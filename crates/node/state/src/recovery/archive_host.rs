@@ -51,7 +51,7 @@ impl ArchiveHost for StageHost<'_> {
         self.downloads.start_segment(target, local);
     }
 
-    fn cancel_download(&mut self) {
+    fn cancel_downloads(&mut self) {
         self.downloads.cancel_all();
     }
 
@@ -71,14 +71,19 @@ impl ArchiveHost for StageHost<'_> {
         }
     }
 
-    fn finish_download(
+    fn finish_downloads(
         &mut self,
         directory: &Directory,
-    ) -> Option<(SegmentTarget, Result<Segment, IoError>)> {
-        let download = self.downloads.take_segments().pop()?;
-        let target = download.target;
-        let result = download.finish_download(directory, AlignedBuffer::default());
-        Some((target, result))
+    ) -> Result<Vec<(SegmentTarget, Segment)>, IoError> {
+        let mut segments = Vec::new();
+        let downloads = self.downloads.take_segments().into_iter();
+        directory.commit_files(downloads.map(|download| {
+            let target = download.target;
+            let (segment, file) = download.finish_download(directory, AlignedBuffer::default())?;
+            segments.push((target, segment));
+            Ok(file.expect("an archived segment is sealed"))
+        }))?;
+        Ok(segments)
     }
 
     fn set_alarm(&mut self, kind: &'static str, text: Option<String>) {

@@ -74,6 +74,8 @@ pub struct StateBuilder {
     fetched_image: Option<ImageRef>,
     /// The contents of the files that the last step read.
     unverified: Vec<(SegmentTarget, AlignedBuffer)>,
+    /// The number of segments that the last step verified or wrote.
+    last_task_count: usize,
     /// Verified segments that wait for the replay, by number.
     verified: BTreeMap<u64, Segment>,
     /// The target's open segment, once it is replayed.
@@ -100,6 +102,7 @@ impl StateBuilder {
             unavailable_image_count: 0,
             fetched_image: None,
             unverified: Vec::new(),
+            last_task_count: 0,
             verified: BTreeMap::new(),
             open_segment: None,
             spare_buffers: Vec::new(),

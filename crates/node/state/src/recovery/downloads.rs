@@ -26,6 +26,9 @@ const SPARE_REQUEST_COUNT: usize = 96;
 /// Beyond this many bytes of pages in memory, only the oldest segment gets new requests.
 const MAX_BUFFERED_BYTES: usize = 192 << 20;
 
+/// Beyond this many downloads the peers share the work without a split of each small segment.
+const MAX_SPLIT_SEGMENT_COUNT: usize = 32;
+
 /// The fixed part of [`Downloads::get_stall_timeout`], in request timeouts.
 const STALL_TIMEOUT_FACTOR: u32 = 8;
 /// Its part per peer, in round trips: two sequential requests may each ask every peer, with a margin.
@@ -158,8 +161,13 @@ impl Downloads {
 
     /// Starts fetching what the `local` file lacks of `target`.
     pub(super) fn start_segment(&mut self, target: SegmentTarget, local: Segment) {
-        let download = SegmentDownload::new(self.context.geometry, target, local);
-        self.add_request(download.get_first_request());
+        let mut download = SegmentDownload::new(self.context.geometry, target, local);
+        if let Some(request) =
+            download.take_first_request(self.segments.len() >= MAX_SPLIT_SEGMENT_COUNT)
+        {
+            self.add_request(request);
+        }
+        self.has_changed = true;
         self.segments.insert(target.number, download);
     }
 

@@ -7,12 +7,13 @@ use std::time::Duration;
 use heronfield_protocol::StateSummary;
 use heronfield_state_files::directory::{Directory, StateFile};
 use heronfield_state_files::history::Segment;
+use heronfield_state_files::sync_batch::UnsyncedFile;
 use heronfield_storage::IoError;
 
 use crate::context::RecoveryContext;
 use crate::{StateAction, StateCounter, StateError};
 
-/// The files that one step removes.
+/// The files that one step copies to the archive, and that it removes if segments have the default size.
 const BATCH_FILE_COUNT: usize = 8;
 /// A longer backlog raises an alarm.
 pub const MAX_EXPIRY_LAG: Duration = Duration::from_secs(30);
@@ -127,12 +128,13 @@ pub fn remove_expired_files(
         return expire_details(context, files);
     }
     let batch = files.iter().copied().filter(|file| !is_details(file));
-    let files = &Vec::from_iter(batch.take(BATCH_FILE_COUNT))[..];
+    let mut files = &Vec::from_iter(batch.take(get_batch_file_count(context)))[..];
     if let Some(archive) = &context.archive.directory {
         let result = archive_files(context, archive, summary, files);
-        if context.archive.tolerate_removal(result)?.is_none() {
+        let Some(archived_count) = context.archive.tolerate_removal(result)? else {
             return Ok(0);
-        }
+        };
+        files = &files[..archived_count];
     }
     forget_expired_images(context, summary);
     for &file in files {
@@ -158,6 +160,10 @@ pub fn remove_expired_files(
     Ok(files.len())
 }
 
+fn get_batch_file_count(context: &RecoveryContext) -> usize {
+    BATCH_FILE_COUNT * context.geometry.get_batch_segment_count()
+}
+
 fn forget_expired_images(context: &RecoveryContext, summary: &StateSummary) {
     let (_, first_image) = get_bounds(context, summary);
     let mut images = context.images.write();
@@ -166,16 +172,19 @@ fn forget_expired_images(context: &RecoveryContext, summary: &StateSummary) {
 
 /// Archives and removes the first few details among `files` that need no merge, and returns their count.
 fn expire_details(context: &RecoveryContext, files: &[StateFile]) -> Result<usize, IoError> {
+    let numbers = Vec::from_iter(files.iter().filter_map(|&file| match file {
+        StateFile::Details(number) => Some(number),
+        _ => None,
+    }));
     let mut moved_count = 0;
-    for &file in files {
-        if let StateFile::Details(number) = file
-            && moved_count < BATCH_FILE_COUNT
-        {
-            let result = context.store.details.expire_details(number);
-            let Some(is_moved) = context.archive.tolerate_removal(result)? else {
-                break;
-            };
-            moved_count += usize::from(is_moved);
+    for numbers in numbers.chunks(context.geometry.get_batch_segment_count()) {
+        let result = context.store.details.expire_details(numbers);
+        let Some(count) = context.archive.tolerate_removal(result)? else {
+            break;
+        };
+        moved_count += count;
+        if moved_count >= get_batch_file_count(context) {
+            break;
         }
     }
     Ok(moved_count)
@@ -234,20 +243,30 @@ pub fn check_backlog(
     })
 }
 
+/// Archives the first of `files`, and returns their count.
 fn archive_files(
     context: &RecoveryContext,
     archive: &Directory,
     summary: &StateSummary,
     files: &[StateFile],
-) -> Result<(), IoError> {
-    for &file in files {
-        match archive_file(context, archive, summary, file) {
+) -> Result<usize, IoError> {
+    let (mut intact_segments, mut copies, mut archived_count) = (Vec::new(), Vec::new(), 0);
+    while copies.len() < BATCH_FILE_COUNT
+        && let Some(&file) = files.get(archived_count)
+    {
+        match archive_file(context, archive, summary, file, &mut intact_segments) {
             // A segment is then fetched as a gap of the archive, and an index is rebuilt.
             Err(error) if is_unreadable_source(context, file, &error)? => {}
-            result => result?,
+            result => copies.extend(result?),
         }
+        archived_count += 1;
     }
-    archive.sync_entries()
+    archive.commit_files(copies.into_iter().map(Ok))?;
+    for (number, length) in intact_segments {
+        let mut verdicts = context.store.verdicts.lock();
+        verdicts.add_expired_segment(number, length);
+    }
+    archive.sync_entries().map(|()| archived_count)
 }
 
 /// Returns whether `error` arose because `file` in the state directory is missing or unreadable.
@@ -270,19 +289,25 @@ fn get_bounds(context: &RecoveryContext, summary: &StateSummary) -> (u64, u64) {
     (first_segment, summary.images[1].record_count)
 }
 
-/// Links `file` into `archive` if it is a segment or its index. An incomplete segment gets another name.
+/// Links `file` into `archive` if it is a segment or its index. An incomplete segment gets another name, and
+/// the number and the length of any other are added to `intact_segments`. Returns the copy, if one was necessary.
 fn archive_file(
     context: &RecoveryContext,
     archive: &Directory,
     summary: &StateSummary,
     file: StateFile,
-) -> Result<(), IoError> {
+    intact_segments: &mut Vec<(u64, u64)>,
+) -> Result<Option<UnsyncedFile>, IoError> {
+    let share_as = |name| {
+        context
+            .store
+            .directory
+            .link_or_copy_file(file, archive, name)
+    };
     let number = match file {
         StateFile::Segment(number) => number,
-        StateFile::Index(_) => {
-            return context.store.directory.share_file(file, archive, file);
-        }
-        _ => return Ok(()),
+        StateFile::Index(_) => return share_as(file),
+        _ => return Ok(None),
     };
     let target = context
         .store
@@ -299,17 +324,9 @@ fn archive_file(
         }
     };
     let Some(length) = intact_length else {
-        return context.store.directory.share_file(
-            file,
-            archive,
-            StateFile::PartialSegment(number),
-        );
+        return share_as(StateFile::PartialSegment(number));
     };
-    context.store.directory.share_file(file, archive, file)?;
-    context
-        .store
-        .verdicts
-        .lock()
-        .add_expired_segment(number, length as u64);
-    Ok(())
+    let copy = share_as(file)?;
+    intact_segments.push((number, length as u64));
+    Ok(copy)
 }

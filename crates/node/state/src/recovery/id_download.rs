@@ -181,11 +181,14 @@ impl PartitionDownload {
         true
     }
 
-    /// Writes and publishes the complete partition. Its directory entry is not synced.
-    pub fn finish_download(self, context: &RecoveryContext) -> Result<(), IoError> {
+    /// Writes and publishes the complete `downloads`. Their directory entries are not synced.
+    pub fn finish_downloads(context: &RecoveryContext, downloads: &[Self]) -> Result<(), IoError> {
+        let partitions = downloads
+            .iter()
+            .map(|download| (download.reference, &download.contents[..]));
         context
             .store
             .ids
-            .store_partition(self.reference, &self.contents)
+            .store_partitions(&Vec::from_iter(partitions))
     }
 }

@@ -11,6 +11,7 @@ use heronfield_state_files::history::Segment;
 use heronfield_storage::{AlignedBuffer, IoError};
 
 use super::Resources;
+use super::id_download::PartitionDownload;
 use crate::context::RecoveryContext;
 use crate::internal::Message;
 use crate::{StageId, StateAction, StateCounter};
@@ -214,10 +215,12 @@ fn finish_download(
     actions: &mut Vec<StateAction>,
 ) -> Result<bool, IoError> {
     if let Some(download) = resources.downloads.take_id_partitions().pop() {
-        download.finish_download(&resources.context)?;
+        PartitionDownload::finish_downloads(&resources.context, &[download])?;
         actions.push(StateAction::Count(StateCounter::IdPartitionFetched));
     } else if let Some(download) = resources.downloads.take_segments().pop() {
-        download.finish_download(&resources.context.store.directory, AlignedBuffer::default())?;
+        let directory = &resources.context.store.directory;
+        let (_, file) = download.finish_download(directory, AlignedBuffer::default())?;
+        directory.commit_files(file.map(Ok))?;
     } else {
         return resources.downloads.finish_image();
     }

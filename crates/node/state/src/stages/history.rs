@@ -1,7 +1,7 @@
 //! Appends and syncs the history and its payment details, completes each checkpoint and compares it with its certificate.
 //!
 //! One sync covers all the batches that were queued before it. A checkpoint is offered for signing
-//! only after that sync. A backlog may be synced after each segment that it fills, so that a replica
+//! only after that sync. A backlog may be synced after each batch of segments that it fills, so that a replica
 //! that replays a long log signs its first checkpoints without waiting for the last ones.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -60,10 +60,10 @@ impl HistoryStage {
         }
     }
 
-    /// Handles the queued messages up to the first that seals a segment.
+    /// Handles the queued messages up to the first that completes a batch of segments.
     fn process_messages(&mut self, actions: &mut Vec<StateAction>) -> Result<(), StateError> {
-        let open_number = self.get_open_number();
-        while self.get_open_number() == open_number
+        let synced_count = self.get_synced_segment_count();
+        while self.get_synced_segment_count() == synced_count
             && let Some(message) = self.queue.pop_front()
         {
             match message {
@@ -82,8 +82,8 @@ impl HistoryStage {
         (!loaded.unsynced.is_empty()).then_some(self.next_sync_at)
     }
 
-    fn get_open_number(&self) -> Option<u64> {
-        Some(self.loaded.as_ref()?.writer.get_open_number())
+    fn get_synced_segment_count(&self) -> Option<u64> {
+        Some(self.loaded.as_ref()?.writer.get_synced_segment_count())
     }
 
     fn resume_writing(&mut self, state: LoadedState, actions: &mut Vec<StateAction>) {

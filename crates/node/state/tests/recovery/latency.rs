@@ -99,10 +99,8 @@ fn outrun_hundreds_of_segments_a_second_without_archives() {
     }
 }
 
-/// An open bug: the fixed round trips of each transfer take most of the 4 s that the retention holds. Half
-/// of this rate needs 7 s.
+/// The fixed round trips of each transfer take half of the 4 s that the retention holds.
 #[test]
-#[should_panic(expected = "timeout; errors: [None, None, None, None]")]
 fn outrun_500_segments_a_second_at_380_ms() {
     let mut cluster = start_refill(380, 20, 400_000);
     cluster.run_with_timeout(Duration::from_secs(12), |cluster| {

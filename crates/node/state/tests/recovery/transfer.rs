@@ -115,6 +115,37 @@ fn refill_an_empty_disk_despite_two_faulty_peers() {
     }
 }
 
+/// With hundreds of downloads at a time, small segments are requested without their page hashes.
+#[test]
+fn store_no_whole_segment_that_a_peer_has_altered() {
+    let parameters = Parameters {
+        retention_bytes: 1 << 30,
+        segment_record_count: 4,
+        ..build_parameters()
+    };
+    let mut cluster = Cluster::start_with(4, parameters, 400_000);
+    cluster.has_load = false;
+    (0..3).for_each(|index| cluster.replicas[index].network_delay = Duration::from_millis(10));
+    restart_with_empty_disk(&mut cluster, 3);
+    cluster.run_until(|cluster| cluster.replicas[3].get_count(StateCounter::SegmentFetched) > 200);
+    cluster.replicas[0].behavior = Behavior::Corrupting;
+    cluster.wait_until_caught_up(3);
+    assert!(cluster.replicas[3].get_count(StateCounter::InvalidAnswer) > 0);
+    let mut files = cluster.replicas[3].list_files(STATE_PATH, "segment-0");
+    // The last is the open segment.
+    files.pop();
+    let file_systems = [1, 3].map(|index| cluster.replicas[index].disk.mount_file_system());
+    for (path, _) in files {
+        let [expected, actual] = file_systems
+            .each_ref()
+            .map(|file_system| heronfield_storage::read_file(&**file_system, &path).unwrap());
+        assert!(
+            actual == expected,
+            "altered records were stored in {path:?}"
+        );
+    }
+}
+
 #[test]
 fn store_no_record_that_a_peer_has_altered() {
     let mut cluster = Cluster::start_replicas(7);

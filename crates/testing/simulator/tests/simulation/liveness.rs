@@ -169,10 +169,9 @@ fn resume_commits_when_two_clocks_are_an_hour_wrong() {
     }
 }
 
-/// An open bug: the run-ahead bound counts bytes, not syncs. A replica that has lost its record signs no checkpoint
-/// from before the reset, so ordering waits until it has synced every segment since the stable one.
+/// The run-ahead bound counts bytes, not syncs. A replica that has lost its record signs no checkpoint from before
+/// the reset, so ordering waits until it has synced every segment since the stable one.
 #[test]
-#[should_panic(expected = "no bank has an answer")]
 fn resume_within_5_s_after_a_view_reset_with_hundreds_of_uncertified_segments() {
     let mut settings = Settings {
         call_interval: SECOND / 20,
@@ -224,9 +223,8 @@ fn refill_a_disk_that_syncs_faster_than_segments_are_sealed() {
     refill_slow_disk(1024);
 }
 
-/// An open bug: each segment takes a sync of its own, and ordering does not wait for a replica outside the quorum.
+/// Ordering does not wait for a replica outside the quorum.
 #[test]
-#[should_panic(expected = "a replica does not vote or does not execute")]
 fn refill_a_disk_that_syncs_more_slowly_than_segments_are_sealed() {
     refill_slow_disk(4);
 }
@@ -262,9 +260,7 @@ fn refill_the_details_of_a_few_archived_segments_within_40_s() {
     refill_archived_details(256);
 }
 
-/// An open bug: the archive and the details are refilled one segment at a time.
 #[test]
-#[should_panic(expected = "a replica lacks payment details")]
 fn refill_the_details_of_hundreds_of_archived_segments_within_40_s() {
     refill_archived_details(4);
 }

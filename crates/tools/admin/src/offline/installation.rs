@@ -34,7 +34,8 @@ impl StoredState {
             let segment = Segment::read_file(&self.directory, self.geometry, target)?;
             let is_intact = segment.matches_target(target);
             if is_intact && segment.index.is_sealed() {
-                complete_seal(&self.directory, number, &segment)?;
+                let file = complete_seal(&self.directory, number, &segment);
+                self.directory.commit_files([file])?;
             }
             Ok::<_, IoError>((!is_intact).then_some(number))
         };

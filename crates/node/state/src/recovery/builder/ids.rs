@@ -18,6 +18,7 @@ use heronfield_storage::IoError;
 
 use crate::message::get_request_factor;
 use crate::recovery::Resources;
+use crate::recovery::id_download::PartitionDownload;
 use crate::{StateAction, StateCounter};
 
 /// One call makes the steps of this many records, or one step.
@@ -177,10 +178,18 @@ impl IdLoad {
                 .drain(..OPENED_PARTITION_COUNT.min(self.unopened.len())),
         );
         let mut has_advanced = !fetched.is_empty() || !opened.is_empty();
-        for result in context.map_all(fetched, |download| download.finish_download(context)) {
-            result?;
-            actions.push(StateAction::Count(StateCounter::IdPartitionFetched));
-        }
+        let batches = Vec::from_iter(fetched.chunks(context.geometry.get_batch_segment_count()));
+        context
+            .map_all(batches, |batch| {
+                PartitionDownload::finish_downloads(context, batch)
+            })
+            .into_iter()
+            .try_for_each(|result| result)?;
+        actions.extend(
+            fetched
+                .iter()
+                .map(|_| StateAction::Count(StateCounter::IdPartitionFetched)),
+        );
         let open_file = |reference| (reference, Partition::open_file(&directory, reference));
         for (reference, result) in context.map_all(opened, open_file) {
             match result {

@@ -13,11 +13,12 @@ use super::{StateBuilder, Step, get_mean_record_size};
 use crate::context::RecoveryContext;
 use crate::recovery::Resources;
 use crate::recovery::replay::ReplayError;
-use crate::recovery::segment_task::{SegmentTask, Verdict};
+use crate::recovery::segment_download::fits_one_answer;
+use crate::recovery::segment_task::{SegmentTask, Verdict, run_tasks};
 use crate::{StateAction, StateCounter, StateError};
 
-/// The most segments that one step reads, that it verifies, and that it replays. A disk reads this
-/// many in about the time that one core verifies one.
+/// The most segments of the default size that one step reads, that it verifies, and that it replays. A disk
+/// reads this many in about the time that one core verifies one.
 const BATCH_SEGMENT_COUNT: usize = 6;
 /// The segments of the default size after the replayed ones that may be in memory. With a batch
 /// that is being replayed, they take about 400 MB.
@@ -40,17 +41,19 @@ impl StateBuilder {
         replay.defer_segments(context.geometry);
         let mut deferred_numbers = replay.deferred_numbers.clone();
         let mut next_numbers = context.geometry.get_segment_number(replay.next_index)..u64::MAX;
-        let deferred_batch = self.take_batch(&mut deferred_numbers, BATCH_SEGMENT_COUNT);
+        let step_count = self.get_step_segment_count(&context);
+        let deferred_batch = self.take_batch(&mut deferred_numbers, step_count);
         // Applying one segment takes as long as the disk work of a step.
         let batch_size = if deferred_numbers.is_empty() {
-            BATCH_SEGMENT_COUNT
+            step_count
         } else {
-            1
+            step_count / BATCH_SEGMENT_COUNT
         };
         let mut batch = self.take_batch(&mut next_numbers, batch_size);
         let window = self.list_window(resources, deferred_numbers, next_numbers.start);
         let mut reads = self.plan_reads(resources, window);
         let tasks = self.plan_tasks(resources, actions);
+        self.last_task_count = tasks.len();
         if self.drops_stored_records(resources, &tasks) {
             return Ok(Step::Forked);
         }
@@ -67,7 +70,7 @@ impl StateBuilder {
         };
         let replay = self.replay.as_mut().expect("the image is loaded");
         let synced_count = resources.synced_segment_count;
-        let (read_result, (replay_result, task_results)) = context.run_both(
+        let (read_result, (replay_result, verdicts)) = context.run_both(
             || {
                 reads
                     .iter_mut()
@@ -76,11 +79,7 @@ impl StateBuilder {
             || {
                 context.run_both(
                     || replay.add_segments(&context, &self.target.summary, &deferred_batch, &batch),
-                    || {
-                        context.map_all(tasks, |task| {
-                            task.run_task(&context, write_size, synced_count)
-                        })
-                    },
+                    || run_tasks(&context, tasks, write_size, synced_count),
                 )
             },
         );
@@ -94,8 +93,8 @@ impl StateBuilder {
                 self.unverified.push((target, bytes));
             }
         }
-        for result in task_results {
-            match result? {
+        for verdict in verdicts? {
+            match verdict {
                 Verdict::Verified(number, segment) => _ = self.verified.insert(number, segment),
                 Verdict::Incomplete(target, local) => {
                     resources.downloads.start_segment(target, local)
@@ -118,6 +117,12 @@ impl StateBuilder {
                 .map(|segment| segment.bytes),
         );
         Ok(Step::Advanced)
+    }
+
+    /// A step syncs once, whatever its size. So steps with small segments grow until they keep up with the downloads.
+    fn get_step_segment_count(&self, context: &RecoveryContext) -> usize {
+        let max_count = BATCH_SEGMENT_COUNT * context.geometry.get_batch_segment_count();
+        max_count.min(BATCH_SEGMENT_COUNT + 2 * self.last_task_count)
     }
 
     /// Returns whether the target lacks records in the open segment of the stored state, as far as `tasks` show it.
@@ -196,7 +201,7 @@ impl StateBuilder {
         window
             .into_iter()
             .filter(|target| !is_started(target.number))
-            .take(BATCH_SEGMENT_COUNT)
+            .take(self.get_step_segment_count(&resources.context))
             .map(|target| (target, self.spare_buffers.pop().unwrap_or_default()))
             .collect()
     }
@@ -220,12 +225,17 @@ impl StateBuilder {
     }
 }
 
-/// Returns the number of segments in the window. A small segment has up to two requests in flight, and takes two
-/// round trips. So the window follows the peers' windows, up to the memory that it has with the default size.
+/// Returns the number of segments in the window. A small segment has one or two requests in flight.
+/// So the window follows the peers' windows, up to the memory that it has with the default size.
 pub(super) fn get_window_size(resources: &Resources) -> usize {
     let size_factor =
         Parameters::default().segment_record_count / resources.context.geometry.get_segment_size();
-    (resources.downloads.get_capacity() / 2)
+    let request_count = if fits_one_answer(resources.context.geometry) {
+        1
+    } else {
+        2
+    };
+    (resources.downloads.get_capacity() / request_count)
         .min(WINDOW_SEGMENT_COUNT * size_factor as usize)
         .max(WINDOW_SEGMENT_COUNT)
 }

@@ -8,4 +8,4 @@
 
 **Fix.** Both limits are 4,096.
 
-**Test.** The tester's script only; no test in the repository.
+**Test.** `pay_only_the_http2_requests_that_were_not_cancelled_during_a_pause`.

@@ -16,5 +16,20 @@ connection, so a pause between any two steps only shortens the validity.
 
 **Wrong guess.** The HTTP server seemed to see a closed connection before it polls the handler. On new HTTP/1.1 connections it races.
 
-**Left.** The gateway cannot see an attempt end while its connection stays open: behind a proxy that holds a request back, after a caller's machine has vanished during a long
-batch, or if it pauses between reading an HTTP/2 request and running it, and only that stream is reset. Sending the write again is safe in every case.
+## A reset HTTP/2 stream
+
+**Wrong guess.** This was recorded as a race between reading a request and running it. A paused gateway [paid every cancelled request](../bugs/cancelled-http2-requests-paid-after-pause.md).
+
+| Option | Result |
+|---|---|
+| Yield once, so that the server sees the reset | Not built alone. The reset may still be in the socket: a new connection is read 128 bytes at a time |
+| Wait until the socket is empty | Not built. That of a busy connection may never be |
+| Detect a pause of the process by a timer | Not built. It guesses how long the backlog takes |
+| **Wait until the bytes that had arrived are parsed, then yield** | 0 of 2,000 are paid. TLS and HTTP/2 read only when they have no complete record or frame left, so the next read proves it |
+
+HTTP/2 stops reading while it cannot answer a ping, so the wait ends after 10 s with a 504. Otherwise a suspended caller would keep the gateway from exiting.
+
+## What no gateway can do
+
+It cannot see an attempt end behind a proxy that holds the request back, or after a caller's machine has vanished during a long batch. The held request has the same bytes as a retry after the 404,
+and that retry must be executed. Only a deadline from the caller tells them apart. `created_at` is none, because a retry repeats it. Sending the write again is safe in every case.

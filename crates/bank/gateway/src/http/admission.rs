@@ -238,20 +238,19 @@ async fn admit_request(
     let mut request = Request::from_parts(parts, Body::from(contents));
     DefaultBodyLimit::disable().apply(&mut request);
     let write_guard = WriteGuard(is_write.then_some((&caller, &admission.abandon_operations)));
-    let handler = caller.run_while_valid(router.clone().call(request));
+    let is_http2 = request.version() == Version::HTTP_2;
+    let handler = router.clone().call(request);
     let result = match is_write {
-        true => activity
-            .socket
-            .run_while_connected(handler)
+        true => caller
+            .run_while_valid(activity.socket.run_while_connected(is_http2, handler))
             .await
-            .ok_or_else(|| {
-                Problem::new(
-                    StatusCode::GATEWAY_TIMEOUT,
-                    "no_reply",
-                    "the caller has closed the connection",
-                )
-            })?,
-        false => handler.await,
+            .map(|response| {
+                let detail = "the caller has closed the connection, or has stopped reading it";
+                response
+                    .ok_or_else(|| Problem::new(StatusCode::GATEWAY_TIMEOUT, "no_reply", detail))
+            })
+            .transpose()?,
+        false => caller.run_while_valid(handler).await,
     };
     let Ok(response) = result.ok_or_else(|| match is_write {
         true => {

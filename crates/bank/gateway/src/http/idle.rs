@@ -131,7 +131,10 @@ impl IdleStream {
         SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES as u32)?;
         stream.set_nodelay(true)?;
         let stream = Arc::new(Mutex::new(stream));
-        activity.socket.0.get_or_init(|| Arc::downgrade(&stream));
+        activity
+            .socket
+            .stream
+            .get_or_init(|| Arc::downgrade(&stream));
         let mut checks = interval(CHECK_INTERVAL);
         checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Ok(Self {
@@ -171,7 +174,10 @@ impl AsyncRead for IdleStream {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let result = Pin::new(&mut *self.stream.lock()).poll_read(context, buffer);
+        let result = self
+            .activity
+            .socket
+            .poll_read(&mut self.stream.lock(), context, buffer);
         self.check_progress(context)?;
         result
     }

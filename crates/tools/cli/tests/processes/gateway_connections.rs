@@ -10,11 +10,14 @@ use heronfield_protocol::Timestamp;
 use heronfield_setup::cluster::Signal;
 use serde_json::json;
 
+use crate::gateway::Gateway;
 use crate::gateway_bodies::{CHUNKED, RawGateway, write_chunk};
 use crate::support::{CSV_HEADER, TIMEOUT, TestCluster, wait_until};
 
 /// The types of HTTP/2 frames.
+const DATA: u8 = 0;
 const HEADERS: u8 = 1;
+const RST_STREAM: u8 = 3;
 const SETTINGS: u8 = 4;
 const PING: u8 = 6;
 
@@ -28,14 +31,15 @@ fn encode_frame(frame_type: u8, flags: u8, stream_id: u16, payload: &[u8]) -> Ve
     .concat()
 }
 
-/// Requests `/openapi.json` over HTTP/2 with a window of 0, and waits for the headers of the response.
-fn open_stalled_stream(gateway: &RawGateway, token: &str) -> TcpStream {
-    // Indexed `GET` and `http`, then literals under the indexes of `:path`, `:authority` and `authorization`.
-    let mut headers = vec![0x82, 0x86];
+/// Returns the HPACK block of a request. `method` is an indexed field.
+fn encode_headers(method: u8, path: &str, token: &str) -> Vec<u8> {
+    // Indexed `http`, then literals under the indexes of `:path`, `:authority`, `authorization` and `content-type`.
+    let mut headers = vec![method, 0x86];
     for (index, value) in [
-        (4, "/openapi.json"),
+        (4, path),
         (1, "localhost"),
         (23, &format!("Bearer {token}")),
+        (31, "application/json"),
     ] {
         headers.extend(
             [0x40 | index, value.len() as u8]
@@ -43,19 +47,31 @@ fn open_stalled_stream(gateway: &RawGateway, token: &str) -> TcpStream {
                 .chain(value.as_bytes()),
         );
     }
-    send_http2_request(gateway, &headers).0
+    headers
+}
+
+/// Requests `/openapi.json` over HTTP/2 with a window of 0, and waits for the headers of the response.
+fn open_stalled_stream(gateway: &RawGateway, token: &str) -> TcpStream {
+    send_http2_request(gateway, &encode_headers(0x82, "/openapi.json", token)).0
 }
 
 /// Sends the HPACK block `headers` with a window of 0. Also returns the flags of the response's headers.
 fn send_http2_request(gateway: &RawGateway, headers: &[u8]) -> (TcpStream, u8) {
-    let mut stream = TcpStream::connect((Ipv4Addr::LOCALHOST, gateway.port)).unwrap();
-    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
-    let request = [
-        b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec(),
-        encode_frame(SETTINGS, 0, 0, &[0, 4, 0, 0, 0, 0]),
-        encode_frame(HEADERS, 5, 1, headers),
-    ];
+    let mut stream = open_connection(gateway);
+    let request = [encode_preface(), encode_frame(HEADERS, 5, 1, headers)];
     stream.write_all(&request.concat()).unwrap();
+    let flags = read_response_flags(&mut stream);
+    (stream, flags)
+}
+
+/// Starts an HTTP/2 connection whose streams have a window of 0.
+fn encode_preface() -> Vec<u8> {
+    let settings = encode_frame(SETTINGS, 0, 0, &[0, 4, 0, 0, 0, 0]);
+    [b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", &settings[..]].concat()
+}
+
+/// Returns the flags of the next `HEADERS` frame.
+fn read_response_flags(stream: &mut TcpStream) -> u8 {
     let mut header = [0; 9];
     while header[3] != HEADERS {
         stream.read_exact(&mut header).unwrap();
@@ -66,7 +82,78 @@ fn send_http2_request(gateway: &RawGateway, headers: &[u8]) -> (TcpStream, u8) {
             ])
             .unwrap();
     }
-    (stream, header[4])
+    header[4]
+}
+
+fn encode_transfer(gateway: &RawGateway, stream_id: u16, amount: &str) -> Vec<u8> {
+    let id = WriteId::generate_unique().id;
+    let body = json!({ "id": id, "debit_account": "1", "credit_account": "2", "amount": amount, "currency": "EUR" });
+    let headers = encode_headers(0x83, "/v1/transfers", &gateway.token);
+    [
+        encode_frame(HEADERS, 4, stream_id, &headers),
+        encode_frame(DATA, 1, stream_id, body.to_string().as_bytes()),
+    ]
+    .concat()
+}
+
+#[test]
+fn pay_only_the_http2_requests_that_were_not_cancelled_during_a_pause() {
+    const CANCEL: [u8; 4] = [0, 0, 0, 8];
+    const CONNECTION_COUNT: usize = 20;
+    let cluster = TestCluster::start_cluster("");
+    let gateway = RawGateway::start_gateway(&cluster);
+    // One connection has shown its token, so the gateway reads all of its requests before it starts one.
+    let mut streams = vec![open_stalled_stream(&gateway, &gateway.token)];
+    gateway.command.send_signal(Signal::STOP);
+    let status_path = format!("/proc/{}/status", gateway.command.get_process_id());
+    wait_until("the gateway has stopped", || {
+        std::fs::read_to_string(&status_path)
+            .unwrap()
+            .contains("(stopped)")
+    });
+    streams.resize_with(CONNECTION_COUNT, || {
+        let mut stream = open_connection(&gateway);
+        stream.write_all(&encode_preface()).unwrap();
+        stream
+    });
+    let stream_ids = (1..=100).map(|index| 2 * index + 1);
+    for stream in &mut streams {
+        let requests = stream_ids
+            .clone()
+            .map(|id| encode_transfer(&gateway, id, "100.00"));
+        let resets = stream_ids
+            .clone()
+            .map(|id| encode_frame(RST_STREAM, 0, id, &CANCEL));
+        let frames = requests
+            .chain(resets)
+            .chain([encode_transfer(&gateway, 301, "1.00")]);
+        stream.write_all(&Vec::from_iter(frames.flatten())).unwrap();
+    }
+    gateway.command.send_signal(Signal::CONT);
+    for stream in &mut streams {
+        read_response_flags(stream);
+    }
+    assert_eq!(cluster.read_balance(2), "1000000020.00");
+}
+
+/// The gateway cannot tell the request that a proxy has held back from a retry, which it must execute.
+#[test]
+#[should_panic(expected = "is_paid")]
+fn pay_no_request_that_a_proxy_delivers_after_a_final_404() {
+    let cluster = TestCluster::start_cluster("");
+    let gateway = Gateway::start_gateway(&cluster, 1, "");
+    let id = "7c9e6679-7425-40de-944b-e07fc1f90ae7";
+    // The caller has sent the request to the proxy and left a minute ago.
+    let created_at = format_time(Timestamp::read_clock().saturating_sub(Duration::from_secs(60)));
+    let body = json!({ "id": id, "created_at": created_at.to_string(), "debit_account": "1", "credit_account": "2", "amount": "1.00", "currency": "EUR" });
+    assert_eq!(
+        gateway
+            .get_json(&format!("/v1/transfers/{id}?created_at={created_at}"))
+            .0,
+        404
+    );
+    let is_paid = gateway.post_json("/v1/transfers", &body).0 == 200;
+    assert!(!is_paid);
 }
 
 #[test]

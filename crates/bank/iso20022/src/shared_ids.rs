@@ -255,37 +255,58 @@ fn withhold_branch_payments(client: &Client, attempts: &mut [Attempt<'_>]) {
     }
 }
 
-/// Withholds the rejection of each conflicting payment that may have a branch id under its BIC with or without a branch code.
+/// Returns for each of `transactions` whether an equal payment may have a branch id under the same BIC with or without
+/// a branch code.
+async fn find_branch_aliases(
+    client: &Client,
+    transactions: &[&Transaction],
+) -> Vec<Result<bool, ClientError>> {
+    let markers = Vec::from_iter(transactions.iter().map(|transaction| {
+        let key = get_debtor_key(transaction).filter(|key| key.is_bic)?;
+        Some(build_branch_marker(
+            transaction.id,
+            key,
+            transaction.get_payment()?,
+        ))
+    }));
+    let lookups = Vec::from_iter(
+        markers
+            .iter()
+            .flatten()
+            .map(|marker| build_lookup(marker.0)),
+    );
+    let mut answers = client.execute_in_order(&lookups, |_| {}).await.into_iter();
+    let has_alias = |marker: Option<Marker>| {
+        let Some((_, digest)) = marker else {
+            return Ok(false);
+        };
+        let answer = answers.next().expect("each look-up has an answer");
+        Ok(is_used(&answer)?
+            && get_stored_write(&answer).is_none_or(|write| write.terms_digest != digest))
+    };
+    markers.into_iter().map(has_alias).collect()
+}
+
+/// Withholds the rejection of each conflicting payment that has a [branch alias](find_branch_aliases).
 pub(super) async fn verify_branch_conflicts(
     client: &Client,
     transactions: &[Transaction],
     statuses: &mut [TransactionStatus],
 ) {
-    let (mut rejections, mut lookups) = (Vec::new(), Vec::new());
-    for (transaction, status) in transactions.iter().zip(statuses) {
-        if status.status == WriteStatus::Rejected
-            && status.is_conflict
-            && let Some(payment) = transaction.get_payment()
-            && let Some(key) = get_debtor_key(transaction).filter(|key| key.is_bic)
-        {
-            let (id, digest) = build_branch_marker(transaction.id, key, payment);
-            lookups.push(build_lookup(id));
-            rejections.push((status, digest));
-        }
-    }
-    let markers = client.execute_in_order(&lookups, |_| {}).await;
-    for ((status, digest), marker) in rejections.into_iter().zip(&markers) {
-        match is_used(marker) {
+    let (conflicts, rejections): (Vec<_>, Vec<_>) = (transactions.iter().zip(statuses))
+        .filter(|(_, status)| status.status == WriteStatus::Rejected && status.is_conflict)
+        .unzip();
+    let aliases = find_branch_aliases(client, &conflicts).await;
+    for (status, has_alias) in rejections.into_iter().zip(aliases) {
+        match has_alias {
             Err(error) => *status = TransactionStatus::from_answer(&Err(error)),
-            Ok(true)
-                if get_stored_write(marker).is_none_or(|write| write.terms_digest != digest) =>
-            {
+            Ok(true) => {
                 *status = TransactionStatus::from_ambiguity(
                     status.sequence,
                     refuse_renamed_payment().description,
                 );
             }
-            Ok(_) => {}
+            Ok(false) => {}
         }
     }
 }

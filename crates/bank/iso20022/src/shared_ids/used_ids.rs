@@ -1,22 +1,62 @@
 //! Finds the agent ids that have outlived the record of the first agent.
 
+use std::collections::BTreeMap;
+
+use futures_util::future::join;
 use heronfield_client::{Client, ClientError};
-use heronfield_protocol::ResultCode;
+use heronfield_protocol::{ResultCode, RulesVersion};
 use heronfield_submission::execution::get_stored_write;
 
 use super::aliases::{
     build_own_name_marker, derive_naming_id, is_own_agent, refuse_renamed_payment,
 };
 use super::{
-    build_lookup, derive_agent_id, derive_sharing_id, find_agent_id, get_debtor_key, is_used,
-    list_agent_ids,
+    build_lookup, derive_agent_id, derive_sharing_id, find_agent_id, find_branch_aliases,
+    get_debtor_key, is_used, list_agent_ids,
 };
 use crate::directory::BankDirectory;
 use crate::passes::Attempt;
 use crate::{Transaction, TransactionStatus};
 
-/// Returns the index and the first attempt of each transaction that must not start with its plain id.
+/// Maps the index of each transaction that must not start with its plain id to its first attempt.
 pub(crate) async fn find_used_agent_ids<'a>(
+    client: &Client,
+    directory: &BankDirectory,
+    transactions: &'a [Transaction],
+) -> Result<BTreeMap<usize, Attempt<'a>>, ClientError> {
+    // A branch id can outlive the ids whose conflicts lead to it. Only these networks have branch ids.
+    let has_branch_ids = client.get_genesis().get_rules_version() >= RulesVersion::V5;
+    let candidates = Vec::from_iter(transactions.iter().filter(|_| has_branch_ids));
+    let (attempts, aliases) = join(
+        look_up_agent_ids(client, directory, transactions),
+        find_branch_aliases(client, &candidates),
+    )
+    .await;
+    let mut attempts = BTreeMap::from_iter(attempts?);
+    for (index, (transaction, has_alias)) in transactions.iter().zip(aliases).enumerate() {
+        let status = match has_alias {
+            Ok(false) => continue,
+            Ok(true) => refuse_renamed_payment(),
+            Err(error) => build_postponed_status(error)?,
+        };
+        // A withheld payment is still looked up, so one that has settled gets its outcome.
+        let attempt = attempts
+            .entry(index)
+            .or_insert_with(|| Attempt::new(transaction));
+        attempt.withhold_payment(status);
+    }
+    Ok(attempts)
+}
+
+/// Fails unless `error` is `index_behind`: the operators may import the expired ids before the payment is sent.
+fn build_postponed_status(error: ClientError) -> Result<TransactionStatus, ClientError> {
+    match error.get_result_code() {
+        Some(ResultCode::IndexBehind) => Ok(TransactionStatus::from_answer(&Err(error))),
+        _ => Err(error),
+    }
+}
+
+async fn look_up_agent_ids<'a>(
     client: &Client,
     directory: &BankDirectory,
     transactions: &'a [Transaction],
@@ -45,13 +85,11 @@ pub(crate) async fn find_used_agent_ids<'a>(
         match results.find(|(_, result)| *result != Ok(false)) {
             None => {}
             Some((used_id, Ok(_))) => shared.push((index, transaction, key, used_id)),
-            // The operators may import the expired ids before the payment is sent.
-            Some((_, Err(error))) if error.get_result_code() == Some(ResultCode::IndexBehind) => {
+            Some((_, Err(error))) => {
                 let mut attempt = Attempt::new(transaction);
-                attempt.withhold_payment(TransactionStatus::from_answer(&Err(error)));
+                attempt.withhold_payment(build_postponed_status(error)?);
                 attempts.push((index, attempt));
             }
-            Some((_, Err(error))) => return Err(error),
         }
     }
     let lookups = Vec::from_iter(shared.iter().flat_map(|&(_, transaction, key, _)| {

@@ -1,13 +1,15 @@
 //! Equal ids that different agents have assigned: indirect participants, and the senders of incoming payments.
 
+use heronfield_client::{WriteId, get_result_code};
 use heronfield_formats::identity::convert_to_id;
+use heronfield_formats::time::format_time;
 use heronfield_iso20022::{BusinessTimeZone, read_document};
-use heronfield_protocol::{AccountId, Command, Digest, Operation, Transfer};
+use heronfield_protocol::{AccountId, Command, Digest, Operation, ResultCode, Timestamp, Transfer};
 use pollster::block_on;
 
 use super::{enact_action, format_balance, list_values, write_file};
 use crate::gateway::roles::add_key;
-use crate::support::{IsoPayment, TestCluster};
+use crate::support::{IsoPayment, TestCluster, wait_until};
 
 /// `identifier` is a BIC or a member id.
 pub(super) fn format_agent(name: &str, identifier: &str) -> String {
@@ -484,6 +486,59 @@ fn pay_a_second_branch_once_with_and_without_its_branch_code() {
         }
     }
     assert_eq!(cluster.read_balance(2), format_balance(1400));
+}
+
+#[test]
+fn pay_a_second_branch_once_after_the_plain_id_has_left_the_id_index() {
+    let cluster = TestCluster::start_cluster(
+        "--parameter segment_record_count=256 --parameter retention_bytes=50000 --parameter min_retention_us=0 \
+         --parameter id_retention_us=1 --parameter id_span_segment_count=4 --replica-setting archive=\"keep\"",
+    );
+    let (payer, other_bank) = (cluster.connect_bank(1), cluster.connect_bank(3));
+    let write_markers = |count| {
+        for _ in 0..count / 128 {
+            let markers = (0..128).map(|_| WriteId::generate_unique().build_write(Command::Marker));
+            block_on(other_bank.execute_batch(&Vec::from_iter(markers)));
+        }
+    };
+    let cases = [
+        ("T-1", "AAAADEF1S02", "AAAADEF1"),
+        ("T-2", "AAAADEF1", "AAAADEF1S02"),
+    ];
+    let format_document = |id, agent, amount, date: &str| {
+        format_sponsored_payment(agent, amount)
+            .replace("TILL01", id)
+            .replace(IsoPayment::FIRST.created_at, date)
+    };
+    let expect_status = |text: String, expected| {
+        let status = submit_document(&cluster, 1, &text);
+        assert!(status.starts_with(expected), "status={status} text={text}");
+    };
+    let read_date = || format_time(Timestamp::read_clock()).to_string();
+    // Under an equal date, the conflict of the second branch does not renew the plain id.
+    let date = read_date();
+    for (id, ..) in cases {
+        expect_status(format_document(id, "AAAADEF1M01", "1.00", &date), "ACSC");
+    }
+    write_markers(1024);
+    for (id, first, _) in cases {
+        expect_status(format_document(id, first, "2.00", &date), "ACSC");
+    }
+    let text = format_document("T-2", "AAAADEF1M01", "1.00", &date);
+    let document = read_document(text.as_bytes(), &BusinessTimeZone::UTC).unwrap();
+    wait_until("the plain ids have left the id index", || {
+        write_markers(128);
+        let lookup = payer.build_lookup(document.transactions[0].id, Some(Timestamp(u64::MAX)));
+        get_result_code(&block_on(payer.execute_operation(lookup))) == Some(ResultCode::NotFound)
+    });
+    for (id, first, second) in cases {
+        expect_status(
+            format_document(id, second, "2.00", &read_date()),
+            "PDNG AM05",
+        );
+        expect_status(format_document(id, first, "2.00", &read_date()), "ACSC");
+    }
+    assert_eq!(cluster.read_balance(2), format_balance(600));
 }
 
 #[test]

@@ -6,7 +6,7 @@ use heronfield_protocol::{
 };
 
 use super::{PaymentError, convert_read_error};
-use crate::{CallResult, Client, OutcomeUnknown, get_result_code};
+use crate::{CallResult, Client, OutcomeUnknown, QueryError, get_result_code};
 
 /// Returns the result of cancelling a transfer in `state`.
 fn get_cancellation_result(state: PaymentState) -> ResultCode {
@@ -36,6 +36,38 @@ fn is_later_write(lookup: &CallResult, answer: &CallResult) -> bool {
 }
 
 impl Client {
+    /// Returns the result of the write that the look-up `outcome` has found, as a repeat of that write would report it.
+    /// The record of a late cancellation or void has only `unknown_payment` or `unknown_hold`.
+    pub async fn resolve_recorded_result(
+        &self,
+        outcome: &Outcome,
+    ) -> Result<ResultCode, PaymentError> {
+        let (ResultCode::UnknownPayment | ResultCode::UnknownHold, Detail::StoredWrite(stored)) =
+            (outcome.result, &outcome.detail)
+        else {
+            return Ok(outcome.result);
+        };
+        // Only the record has the id of the transfer or the hold.
+        let index = stored.record_index;
+        let page = self.read_writes(index..index.saturating_add(1), 1).await?;
+        let recorded = (page.entries.iterate_records().next())
+            .and_then(|(index, record)| record.into_recorded_write(index))
+            .filter(|recorded| recorded.sequence == stored.sequence)
+            .ok_or(QueryError::Refused(ResultCode::HistoryUnavailable))?;
+        let write = recorded.write;
+        let operations = [Operation::build_write(
+            write.id,
+            stored.created_at,
+            write.command,
+        )];
+        let mut answers = [Ok(Outcome::new(outcome.result, stored.sequence))];
+        if let Some(resolution) = self.resolve_unknown_targets(&operations, &mut answers) {
+            resolution.await;
+        }
+        let [answer] = answers;
+        Ok(answer?.result)
+    }
+
     /// Replaces `unknown_payment` among `answers` with how the transfer has ended, and `unknown_hold` with `too_old` if
     /// the hold may have ended before the retained history. The box keeps the look-ups out of the future of every call.
     pub(crate) fn resolve_unknown_targets<'a>(

@@ -2,7 +2,7 @@
 
 use heronfield_client::payments::PaymentError;
 use heronfield_client::{Client, QueryError};
-use heronfield_protocol::{OperationId, Payment, PaymentKey, ResultCode, Timestamp};
+use heronfield_protocol::{OperationId, Outcome, Payment, PaymentKey, ResultCode, Timestamp};
 
 /// The record that has settled a payment, or has ended it otherwise.
 #[derive(Clone, Copy, Debug)]
@@ -36,13 +36,14 @@ pub(super) async fn read_end_record(
     }))
 }
 
-/// Returns the [present result](Client::read_current_result) of the bank's write `id`, and the record that has changed it from
-/// `first_result`, if one has.
+/// Returns the [present result](Client::read_current_result) of the bank's write `id`, which the look-up `outcome` has found,
+/// and the record that has ended its payment since, if one has.
 pub async fn read_write_end(
     client: &Client,
     id: OperationId,
-    first_result: ResultCode,
+    outcome: &Outcome,
 ) -> Result<(ResultCode, Option<EndRecord>), PaymentError> {
+    let first_result = client.resolve_recorded_result(outcome).await?;
     let result = client.read_current_result(id, first_result).await?;
     if result == first_result {
         return Ok((result, None));

@@ -251,7 +251,7 @@ pub(super) async fn get_transfer(
     let lookup = client.build_lookup(id, query.created_at.map(|time| time.0));
     let mut outcome = client.execute_operation(lookup).await?;
     let end;
-    (outcome.result, end) = read_write_end(client, id, outcome.result).await?;
+    (outcome.result, end) = read_write_end(client, id, &outcome).await?;
     let write = WriteResult::from_answer(id, &Ok(outcome.clone()));
     let Detail::StoredWrite(stored) = outcome.detail else {
         return Err(Problem::from_failed_read(

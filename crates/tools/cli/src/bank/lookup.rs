@@ -3,6 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use heronfield_client::ClientError;
+use heronfield_client::payments::PaymentError;
 use heronfield_console::Output;
 use heronfield_console::UnknownOutcome;
 use heronfield_console::parsers::{parse_id, parse_timestamp};
@@ -30,8 +31,17 @@ pub struct LookupArguments {
 pub fn run_lookup(arguments: &LookupArguments, output: &Output) -> Result<()> {
     let id = arguments.id;
     let connection = arguments.connection.open_connection()?;
-    let outcome = connection
+    let read_end = |outcome| {
+        let result = pollster::block_on(read_write_end(&connection.client, id, &outcome));
+        match result {
+            Ok((result, end)) => Ok((outcome, result, end)),
+            Err(PaymentError::Call(error)) => Err(error.into()),
+            Err(error) => Err(error.into()),
+        }
+    };
+    let (outcome, result, end) = connection
         .execute_operation(connection.client.build_lookup(id, arguments.created_at))
+        .and_then(read_end)
         .or_else(|error| {
             let cause = error.downcast_ref::<ClientError>();
             if let Some(result) = cause.and_then(|cause| cause.get_result_name()) {
@@ -39,8 +49,6 @@ pub fn run_lookup(arguments: &LookupArguments, output: &Output) -> Result<()> {
             }
             Err(error)
         })
-        .with_context(|| describe_failed_lookup(id))?;
-    let (result, end) = pollster::block_on(read_write_end(&connection.client, id, outcome.result))
         .with_context(|| describe_failed_lookup(id))?;
     let mut fields = json!({ "id": id, "result": result, "sequence": null });
     if let Detail::StoredWrite(write) = &outcome.detail {

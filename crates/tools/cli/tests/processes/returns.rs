@@ -9,6 +9,7 @@ use heronfield_protocol::*;
 use heronfield_submission::execution::update_pending_answers;
 use pollster::block_on;
 
+use crate::gateway::Gateway;
 use crate::support::{OPENING_BALANCE, TestCluster, list_entries, wait_until};
 
 const SMALL_RETENTION: &str = "--parameter segment_record_count=256 --parameter retention_bytes=50000 --parameter min_retention_us=0";
@@ -505,6 +506,47 @@ fn report_how_transfers_and_holds_have_ended_after_their_ends_have_expired() {
             );
         }
     });
+}
+
+#[test]
+fn look_up_a_late_cancellation_or_void_with_the_result_of_its_write() {
+    let cluster = TestCluster::start_cluster(SMALL_RETENTION);
+    let (payer, gateway) = (
+        cluster.connect_bank(1),
+        Gateway::start_gateway(&cluster, 1, ""),
+    );
+    let settled = send_payment(&payer, build_queueing(1));
+    let (hold_id, creation) = build_write(Command::CreateHold(Box::new(Hold {
+        transfer: build_transfer(1, 2, 1),
+        timeout_us: 3_600_000_000,
+        group_digest: None,
+    })));
+    execute_writes(
+        &payer,
+        &[creation, build_write(Command::VoidHold(hold_id)).1],
+    );
+    expire_all_records(&payer);
+    let (later_id, later_transfer) = build_write(build_queueing(1));
+    let cases = [
+        (Command::CancelQueued(settled.key.id), "already_settled"),
+        (Command::CancelQueued(later_id), "unknown_payment"),
+        (Command::VoidHold(hold_id), "too_old"),
+        (Command::VoidHold(later_id), "unknown_hold"),
+    ]
+    .map(|(command, expected)| {
+        let (id, write) = build_write(command);
+        assert_eq!(execute_writes(&payer, &[write])[0].as_str(), expected);
+        (id, expected)
+    });
+    let later_transfer = [later_transfer];
+    assert_eq!(execute_writes(&payer, &later_transfer), [ResultCode::Ok]);
+    for (id, expected) in cases {
+        let output = cluster.run_command(&format!("lookup {id} --config bank-1/bank.toml"));
+        assert_eq!(output.parse_json()["result"], expected, "{output:#?}");
+        let (_, body) = gateway.get_json(&format!("/v1/transfers/{id}"));
+        let result = body.get("code").unwrap_or(&body["write"]["result"]);
+        assert_eq!(result, expected, "body={body}");
+    }
 }
 
 #[test]

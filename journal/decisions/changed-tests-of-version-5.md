@@ -54,10 +54,10 @@ Each verdict is by a model that wrote none of the changes, from the diffs alone.
 
 | Test | Verdict | Why |
 |---|---|---|
-| `pay_no_expired_id_again_without_its_diacritics` | **Stricter on double payment, weaker on availability** | The refusal of `Lodz-1` under the later date is back, also after an archive gap, and the balance is unchanged. But at 6ef87c41 the unrelated `rent-2` was paid after the gap without an option; it now passes only with `--new-payments`. That hides a real regression (`finds/pruned-week-refuses-every-text-id`). That the test before E1 expected `index_behind` does not make it as strict as the last release. Assert the refusal without the option, and record it as a cost |
+| `pay_no_expired_id_again_without_its_diacritics` | **Stricter on double payment, weaker on availability** | The refusal of `Lodz-1` under the later date is back, also after an archive gap, and the balance is unchanged. But at 6ef87c41 the unrelated `rent-2` was paid after the gap without an option; it now passes only with `--new-payments`. That hides a real regression (`finds/pruned-week-refuses-every-text-id`). That the test before E1 expected `index_behind` does not make it as strict as the last release. Assert the refusal without the option, and record it as a cost. *Since restored: `rent-2` is paid without the option* |
 | `settle_no_expired_id_again_without_its_diacritics` | **As strict for what it names; one case lost** | It adds the later date for ISO 20022 and CSV, and `AM05 diacritics` is unsent like `too_old`, with the same balance. It now writes the marker itself under rules 4, so it no longer shows that a converted id under the first date stays unpaid after expiry *without* a marker (`too_old`). Keep that with a second id. The hand-written marker proves nothing about compatibility, but the repro with the real 19bb28b passes |
 | `pay_other_file_after_markers_of_an_appended_row_have_expired` | **Stricter** | The deleted refusal of `Lodz-2` is back, with the same input. Only its message differs |
-| `pay_equal_amounts_that_are_other_payments` | **Weaker** | The input was changed so that the test passes: `2027/1` and then `acme-27` ten minutes later were two payments, and the second is now refused. The pair in `refuse_a_paid_row_under_a_rewritten_id` has the *same* time, so it never contradicted this one. The test now has no convertible id at all. The trade-off can be defended, but the old input should stay as an expected failure, or as an asserted refusal with a known issue (`finds/honest-csv-refused-as-conversion`) |
+| `pay_equal_amounts_that_are_other_payments` | **Weaker** | The input was changed so that the test passes: `2027/1` and then `acme-27` ten minutes later were two payments, and the second is now refused. The pair in `refuse_a_paid_row_under_a_rewritten_id` has the *same* time, so it never contradicted this one. The test now has no convertible id at all. The trade-off can be defended, but the old input should stay as an expected failure, or as an asserted refusal with a known issue (`finds/honest-csv-refused-as-conversion`). *The old input is now `pay_an_equal_amount_after_an_id_in_the_shape_of_a_date`* |
 | `keep_iso_statuses_final_across_directory_changes` | **Stricter** | `PDNG` was the bug K80. It now expects the first outcome, with the same balances |
 | `initiation.rs`, the `EqvtAmt` case | **Stricter** | The old input was not a valid `EqvtAmt`, and expected the bug's message. A missing amount is still tested, and a valid `EqvtAmt` is refused by name |
 | `initiation.rs`, `ReqdExctnDt` | **As strict** | Only the name of the condition changed, to that of pain.001 |

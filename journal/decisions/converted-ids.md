@@ -53,3 +53,26 @@ A file with text ids now takes 80 look-ups, and up to 256 more on an upgraded ne
 
 Two ASCII ids with letters are compared only under the same time, unless one has the shape of `2-Sep` or `Jan-27`. So `INV-1` for `inv_1` is paid again under a new date, as it was by 19bb28b. Comparing them would make every file read its week.
 So are two ids of one mask, such as a day and a month in the other order. The read of a week was not measured at a busy bank.
+
+## Which of these break a promise
+
+An id is exact text. The promise covers a file that is unchanged or has another date, and the conversions that rule 5 of the manual names. Release 0.4 called any row with another id and date a new payment.
+
+| Case | Broken | Why it stays |
+|---|---|---|
+| `inv_1` to `INV-1`, `OCT1` to `1-Okt`, an integer that is rounded up, a return as ISO 20022, a row from before format 3, a rewritten reference | No | Each would be one more guess at what a program did |
+| A row of 0.4 that is over 16.8 million records old | Yes | Without the bound, every file on an upgraded network reads all of the bank's writes since its last file, for ever, and the next row applies to every bank |
+| Honest rows that equal one of 0.4 are refused for a week | Compatibility; the changelog has the step | 0.4 stored two hashes of an id, so `Kraków-1` and `rent-alice-01` look alike, and `Krakow-1` must be refused after the first. With money, ambiguous means refused |
+| An unrelated id is refused on a pruned history | Compatibility | [Fixed](../bugs/pruned-history-refuses-unrelated-plain-id.md) for plain ids |
+| `acme-27` is refused after `2027/1` | Compatibility | It has the shape of `janv-27`. Only a list of months separates them, and a missing month would pay twice |
+
+No mechanism without a list was found that refuses fewer honest files. None can be exact: a re-export and the next payment give the ledger the same input, two accounts, an amount, a new id and a new date.
+Only the last of these options was built; the counts are from the first table.
+
+| Option | Why not |
+|---|---|
+| Accounts and amount alone | Finds every conversion, and refuses 482 to 490 of 1,000 honest rows for good |
+| Equal digits for all ids | Refuses `order-17` after `invoice-17`, and the 490 rows of a scheme such as `mon-17`, `tue-17` |
+| Refuse only if all rows of the file, or its first rows in order, match paid ones | Pays twice when a partly paid file is sorted and exported again, which is when files are resent. It still refuses one row, or an unchanged payroll |
+| A marker per row for its id without case and punctuation | Finds `INV-1`, but is another entry in the list, and doubles the records of every text id. Such markers made a file 19 to 64% slower |
+| **Such a marker only for convertible ids** | Finds nothing more, and refuses less on a pruned history |

@@ -56,7 +56,7 @@ impl IdForm {
         matches!(self, Self::Plain(_))
     }
 
-    fn to_fingerprint(self) -> Fingerprint {
+    pub(super) fn to_fingerprint(self) -> Fingerprint {
         match self {
             Self::Plain([first, second, third]) => [0, first, second, third],
             Self::Convertible([first, second, third]) => [1, first, second, third],

@@ -1,6 +1,6 @@
 //! The markers that say which records a search for converted ids needs. Their ids are part of the format.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use heronfield_formats::table::is_digits;
 use heronfield_protocol::{Digest, OperationId, ResultCode, Timestamp};
 use heronfield_submission::execution::{get_result_code, look_up_ids, write_markers};
 
-use super::id_form::{IdForm, may_be_rounded};
+use super::id_form::{IdForm, may_be_day_number, may_be_rounded};
 use crate::TransferRow;
 
 /// How long after its payment a row is compared.
@@ -21,11 +21,14 @@ const MAX_UNMARKED_RECORD_COUNT: u64 = 1 << 24;
 const SEARCH_STEP: u64 = 1 << 16;
 const PADDED_WIDTHS: RangeInclusive<u64> = 2..=20;
 
+type MarkedKinds = BTreeMap<IdKind, Vec<u64>>;
+
 /// A kind of ids that programs convert. Each has its own marker for a week.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum IdKind {
     /// An integer with leading zeros, of this width. A copy shows the original, which the id index then finds.
     Padded(u64),
+    /// Each of these rows also has [a marker](derive_row_id), which the id index keeps even if no replica has the records.
     Other,
 }
 
@@ -42,15 +45,33 @@ impl IdKind {
         }
     }
 
-    /// Returns the id of the marker of the week that is `offset` weeks after the present one.
-    fn derive_week_id(self, offset: i64) -> OperationId {
-        let week =
-            (Timestamp::read_clock().0 / WINDOW.as_micros() as u64).saturating_add_signed(offset);
+    fn derive_week_id(self, week: u64) -> OperationId {
         convert_to_id(match self {
             Self::Padded(width) => Digest::compute_encoded("heronfield/padded-ids", &(week, width)),
             Self::Other => Digest::compute_encoded("heronfield/convertible-ids", &week),
         })
     }
+}
+
+fn read_week() -> u64 {
+    Timestamp::read_clock().0 / WINDOW.as_micros() as u64
+}
+
+/// Returns the id of the marker which says that the accounts and the amount of `row` were submitted in `week` under an id
+/// of `form`.
+fn derive_row_id(week: u64, form: IdForm, row: &TransferRow) -> OperationId {
+    let (debit_account, credit_account, amount) = row.get_movement();
+    let fields = (
+        week,
+        form.to_fingerprint(),
+        debit_account.0,
+        credit_account.0,
+        amount.0,
+    );
+    convert_to_id(Digest::compute_encoded(
+        "heronfield/convertible-row",
+        &fields,
+    ))
 }
 
 /// Returns whether the bank has used each of `ids`, even if its record has expired.
@@ -68,11 +89,23 @@ pub(crate) async fn record_convertible_ids(
     client: &Client,
     rows: &[TransferRow],
 ) -> Result<(), ClientError> {
-    let kinds = BTreeSet::from_iter(rows.iter().filter_map(IdKind::classify_row));
+    let (week, mut kinds, mut row_ids) = (read_week(), BTreeSet::new(), BTreeSet::new());
+    for row in rows {
+        let kind = IdKind::classify_row(row);
+        if kind == Some(IdKind::Other) {
+            row_ids.insert(derive_row_id(
+                week,
+                IdForm::classify_id(&row.source_id),
+                row,
+            ));
+        }
+        kinds.extend(kind);
+    }
     if kinds.is_empty() {
         return Ok(());
     }
-    let markers = Vec::from_iter(kinds.into_iter().map(|kind| (kind.derive_week_id(0), None)));
+    let week_ids = kinds.into_iter().map(|kind| kind.derive_week_id(week));
+    let markers = Vec::from_iter(week_ids.chain(row_ids).map(|id| (id, None)));
     let min_created_at = rows
         .iter()
         .map(|row| row.created_at)
@@ -87,31 +120,45 @@ pub(crate) async fn record_convertible_ids(
         })
 }
 
-/// Returns the kinds of ids that the bank may have paid within [`WINDOW`].
-pub(super) async fn read_marked_kinds(client: &Client) -> Result<BTreeSet<IdKind>, ClientError> {
+/// Returns the kinds of ids that the bank may have paid within [`WINDOW`], each with the weeks of its markers.
+pub(super) async fn read_marked_kinds(client: &Client) -> Result<MarkedKinds, ClientError> {
+    let week = read_week();
     let kinds = PADDED_WIDTHS.map(IdKind::Padded).chain([IdKind::Other]);
     // A submission may outlast the week of its marker, and the clock of another machine may be ahead.
     let (kinds, ids): (Vec<_>, Vec<_>) = kinds
-        .flat_map(|kind| (-2..=1).map(move |offset| (kind, kind.derive_week_id(offset))))
+        .flat_map(|kind| {
+            (week.saturating_sub(2)..=week + 1)
+                .map(move |week| ((kind, week), kind.derive_week_id(week)))
+        })
         .unzip();
     let flags = check_used_ids(client, ids).await?;
-    Ok(kinds
-        .into_iter()
-        .zip(flags)
-        .filter_map(|(kind, is_used)| is_used.then_some(kind))
-        .collect())
+    let mut marked_kinds = MarkedKinds::new();
+    for ((kind, week), _) in kinds.into_iter().zip(flags).filter(|entry| entry.1) {
+        marked_kinds.entry(kind).or_default().push(week);
+    }
+    Ok(marked_kinds)
 }
 
 /// Returns whether one of `rows` may repeat an id of `kinds`, without reading any record.
 pub(super) async fn may_repeat_marked_id(
     client: &Client,
-    kinds: &BTreeSet<IdKind>,
+    kinds: &MarkedKinds,
     rows: &[&TransferRow],
 ) -> Result<bool, ClientError> {
     let mut ids = Vec::new();
-    for kind in kinds {
+    for (kind, weeks) in kinds {
         let &IdKind::Padded(width) = kind else {
-            return Ok(true);
+            for row in rows {
+                let hash = match IdForm::classify_id(&row.source_id) {
+                    IdForm::Plain(hash) if !may_be_day_number(&row.source_id) => hash,
+                    // The original may be a plain id, which has no marker, or have other digits.
+                    _ => return Ok(true),
+                };
+                for form in [IdForm::Convertible(hash), IdForm::Unstable] {
+                    ids.extend(weeks.iter().map(|&week| derive_row_id(week, form, row)));
+                }
+            }
+            continue;
         };
         for text in rows
             .iter()
@@ -140,12 +187,16 @@ fn derive_search_id(step: u64) -> OperationId {
     ))
 }
 
+pub(super) fn get_min_searched_index(end_index: u64) -> u64 {
+    end_index.saturating_sub(MAX_UNMARKED_RECORD_COUNT)
+}
+
 /// Returns the index from which the records before `end_index` must be searched for rows of earlier releases.
 pub(super) async fn find_unsearched_index(
     client: &Client,
     end_index: u64,
 ) -> Result<u64, ClientError> {
-    let min_index = end_index.saturating_sub(MAX_UNMARKED_RECORD_COUNT);
+    let min_index = get_min_searched_index(end_index);
     let steps = min_index / SEARCH_STEP + 1..=end_index / SEARCH_STEP;
     let flags = check_used_ids(client, steps.clone().map(derive_search_id).collect()).await?;
     let last_step = steps.zip(flags).filter(|&(_, is_used)| is_used).last();

@@ -108,6 +108,48 @@ fn find_a_conversion_between_plain_ids() {
 }
 
 #[test]
+#[should_panic(expected = "found_count=0")]
+fn find_a_translated_month_a_rounded_integer_and_an_id_without_a_digest() {
+    let conversions = [
+        ("OCT1", "1-Okt", CURRENT_RELEASE),
+        (
+            "3234567890123456789",
+            "3234567890123460000",
+            CURRENT_RELEASE,
+        ),
+        ("Kraków-1", "Krakow-1", FORMAT_3_RELEASE),
+    ];
+    let found = conversions
+        .iter()
+        .filter(|(original, copy, hash_id)| is_duplicate(original, copy, *hash_id));
+    let found_count = found.count();
+    assert!(
+        found_count == conversions.len(),
+        "found_count={found_count}"
+    );
+}
+
+#[test]
+#[should_panic(expected = "is_duplicate")]
+fn find_a_row_of_release_0_4_whose_reference_was_rewritten_too() {
+    let [paid_rows, new_rows] =
+        [("Łódź-1", "Rent"), ("Lodz-1", "Rent May")].map(|(id, reference)| {
+            let mut rows = read_rows([(id.into(), 2, 100)]);
+            rows[0].reference = Reference::new(reference).unwrap();
+            rows
+        });
+    let is_duplicate = count_duplicates(&paid_rows, &new_rows, RELEASE_0_4) == 1;
+    assert!(is_duplicate);
+}
+
+#[test]
+#[should_panic(expected = "min_index=")]
+fn search_an_hour_at_70000_records_per_second_for_rows_of_release_0_4() {
+    let min_index = markers::get_min_searched_index(70_000 * 3600);
+    assert!(min_index == 0, "min_index={min_index}");
+}
+
+#[test]
 fn pass_equal_amounts_under_other_ids() {
     for (first, second) in [
         ("invoice-9", "invoice-10"),

@@ -152,11 +152,10 @@ fn pay_no_expired_id_again_without_its_diacritics() {
     submit_ids(&cluster, &["Lodz-1"], FIRST_DATE).expect_failure("1 of 1 transfers is unknown");
     submit_ids(&cluster, &["Lodz-1"], LATER_DATE).expect_failure("already paid under another id");
     submit_ids(&cluster, &["Łódź-1", "rent-1"], FIRST_DATE).expect_success();
-    // With a gap in the archives, no conversion can be excluded.
+    // With a gap in the archives, only the used id and its possible conversion stay unknown.
     delete_records(&mut cluster);
     submit_ids(&cluster, &["Lodz-1"], LATER_DATE).expect_failure("history_unavailable");
-    let rows = format!("{CSV_HEADER}rent-1,{LATER_DATE},1,2,1,\nrent-2,{LATER_DATE},1,2,1,\n");
-    let summary = cluster.submit_csv(rows, "--new-payments").parse_json();
+    let summary = submit_ids(&cluster, &["rent-1", "rent-2"], LATER_DATE).parse_json();
     assert_eq!(summary["results"], json!({ "ok": 1, "id_used": 1 }));
     assert_eq!(cluster.read_balance(2), "1000000003.00");
 }
@@ -623,14 +622,43 @@ fn compare_zero_padded_ids_without_their_records() {
 }
 
 #[test]
-#[should_panic(expected = "history_unavailable")]
 fn pay_another_id_after_the_record_of_one_with_diacritics_is_deleted() {
+    let mut cluster = start_cluster("keep");
+    let submit_row = |cluster: &TestCluster, id, date, amount| {
+        cluster.submit_csv(format!("{CSV_HEADER}{id},{date},1,2,{amount},\n"), "")
+    };
+    let conversions = [
+        ("Kraków-1", "Krakow-1", 1),
+        ("Č1001", "1001", 2),
+        ("2027-01", "janv-27", 3),
+        ("Feb-27", "46419", 4),
+        ("Счёт-5", "Счет-5", 5),
+        ("3234567890123450000", "3234567890123456789", 6),
+        ("SEPT2", "2-Sep", 7),
+    ];
+    let rows = conversions.map(|(id, _, amount)| format!("{id},{FIRST_DATE},1,2,{amount},\n"));
+    cluster
+        .submit_csv(format!("{CSV_HEADER}{}", rows.concat()), "")
+        .expect_success();
+    delete_records(&mut cluster);
+    for (_, copy, amount) in conversions {
+        submit_row(&cluster, copy, LATER_DATE, amount).expect_failure("history_unavailable");
+    }
+    for (id, amount) in [("invoice-1", 2), ("invoice-2", 1)] {
+        submit_row(&cluster, id, LATER_DATE, amount).expect_success();
+    }
+    assert_eq!(cluster.read_balance(2), "1000000031.00");
+}
+
+#[test]
+#[should_panic(expected = "history_unavailable")]
+fn pay_a_second_id_with_diacritics_after_the_record_of_the_first_is_deleted() {
     let mut cluster = start_cluster("keep");
     cluster
         .submit_csv(format!("{CSV_HEADER}Łódź-1,{FIRST_DATE},1,2,1,\n"), "")
         .expect_success();
     delete_records(&mut cluster);
     cluster
-        .submit_csv(format!("{CSV_HEADER}invoice-2,{LATER_DATE},1,2,2,\n"), "")
+        .submit_csv(format!("{CSV_HEADER}Łódź-2,{LATER_DATE},1,2,2,\n"), "")
         .expect_success();
 }

@@ -72,6 +72,35 @@ fn pay_equal_amounts_that_are_other_payments() {
     assert_eq!(cluster.read_balance(2), format_balance(1000));
 }
 
+/// `acme-27` has the shape of `janv-27`, into which a spreadsheet turns `2027/1`.
+#[test]
+#[should_panic(expected = "may be a duplicate")]
+fn pay_an_equal_amount_after_an_id_in_the_shape_of_a_date() {
+    let cluster = TestCluster::start_cluster("");
+    for (id, time) in [("2027/1", TIME), ("acme-27", "2026-12-15T09:40:45Z")] {
+        cluster
+            .submit_csv(format_file(id, time, 1), "")
+            .expect_success();
+    }
+}
+
+#[test]
+#[should_panic(expected = "is_paid_twice")]
+fn find_a_converted_row_that_returns_as_an_iso_payment() {
+    let cluster = TestCluster::start_cluster("");
+    let text = format!(
+        "{HEADER}\nŁódź-1,{},1,2,8.50\n",
+        IsoPayment::FIRST.created_at
+    );
+    cluster.submit_csv(text, "").expect_success();
+    let document = IsoPayment::REGENERATED
+        .format_payment()
+        .replace("TILL01", "Lodz-1");
+    cluster.submit_content("message.xml", &document);
+    let is_paid_twice = cluster.read_balance(2) == format_balance(1700);
+    assert!(!is_paid_twice);
+}
+
 #[test]
 fn pay_a_file_once_under_any_encoding() {
     let cluster = TestCluster::start_cluster("");

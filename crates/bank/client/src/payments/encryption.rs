@@ -344,6 +344,21 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "is_readable")]
+    fn open_no_details_with_only_the_signing_key() {
+        let [directory, thief_directory] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let [sender, receiver] = [1, 2].map(|id| build_encryption(directory.path(), id, id as u8));
+        let details = seal_details(
+            &sender,
+            receiver.keyring.save_first_key().unwrap(),
+            PLAINTEXT,
+        );
+        let thief = build_encryption(thief_directory.path(), 2, 2);
+        let is_readable = thief.open_details(build_binding(5), &details).is_ok();
+        assert!(!is_readable);
+    }
+
+    #[test]
     fn open_details_under_every_saved_key_after_the_signing_key_has_changed() {
         let directory = tempfile::tempdir().unwrap();
         let [sender, receiver] = [1, 2].map(|id| build_encryption(directory.path(), id, id as u8));

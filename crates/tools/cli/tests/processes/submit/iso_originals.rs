@@ -115,6 +115,27 @@ fn recall_no_payment_that_has_taken_the_id_of_the_named_one() {
 }
 
 #[test]
+#[should_panic(expected = "status=1 PDNG AM05")]
+fn recall_a_payment_whose_id_two_rejected_payments_have_used() {
+    let cluster = TestCluster::start_cluster("");
+    let first = IsoPayment::FIRST.format_payment();
+    assert_eq!(submit_document(&cluster, 1, &first), "0 ACSC");
+    for debtor in ["Second", "Third"] {
+        let text = IsoPayment::REGENERATED
+            .format_payment()
+            .replace("Customer", debtor);
+        assert_eq!(submit_document(&cluster, 1, &text), "1 RJCT AM05");
+    }
+    let terms = format_terms("<Dbtr><Pty><Nm>Customer</Nm></Pty></Dbtr>");
+    let status = submit_document(
+        &cluster,
+        1,
+        &format_recall(&format!("{TRANSACTION_ID}{terms}")),
+    );
+    assert!(status == "0 RCVD", "status={status}");
+}
+
+#[test]
 fn report_a_rejection_only_of_the_named_payment() {
     let cluster = TestCluster::start_cluster("");
     let payment = IsoPayment {

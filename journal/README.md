@@ -95,6 +95,7 @@ An entry describes the code of its time; [`docs/`](../docs) describes the presen
 
 ## Files and gateway
 
+- [Banks' issues that stay open](decisions/bank-issues-without-a-fix.md)
 - [The business day](decisions/business-day.md)
 - [A closed contract for CSV files](decisions/csv-contract.md)
 - [What the CSV reader may skip](decisions/csv-input.md)

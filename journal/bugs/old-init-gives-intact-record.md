@@ -1,6 +1,6 @@
 # A repeated `replica init` of release 0.4 gave a founder an intact record in every later epoch
 
-Found by reading.
+Found by reading, and shown on an upgraded network of release 0.4 after the activation of rules 5: the reset report said `is_record_intact true`.
 
 **Cause.** It writes an empty, intact record of epoch 0, and `enter_epoch` carried that into the present epoch, where the key may have voted.
 

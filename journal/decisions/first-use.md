@@ -54,6 +54,9 @@ A, K and N hold the same bytes if K had joined elsewhere, had committed in epoch
 So the simulator cannot start every change at once beside f faults, as it did for release 0.4, which forked in that case. Its operators now run the product's check on the voters' statuses, where they had a rule of their own that read alarms.
 A key that has voted and is down no longer counts as a fault or delays a change. If the check refuses, they pass `--max-stopped` when the key fits among the f faults, and otherwise try again.
 
+Seeds 0 to 199 and 1,090 to 1,219 of `epochs` and 0 to 79 of `membership` pass. In the second range the check refused 84 attempts, and 11 keys were overtaken with the override.
+On real processes `replace-all-power-loss`, `replace-all-liar` and `rotate-all` pass, one run each at 500 transfers/s.
+
 The cost: after all voters have restarted while a new one stays down, they may no longer hold its vote, and the change needs `--max-stopped`. `approve --offline` skips this check like the others.
 
 ## Founders
@@ -73,7 +76,8 @@ The first versions of the directed tests passed under a mutation of the witness:
 
 ## Records of release 0.4
 
-Its `replica init` and `join` write an empty, intact record each time. This release counts such a record as lost when it leaves the key's first epoch, and an activation of rules 5 ends that epoch. So only a founder that has never signed is treated unjustly.
+Its `replica init` and `join` write an empty, intact record each time. This release counts such a record as lost when it leaves the key's first epoch, and an activation of rules 5 ends that epoch. So only a founder that has never signed loses its record without cause.
+By reading, 2f+1 such replicas without the proofs that reach no other can still sign in the ended epoch, after which their records are no longer empty.
 Within that epoch the bytes are those of a voter that starts late. Distrusting them would keep a network of release 0.4 from being founded, or from growing from four voters to seven, with this program.
 Distrusting them only if a peer shows a commit was not built: the peers that answer in the fork have seen none of the epoch.
 

@@ -49,14 +49,29 @@ impl AdmissionStage {
         if request.get_header().bank_id == bank_id {
             self.pending_requests.push(request);
         } else {
-            let refusal = AddressedMessage::build_refusal(&request, RefusalReason::Unauthorized);
-            self.refusals.push(AddressedMessage {
-                bank_id,
-                session_id,
-                ..refusal
-            });
+            self.refuse_frame(bank_id, session_id, frame, RefusalReason::Unauthorized)?;
         }
         Ok(operation_count)
+    }
+
+    /// Refuses the request in `frame` with `reason`, without the cost of verifying it.
+    ///
+    /// # Errors
+    /// See [`Self::handle_frame`].
+    pub fn refuse_frame(
+        &mut self,
+        bank_id: BankId,
+        session_id: SessionId,
+        frame: &[u8],
+        reason: RefusalReason,
+    ) -> Result<(), RequestError> {
+        let refusal = AddressedMessage::build_refusal(&Request::parse_bytes(frame)?, reason);
+        self.refusals.push(AddressedMessage {
+            bank_id,
+            session_id,
+            ..refusal
+        });
+        Ok(())
     }
 
     /// Verifies the batch.

@@ -1,9 +1,9 @@
 //! The sessions of a share of the banks: admits their requests and finds the connection of a reply.
 //!
-//! A connection that causes refusals, or whose [`Principal`] exceeds its request rate, is not read for a
-//! while, so a flood waits in its own TCP window.
+//! A connection that causes refusals, or whose [`Principal`] exceeds its request rate or its credit, is not read
+//! for a while, so a flood waits in its own TCP window.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::time::{Duration, Instant};
 
 use heronfield_protocol::bank_message::AddressedMessage;
@@ -15,10 +15,10 @@ use heronfield_protocol::{
 
 use crate::budget::{ByteBudget, Charge};
 use crate::credit::{
-    CreditEvent, CreditOutput, MAX_SESSION_PAUSE, MIN_TIMER_INTERVAL, SessionKey,
-    SharedCreditScheduler,
+    CreditEvent, CreditOutput, MIN_TIMER_INTERVAL, ReadState, SessionKey, SharedCreditScheduler,
 };
 use crate::reply_backlog::ReplyBacklog;
+use crate::reply_queue::ReplyQueue;
 use crate::request_limiter::RequestLimiter;
 use crate::{AdmissionOutput, AdmissionStage, ConnectionTable, KeyDirectory, PauseSchedule};
 
@@ -27,8 +27,6 @@ const ORDERING_BUDGET_SIZE: usize = 32 << 20;
 const BUSY_PAUSE: Duration = Duration::from_millis(20);
 /// An invalid signature fails the batch for every bank in it, so it causes a long pause.
 const UNAUTHORIZED_PAUSE: Duration = Duration::from_secs(1);
-/// A smaller read is charged only with its frame, which saves an event for each single call.
-const MIN_CHARGED_READ_BYTES: usize = 1 << 10;
 
 /// The authenticated remote end of a bank's connection.
 #[derive(Clone, Copy, Debug)]
@@ -56,6 +54,8 @@ struct OpenSession<Id> {
     id: Id,
     /// Whether it has sent a request since a refusal last paused it.
     has_sent_request: bool,
+    /// What has not arrived of its last demand.
+    demanded_bytes: usize,
 }
 
 /// What one [`Principal`] uses.
@@ -64,8 +64,11 @@ struct Sender<Id> {
     /// Oldest first.
     sessions: Vec<OpenSession<Id>>,
     limiter: RequestLimiter,
-    /// When the pause for exceeding its credit ends.
-    credit_pause_end: Instant,
+    read_state: ReadState,
+    /// `None` while it is [`ReadState::Unlimited`].
+    receive_buffer_bytes: Option<usize>,
+    /// The connection that was last read while it was [`ReadState::Metered`].
+    last_read_id: Option<Id>,
 }
 
 impl<Id: Copy + Ord> Sender<Id> {
@@ -82,6 +85,24 @@ impl<Id: Copy + Ord> Sender<Id> {
             for open in &self.sessions {
                 pauses.pause_connection(connections, open.id, duration);
             }
+        }
+    }
+
+    /// The loop reads connections in the order in which they resume, so they take turns at being first.
+    fn set_read_state(
+        &mut self,
+        connections: &mut impl ConnectionTable<Id = Id>,
+        pauses: &mut PauseSchedule<Id>,
+        state: ReadState,
+    ) {
+        if std::mem::replace(&mut self.read_state, state) == state {
+            return;
+        }
+        let mut ids = Vec::from_iter(self.sessions.iter().map(|open| open.id));
+        let last_index = ids.iter().position(|&id| Some(id) == self.last_read_id);
+        ids.rotate_left(last_index.map_or(0, |index| index + 1));
+        for id in ids {
+            pauses.set_suspended(connections, id, state == ReadState::Paused);
         }
     }
 }
@@ -108,10 +129,13 @@ pub struct BankStage<Id> {
     ordering_budget: ByteBudget,
     pauses: PauseSchedule<Id>,
     reply_backlog: ReplyBacklog<Id>,
+    reply_queue: ReplyQueue<Id>,
     credit_scheduler: SharedCreditScheduler,
     /// What the scheduler has yet to learn.
     credit_events: Vec<(SessionKey, CreditEvent)>,
-    /// When demands are due, if this stage has left any waiting.
+    /// The senders that are not [`ReadState::Unlimited`].
+    metered_principals: BTreeSet<Principal>,
+    /// When claims are due, if this stage has left any waiting.
     next_grant_at: Option<Instant>,
 }
 
@@ -124,8 +148,10 @@ impl<Id: Copy + Ord> BankStage<Id> {
             ordering_budget: ByteBudget::new(ORDERING_BUDGET_SIZE),
             pauses: PauseSchedule::default(),
             reply_backlog: ReplyBacklog::default(),
+            reply_queue: ReplyQueue::default(),
             credit_scheduler,
             credit_events: Vec::new(),
+            metered_principals: BTreeSet::new(),
             next_grant_at: None,
         }
     }
@@ -149,18 +175,25 @@ impl<Id: Copy + Ord> BankStage<Id> {
                 principal,
                 sessions: Vec::new(),
                 limiter: RequestLimiter::new(now),
-                credit_pause_end: now,
+                read_state: ReadState::Unlimited,
+                receive_buffer_bytes: None,
+                last_read_id: None,
             });
             senders.len() - 1
         });
         let Sender {
             sessions,
             limiter,
-            credit_pause_end,
+            read_state,
+            receive_buffer_bytes,
             ..
         } = &mut senders[index];
-        let credit_pause = (now < *credit_pause_end).then(|| *credit_pause_end - now);
-        if let Some(duration) = limiter.get_required_pause(now).max(credit_pause) {
+        if *read_state != ReadState::Unlimited {
+            connections.limit_receive_buffer(id, *receive_buffer_bytes);
+            self.pauses
+                .set_suspended(connections, id, *read_state == ReadState::Paused);
+        }
+        if let Some(duration) = limiter.get_required_pause(now) {
             self.pauses.pause_connection(connections, id, duration);
         }
         let replaced_index = sessions
@@ -171,6 +204,7 @@ impl<Id: Copy + Ord> BankStage<Id> {
         {
             let old = sessions.remove(index);
             connections.close_connection(old.id);
+            self.pauses.remove_connection(old.id);
             self.credit_events
                 .push((old.session.get_key(), CreditEvent::Closed));
         }
@@ -178,6 +212,7 @@ impl<Id: Copy + Ord> BankStage<Id> {
             session,
             id,
             has_sent_request: false,
+            demanded_bytes: 0,
         });
         // The key may have been revoked since the handshake.
         self.close_revoked_sessions(connections, session.bank_id, directory);
@@ -185,6 +220,7 @@ impl<Id: Copy + Ord> BankStage<Id> {
 
     /// Forgets the closed connection `id` of `bank_id`.
     pub fn remove_session(&mut self, id: Id, bank_id: BankId) {
+        self.pauses.remove_connection(id);
         for sender in self.senders.list_senders(bank_id) {
             for open in sender.sessions.extract_if(.., |open| open.id == id) {
                 self.credit_events
@@ -238,11 +274,24 @@ impl<Id: Copy + Ord> BankStage<Id> {
         }
     }
 
-    /// Charges `byte_count` bytes from the socket of `session` to its credit, before their frame is complete.
-    pub fn record_read(&mut self, session: &BankSession, byte_count: usize) {
-        if byte_count >= MIN_CHARGED_READ_BYTES {
-            self.credit_events
-                .push((session.get_key(), CreditEvent::Read { byte_count }));
+    /// Charges `byte_count` bytes from the connection `id` to its credit. It precedes the frames of those bytes.
+    ///
+    /// A bank that has had a debt is read once per call of [`Self::schedule_credit`].
+    pub fn record_read(
+        &mut self,
+        connections: &mut impl ConnectionTable<Id = Id>,
+        id: Id,
+        session: &BankSession,
+        byte_count: usize,
+    ) {
+        let key = session.get_key();
+        self.credit_events
+            .push((key, CreditEvent::Read { byte_count }));
+        if self.metered_principals.contains(&key.0)
+            && let Some(sender) = self.senders.find_sender(key.0)
+        {
+            sender.last_read_id = Some(id);
+            sender.set_read_state(connections, &mut self.pauses, ReadState::Paused);
         }
     }
 
@@ -255,20 +304,41 @@ impl<Id: Copy + Ord> BankStage<Id> {
         frame: &[u8],
     ) {
         let (key, bank_id, session_id) = (session.get_key(), session.bank_id, session.session_id);
+        let Some(sender) = self.senders.find_sender(key.0) else {
+            return;
+        };
+        let Some(open) = sender.sessions.iter_mut().find(|open| open.id == id) else {
+            return;
+        };
         if let Some(demand) = Demand::parse_frame(frame) {
+            open.demanded_bytes = demand.max_bytes as usize;
             return self.credit_events.push((key, CreditEvent::Demand(demand)));
         }
-        let byte_count = frame.len();
+        // Most reads hold one request, and then cost one event.
+        let is_own_read = |(other, event): &mut (SessionKey, CreditEvent)| {
+            *other == key && matches!(event, CreditEvent::Read { .. })
+        };
+        let byte_count = match self.credit_events.pop_if(is_own_read) {
+            Some((_, CreditEvent::Read { byte_count })) => byte_count,
+            _ => 0,
+        };
         self.credit_events
             .push((key, CreditEvent::Request { byte_count }));
-        match self.admission.handle_frame(bank_id, session_id, frame) {
+        let is_admitted = open.demanded_bytes > 0
+            || sender
+                .limiter
+                .admit_undemanded_request(frame.len(), connections.get_time());
+        open.demanded_bytes = open.demanded_bytes.saturating_sub(frame.len());
+        open.has_sent_request = true;
+        let result = match is_admitted {
+            true => self.admission.handle_frame(bank_id, session_id, frame),
+            false => self
+                .admission
+                .refuse_frame(bank_id, session_id, frame, RefusalReason::Busy)
+                .map(|()| 0),
+        };
+        match result {
             Ok(operation_count) => {
-                let Some(sender) = self.senders.find_sender(key.0) else {
-                    return;
-                };
-                for open in &mut sender.sessions {
-                    open.has_sent_request |= open.id == id;
-                }
                 sender.update_limiter(connections, &mut self.pauses, |limiter, now| {
                     limiter.record_operations(operation_count, now)
                 })
@@ -281,7 +351,7 @@ impl<Id: Copy + Ord> BankStage<Id> {
     }
 
     /// Returns the messages about credit that are due, which may be for the banks of any loop, and pauses
-    /// the banks that ignore their credit.
+    /// or resumes the banks that exceed their credit.
     pub fn schedule_credit(
         &mut self,
         connections: &mut impl ConnectionTable<Id = Id>,
@@ -290,21 +360,36 @@ impl<Id: Copy + Ord> BankStage<Id> {
         if self.credit_events.is_empty() && self.next_grant_at.is_none_or(|time| now < time) {
             return Vec::new();
         }
-        let mut output = CreditOutput::default();
-        self.next_grant_at = match self.credit_scheduler.try_lock() {
-            Some(mut scheduler) => {
-                scheduler.schedule_grants(self.credit_events.drain(..), now, &mut output)
-            }
-            None => Some(now + MIN_TIMER_INTERVAL),
+        let Some(mut scheduler) = self.credit_scheduler.try_lock() else {
+            self.next_grant_at = Some(now + MIN_TIMER_INTERVAL);
+            return Vec::new();
         };
-        for ((principal, _), duration) in output.pauses {
+        let mut output = CreditOutput::default();
+        self.next_grant_at =
+            scheduler.schedule_grants(self.credit_events.drain(..), now, &mut output);
+        self.metered_principals.extend(output.debtors);
+        let get_state = |&principal| {
+            let buffer_bytes = scheduler.get_receive_buffer_bytes(principal);
+            (principal, scheduler.get_read_state(principal), buffer_bytes)
+        };
+        let states = Vec::from_iter(self.metered_principals.iter().map(get_state));
+        drop(scheduler);
+        for (principal, state, buffer_bytes) in states {
             if let Some(sender) = self.senders.find_sender(principal) {
-                let duration =
-                    duration.min(MAX_SESSION_PAUSE * sender.sessions.len().max(1) as u32);
-                sender.credit_pause_end = sender.credit_pause_end.max(now + duration);
-                for open in &sender.sessions {
-                    self.pauses.pause_connection(connections, open.id, duration);
+                let buffer_bytes = (state != ReadState::Unlimited).then_some(buffer_bytes);
+                if buffer_bytes.is_some() != sender.receive_buffer_bytes.is_some() {
+                    sender.receive_buffer_bytes = buffer_bytes;
+                    for open in &sender.sessions {
+                        connections.limit_receive_buffer(open.id, buffer_bytes);
+                    }
                 }
+                if buffer_bytes.is_some() {
+                    sender.limiter.limit_undemanded_requests(now);
+                }
+                sender.set_read_state(connections, &mut self.pauses, state);
+            }
+            if state == ReadState::Unlimited {
+                self.metered_principals.remove(&principal);
             }
         }
         output.messages
@@ -324,6 +409,20 @@ impl<Id: Copy + Ord> BankStage<Id> {
         let charge =
             (!output.requests.is_empty()).then(|| self.ordering_budget.charge_bytes(sizes.sum()));
         (output, charge)
+    }
+
+    /// Returns `addressed`, unless it is a large reply, which [`Self::release_replies`] returns later.
+    pub fn queue_reply(&mut self, addressed: AddressedMessage) -> Option<AddressedMessage> {
+        self.reply_queue.queue_reply(addressed)
+    }
+
+    /// Returns the queued replies that the replica's uplink has room for.
+    pub fn release_replies(
+        &mut self,
+        connections: &impl ConnectionTable<Id = Id>,
+    ) -> Vec<AddressedMessage> {
+        self.reply_queue
+            .release_replies(connections, &self.credit_scheduler)
     }
 
     /// Calls `send_frame` with the connection of each session that `addressed` names. There are several only if one
@@ -347,6 +446,7 @@ impl<Id: Copy + Ord> BankStage<Id> {
             }
             send_frame(connections, open.id);
             self.reply_backlog.record_send(connections, open.id);
+            self.reply_queue.record_send(open.id, addressed);
         }
     }
 
@@ -370,14 +470,15 @@ impl<Id: Copy + Ord> BankStage<Id> {
         messages
     }
 
-    /// Resumes the connections whose pause has ended. Returns when it and [`Self::schedule_credit`] must be
-    /// called next.
+    /// Resumes the connections whose pause has ended. Returns when it, [`Self::schedule_credit`] and
+    /// [`Self::release_replies`] must be called next.
     pub fn resume_connections(
         &mut self,
         connections: &mut impl ConnectionTable<Id = Id>,
     ) -> Option<Instant> {
         let resume_at = self.pauses.resume_connections(connections);
-        resume_at.into_iter().chain(self.next_grant_at).min()
+        let deadlines = [resume_at, self.next_grant_at, self.reply_queue.due_at];
+        deadlines.into_iter().flatten().min()
     }
 }
 
@@ -391,8 +492,6 @@ fn get_refusal_pause(reason: RefusalReason) -> Option<Duration> {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use heronfield_protocol::{
         Digest, ReplicaIndex, Request, RequestHeader, Route, SigningKey, Timestamp,
     };
@@ -413,12 +512,18 @@ mod tests {
             Some(0)
         }
 
+        fn count_undelivered_bytes(&self, _: u32) -> Option<usize> {
+            Some(0)
+        }
+
         fn set_paused(&mut self, id: u32, is_paused: bool) {
             match is_paused {
                 true => self.1.insert(id),
                 false => self.1.remove(&id),
             };
         }
+
+        fn limit_receive_buffer(&mut self, _: u32, _: Option<usize>) {}
 
         fn close_connection(&mut self, _: u32) {}
     }
@@ -516,7 +621,7 @@ mod tests {
             scheduler
                 .lock()
                 .record_peer_delay(ReplicaIndex(1), delay, connections.0);
-            stage.record_read(&build_session(id), 32 << 10);
+            stage.record_read(&mut connections, id, &build_session(id), 32 << 10);
             stage.schedule_credit(&mut connections);
         }
         add_session(&mut stage, &mut connections, 116);

@@ -11,6 +11,7 @@ mod input_interval;
 mod key_directory;
 mod pause_schedule;
 mod reply_backlog;
+mod reply_queue;
 mod request_limiter;
 mod send_limits;
 mod transfer_stage;
@@ -41,8 +42,12 @@ pub trait ConnectionTable {
     fn get_time(&self) -> Instant;
     /// See [`Connections::get_queued_size`].
     fn get_queued_size(&self, id: Self::Id) -> Option<usize>;
+    /// See [`Connections::count_undelivered_bytes`].
+    fn count_undelivered_bytes(&self, id: Self::Id) -> Option<usize>;
     /// See [`Connections::set_paused`].
     fn set_paused(&mut self, id: Self::Id, is_paused: bool);
+    /// See [`Connections::limit_receive_buffer`].
+    fn limit_receive_buffer(&mut self, id: Self::Id, max_size: Option<usize>);
     /// See [`Connections::close_connection`].
     fn close_connection(&mut self, id: Self::Id);
 }
@@ -58,8 +63,16 @@ impl ConnectionTable for Connections {
         Connections::get_queued_size(self, id)
     }
 
+    fn count_undelivered_bytes(&self, id: ConnectionId) -> Option<usize> {
+        Connections::count_undelivered_bytes(self, id)
+    }
+
     fn set_paused(&mut self, id: ConnectionId, is_paused: bool) {
         Connections::set_paused(self, id, is_paused);
+    }
+
+    fn limit_receive_buffer(&mut self, id: ConnectionId, max_size: Option<usize>) {
+        Connections::limit_receive_buffer(self, id, max_size);
     }
 
     fn close_connection(&mut self, id: ConnectionId) {

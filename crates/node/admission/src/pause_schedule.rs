@@ -1,6 +1,6 @@
 //! Connections that are not read for a while, because their remote end sends too much.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use heronfield_transport::ConnectionId;
@@ -12,6 +12,8 @@ pub struct PauseSchedule<Id = ConnectionId> {
     resume_times: BTreeMap<Id, Instant>,
     /// No later than the earliest of `resume_times`.
     next_resume_at: Option<Instant>,
+    /// The connections that are paused until further notice.
+    suspended_ids: BTreeSet<Id>,
 }
 
 impl<Id> Default for PauseSchedule<Id> {
@@ -19,6 +21,7 @@ impl<Id> Default for PauseSchedule<Id> {
         Self {
             resume_times: BTreeMap::new(),
             next_resume_at: None,
+            suspended_ids: BTreeSet::new(),
         }
     }
 }
@@ -41,6 +44,27 @@ impl<Id: Copy + Ord> PauseSchedule<Id> {
         );
     }
 
+    /// Starts or ends a pause of `id` that has no end time.
+    pub(crate) fn set_suspended(
+        &mut self,
+        connections: &mut impl ConnectionTable<Id = Id>,
+        id: Id,
+        is_suspended: bool,
+    ) {
+        let has_changed = match is_suspended {
+            true => self.suspended_ids.insert(id),
+            false => self.suspended_ids.remove(&id),
+        };
+        if has_changed && !self.resume_times.contains_key(&id) {
+            connections.set_paused(id, is_suspended);
+        }
+    }
+
+    /// Forgets the closed connection `id`.
+    pub(crate) fn remove_connection(&mut self, id: Id) {
+        self.suspended_ids.remove(&id);
+    }
+
     /// Resumes the connections whose pause has ended. Returns when the next one may end.
     pub fn resume_connections(
         &mut self,
@@ -52,7 +76,7 @@ impl<Id: Copy + Ord> PauseSchedule<Id> {
                 .resume_times
                 .extract_if(.., |_, resume_at| *resume_at <= now)
             {
-                connections.set_paused(id, false);
+                connections.set_paused(id, self.suspended_ids.contains(&id));
             }
             self.next_resume_at = self.resume_times.values().copied().min();
         }

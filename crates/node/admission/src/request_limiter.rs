@@ -13,22 +13,31 @@ const REQUEST_INTERVAL: Duration = Duration::from_micros(100);
 const BURST_DURATION: Duration = Duration::from_millis(100);
 /// The inverse of 200,000 operations per second, four times the look-ups that the default budget allows.
 const OPERATION_INTERVAL: Duration = Duration::from_micros(5);
-/// How long operations count after a throttled look-up.
+/// How long operations count after a throttled look-up, and requests without a demand after a debt.
 const OPERATION_LIMIT_DURATION: Duration = Duration::from_secs(1);
+/// While a bank exceeds its credit, the inverse of the 16 kB/s of requests without a demand that are admitted.
+const UNDEMANDED_BYTE_INTERVAL: Duration = Duration::from_micros(64);
+const UNDEMANDED_BURST_DURATION: Duration = Duration::from_secs(1);
+/// The copies of the largest such request take 0.3 s of a link of 20 Mbit/s.
+const MAX_UNDEMANDED_REQUEST_BYTES: usize = 128 << 10;
 
 /// A token bucket with a pause in place of a refusal.
 pub(crate) struct RequestLimiter {
     bucket: TokenBucket,
+    undemanded_bucket: TokenBucket,
     origin: Instant,
     operations_limited_until: Instant,
+    undemanded_limited_until: Instant,
 }
 
 impl RequestLimiter {
     pub fn new(now: Instant) -> Self {
         Self {
             bucket: TokenBucket::new(BURST_DURATION),
+            undemanded_bucket: TokenBucket::new(UNDEMANDED_BURST_DURATION),
             origin: now,
             operations_limited_until: now,
+            undemanded_limited_until: now,
         }
     }
 
@@ -45,6 +54,32 @@ impl RequestLimiter {
             self.bucket
                 .charge_cost(cost, now.saturating_duration_since(self.origin));
         }
+    }
+
+    /// Starts the limit of [`Self::admit_undemanded_request`], because the bank has exceeded its credit.
+    pub fn limit_undemanded_requests(&mut self, now: Instant) {
+        self.undemanded_limited_until = now + OPERATION_LIMIT_DURATION;
+    }
+
+    /// Returns whether to admit a request of `byte_count` bytes that no demand has announced.
+    ///
+    /// Replicas read a bank that they pause at different times, and send each other every request that only some have. So
+    /// admitting all that they read would fill their uplinks several times over. The limit ends when the pauses do.
+    pub fn admit_undemanded_request(&mut self, byte_count: usize, now: Instant) -> bool {
+        if now >= self.undemanded_limited_until {
+            return true;
+        }
+        if self.get_required_pause(now).is_some() {
+            self.limit_undemanded_requests(now);
+        }
+        let now = now.saturating_duration_since(self.origin);
+        let is_admitted =
+            byte_count <= MAX_UNDEMANDED_REQUEST_BYTES && self.undemanded_bucket.has_capacity(now);
+        if is_admitted {
+            self.undemanded_bucket
+                .charge_cost(UNDEMANDED_BYTE_INTERVAL * byte_count as u32, now);
+        }
+        is_admitted
     }
 
     /// Makes operations count for [`OPERATION_LIMIT_DURATION`].

@@ -111,6 +111,12 @@ mod tests {
             self.is_paused = is_paused;
         }
 
+        fn count_undelivered_bytes(&self, _: Self::Id) -> Option<usize> {
+            Some(0)
+        }
+
+        fn limit_receive_buffer(&mut self, _: Self::Id, _: Option<usize>) {}
+
         fn close_connection(&mut self, (): ()) {}
     }
 

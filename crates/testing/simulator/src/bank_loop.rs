@@ -87,7 +87,9 @@ impl BankLoop {
                 BankLoopInput::Readable(_) => unreachable!("push_input does not queue it"),
                 BankLoopInput::Closed(node) => self.close_session(node),
                 BankLoopInput::Send(message) => {
-                    outputs.extend(self.send_message(connections, message))
+                    if let Some(message) = self.stage.queue_reply(message) {
+                        outputs.extend(self.send_message(connections, message))
+                    }
                 }
                 BankLoopInput::Broadcast(message) => {
                     for addressed in self.stage.address_all_sessions(&message) {
@@ -107,8 +109,9 @@ impl BankLoop {
         let (batch, charge) = self.stage.flush_batch();
         work.add_signature_batch(batch.requests.len());
         outputs.extend(charge.map(|charge| StageOutput::Requests(batch.requests, charge)));
-        for refusal in batch.refusals {
-            outputs.extend(self.send_message(connections, refusal));
+        let replies = self.stage.release_replies(connections);
+        for message in batch.refusals.into_iter().chain(replies) {
+            outputs.extend(self.send_message(connections, message));
         }
         let credits = self.stage.schedule_credit(connections);
         outputs.extend((!credits.is_empty()).then_some(StageOutput::Credits(credits)));
@@ -174,6 +177,8 @@ impl BankLoop {
                 read_bytes += frame.len();
                 work.add_request_frame(frame.len());
                 if let Some(session) = self.sessions.get(&node) {
+                    self.stage
+                        .record_read(connections, node, session, frame.len());
                     self.stage.limit_request_rate(connections, session);
                     self.stage.handle_frame(connections, node, session, &frame);
                 }

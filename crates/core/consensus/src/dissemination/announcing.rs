@@ -1,6 +1,6 @@
 //! Announces this replica's overdue requests, and takes those of its peers. See [`super::lane`].
 
-use std::cell::LazyCell;
+use std::cell::{LazyCell, RefCell};
 use std::time::Duration;
 
 use hashbrown::HashSet;
@@ -9,7 +9,9 @@ use heronfield_protocol::{
     BankMessage, BlockRef, Delivery, Digest, Height, PeerMessage, ReplicaIndex, Request, Timestamp,
 };
 
+use super::lane_window::compute_lane_weight;
 use super::request_pool::RequestPool;
+use super::uplink::MIN_UPLINK_BYTES;
 use super::{Context, Dissemination};
 use crate::Outbox;
 use crate::block_store::{BlockStore, WalLimit, get_key, get_parent_key};
@@ -60,7 +62,23 @@ impl Dissemination {
                 || matches!(request.get_header().get_delivery(), Delivery::Relayed(relayer) if relayer != index)
         };
         let mut messages = self.lane.announce_relayed(arrived_before, now);
-        let requests = self.take_lane_requests(&is_overdue, context);
+        // Every peer may lack a flood's requests, and this replica's votes would wait behind their copies.
+        let max_bank_weight = MIN_UPLINK_BYTES / self.committee.get_peer_count().max(1);
+        let is_link_thin = self.relay_budget.is_link_thin(now);
+        let bank_weights = is_link_thin.then(|| RefCell::new(self.lane.sum_bank_weights()));
+        let take_bank_weight = |request: &Request| {
+            bank_weights.as_ref().is_none_or(|weights| {
+                let mut weights = weights.borrow_mut();
+                let weight = weights.entry(request.get_header().bank_id).or_default();
+                let has_capacity = *weight < max_bank_weight;
+                *weight += compute_lane_weight(request);
+                has_capacity
+            })
+        };
+        let is_selected = |request: &Request, arrived_at| {
+            is_overdue(request, arrived_at) && take_bank_weight(request)
+        };
+        let requests = self.take_lane_requests(&is_selected, context);
         if !requests.is_empty() {
             messages.extend(self.lane.push_requests(
                 requests,

@@ -8,7 +8,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use heronfield_protocol::{Height, PeerMessage, ReplicaIndex, ReplicaMask, Request, Timestamp};
+use hashbrown::HashMap;
+use heronfield_protocol::{
+    BankId, Height, PeerMessage, ReplicaIndex, ReplicaMask, Request, Timestamp,
+};
 
 use super::lane_window::{LaneWindow, compute_lane_weight};
 use crate::block_store::CommittedTail;
@@ -75,6 +78,22 @@ impl Lane {
             unexecuted: VecDeque::new(),
             next_number: 0,
         }
+    }
+
+    /// Returns the weight of each bank's announced requests that have neither committed nor expired.
+    pub(crate) fn sum_bank_weights(&self) -> HashMap<BankId, usize> {
+        let mut weights = HashMap::new();
+        for announcement in self
+            .unresolved
+            .iter()
+            .filter(|other| !other.is_only_relayed)
+        {
+            for request in &announcement.requests[announcement.resolved_count..] {
+                *weights.entry(request.get_header().bank_id).or_default() +=
+                    compute_lane_weight(request);
+            }
+        }
+        weights
     }
 
     /// Forgets all announcements. Numbers continue, so a late acknowledgement matches nothing.

@@ -15,6 +15,8 @@ use super::uplink::MIN_UPLINK_BYTES;
 
 /// The bytes are compared with the budget this often.
 const PERIOD: Duration = Duration::from_millis(100);
+/// The windows stay small for this long after the link was full. The pools may hold what the banks sent until it expires.
+const THIN_LINK_DURATION: Duration = Duration::from_secs(30);
 
 #[derive(Debug)]
 pub(super) struct RelayBudget {
@@ -46,7 +48,7 @@ impl RelayBudget {
 
     /// Returns what the uplink window admits beyond the bytes that the link has recently delivered.
     pub(super) fn get_min_window_bytes(&self, now: Duration) -> usize {
-        match self.is_link_full(now) {
+        match self.is_link_thin(now) {
             true => MIN_UPLINK_BYTES,
             false => self
                 .count_allowed_bytes(PERIOD / 4)
@@ -57,6 +59,12 @@ impl RelayBudget {
     pub(super) fn is_link_full(&self, now: Duration) -> bool {
         self.link_full_at
             .is_some_and(|time| now < time + 2 * PERIOD)
+    }
+
+    /// Returns whether the link is known to carry less than the banks may send.
+    pub(super) fn is_link_thin(&self, now: Duration) -> bool {
+        self.link_full_at
+            .is_some_and(|time| now < time + THIN_LINK_DURATION)
     }
 
     fn count_allowed_bytes(&self, duration: Duration) -> usize {

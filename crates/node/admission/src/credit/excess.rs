@@ -1,35 +1,50 @@
-//! How fast a bank that ignores its credit is read.
+//! What each bank has sent beyond its grants and its fair share of the rate.
+//!
+//! A session needs only the grants of the faster replicas, so the others see honest bytes without a grant. The shares
+//! are those of a fluid fair queue: a virtual time counts the bytes that each backlogged bank could have sent.
 
-use std::time::{Duration, Instant};
+use std::collections::{BTreeSet, HashMap};
 
-use super::MAX_SESSION_PAUSE;
+use heronfield_protocol::Principal;
 
-/// The share of a bank that keeps being paused halves in this time of limiting, and doubles in that time without.
-const SHARE_HALVING_TIME: Duration = Duration::from_millis(300);
-const SHARE_DOUBLING_TIME: Duration = Duration::from_secs(5);
-/// It does not fall below these bytes per second.
-const MIN_PAUSED_RATE: f64 = 32_768.0;
+/// The shares add up to this multiple of the rate, because the faster replicas set the pace.
+const SHARE_GAIN: f64 = 1.25;
 
-/// What the sessions of one bank have sent beyond their grants and its share.
-#[derive(Clone, Copy)]
-pub(super) struct Excess {
-    pub byte_count: f64,
-    pub updated_at: Instant,
-    /// The most bytes per second of the bank's share.
-    pub max_rate: f64,
+#[derive(Default)]
+pub(super) struct Excesses {
+    virtual_time: u64,
+    /// The virtual time at which the excess of each bank that has one ends.
+    end_times: HashMap<Principal, u64>,
+    /// The same, in order of time.
+    ends: BTreeSet<(u64, Principal)>,
 }
 
-impl Excess {
-    /// Returns `max_rate` at `now` for a bank that keeps being paused.
-    ///
-    /// Replicas read such a bank at different times and fetch from each other what they lack, so its requests fill
-    /// the links at a fraction of their capacity.
-    pub fn compute_max_rate(&self, limiting_until: Instant, now: Instant) -> f64 {
-        let limiting_end = limiting_until.clamp(self.updated_at, now);
-        // A long pause shows nothing about the rate that the links bear.
-        let idle_time = MAX_SESSION_PAUSE.min(now - limiting_end);
-        let exponent = idle_time.div_duration_f64(SHARE_DOUBLING_TIME)
-            - (limiting_end - self.updated_at).div_duration_f64(SHARE_HALVING_TIME);
-        MIN_PAUSED_RATE.max(self.max_rate * exponent.exp2())
+impl Excesses {
+    /// Shares `byte_count` bytes of the rate among the banks, of which `backlog_count` have a backlog that waits for credit.
+    pub fn share_bytes(&mut self, byte_count: f64, backlog_count: usize) {
+        let bank_count = backlog_count.max(self.ends.len()).max(1);
+        self.virtual_time += (SHARE_GAIN * byte_count / bank_count as f64).round() as u64;
+        while let Some(&(end_time, principal)) = self.ends.first()
+            && end_time <= self.virtual_time
+        {
+            self.ends.pop_first();
+            self.end_times.remove(&principal);
+        }
+    }
+
+    /// Adds `byte_count` to the excess of `principal`, up to `max_bytes`. Returns the bytes that do not fit.
+    pub fn add_bytes(
+        &mut self,
+        principal: Principal,
+        byte_count: usize,
+        max_bytes: usize,
+    ) -> usize {
+        let end_time = self.end_times.entry(principal).or_insert(self.virtual_time);
+        self.ends.remove(&(*end_time, principal));
+        let excess_bytes = (*end_time - self.virtual_time) as usize;
+        let added_bytes = byte_count.min(max_bytes.saturating_sub(excess_bytes));
+        *end_time += added_bytes as u64;
+        self.ends.insert((*end_time, principal));
+        byte_count - added_bytes
     }
 }

@@ -5,24 +5,30 @@
 //!
 //! While the link is idle, each request that has arrived returns its bytes to the bucket. The rate then bounds
 //! only how fast the bytes on their way may grow, so a sender waits only behind bytes that the link has not delivered.
+//!
+//! While the link is full, what a bank sends beyond its grants and its fair share is a debt. That waits in the same
+//! queue, and the bank is not read until the bucket has paid it.
 
 mod excess;
 mod rate;
+mod reply_bucket;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::credit::{Allowance, Demand, Grant, MAX_GRANT_BYTES, MIN_GRANT_BYTES};
-use heronfield_protocol::request::{MAX_BANK_SESSION_COUNT, MAX_REQUEST_BYTES};
+use heronfield_protocol::request::MAX_REQUEST_BYTES;
 use heronfield_protocol::{BankMessage, Principal, ReplicaIndex, SessionId};
+use heronfield_transport::MAX_CLIENT_READ_SIZE;
 use parking_lot::Mutex;
 
-use self::excess::Excess;
+use self::excess::Excesses;
 use self::rate::RateController;
+use self::reply_bucket::ReplyBucket;
 
 /// The bucket holds the rate of this time: otherwise, and while the replica is limiting.
 const BURST_DURATIONS: [Duration; 2] = [Duration::from_millis(20), Duration::from_millis(10)];
@@ -32,9 +38,6 @@ const ROUND_DURATIONS: [Duration; 2] = [Duration::from_millis(500), Duration::fr
 const MAX_DEBT_DURATION: Duration = Duration::from_millis(100);
 /// The headers of a frame's first packet, and the acknowledgement of its answer.
 const FRAME_COST_BYTES: usize = 150;
-/// What TLS and the frame header add to a record of a frame, and the most payload in one.
-const RECORD_HEADER_BYTES: usize = 26;
-const MAX_RECORD_BYTES: usize = 16 << 10;
 /// What a request costs the link apart from its operations: its header, signature, digest, demand and packets.
 const REQUEST_COST_BYTES: f64 = 400.0;
 /// While limiting, that cost of the small requests is at most this fraction of the capacity.
@@ -48,17 +51,11 @@ const ALLOWANCE_DURATION: Duration = Duration::from_millis(200);
 const MIN_EXHAUSTION: Duration = Duration::from_millis(50);
 /// It stays so for this long, which spans the intervals in which the rate is below the capacity.
 const LIMITING_DURATION: Duration = Duration::from_secs(1);
-/// While limiting, a bank that sends more than this beyond its grants and its share is not read for a while.
-const MAX_EXCESS_BYTES: f64 = 65_536.0;
-/// That share over what this replica grants to a backlog. A session needs only the grants of the faster replicas.
-const SHARE_GAIN: f64 = 1.25;
-/// While limiting, a bank's share is at most this fraction of the capacity, so one that fills the link has an excess.
-const MAX_CAPACITY_SHARE: f64 = 0.75;
-/// The longest pause of a bank, for each of its sessions: every connection is read once between two pauses.
-pub(crate) const MAX_SESSION_PAUSE: Duration = Duration::from_secs(2);
-const MAX_PAUSE: Duration = MAX_SESSION_PAUSE.saturating_mul(MAX_BANK_SESSION_COUNT as u32);
-/// How long a pause is remembered after its end.
-const PAUSE_RETENTION: Duration = Duration::from_secs(4);
+/// While limiting, a bank may be this far beyond its grants and its share, plus one burst and two grants.
+const MAX_EXCESS_BYTES: usize = 16 << 10;
+/// Each receive buffer of a bank that has had a debt holds one grant, but at least these bytes and the rate of this time.
+const MIN_RECEIVE_BUFFER_BYTES: usize = 8 << 10;
+const RECEIVE_BUFFER_DURATION: Duration = Duration::from_millis(2);
 /// The shortest time between two wake-ups for grants.
 pub(crate) const MIN_TIMER_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -74,6 +71,7 @@ pub(crate) enum CreditEvent {
     Read {
         byte_count: usize,
     },
+    /// Such bytes, which may be none, and the end of a request.
     Request {
         byte_count: usize,
     },
@@ -81,16 +79,62 @@ pub(crate) enum CreditEvent {
     Closed,
 }
 
+/// How the connections of a bank are read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum ReadState {
+    Unlimited,
+    /// It has had a debt within [`LIMITING_DURATION`].
+    Metered,
+    /// It has a debt.
+    Paused,
+}
+
 #[derive(Default)]
 pub(crate) struct CreditOutput {
     /// For the sessions of any bank loop.
     pub messages: Vec<AddressedMessage>,
-    /// Sessions of the events that ignore their credit, and how long no session of their bank must be read.
-    pub pauses: Vec<(SessionKey, Duration)>,
+    /// The banks of the events that have become [`ReadState::Paused`].
+    pub debtors: Vec<Principal>,
 }
 
 /// The virtual time at which a demand's bytes would be through, and its number in order of arrival.
 type QueueKey = (u64, u64);
+
+#[derive(Clone, Copy)]
+struct WaitingDemand {
+    session_id: SessionId,
+    demand: Demand,
+    queued_at: Instant,
+}
+
+impl WaitingDemand {
+    fn is_backlog(&self) -> bool {
+        compute_grant_bytes(self.demand, MIN_GRANT_BYTES) >= MIN_GRANT_BYTES
+    }
+}
+
+/// What waits for the bucket.
+#[derive(Clone, Copy)]
+enum Claim {
+    Demand(WaitingDemand),
+    Debt,
+}
+
+impl Claim {
+    fn is_backlog(&self) -> bool {
+        !matches!(self, Self::Demand(waiting) if !waiting.is_backlog())
+    }
+}
+
+#[derive(Default)]
+struct BankCredit {
+    /// The demands of its sessions' backlogs. Only the first is in the queue, so that the bank has one share.
+    backlogs: VecDeque<WaitingDemand>,
+    /// The expected size of the grant for its last demand.
+    demanded_bytes: usize,
+    debt_bytes: usize,
+    metered_until: Option<Instant>,
+}
 
 #[derive(Default)]
 struct SessionCredit {
@@ -99,8 +143,6 @@ struct SessionCredit {
     queue_key: Option<QueueKey>,
     /// What the session was last told, or `None` if it has never sent a demand.
     allowance: Option<Allowance>,
-    /// The bytes that were charged when they were read, and whose frames have not arrived.
-    read_ahead_bytes: usize,
     active_at: Option<Instant>,
 }
 
@@ -134,14 +176,16 @@ pub struct CreditScheduler {
     limiting_until: Instant,
     sessions: HashMap<SessionKey, SessionCredit>,
     active_sessions: ActiveSessions,
-    queue: BTreeMap<QueueKey, (SessionKey, Demand, Instant)>,
-    /// The bytes that a session would have been granted if it had always waited.
-    virtual_time: u64,
-    demand_count: u64,
     /// An entry outlives the bank's sessions.
-    excesses: HashMap<Principal, Excess>,
-    /// When the last pause of each bank that ignores its credit ends.
-    pause_ends: BTreeMap<Principal, Instant>,
+    banks: HashMap<Principal, BankCredit>,
+    queue: BTreeMap<QueueKey, (Principal, Claim)>,
+    /// The number of those that are not small demands.
+    backlog_count: usize,
+    /// The bytes that a bank would have been granted if it had always waited.
+    virtual_time: u64,
+    claim_count: u64,
+    excesses: Excesses,
+    pub(crate) reply_bucket: ReplyBucket,
 }
 
 impl CreditScheduler {
@@ -158,11 +202,13 @@ impl CreditScheduler {
                 period_start: now,
                 counts: [0; 2],
             },
+            banks: HashMap::new(),
             queue: BTreeMap::new(),
+            backlog_count: 0,
             virtual_time: 0,
-            demand_count: 0,
-            excesses: HashMap::new(),
-            pause_ends: BTreeMap::new(),
+            claim_count: 0,
+            excesses: Excesses::default(),
+            reply_bucket: ReplyBucket::new(now),
         }))
     }
 
@@ -170,6 +216,8 @@ impl CreditScheduler {
     pub fn record_peer_delay(&mut self, peer: ReplicaIndex, delay: Duration, now: Instant) {
         self.rate.update_estimates(self.is_limiting(now), now);
         self.rate.record_peer_delay(peer, delay, now);
+        self.reply_bucket.refill_tokens(0, now);
+        self.reply_bucket.rate.record_peer_delay(peer, delay, now);
     }
 
     /// Returns the bytes per second that the link is known to carry for the banks.
@@ -182,7 +230,24 @@ impl CreditScheduler {
         now < self.limiting_until
     }
 
-    /// Applies `events` and grants what is due. Returns when to call it again, if demands wait.
+    pub(crate) fn get_read_state(&self, principal: Principal) -> ReadState {
+        match self.banks.get(&principal) {
+            _ if !self.is_limiting(self.refilled_at) => ReadState::Unlimited,
+            Some(bank) if bank.debt_bytes > 0 => ReadState::Paused,
+            Some(bank) if Some(self.refilled_at) < bank.metered_until => ReadState::Metered,
+            _ => ReadState::Unlimited,
+        }
+    }
+
+    /// Returns the receive buffer for each connection of a bank that is not [`ReadState::Unlimited`].
+    pub(crate) fn get_receive_buffer_bytes(&self, principal: Principal) -> usize {
+        let bank = self.banks.get(&principal);
+        let link_bytes = self.count_bytes_in(RECEIVE_BUFFER_DURATION) as usize;
+        let demanded_bytes = bank.map_or(0, |bank| bank.demanded_bytes);
+        MIN_RECEIVE_BUFFER_BYTES.max(link_bytes).max(demanded_bytes)
+    }
+
+    /// Applies `events` and grants what is due. Returns when to call it again, if claims wait.
     pub(crate) fn schedule_grants(
         &mut self,
         events: impl IntoIterator<Item = (SessionKey, CreditEvent)>,
@@ -194,8 +259,8 @@ impl CreditScheduler {
         self.refill_bucket(now);
         for (key, event) in events {
             match event {
-                CreditEvent::Read { byte_count } => self.charge_read(key, byte_count, output),
-                CreditEvent::Request { byte_count } => self.charge_request(key, byte_count, output),
+                CreditEvent::Read { byte_count } => self.charge_input(key, byte_count, 0, output),
+                CreditEvent::Request { byte_count } => self.charge_frame(key, byte_count, output),
                 CreditEvent::Demand(demand) => self.queue_demand(key, demand, output),
                 CreditEvent::Closed => {
                     self.cancel_credit(key);
@@ -205,7 +270,7 @@ impl CreditScheduler {
             self.update_allowance(key, output);
         }
         self.rate.update_estimates(self.is_limiting(now), now);
-        while self.balance_bytes > 0.0 && self.grant_next_demand(output) {}
+        while self.balance_bytes > 0.0 && self.serve_next_claim(output) {}
         let debt_time = (-self.balance_bytes).max(0.0) / self.rate.get_rate();
         let interval = Duration::from_secs_f64(debt_time);
         (!self.queue.is_empty())
@@ -227,7 +292,9 @@ impl CreditScheduler {
 
     fn refill_bucket(&mut self, now: Instant) {
         let elapsed = now - std::mem::replace(&mut self.refilled_at, now);
-        self.add_tokens(self.count_bytes_in(elapsed));
+        let byte_count = self.count_bytes_in(elapsed);
+        self.add_tokens(byte_count);
+        self.excesses.share_bytes(byte_count, self.backlog_count);
         if self.balance_bytes > 0.0 && self.queue.is_empty() {
             self.exhausted_since = None;
         } else if now >= *self.exhausted_since.get_or_insert(now) + MIN_EXHAUSTION
@@ -244,184 +311,181 @@ impl CreditScheduler {
         self.balance_bytes = min_balance.max(self.balance_bytes - cost_bytes as f64);
     }
 
-    fn charge_read(&mut self, key: SessionKey, byte_count: usize, output: &mut CreditOutput) {
-        let session = self.sessions.entry(key).or_default();
-        let request_bytes = session.read_ahead_bytes;
-        session.read_ahead_bytes += byte_count;
-        self.charge_input(key, byte_count, 0, request_bytes, output);
-    }
-
-    fn charge_request(&mut self, key: SessionKey, byte_count: usize, output: &mut CreditOutput) {
+    fn charge_frame(&mut self, key: SessionKey, byte_count: usize, output: &mut CreditOutput) {
         let session = self.sessions.entry(key).or_default();
         self.active_sessions
             .record_frame(&mut session.active_at, self.refilled_at);
-        let charged_bytes = byte_count.min(session.read_ahead_bytes);
-        let stream_bytes = byte_count + RECORD_HEADER_BYTES * byte_count.div_ceil(MAX_RECORD_BYTES);
-        session.read_ahead_bytes = session.read_ahead_bytes.saturating_sub(stream_bytes);
-        self.charge_input(
-            key,
-            byte_count - charged_bytes,
-            FRAME_COST_BYTES,
-            charged_bytes,
-            output,
-        );
+        self.charge_input(key, byte_count, FRAME_COST_BYTES, output);
     }
 
-    /// Charges `byte_count` bytes of a request, which follow `preceding_bytes` of it. No grant covers `overhead_bytes`.
+    /// Charges `byte_count` bytes from a socket, and `overhead_bytes`, which no grant covers.
     fn charge_input(
         &mut self,
         key: SessionKey,
         byte_count: usize,
         overhead_bytes: usize,
-        preceding_bytes: usize,
         output: &mut CreditOutput,
     ) {
         let session = self.sessions.entry(key).or_default();
-        let ungranted_bytes = byte_count.saturating_sub(session.granted_bytes);
+        let ungranted_bytes = byte_count.saturating_sub(session.granted_bytes) + overhead_bytes;
         session.granted_bytes = session.granted_bytes.saturating_sub(byte_count);
-        let was_paused = self.was_paused(key.0);
-        // What has waited in a receive buffer is read faster than any link.
-        let buffered_bytes = if was_paused { ungranted_bytes } else { 0 };
-        self.rate
-            .record_arrival(byte_count - buffered_bytes + overhead_bytes);
-        self.charge_bucket(ungranted_bytes + overhead_bytes);
+        self.rate.record_arrival(byte_count + overhead_bytes);
+        let debt_bytes = match self.is_limiting(self.refilled_at) {
+            true => self.charge_excess(key.0, ungranted_bytes, output),
+            false => 0,
+        };
+        self.charge_bucket(ungranted_bytes - debt_bytes);
         if self.rate.is_idle() {
             self.add_tokens((byte_count + overhead_bytes) as f64);
         }
-        if ungranted_bytes > 0 && (self.is_limiting(self.refilled_at) || was_paused) {
-            // One request of any size is never an excess.
-            let max_bytes = MAX_EXCESS_BYTES + preceding_bytes.min(MAX_REQUEST_BYTES) as f64;
-            let pause = self.charge_excess(key.0, ungranted_bytes as f64, max_bytes);
-            output.pauses.extend(pause.map(|duration| (key, duration)));
-        }
     }
 
-    /// A pause itself ends the congestion, so a bank's excess counts until it has needed none for a while.
-    fn was_paused(&self, principal: Principal) -> bool {
-        let pause_end = self.pause_ends.get(&principal);
-        pause_end.is_some_and(|&time| self.refilled_at < time + PAUSE_RETENTION)
+    fn compute_max_excess_bytes(&self, principal: Principal) -> usize {
+        let bank = self.banks.get(&principal);
+        let burst_bytes = self.count_bytes_in(BURST_DURATIONS[1]) as usize;
+        MAX_EXCESS_BYTES + burst_bytes + 2 * bank.map_or(0, |bank| bank.demanded_bytes)
     }
 
-    /// Returns how long `principal` must not be read, if its excess before `byte_count` is above `max_bytes`.
+    /// Returns how many of `byte_count` bytes without a grant have become a debt.
     fn charge_excess(
         &mut self,
         principal: Principal,
-        byte_count: f64,
-        max_bytes: f64,
-    ) -> Option<Duration> {
-        let now = self.refilled_at;
-        let initial_rate = MAX_CAPACITY_SHARE * self.rate.get_capacity();
-        let excess = self.excesses.entry(principal).or_insert(Excess {
-            byte_count: 0.0,
-            updated_at: now,
-            max_rate: initial_rate,
-        });
-        let earlier = *excess;
-        excess.byte_count += byte_count;
-        if earlier.byte_count <= max_bytes {
-            return None;
+        byte_count: usize,
+        output: &mut CreditOutput,
+    ) -> usize {
+        let max_bytes = self.compute_max_excess_bytes(principal);
+        let bank = self.banks.entry(principal).or_default();
+        let debt_bytes = self.excesses.add_bytes(principal, byte_count, max_bytes);
+        // A bank is paused after one read. More has arrived only before its loop knew of the debt.
+        let debt_bytes = debt_bytes.min(MAX_CLIENT_READ_SIZE - bank.debt_bytes);
+        bank.debt_bytes += debt_bytes;
+        if debt_bytes > 0 && bank.debt_bytes == debt_bytes {
+            self.push_claim(principal, Claim::Debt, debt_bytes);
+            output.debtors.push(principal);
         }
-        let max_rate = match self.was_paused(principal) {
-            true => earlier.compute_max_rate(self.limiting_until, now),
-            false => initial_rate,
-        };
-        let share = match self.is_limiting(now) {
-            true => max_rate.min(SHARE_GAIN * self.compute_bank_rate(principal)),
-            false => max_rate,
-        };
-        let earlier_bytes = (earlier.byte_count - share * (now - earlier.updated_at).as_secs_f64())
-            .clamp(0.0, max_bytes + MAX_REQUEST_BYTES as f64);
-        let excess = Excess {
-            byte_count: earlier_bytes + byte_count,
-            updated_at: now,
-            max_rate,
-        };
-        self.excesses.insert(principal, excess);
-        (earlier_bytes > max_bytes).then(|| {
-            self.pause_ends
-                .retain(|_, time| now < *time + PAUSE_RETENTION);
-            let pause_s = (earlier_bytes + byte_count - MAX_EXCESS_BYTES) / share;
-            let pause = MAX_PAUSE.min(Duration::from_secs_f64(pause_s));
-            self.pause_ends.insert(principal, now + pause);
-            pause
-        })
+        debt_bytes
     }
 
-    /// Returns the bytes per second that the backlogs of `principal` are granted, counting at least one.
-    fn compute_bank_rate(&self, principal: Principal) -> f64 {
-        let demands = self.queue.values();
-        let demand_count = demands.filter(|(key, ..)| key.0 == principal).count();
-        self.compute_backlog_rate() * demand_count.max(1) as f64
-    }
-
-    /// Returns the bytes per second that a session with a backlog is granted. That includes what the sessions with
-    /// small demands leave of an equal share.
-    fn compute_backlog_rate(&self) -> f64 {
-        let share_bytes = self.compute_share_bytes();
-        let demands = self.queue.values();
-        let grants = demands.map(|&(_, demand, _)| compute_grant_bytes(demand, share_bytes));
-        let round_bytes = grants.sum::<usize>() + self.pause_ends.len() * share_bytes;
-        self.rate.get_capacity() * share_bytes as f64 / round_bytes.max(share_bytes) as f64
-    }
-
-    /// Returns the most bytes that a waiting session is granted in one round, unless its request is larger.
-    fn compute_share_bytes(&self) -> usize {
-        let divide_rate =
-            |duration| self.count_bytes_in(duration) as usize / self.queue.len().max(1);
+    /// Returns the most bytes that one of `bank_count` waiting banks is granted in one round, unless its request is larger.
+    fn compute_share_bytes(&self, bank_count: usize) -> usize {
+        let divide_rate = |duration| self.count_bytes_in(duration) as usize / bank_count.max(1);
         divide_rate(MAX_ROUND_DURATION)
             .clamp(MIN_GRANT_BYTES, EFFICIENT_GRANT_BYTES)
             .max(divide_rate(self.choose_duration(ROUND_DURATIONS)))
     }
 
+    /// Queues a `claim` of at least `min_bytes`.
+    fn push_claim(&mut self, principal: Principal, claim: Claim, min_bytes: usize) -> QueueKey {
+        self.backlog_count += usize::from(claim.is_backlog());
+        self.claim_count += 1;
+        let queue_key = (self.virtual_time + min_bytes as u64, self.claim_count);
+        self.queue.insert(queue_key, (principal, claim));
+        queue_key
+    }
+
+    fn push_demand(&mut self, principal: Principal, waiting: WaitingDemand) {
+        let min_bytes = compute_grant_bytes(waiting.demand, MIN_GRANT_BYTES);
+        let queue_key = self.push_claim(principal, Claim::Demand(waiting), min_bytes);
+        let session = self.sessions.entry((principal, waiting.session_id));
+        session.or_default().queue_key = Some(queue_key);
+    }
+
+    /// Removes a claim. The next backlog of a bank replaces its first.
+    fn remove_claim(&mut self, queue_key: QueueKey) -> Option<(Principal, Claim)> {
+        let (principal, claim) = self.queue.remove(&queue_key)?;
+        self.backlog_count -= usize::from(claim.is_backlog());
+        if matches!(claim, Claim::Demand(waiting) if waiting.is_backlog()) {
+            let backlogs = &mut self.banks.entry(principal).or_default().backlogs;
+            backlogs.pop_front();
+            if let Some(&next) = backlogs.front() {
+                self.push_demand(principal, next);
+            }
+        }
+        Some((principal, claim))
+    }
+
     /// Removes the session's demand, and returns its unused grant to the bucket.
     fn cancel_credit(&mut self, key: SessionKey) {
         let session = self.sessions.entry(key).or_default();
-        if let Some(queue_key) = session.queue_key.take() {
-            self.queue.remove(&queue_key);
-        }
         let unused_bytes = std::mem::take(&mut session.granted_bytes);
+        if let Some(queue_key) = session.queue_key.take() {
+            self.remove_claim(queue_key);
+        } else if let Some(bank) = self.banks.get_mut(&key.0) {
+            bank.backlogs.retain(|waiting| waiting.session_id != key.1);
+        }
         self.add_tokens(unused_bytes as f64);
     }
 
     fn queue_demand(&mut self, key: SessionKey, demand: Demand, output: &mut CreditOutput) {
         self.cancel_credit(key);
-        self.rate.record_arrival(FRAME_COST_BYTES);
-        self.charge_bucket(FRAME_COST_BYTES);
+        self.charge_frame(key, 0, output);
         let session = self.sessions.entry(key).or_default();
-        self.active_sessions
-            .record_frame(&mut session.active_at, self.refilled_at);
         session.allowance.get_or_insert_default();
         if demand.max_bytes == 0 {
             return push_message(key, BankMessage::Grant(demand.build_full_grant()), output);
         }
-        self.demand_count += 1;
-        let byte_count = compute_grant_bytes(demand, MIN_GRANT_BYTES);
-        let queue_key = (self.virtual_time + byte_count as u64, self.demand_count);
-        session.queue_key = Some(queue_key);
-        self.queue
-            .insert(queue_key, (key, demand, self.refilled_at));
+        let expected_bytes =
+            compute_grant_bytes(demand, self.compute_share_bytes(self.backlog_count));
+        let bank = self.banks.entry(key.0).or_default();
+        bank.demanded_bytes = expected_bytes;
+        let waiting = WaitingDemand {
+            session_id: key.1,
+            demand,
+            queued_at: self.refilled_at,
+        };
+        bank.backlogs
+            .extend(waiting.is_backlog().then_some(waiting));
+        if !waiting.is_backlog() || bank.backlogs.len() == 1 {
+            self.push_demand(key.0, waiting);
+        }
     }
 
-    /// Returns whether a demand was waiting.
-    fn grant_next_demand(&mut self, output: &mut CreditOutput) -> bool {
-        let (waiting_count, share_bytes) = (self.queue.len(), self.compute_share_bytes());
-        let Some((_, (key, demand, queued_at))) = self.queue.pop_first() else {
+    /// Returns whether a claim was waiting.
+    fn serve_next_claim(&mut self, output: &mut CreditOutput) -> bool {
+        let waiting_count = self.queue.len();
+        let share_bytes = self.compute_share_bytes(waiting_count);
+        let queue_key = self.queue.keys().next().copied();
+        let Some((principal, claim)) = queue_key.and_then(|key| self.remove_claim(key)) else {
             return false;
         };
-        let byte_count = compute_grant_bytes(demand, share_bytes);
+        let byte_count = match claim {
+            Claim::Debt => self.clear_debt(principal),
+            Claim::Demand(WaitingDemand {
+                session_id,
+                demand,
+                queued_at,
+            }) => {
+                let byte_count = compute_grant_bytes(demand, share_bytes);
+                let wait_us = (self.refilled_at - queued_at).as_micros();
+                let grant = Grant {
+                    demand_number: demand.number,
+                    byte_count: byte_count as u32,
+                    wait_us: wait_us.try_into().unwrap_or(u32::MAX),
+                };
+                self.send_grant((principal, session_id), grant, output);
+                byte_count
+            }
+        };
         self.balance_bytes -= byte_count as f64;
         self.virtual_time += byte_count.div_ceil(waiting_count) as u64;
-        let session = self.sessions.entry(key).or_default();
-        (session.granted_bytes, session.queue_key) = (byte_count, None);
-        self.update_allowance(key, output);
-        let wait_us = (self.refilled_at - queued_at).as_micros();
-        let grant = Grant {
-            demand_number: demand.number,
-            byte_count: byte_count as u32,
-            wait_us: wait_us.try_into().unwrap_or(u32::MAX),
-        };
-        push_message(key, BankMessage::Grant(grant), output);
         true
+    }
+
+    /// Returns the size of the debt.
+    fn clear_debt(&mut self, principal: Principal) -> usize {
+        let max_bytes = self.compute_max_excess_bytes(principal);
+        let bank = self.banks.entry(principal).or_default();
+        // The bank has spent its share of the wait on the debt.
+        self.excesses.add_bytes(principal, max_bytes, max_bytes);
+        bank.metered_until = Some(self.refilled_at + LIMITING_DURATION);
+        std::mem::take(&mut bank.debt_bytes)
+    }
+
+    fn send_grant(&mut self, key: SessionKey, grant: Grant, output: &mut CreditOutput) {
+        let session = self.sessions.entry(key).or_default();
+        (session.granted_bytes, session.queue_key) = (grant.byte_count as usize, None);
+        self.update_allowance(key, output);
+        push_message(key, BankMessage::Grant(grant), output);
     }
 
     /// Returns each active session's share of small requests per minute. Only its two highest bits are

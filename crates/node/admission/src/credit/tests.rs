@@ -5,6 +5,7 @@ use heronfield_protocol::{BankId, PublicKey};
 use super::*;
 
 const MILLISECOND: Duration = Duration::from_millis(1);
+const SESSION_STRIDE: u32 = 10_000;
 const LARGE_DEMAND: Demand = Demand {
     number: 1,
     min_bytes: 200,
@@ -28,24 +29,23 @@ impl Harness {
         }
     }
 
-    /// Applies `events`, each with its bank's id, a millisecond later.
+    /// Applies `events`, each with the argument of [`build_session_key`], a millisecond later.
     fn run_step(&mut self, events: Vec<(u32, CreditEvent)>) -> CreditOutput {
         self.now += MILLISECOND;
         let (mut scheduler, mut output) = (self.scheduler.lock(), CreditOutput::default());
         for (peer, delay_ms) in (0..).map(ReplicaIndex).zip(self.peer_delays_ms) {
             scheduler.record_peer_delay(peer, delay_ms * MILLISECOND, self.now);
         }
-        let add_session = |(id, event)| {
-            (
-                (
-                    Principal::new(BankId(id), &PublicKey([0; 32])),
-                    SessionId(1),
-                ),
-                event,
-            )
-        };
+        let add_session = |(id, event)| (build_session_key(id), event);
         scheduler.schedule_grants(events.into_iter().map(add_session), self.now, &mut output);
         output
+    }
+
+    fn is_paused(&self, id: u32) -> bool {
+        self.scheduler
+            .lock()
+            .get_read_state(build_session_key(id).0)
+            == ReadState::Paused
     }
 
     /// Lets 100 banks spend each grant at once and ask again. Returns the granted bytes.
@@ -62,9 +62,18 @@ impl Harness {
     }
 }
 
+/// Each multiple of [`SESSION_STRIDE`] in `id` selects a further session of the same bank.
+fn build_session_key(id: u32) -> SessionKey {
+    let principal = Principal::new(BankId(id % SESSION_STRIDE), &PublicKey([0; 32]));
+    (principal, SessionId((id / SESSION_STRIDE).into()))
+}
+
 fn list_grants(output: CreditOutput) -> Vec<(u32, usize)> {
     let get_grant = |addressed: AddressedMessage| match addressed.message {
-        BankMessage::Grant(grant) => Some((addressed.bank_id.0, grant.byte_count as usize)),
+        BankMessage::Grant(grant) => {
+            let id = addressed.bank_id.0 + addressed.session_id.0 as u32 * SESSION_STRIDE;
+            Some((id, grant.byte_count as usize))
+        }
         _ => None,
     };
     output.messages.into_iter().filter_map(get_grant).collect()
@@ -135,7 +144,7 @@ fn send_nothing_to_a_session_without_a_demand_and_pause_its_flood_only_while_lim
         for _ in 0..200 {
             let output = harness.run_step(vec![(1, request)]);
             assert_eq!(output.messages, []);
-            pause_count += output.pauses.len();
+            pause_count += output.debtors.len();
         }
         assert_eq!(pause_count > 0, is_paused, "delay_ms={delay_ms}");
     }
@@ -159,17 +168,18 @@ fn pause_no_session_that_sends_what_a_backlog_is_granted_beside_small_demands() 
     let mut paused_ids = BTreeSet::new();
     for _ in 0..10_000 {
         let output = harness.run_step(std::mem::take(&mut events));
-        paused_ids.extend(
-            output
-                .pauses
-                .iter()
-                .map(|((principal, _), _)| principal.bank_id.0),
-        );
+        paused_ids.extend(output.debtors.iter().map(|principal| principal.bank_id.0));
         for (id, byte_count) in list_grants(output) {
             let request = CreditEvent::Request { byte_count };
-            events.extend([(id, request), build_demand(id)]);
+            if id <= 10 {
+                events.extend([(id, request), build_demand(id)]);
+            }
             if id == 10 {
-                events.extend([11, 12, 12, 12, 12].map(|id| (id, request)));
+                // Each demand is withdrawn before this replica can grant it.
+                let end = CreditEvent::Demand(Demand::default());
+                for id in [11, 12, 12, 12, 12] {
+                    events.extend([build_demand(id), (id, request), (id, end)]);
+                }
             }
         }
     }
@@ -249,38 +259,42 @@ fn restore_the_rate_when_the_delay_does_not_fall_with_it() {
     }
 }
 
-/// The link of 20 Mbit/s is congested until the first pause has lasted a second, and then shows no delay.
+/// The flood sends whatever is read, into a link of 20 Mbit/s that shows its queue 20 ms later.
 #[test]
-fn keep_limiting_a_flood_after_its_pause_has_ended_the_congestion() {
-    let (mut harness, byte_count) = (Harness::new(), 2_500);
-    harness.peer_delays_ms.fill(50);
-    let (mut resume_at, mut first_pause_at, mut read_bytes) = (harness.now, None, 0);
-    for _ in 0..10_000 {
-        let is_read = harness.now >= resume_at;
-        read_bytes += usize::from(is_read) * byte_count;
+fn read_a_flood_no_faster_than_the_link_drains() {
+    const LINK_BYTES_PER_MS: usize = 2_500;
+    let (mut harness, byte_count) = (Harness::new(), 16 << 10);
+    let (mut delays_ms, mut queued_bytes) = (VecDeque::from([0; 20]), 0_usize);
+    let (mut read_bytes, mut max_delay_ms) = (0, 0);
+    for time_ms in 0..10_000 {
+        // TCP itself keeps the queue below 200 ms.
+        let is_read = !harness.is_paused(1) && queued_bytes < 200 * LINK_BYTES_PER_MS;
+        queued_bytes =
+            (queued_bytes + usize::from(is_read) * byte_count).saturating_sub(LINK_BYTES_PER_MS);
+        delays_ms.push_back((queued_bytes / LINK_BYTES_PER_MS) as u32);
+        harness.peer_delays_ms.fill(delays_ms.pop_front().unwrap());
         let events = is_read.then_some((1, CreditEvent::Request { byte_count }));
-        for (_, duration) in harness.run_step(Vec::from_iter(events)).pauses {
-            resume_at = harness.now + duration;
-            first_pause_at.get_or_insert(harness.now);
-        }
-        if first_pause_at.is_some_and(|time| harness.now > time + 1_000 * MILLISECOND) {
-            harness.peer_delays_ms.fill(0);
+        harness.run_step(Vec::from_iter(events));
+        if time_ms >= 2_000 {
+            read_bytes += usize::from(is_read) * byte_count;
+            max_delay_ms = max_delay_ms.max(harness.peer_delays_ms[0]);
         }
     }
-    assert!(read_bytes < 3_000_000, "read_bytes={read_bytes}");
+    assert!(
+        max_delay_ms < 100 && read_bytes > 6_400 * LINK_BYTES_PER_MS,
+        "max_delay_ms={max_delay_ms}, read_bytes={read_bytes}"
+    );
 }
 
-/// Known issue: a paused bank gets no grant here, so what it sends on the other replicas' grants renews its pause.
 #[test]
-#[should_panic(expected = "is still paused")]
 fn end_the_pauses_of_a_bank_that_asks_for_credit_once_the_link_is_idle() {
     let (mut harness, byte_count) = (Harness::new(), 2_500);
-    let (mut resume_at, mut read_bytes) = (harness.now, 0);
+    let mut read_bytes = 0;
     for time_ms in 0..10_000 {
         harness
             .peer_delays_ms
             .fill(if time_ms < 4_000 { 50 } else { 0 });
-        let is_read = harness.now >= resume_at;
+        let is_read = !harness.is_paused(1);
         read_bytes += usize::from(is_read && time_ms >= 8_000) * byte_count;
         // Faster replicas have granted these bytes.
         let events = [
@@ -295,12 +309,43 @@ fn end_the_pauses_of_a_bank_that_asks_for_credit_once_the_link_is_idle() {
             .map(|event| (1, event))
             .into_iter()
             .filter(|_| is_read);
-        for (_, duration) in harness.run_step(events.collect()).pauses {
-            resume_at = harness.now + duration;
-        }
+        harness.run_step(events.collect());
     }
     assert!(
         read_bytes > 4_000_000,
         "4 s after the congestion, the bank is still paused: read_bytes={read_bytes}"
     );
+}
+
+/// Bank 1 has one session and bank 2 has 16, which each spend a grant and ask again.
+#[test]
+fn grant_a_bank_one_share_however_many_sessions_it_has() {
+    let (mut harness, demand) = (Harness::new(), CreditEvent::Demand(LARGE_DEMAND));
+    harness.peer_delays_ms.fill(10);
+    let ids = (0..16).map(|index| 2 + index * SESSION_STRIDE).chain([1]);
+    let (mut events, mut granted_bytes) = (Vec::from_iter(ids.map(|id| (id, demand))), [0; 3]);
+    for time_ms in 0..20_000 {
+        for (id, byte_count) in list_grants(harness.run_step(std::mem::take(&mut events))) {
+            granted_bytes[(id % SESSION_STRIDE) as usize] +=
+                usize::from(time_ms > 5_000) * byte_count;
+            events.extend([(id, CreditEvent::Request { byte_count }), (id, demand)]);
+        }
+    }
+    assert!(
+        granted_bytes[2] < 2 * granted_bytes[1] && granted_bytes[1] < 2 * granted_bytes[2],
+        "granted_bytes={granted_bytes:?}"
+    );
+}
+
+#[test]
+fn pause_a_flood_of_demands_and_keep_its_debt_after_its_session_closes() {
+    let mut harness = Harness::new();
+    harness.peer_delays_ms.fill(50);
+    for _ in 0..1_000 {
+        if !harness.is_paused(1) {
+            harness.run_step(vec![(1, CreditEvent::Demand(Demand::default())); 100]);
+        }
+    }
+    harness.run_step(vec![(1, CreditEvent::Closed)]);
+    assert!(harness.is_paused(1));
 }

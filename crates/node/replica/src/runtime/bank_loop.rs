@@ -108,7 +108,11 @@ impl Handler for BankLoop {
 
     fn handle_command(&mut self, connections: &mut Connections, command: BankCommand) {
         match command {
-            BankCommand::Send(messages) => self.send_messages(connections, messages),
+            BankCommand::Send(messages) => {
+                let queue_reply = |addressed| self.stage.queue_reply(addressed);
+                let messages = messages.into_iter().filter_map(queue_reply).collect();
+                self.send_messages(connections, messages)
+            }
             BankCommand::Broadcast(message) => {
                 self.send_messages(connections, self.stage.address_all_sessions(&message))
             }
@@ -160,7 +164,8 @@ impl Handler for BankLoop {
 
     fn handle_read(&mut self, connections: &mut Connections, id: ConnectionId, byte_count: usize) {
         if let Some(session) = self.identify_session(connections.get_peer(id)) {
-            self.stage.record_read(&session, byte_count);
+            self.stage
+                .record_read(connections, id, &session, byte_count);
         }
     }
 
@@ -204,6 +209,8 @@ impl Handler for BankLoop {
         if !credits.is_empty() {
             self.router.send_to_banks(credits);
         }
+        let replies = self.stage.release_replies(connections);
+        self.send_messages(connections, replies);
         self.input_interval
             .update_duration(|| self.router.status.get_status(), connections.get_time());
         let deadline = self.stage.resume_connections(connections);

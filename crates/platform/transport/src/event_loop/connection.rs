@@ -11,6 +11,7 @@ use super::delayed_ack::DelayedAck;
 use super::liveness::Liveness;
 use super::socket::{
     SocketWriter, count_unacknowledged_bytes, measure_queueing_delay, read_with_arrival_time,
+    restore_receive_buffer,
 };
 use crate::frame::{
     FrameDecoder, HEADER_SIZE, RETAINED_CAPACITY, compute_transit_time, encode_header,
@@ -48,6 +49,8 @@ pub(super) struct Connection {
     /// TLS records that wait for the injected delay, with the time at which they are due.
     delayed_input: VecDeque<(Instant, Vec<u8>)>,
     delayed_size: usize,
+    /// The size of the receive buffer before it was limited.
+    unlimited_buffer_size: Option<usize>,
     /// The socket may have input. Readiness is edge-triggered, so this is remembered.
     pub is_readable: bool,
     /// The poller has reported the end of input, so a short read does not drain the socket.
@@ -88,6 +91,7 @@ impl Connection {
             send_queue: BytesMut::new(),
             delayed_input: VecDeque::new(),
             delayed_size: 0,
+            unlimited_buffer_size: None,
             is_readable: false,
             is_hung_up: false,
             is_write_blocked: false,
@@ -112,6 +116,18 @@ impl Connection {
 
     pub fn measure_queueing_delay(&self) -> Duration {
         measure_queueing_delay(&self.stream)
+    }
+
+    /// If that fails, the buffer keeps its size.
+    pub fn limit_receive_buffer(&mut self, max_size: Option<usize>) {
+        let socket = socket2::SockRef::from(&self.stream);
+        if let Some(max_size) = max_size {
+            let size = socket.recv_buffer_size().ok();
+            self.unlimited_buffer_size = self.unlimited_buffer_size.or(size);
+            let _ = socket.set_recv_buffer_size(max_size);
+        } else if let Some(size) = self.unlimited_buffer_size.take() {
+            restore_receive_buffer(&self.stream, size);
+        }
     }
 
     /// Makes closing the socket discard its unsent bytes. If that fails, they are sent as usual.

@@ -137,6 +137,14 @@ impl Connections {
         }
     }
 
+    /// Limits the socket's receive buffer to about `max_size` bytes, or lets the kernel size it again. Without a limit,
+    /// a remote end that is paused still sends as much as the buffer has ever grown to.
+    pub fn limit_receive_buffer(&mut self, id: ConnectionId, max_size: Option<usize>) {
+        if let Some(connection) = self.get_open_connection(id) {
+            connection.limit_receive_buffer(max_size);
+        }
+    }
+
     /// Closes the connection and drops its queued frames. [`crate::Handler::handle_disconnected`]
     /// follows, and a dialled connection is redialled.
     pub fn close_connection(&mut self, id: ConnectionId) {

@@ -59,6 +59,41 @@ pub(super) fn read_with_arrival_time(
     ))
 }
 
+/// Undoes `SO_RCVBUF` on a socket whose buffer had `size` bytes, as far as the kernel allows.
+pub(super) fn restore_receive_buffer(stream: &TcpStream, size: usize) {
+    use nix::libc::{
+        IPPROTO_TCP, SO_RCVBUF, SO_RCVLOWAT, SOL_SOCKET, TCP_WINDOW_CLAMP, c_int, setsockopt,
+        socklen_t,
+    };
+    /// From `asm-generic/socket.h`, since Linux 5.14.
+    const SO_BUF_LOCK: c_int = 72;
+    let set_option = |level, name, value: usize| {
+        let value = c_int::try_from(value).unwrap_or(c_int::MAX);
+        let value_size = size_of::<c_int>() as socklen_t;
+        // SAFETY: the descriptor is open, and the kernel reads one `c_int`.
+        let result = unsafe {
+            setsockopt(
+                stream.as_raw_fd(),
+                level,
+                name,
+                (&raw const value).cast(),
+                value_size,
+            )
+        };
+        result == 0
+    };
+    // The kernel doubles this value, after it has limited it to `net.core.rmem_max`.
+    set_option(SOL_SOCKET, SO_RCVBUF, size / 2);
+    if set_option(SOL_SOCKET, SO_BUF_LOCK, 0) {
+        // Automatic tuning grows the buffer only for a new peak rate. A low-water mark grows it at once.
+        set_option(SOL_SOCKET, SO_RCVLOWAT, size / 2);
+        set_option(SOL_SOCKET, SO_RCVLOWAT, 1);
+    } else {
+        set_option(SOL_SOCKET, SO_RCVBUF, usize::MAX);
+    }
+    set_option(IPPROTO_TCP, TCP_WINDOW_CLAMP, usize::MAX);
+}
+
 /// Returns the bytes that were written to `stream` and that the remote end has not acknowledged, or 0 if
 /// the kernel does not say.
 pub(super) fn count_unacknowledged_bytes(stream: &TcpStream) -> usize {

@@ -36,6 +36,7 @@ pub(super) struct Queues {
     /// The size of the unsent, travelling and unread frames.
     outstanding_bytes: usize,
     is_paused: bool,
+    max_unread_bytes: Option<usize>,
 }
 
 impl Queues {
@@ -47,7 +48,7 @@ impl Queues {
     pub(super) fn clear_receiver(&mut self) {
         self.unread_frames.clear();
         self.unread_bytes = 0;
-        self.is_paused = false;
+        (self.is_paused, self.max_unread_bytes) = (false, None);
     }
 
     pub(super) fn get_queued_size(&self) -> usize {
@@ -143,7 +144,8 @@ impl Network {
     fn send_burst(&mut self, route: Route) {
         let state = self.routes.get_mut(&route).expect("the link was added");
         let queues = &mut state.queues;
-        if queues.is_paused && queues.unread_bytes >= RECEIVE_BUFFER_BYTES {
+        let window_bytes = queues.max_unread_bytes.unwrap_or(RECEIVE_BUFFER_BYTES);
+        if queues.is_paused && queues.unread_bytes >= window_bytes {
             return;
         }
         while let Some(queued) = queues.unsent_packets.front_mut() {
@@ -226,6 +228,12 @@ impl ConnectionTable for NodeConnections<'_> {
             .get_queued_size(self.node, remote, self.channel)
     }
 
+    fn count_undelivered_bytes(&self, remote: NodeId) -> Option<usize> {
+        self.get_queued_size(remote)?;
+        let network = &self.network;
+        Some(network.count_undelivered_bytes(self.node, remote, self.channel))
+    }
+
     fn set_paused(&mut self, remote: NodeId, is_paused: bool) {
         let (route, now) = (self.get_inbound_route(remote), self.network.now);
         let queues = &mut self.network.get_state(route).queues;
@@ -236,6 +244,11 @@ impl ConnectionTable for NodeConnections<'_> {
                 .push_event(now, NetworkEvent::Resume(route));
             self.network.continue_sending(route);
         }
+    }
+
+    fn limit_receive_buffer(&mut self, remote: NodeId, max_size: Option<usize>) {
+        let route = self.get_inbound_route(remote);
+        self.network.get_state(route).queues.max_unread_bytes = max_size;
     }
 
     fn close_connection(&mut self, remote: NodeId) {

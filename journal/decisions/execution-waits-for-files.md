@@ -29,4 +29,4 @@ Execution no longer opens an import's files itself, so local and fetched indexes
 
 A damaged segment still causes a load, which verifies all segments and so repairs them all at once.
 
-**Not done.** A transient error in a write, or during a load, still ends the process. That loses nothing.
+**Later,** the replica began to [repeat every call that lacks a resource](../bugs/exhausted-descriptors-end-the-replica.md), because a write or a load has nothing else to do meanwhile.

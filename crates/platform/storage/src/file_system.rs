@@ -191,8 +191,12 @@ impl IoError {
     /// Returns whether the call may succeed when it is repeated, because the file system did not respond or a
     /// resource was exhausted. Such an error never counts as damage.
     pub fn is_transient(&self) -> bool {
-        let errno = Errno::from_io_error(&self.cause);
-        self.is_unreachable() || errno.is_some_and(|errno| EXHAUSTION_ERRORS.contains(&errno))
+        self.is_unreachable() || self.is_exhaustion()
+    }
+
+    /// Returns whether the operating system has reported a shortage that ends by itself.
+    pub fn is_exhaustion(&self) -> bool {
+        Errno::from_io_error(&self.cause).is_some_and(|errno| EXHAUSTION_ERRORS.contains(&errno))
     }
 
     /// Returns whether a read went past the end of the file.

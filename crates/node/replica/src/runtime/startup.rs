@@ -9,7 +9,7 @@ use heronfield_admission::{CreditScheduler, KeyDirectory, compute_bank_loop_coun
 use heronfield_consensus_stage::{ConsensusSetup, RoleStage, WalCommand, WalStage};
 use heronfield_protocol::{Committee, EpochConfig, Genesis, OBSERVER_INDEXES};
 use heronfield_state::{FeedInput, StageId, StateConfig};
-use heronfield_storage::{DataDirectory, FileSystem, TimeoutFileSystem};
+use heronfield_storage::{DataDirectory, FileSystem, RetryingFileSystem, TimeoutFileSystem};
 use heronfield_transport::{
     ConnectionKind, Dialer, EventLoop, Identity, Listener, ListenerOptions, raise_file_limit,
 };
@@ -45,6 +45,9 @@ const MAX_HANDSHAKE_COUNT: usize = 2048;
 /// store certificates and serve peers.
 const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// A shortage of descriptors or of kernel memory that lasts this long fails the call, which may end the process.
+const EXHAUSTION_TIMEOUT: Duration = Duration::from_secs(60);
+
 pub(super) fn start_replica(
     config: &ReplicaConfig,
     environment: Environment,
@@ -61,7 +64,10 @@ pub(super) fn start_replica(
     let [.., archive_marker] = DataDirectory::build_volume_markers(&config.data_directory);
     let file_system = Arc::new(
         TimeoutFileSystem::new(
-            environment.file_system,
+            Arc::new(RetryingFileSystem::new(
+                environment.file_system,
+                EXHAUSTION_TIMEOUT,
+            )),
             directory.get_archive_path(),
             ARCHIVE_TIMEOUT,
         )

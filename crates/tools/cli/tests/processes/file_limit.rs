@@ -6,7 +6,7 @@ use std::process::Command;
 
 use heronfield_replica::ReplicaConfig;
 
-use crate::support::{BackgroundCommand, PROGRAM, TestCluster, run_command, wait_until};
+use crate::support::{BackgroundCommand, Load, PROGRAM, TestCluster, run_command, wait_until};
 
 const BANK_COUNT: usize = 300;
 /// The documented minimum.
@@ -56,4 +56,44 @@ fn keep_voting_with_more_connections_than_descriptors() {
             fs::read(&checkpoint_path).unwrap() != checkpoint
         });
     }
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn keep_running_while_no_file_can_be_opened() {
+    use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
+
+    let mut cluster = TestCluster::init_cluster("");
+    let root = cluster.directory.get_root().to_owned();
+    let mut replica =
+        BackgroundCommand::start_program(&root, "replica run --config replica-6/replica.toml");
+    cluster.restart_replicas(0..6);
+    let load = Load::start_load(&cluster);
+    let checkpoint_path = cluster
+        .directory
+        .get_data_directory(6)
+        .join("state/checkpoint");
+    let wait_for_checkpoint = |replica: &mut BackgroundCommand| {
+        let checkpoint = fs::read(&checkpoint_path).unwrap();
+        wait_until("replica 6 stores a checkpoint", || {
+            replica.expect_running();
+            fs::read(&checkpoint_path).unwrap() != checkpoint
+        });
+    };
+    wait_for_checkpoint(&mut replica);
+
+    let process_id = Pid::from_raw(replica.get_process_id() as i32);
+    let no_files = Rlimit {
+        current: Some(0),
+        ..getrlimit(Resource::Nofile)
+    };
+    let limit = prlimit(process_id, Resource::Nofile, no_files).unwrap();
+    replica.wait_for_message("Too many open files");
+    // That fills a segment, so the replica has to create a file.
+    load.wait_for_transfers(5000);
+    prlimit(process_id, Resource::Nofile, limit).unwrap();
+    for _ in 0..2 {
+        wait_for_checkpoint(&mut replica);
+    }
+    load.verify_ledger();
 }

@@ -1,0 +1,106 @@
+//! Waits out a shortage of descriptors or of kernel memory, which would otherwise end the process.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use rustix::io::Errno;
+
+use crate::{File, FileLock, FileSystem, IoError, OpenMode};
+
+/// A call is repeated after a quarter of the time that it has waited, within these bounds.
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(2);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
+
+/// Repeats each call on a path that fails for [lack of a resource](IoError::is_exhaustion), so its caller sees only a
+/// slow call. It never repeats a write or a sync, after whose failure the kernel may have dropped the data.
+#[derive(Debug)]
+pub struct RetryingFileSystem {
+    inner: Arc<dyn FileSystem>,
+    timeout: Duration,
+}
+
+impl RetryingFileSystem {
+    /// A call that still fails after `timeout` returns its error.
+    pub fn new(inner: Arc<dyn FileSystem>, timeout: Duration) -> Self {
+        Self { inner, timeout }
+    }
+
+    fn retry_call<T>(&self, call: impl Fn() -> Result<T, IoError>) -> Result<T, IoError> {
+        self.retry_call_if(IoError::is_exhaustion, call)
+    }
+
+    fn retry_call_if<T>(
+        &self,
+        should_retry: impl Fn(&IoError) -> bool,
+        call: impl Fn() -> Result<T, IoError>,
+    ) -> Result<T, IoError> {
+        let mut first_failure = None;
+        loop {
+            match call() {
+                Err(error) if should_retry(&error) => {
+                    let first_failure = first_failure.get_or_insert_with(|| {
+                        tracing::warn!(%error, timeout = ?self.timeout, "repeating the call");
+                        Instant::now()
+                    });
+                    let waited = first_failure.elapsed();
+                    if waited >= self.timeout {
+                        return Err(error);
+                    }
+                    thread::sleep((waited / 4).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY));
+                }
+                result => return result,
+            }
+        }
+    }
+}
+
+impl FileSystem for RetryingFileSystem {
+    fn open_file(&self, path: &Path, mode: OpenMode) -> Result<Arc<dyn File>, IoError> {
+        self.retry_call(|| self.inner.open_file(path, mode))
+    }
+
+    fn create_directory(&self, path: &Path) -> Result<(), IoError> {
+        self.retry_call(|| self.inner.create_directory(path))
+    }
+
+    fn list_directory(&self, path: &Path) -> Result<Vec<String>, IoError> {
+        self.retry_call(|| self.inner.list_directory(path))
+    }
+
+    fn rename_file(&self, source: &Path, destination: &Path) -> Result<(), IoError> {
+        self.retry_call(|| self.inner.rename_file(source, destination))
+    }
+
+    fn remove_file(&self, path: &Path) -> Result<(), IoError> {
+        self.retry_call(|| self.inner.remove_file(path))
+    }
+
+    fn create_hard_link(&self, source: &Path, destination: &Path) -> Result<(), IoError> {
+        self.retry_call(|| self.inner.create_hard_link(source, destination))
+    }
+
+    fn sync_directory(&self, path: &Path) -> Result<(), IoError> {
+        // Only the opening of the directory fails with these.
+        let has_not_started = |error: &IoError| {
+            matches!(
+                Errno::from_io_error(&error.cause),
+                Some(Errno::MFILE | Errno::NFILE)
+            )
+        };
+        self.retry_call_if(has_not_started, || self.inner.sync_directory(path))
+    }
+
+    fn sync_files(&self, files: &[Arc<dyn File>]) -> Result<(), IoError> {
+        self.inner.sync_files(files)
+    }
+
+    fn lock_file(&self, path: &Path) -> Result<Box<dyn FileLock>, IoError> {
+        self.inner.lock_file(path)
+    }
+
+    fn get_free_space(&self, path: &Path) -> Result<u64, IoError> {
+        self.retry_call(|| self.inner.get_free_space(path))
+    }
+}

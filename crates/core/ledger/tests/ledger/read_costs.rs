@@ -7,8 +7,8 @@ use crate::harness::*;
 const PAGE_RECORD_COUNT: usize = 64;
 /// What one old read pays for.
 const READ_BYTES: usize = 8 << 10;
-/// Makes an old read cost 200 µs, so that a few megabytes of history exhaust a budget.
-const OLD_READ_COST_US: u64 = 1600;
+/// Each page is read this often in a request, so that a few megabytes of history exhaust a budget.
+const READS_PER_PAGE: usize = 8;
 
 /// Returns a group that is rejected, and has a record of about 900 bytes.
 fn build_long_command() -> Command<'static> {
@@ -49,10 +49,7 @@ fn count_read_bytes(ledger: &TestLedger) -> usize {
 
 #[test]
 fn bound_the_bytes_that_a_bank_reads_beyond_the_newest_128_mib() {
-    let mut ledger = TestLedger::new(Parameters {
-        old_read_cost_us: OLD_READ_COST_US,
-        ..Parameters::default()
-    });
+    let mut ledger = TestLedger::new(Parameters::default());
     let old_writes = fill_pages(&mut ledger, 1, 1000);
     let page_bytes = PAGE_RECORD_COUNT * ledger.history.records[0].len();
     let recent_writes = fill_pages(&mut ledger, 1, (128 << 20) / page_bytes);
@@ -64,13 +61,15 @@ fn bound_the_bytes_that_a_bank_reads_beyond_the_newest_128_mib() {
             dependent_count: 0,
         },
     ];
+    // A page costs 25 µs per `READ_BYTES`, rounded down, and the budget of 0.5 s admits a last one on credit.
+    let max_page_count = 500_000_usize.div_ceil(25 * page_bytes / READ_BYTES);
     for (seed, build_operation) in (0..).zip(build_operations) {
         ledger.now.0 += 1_000_000;
-        let operations = Vec::from_iter(old_writes.iter().map(build_operation));
+        let operations = Vec::from_iter(old_writes.iter().cycle().take(4000).map(build_operation));
         let request = ledger.build_request(1, &operations);
         let read_bytes = measure_read_bytes(&mut ledger, &[request]);
         assert!(
-            (1250 * READ_BYTES..=2500 * READ_BYTES + page_bytes).contains(&read_bytes),
+            (10_000 * READ_BYTES..=max_page_count * page_bytes).contains(&read_bytes),
             "read_bytes={read_bytes}"
         );
         ledger.restart_executor(seed);
@@ -107,13 +106,13 @@ fn charge_blocks_of_version_2_by_the_count_of_reads() {
 /// the bytes that it read, and each bank's number of answered look-ups.
 fn run_old_lookups(page_count: usize) -> (TestLedger, usize, [usize; 3]) {
     let mut ledger = TestLedger::new(Parameters {
-        old_read_cost_us: OLD_READ_COST_US,
         recent_record_count: 0,
         ..Parameters::default()
     });
     let lookups = [1, 2, 3].map(|bank_id| {
         let writes = fill_pages(&mut ledger, bank_id, page_count);
-        (bank_id, Vec::from_iter(writes.iter().map(build_lookup)))
+        let writes = writes.iter().cycle().take(READS_PER_PAGE * page_count);
+        (bank_id, Vec::from_iter(writes.map(build_lookup)))
     });
     let mut answer_counts = [0; 3];
     ledger.history.read_count.set(0);
@@ -134,13 +133,13 @@ fn run_old_lookups(page_count: usize) -> (TestLedger, usize, [usize; 3]) {
     (ledger, read_bytes, answer_counts)
 }
 
-/// Together they need about 6,300 old reads a second, which is more than one bank gets.
+/// Together they need about 50,000 old reads a second, which is more than one bank gets.
 #[test]
 fn answer_every_old_read_of_banks_below_the_shared_rate() {
     let (ledger, read_bytes, _) = run_old_lookups(15);
     let page_bytes = PAGE_RECORD_COUNT * ledger.history.records[0].len();
-    assert_eq!(read_bytes / page_bytes, 200 * 3 * 15);
-    assert!(read_bytes > 60_000 * READ_BYTES, "read_bytes={read_bytes}");
+    assert_eq!(read_bytes / page_bytes, 200 * 3 * 15 * READS_PER_PAGE);
+    assert!(read_bytes > 480_000 * READ_BYTES, "read_bytes={read_bytes}");
 }
 
 #[test]
@@ -152,9 +151,9 @@ fn share_the_rate_of_old_reads_between_banks() {
         answer_counts.iter().all(|count| 3 * count > 2 * mean_count),
         "answer_counts={answer_counts:?}"
     );
-    // Ten seconds pay for 100,000 reads.
+    // Ten seconds pay for 800,000 reads.
     assert!(
-        (90_000 * READ_BYTES..110_000 * READ_BYTES).contains(&read_bytes),
+        (720_000 * READ_BYTES..880_000 * READ_BYTES).contains(&read_bytes),
         "read_bytes={read_bytes}"
     );
     let result = ledger.submit_command(1, build_transfer_command(1, 2, 1));

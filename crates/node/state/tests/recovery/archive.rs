@@ -16,7 +16,7 @@ use crate::cluster::Cluster;
 use crate::damage::{Damage, damage_file};
 use crate::query::read_statement;
 use crate::replica::{Behavior, read_synced_file};
-use crate::workload::{ARCHIVE_PATH, STATE_PATH, build_bounded_parameters};
+use crate::workload::{ARCHIVE_PATH, STATE_PATH, build_bounded_parameters, build_parameters};
 
 const ALARM_KIND: &str = "archive_incomplete";
 
@@ -505,8 +505,14 @@ fn refill_a_segment_that_expired_before_its_repair() {
 
 #[test]
 fn refill_whatever_the_free_space_of_a_separate_state_volume() {
-    for (free_bytes, is_alarm_expected) in [(2000, false), (999, true)] {
-        let mut cluster = fill_archives(Cluster::start_with(4, build_bounded_parameters(), 0));
+    // A day of this load adds between 100 kB and 10 MB to an id index that keeps seven days.
+    for (parameters, free_bytes, is_alarm_expected) in [
+        (build_bounded_parameters(), 2000, false),
+        (build_bounded_parameters(), 999, true),
+        (build_parameters(), 10_000_000, false),
+        (build_parameters(), 100_000, true),
+    ] {
+        let mut cluster = fill_archives(Cluster::start_with(4, parameters, 0));
         cluster.replicas[1].config.low_disk_bytes = 1000;
         cluster.replicas[1]
             .disk

@@ -8,13 +8,13 @@ use heronfield_protocol::Parameters;
 use heronfield_state::StateCounter;
 
 use crate::cluster::Cluster;
-use crate::workload::{ARCHIVE_PATH, STATE_PATH, build_bounded_parameters};
+use crate::workload::{ARCHIVE_PATH, STATE_PATH, build_bounded_parameters, build_parameters};
 
 /// Returns a loaded cluster whose replica 1 needs `open_duration` to open a file of its archive.
-fn start_cluster_with_slow_archive(open_duration: Duration) -> Cluster {
+fn start_cluster_with_slow_archive(parameters: Parameters, open_duration: Duration) -> Cluster {
     let parameters = Parameters {
         retention_bytes: 100_000,
-        ..build_bounded_parameters()
+        ..parameters
     };
     let mut cluster = Cluster::start_with(4, parameters, 100_000);
     cluster.run_until(|cluster| {
@@ -31,7 +31,8 @@ fn start_cluster_with_slow_archive(open_duration: Duration) -> Cluster {
 
 #[test]
 fn store_checkpoints_while_the_archive_is_slow() {
-    let mut cluster = start_cluster_with_slow_archive(Duration::from_millis(50));
+    let mut cluster =
+        start_cluster_with_slow_archive(build_parameters(), Duration::from_millis(50));
     // The first batch of the access check still has its full size.
     cluster.run_blocks(500);
     for _ in 0..8 {
@@ -45,7 +46,8 @@ fn store_checkpoints_while_the_archive_is_slow() {
 
 #[test]
 fn raise_an_alarm_while_the_archive_is_slower_than_the_expiry() {
-    let mut cluster = start_cluster_with_slow_archive(Duration::from_millis(200));
+    let mut cluster =
+        start_cluster_with_slow_archive(build_parameters(), Duration::from_millis(200));
     let has_alarm = |cluster: &Cluster| {
         cluster.replicas[1]
             .alarms
@@ -81,7 +83,26 @@ fn run_until_stopped(cluster: &mut Cluster, volume_bytes: u64) -> String {
 
 #[test]
 fn stop_before_the_backlog_of_a_slow_archive_fills_the_state_volume() {
-    let mut cluster = start_cluster_with_slow_archive(Duration::ZERO);
+    let (cluster, volume_bytes) = fill_volume_and_recover(build_bounded_parameters());
+    assert!(measure_state(&cluster) < volume_bytes / 4);
+}
+
+#[test]
+fn stop_before_a_backlog_and_a_growing_id_index_fill_the_state_volume() {
+    let (cluster, volume_bytes) = fill_volume_and_recover(build_parameters());
+    let id_files = cluster.replicas[1].list_files(STATE_PATH, "ids-");
+    let id_bytes: u64 = id_files.iter().map(|(_, length)| length).sum();
+    let state_bytes = measure_state(&cluster);
+    assert!(
+        id_bytes > 0 && state_bytes < volume_bytes,
+        "id_bytes={id_bytes}"
+    );
+    assert!(state_bytes - id_bytes < volume_bytes / 4);
+}
+
+/// Lets a slow archive stop replica 1, and restarts that with a fast one. Also returns the size of its state volume.
+fn fill_volume_and_recover(parameters: Parameters) -> (Cluster, u64) {
+    let mut cluster = start_cluster_with_slow_archive(parameters, Duration::ZERO);
     let replica = &mut cluster.replicas[1];
     replica.kill_process();
     replica.config.low_disk_bytes = 400_000;
@@ -109,12 +130,13 @@ fn stop_before_the_backlog_of_a_slow_archive_fills_the_state_volume() {
     replica.kill_process();
     cluster.start_replica(1);
     cluster.wait_until_caught_up(1);
-    assert!(measure_state(&cluster) < volume_bytes / 4);
+    (cluster, volume_bytes)
 }
 
 #[test]
 fn charge_the_state_volume_with_the_growth_while_the_archive_is_too_slow() {
-    let mut cluster = start_cluster_with_slow_archive(Duration::from_millis(200));
+    let mut cluster =
+        start_cluster_with_slow_archive(build_bounded_parameters(), Duration::from_millis(200));
     // A day of this load needs several times that.
     cluster.replicas[1]
         .disk

@@ -253,9 +253,14 @@ fn keep_following_the_feed_while_queries_are_throttled() {
     // One query exhausts the read budget for 100 s.
     let cluster = TestCluster::start_cluster("--parameter old_read_cost_us=4000000");
     pollster::block_on(cluster.connect_bank(1).find_feed_range(None)).unwrap();
-    let arguments = "feed --follow --cursor 0 --timeout 2 --config bank-1/bank.toml";
-    let mut follower = BackgroundCommand::start_program(cluster.directory.get_root(), arguments);
-    follower.wait_for_message("throttled");
-    follower.send_signal(Signal::INT);
-    follower.wait_for_exit().expect_success();
+    // A subscription costs no budget, but the records before it do.
+    for (cursor_option, message) in [("", "Starting at cursor"), ("--cursor 0 ", "throttled")] {
+        let arguments =
+            format!("feed --follow {cursor_option}--timeout 2 --config bank-1/bank.toml");
+        let mut follower =
+            BackgroundCommand::start_program(cluster.directory.get_root(), &arguments);
+        follower.wait_for_message(message);
+        follower.send_signal(Signal::INT);
+        follower.wait_for_exit().expect_success();
+    }
 }

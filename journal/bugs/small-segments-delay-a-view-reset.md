@@ -1,4 +1,4 @@
-# Calls wait over 5 s after a view reset with tiny segments (open)
+# Calls wait over 5 s after a view reset with tiny segments
 
 **Found by** seed 4,001,036 of `view-reset`: seven replicas, segments of 4 records, and syncs of up to 10 ms.
 
@@ -27,7 +27,7 @@ A segment takes one sync, and two more with details, so such disks cannot keep u
 | Sync the directory once per call of `sync_details` instead of once per file | Nine of the 37 fail, partly other ones |
 | Both | Eight fail |
 
-What remains is to make many files durable with one wait, in execution, transfer and refill alike, or to let the run-ahead bound count segments.
+**Fix.** Small segments [share their syncs and round trips](../decisions/segment-batches.md).
 
-**Tests.** These are expected to fail; the last two have controls with larger segments: `resume_within_5_s_after_a_view_reset_with_hundreds_of_uncertified_segments`,
+**Tests.** These were expected failures: `resume_within_5_s_after_a_view_reset_with_hundreds_of_uncertified_segments`,
 `refill_a_disk_that_syncs_more_slowly_than_segments_are_sealed` and `refill_the_details_of_hundreds_of_archived_segments_within_40_s`.

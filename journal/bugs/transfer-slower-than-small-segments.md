@@ -13,7 +13,7 @@ At 380 ms a second cause appeared. The first request was overdue, which halved e
 
 **Rejected.** One request for many whole segments would remove the limit altogether. But the simulator uses small segments, and would then test a path that no real network takes.
 
-**What remains.** 500 segments a second at 380 ms, with 4 s of retention and of blocks, did not finish: a transfer's fixed round trips take most of that.
+**Later.** 500 segments a second at 380 ms, with 4 s of retention and of blocks, finished only with [one request per segment](../decisions/segment-batches.md).
 
 **Side effect.** The expected failure `refill_without_archives_while_broadcasts_take_half_of_the_link` began to pass, because its 400 kB now fit in the windows and queue on the link. That is no fix, so it now has 2 MB, and the small case is an ordinary test.
 

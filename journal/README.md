@@ -76,6 +76,7 @@ An entry describes the code of its time; [`docs/`](../docs) describes the presen
 - [Statement indexes](decisions/statement-indexes.md)
 - [Volume markers](decisions/volume-markers.md)
 - [One verdict on a segment and its payment details](decisions/segment-verdicts.md)
+- [Segments share their syncs and round trips](decisions/segment-batches.md)
 - [Execution waits for a file](decisions/execution-waits-for-files.md)
 
 ## SDK and feeds

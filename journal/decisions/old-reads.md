@@ -162,3 +162,28 @@ None of these was built, so it is a known issue with an expected-failure test.
 | Limit the old pages per block | A bank can spread its reads over small blocks, which all fit into the window |
 | Limit the bank's operation rate while execution lags | It would also slow that bank's new transfers after any pause of a replica, and the report comes only after the slow blocks |
 | Weigh a bank's operations by their measured execution time, in the window and in the lanes | The likely fix. Leader and followers must agree on the lanes' weights, so it changes the protocol |
+
+## A limit from the measured time
+
+The lanes need no common weights if the limit precedes them. Every replica's execution measures its steps with old reads over periods of 250 ms, less 2 µs per operation.
+Once they take a quarter of a period, admission reads the heavy readers only so fast that they take half of execution's time. No rule or message changes.
+
+| Option | Verdict |
+|---|---|
+| Close the leader's window while its execution is late | The lanes bypass it, and after each stall the budget is full again: two stalls of 1.6 to 3.2 s per call. Not built |
+| Pause the bank for the time that it has used | Its backlog then arrives in one burst, with the same stalls. Not built |
+| Act only after two slow periods, which would ignore a paused process | The backlog of the second period is already 9 s. Instead a read counts with at most 32 times its price |
+| **Count each of the bank's operations at its measured cost** | Chosen. It also slows that bank's new transfers, which share its requests |
+
+The other bank's maximum latency in the simulator, rounded up to 0.1 s, from one seed:
+
+| Disk | Operation | Before | Now |
+|---|---|---|---|
+| 200 MB/s | Resends | Not run | 0.3 s |
+| 100 MB/s | Look-ups | Not run with 1,000 pages | 0.7 s |
+| 50 MB/s | Look-ups | 7.7 s | 1.7 s |
+| 50 MB/s | Resends | Not run | 1.8 s |
+| 25 MB/s | Look-ups | Not run | 4.4 s |
+
+What remains is the first period: the limit starts only when a slow block has ended, and what was ordered meanwhile must execute. That wait grows with the square of the disk's slowness, until the leader's window is full.
+So a bank that reads in bursts, more than 5 s apart, causes it each time.

@@ -26,7 +26,7 @@ mod repeats;
 mod reset;
 mod run;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub use budget::MAX_RECENT_BYTES;
 use heronfield_protocol::{
@@ -149,6 +149,8 @@ pub struct BlockOutput {
     pub id_import: Option<IdImport>,
     /// The banks that have exceeded their budget for look-ups. Copies of a request, which any replica can order, do not count.
     pub throttled_bank_ids: BTreeSet<BankId>,
+    /// The base price of the old pages that each bank has read, in microseconds. Copies do not count either.
+    pub old_read_prices_us: BTreeMap<BankId, u64>,
 }
 
 /// The state of execution.
@@ -271,9 +273,10 @@ impl Executor {
         let genesis_time =
             genesis_time::resolve_genesis_time(&mut recorder, &plan, genesis_time, &parameters)?;
         let throttled_bank_ids = std::mem::take(&mut plan.throttled_bank_ids);
+        let old_read_prices_us = std::mem::take(&mut plan.old_read_prices_us);
         run::run_requests(plan, &mut recorder, &cluster_id, genesis_time)?;
         queue::settle_queued_transfers(&mut recorder, context.rules.get_switches())?;
         expiry::expire_segments(&mut recorder, &parameters, context, expiry_start)?;
-        Ok(recorder.finish_block(throttled_bank_ids))
+        Ok(recorder.finish_block(throttled_bank_ids, old_read_prices_us))
     }
 }

@@ -19,7 +19,7 @@ use crate::credit::{
 };
 use crate::reply_backlog::ReplyBacklog;
 use crate::reply_queue::ReplyQueue;
-use crate::request_limiter::RequestLimiter;
+use crate::request_limiter::{OperationLimit, RequestLimiter};
 use crate::{AdmissionOutput, AdmissionStage, ConnectionTable, KeyDirectory, PauseSchedule};
 
 /// The most memory in requests that one stage may have queued for ordering.
@@ -259,18 +259,17 @@ impl<Id: Copy + Ord> BankStage<Id> {
         }
     }
 
-    /// Makes the operations of `bank_id` count toward its rate for a while, because its look-ups were throttled.
+    /// Makes the operations of `bank_id` count toward its rate for a while.
     pub fn limit_operation_rate(
         &mut self,
         connections: &mut impl ConnectionTable<Id = Id>,
         bank_id: BankId,
+        limit: OperationLimit,
     ) {
         for sender in self.senders.list_senders(bank_id) {
-            sender.update_limiter(
-                connections,
-                &mut self.pauses,
-                RequestLimiter::limit_operations,
-            );
+            sender.update_limiter(connections, &mut self.pauses, |limiter, now| {
+                limiter.limit_operations(limit, now)
+            });
         }
     }
 
@@ -551,7 +550,11 @@ mod tests {
             let (id, session) = (header.bank_id.0, build_session(header));
             stage.add_session(&mut connections, id, session, &KeyDirectory::default());
         }
-        stage.limit_operation_rate(&mut connections, BankId(2));
+        stage.limit_operation_rate(
+            &mut connections,
+            BankId(2),
+            OperationLimit::LookupsThrottled,
+        );
         for header in headers {
             let request = Request::build_signed(header, b"payload", cluster_id, &key).unwrap();
             let (id, sender) = (header.bank_id.0, build_session(header));

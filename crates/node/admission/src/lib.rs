@@ -27,6 +27,7 @@ use heronfield_transport::{ConnectionId, Connections};
 pub use input_interval::InputInterval;
 pub use key_directory::KeyDirectory;
 pub use pause_schedule::PauseSchedule;
+pub use request_limiter::OperationLimit;
 pub use send_limits::{
     ARCHIVE_CHUNK_SIZE, can_queue_peer_message, can_queue_transfer_message, get_limits,
     get_observer_limits,

@@ -2,6 +2,7 @@
 //!
 //! The SDK batches, so it stays far below the limit. Operations count only while the bank exceeds its budget for
 //! look-ups: that budget acts after ordering, so the look-ups that it throttles could otherwise saturate execution.
+//! They also count, at the cost that execution has measured, while the bank's old reads are slow.
 
 use std::time::{Duration, Instant};
 
@@ -21,6 +22,20 @@ const UNDEMANDED_BURST_DURATION: Duration = Duration::from_secs(1);
 /// The copies of the largest such request take 0.3 s of a link of 20 Mbit/s.
 const MAX_UNDEMANDED_REQUEST_BYTES: usize = 128 << 10;
 
+/// How long a measured cost applies. It outlasts the pause after one request.
+const MEASURED_COST_DURATION: Duration = Duration::from_secs(5);
+/// Bounds the pause that an outdated measurement can cause.
+const MAX_MEASURED_REQUEST_COST: Duration = Duration::from_secs(3);
+
+/// Why the operations of a bank count toward its rate.
+#[derive(Clone, Copy, Debug)]
+pub enum OperationLimit {
+    /// Execution has throttled its look-ups.
+    LookupsThrottled,
+    /// Its old reads are so slow that each of its operations must count as this long.
+    MeasuredCost(Duration),
+}
+
 /// A token bucket with a pause in place of a refusal.
 pub(crate) struct RequestLimiter {
     bucket: TokenBucket,
@@ -28,6 +43,8 @@ pub(crate) struct RequestLimiter {
     origin: Instant,
     operations_limited_until: Instant,
     undemanded_limited_until: Instant,
+    /// The last measured cost of an operation, and when it expires.
+    measured_cost: (Duration, Instant),
 }
 
 impl RequestLimiter {
@@ -38,6 +55,7 @@ impl RequestLimiter {
             origin: now,
             operations_limited_until: now,
             undemanded_limited_until: now,
+            measured_cost: (Duration::ZERO, now),
         }
     }
 
@@ -48,11 +66,19 @@ impl RequestLimiter {
 
     /// Charges the operations of a request, beyond what [`Self::record_request`] has charged.
     pub fn record_operations(&mut self, operation_count: u16, now: Instant) {
-        if now < self.operations_limited_until {
-            let cost =
-                (OPERATION_INTERVAL * operation_count.into()).saturating_sub(REQUEST_INTERVAL);
-            self.bucket
-                .charge_cost(cost, now.saturating_duration_since(self.origin));
+        let costs = [
+            (OPERATION_INTERVAL, self.operations_limited_until),
+            self.measured_cost,
+        ];
+        let costs = costs.into_iter().filter(|&(_, end)| now < end);
+        if let Some(operation_cost) = costs.map(|(cost, _)| cost).max() {
+            let cost = operation_cost
+                .saturating_mul(operation_count.into())
+                .min(MAX_MEASURED_REQUEST_COST);
+            self.bucket.charge_cost(
+                cost.saturating_sub(REQUEST_INTERVAL),
+                now.saturating_duration_since(self.origin),
+            );
         }
     }
 
@@ -82,9 +108,16 @@ impl RequestLimiter {
         is_admitted
     }
 
-    /// Makes operations count for [`OPERATION_LIMIT_DURATION`].
-    pub fn limit_operations(&mut self, now: Instant) {
-        self.operations_limited_until = now + OPERATION_LIMIT_DURATION;
+    /// Makes operations count for a while.
+    pub fn limit_operations(&mut self, limit: OperationLimit, now: Instant) {
+        match limit {
+            OperationLimit::LookupsThrottled => {
+                self.operations_limited_until = now + OPERATION_LIMIT_DURATION
+            }
+            OperationLimit::MeasuredCost(cost) => {
+                self.measured_cost = (cost, now + MEASURED_COST_DURATION)
+            }
+        }
     }
 
     /// Returns how long the bank's connections must not be read.
@@ -132,7 +165,7 @@ mod tests {
             limiter.get_required_pause(now)
         };
         assert_eq!(send_burst(&mut limiter, 0), None);
-        limiter.limit_operations(start);
+        limiter.limit_operations(OperationLimit::LookupsThrottled, start);
         assert_eq!(
             send_burst(&mut limiter, 500),
             Some(Duration::from_millis(100))

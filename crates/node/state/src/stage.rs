@@ -124,6 +124,8 @@ pub enum StateAction {
     BankKeys(Vec<BankKeys>),
     /// Tell admission that the bank has exceeded its budget for look-ups.
     LookupsThrottled(BankId),
+    /// Tell admission that the bank's old reads are slow: it must read at most one of its operations per this time.
+    OperationCost(BankId, Duration),
     /// Publish this in the replica's status. `None` withdraws it.
     Archive(Option<ArchiveStatus>),
     /// Publish this in the replica's status. `None` withdraws it.

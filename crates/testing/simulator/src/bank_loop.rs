@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use heronfield_admission::{
-    BankSession, BankStage, ConnectionTable, InputInterval, KeyDirectory, SharedCreditScheduler,
+    BankSession, BankStage, ConnectionTable, InputInterval, KeyDirectory, OperationLimit,
+    SharedCreditScheduler,
 };
 use heronfield_protocol::authenticator::SessionCredential;
 use heronfield_protocol::bank_message::AddressedMessage;
@@ -22,7 +23,7 @@ pub enum BankLoopInput {
     Send(AddressedMessage),
     Broadcast(BankMessage),
     CheckKeys(BankId),
-    LimitOperations(BankId),
+    LimitOperations(BankId, OperationLimit),
 }
 
 pub struct BankLoop {
@@ -96,8 +97,8 @@ impl BankLoop {
                         outputs.extend(self.send_message(connections, addressed));
                     }
                 }
-                BankLoopInput::LimitOperations(bank_id) => {
-                    self.stage.limit_operation_rate(connections, bank_id)
+                BankLoopInput::LimitOperations(bank_id, limit) => {
+                    self.stage.limit_operation_rate(connections, bank_id, limit)
                 }
                 BankLoopInput::CheckKeys(bank_id) => {
                     self.stage

@@ -4,7 +4,7 @@ use std::hash::Hash;
 use std::time::Duration;
 
 use heronfield_admission::{
-    Charge, ConnectionTable, can_queue_peer_message, can_queue_transfer_message,
+    Charge, ConnectionTable, OperationLimit, can_queue_peer_message, can_queue_transfer_message,
     get_bank_loop_index,
 };
 use heronfield_checker::ViolationKind;
@@ -201,7 +201,15 @@ impl Simulation {
             StateAction::Count(counter) => self.coverage.count_path(counter.get_name()),
             StateAction::BankKeys(updates) => self.update_bank_keys(machine, updates),
             StateAction::LookupsThrottled(bank_id) => {
-                self.queue_bank_input(machine, bank_id, BankLoopInput::LimitOperations(bank_id))
+                let input =
+                    BankLoopInput::LimitOperations(bank_id, OperationLimit::LookupsThrottled);
+                self.queue_bank_input(machine, bank_id, input)
+            }
+            StateAction::OperationCost(bank_id, cost) => {
+                self.coverage.count_path("old_reads_limited");
+                let input =
+                    BankLoopInput::LimitOperations(bank_id, OperationLimit::MeasuredCost(cost));
+                self.queue_bank_input(machine, bank_id, input)
             }
             // No simulated bank subscribes.
             StateAction::Publish(..) => {}

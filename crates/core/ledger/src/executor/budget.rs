@@ -121,7 +121,8 @@ pub(super) struct ReadBudgets {
     charges: BTreeMap<(u32, Bucket), Charge>,
     /// The debt of the shared budget before this block.
     shared_debt_us: u64,
-    shared_cost_us: u64,
+    /// The base price of the old pages that this block has read.
+    pub shared_cost_us: u64,
     /// By key and by whether they are copies: the request of each admitted operation.
     operator_operations: BTreeMap<(PublicKey, bool), Vec<DigestPrefix>>,
     /// The requests that this block records.

@@ -32,6 +32,7 @@ pub(super) struct BlockPlan<'a> {
     pub pending_import: Option<PendingImport>,
     pub budgets: ReadBudgets,
     pub throttled_bank_ids: BTreeSet<BankId>,
+    pub old_read_prices_us: BTreeMap<BankId, u64>,
 }
 
 impl<'a> BlockPlan<'a> {
@@ -68,6 +69,7 @@ impl<'a> BlockPlan<'a> {
             pending_import: PendingImport::find_import(executor, context, reader),
             budgets: ReadBudgets::new(executor.parameters, tables, context),
             throttled_bank_ids: BTreeSet::new(),
+            old_read_prices_us: BTreeMap::new(),
         };
         if reader.get_first_id_index().is_some() {
             add_expired_candidates(&mut plan.block, reader);
@@ -145,6 +147,7 @@ impl<'a> BlockPlan<'a> {
             let requester = self.budgets.start_request(summaries, &request.content);
             let mut debt = self.budgets.get_debt(tables, bank_index);
             let initial_debt_us = debt.total_us;
+            let initial_shared_cost_us = self.budgets.shared_cost_us;
             let Range { start, end } = request.operation_indexes;
             // Nothing is charged without a candidate, `may_cost_queries` or a query, which is alone in its request.
             if end - start > 1
@@ -274,6 +277,12 @@ impl<'a> BlockPlan<'a> {
                         debt = self.budgets.get_debt(tables, bank_index);
                     }
                 }
+            }
+            let price_us = self.budgets.shared_cost_us - initial_shared_cost_us;
+            if price_us > 0 && requester.is_original_of_bank() {
+                let bank_id = request.content.header.bank_id;
+                let total_us = self.old_read_prices_us.entry(bank_id).or_default();
+                *total_us = total_us.saturating_add(price_us);
             }
             if debt.total_us > initial_debt_us {
                 self.budgets

@@ -1,7 +1,7 @@
 //! Collects the output of a block. It is the single path from a decided event to the tables, the
 //! index and the record bytes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::ManuallyDrop;
 
 use heronfield_protocol::record::MAX_RECORD_BYTES;
@@ -335,7 +335,11 @@ impl<'a> Recorder<'a> {
         self.page_jobs.push(job);
     }
 
-    pub fn finish_block(self, throttled_bank_ids: BTreeSet<BankId>) -> BlockOutput {
+    pub fn finish_block(
+        self,
+        throttled_bank_ids: BTreeSet<BankId>,
+        old_read_prices_us: BTreeMap<BankId, u64>,
+    ) -> BlockOutput {
         BlockOutput {
             feed_block: self.feed_builder.finish_block(self.start, self.tables),
             first_record_index: self.records.first_record_index,
@@ -347,6 +351,7 @@ impl<'a> Recorder<'a> {
             replica_change: self.replica_change,
             id_import: self.id_import,
             throttled_bank_ids,
+            old_read_prices_us,
         }
     }
 }

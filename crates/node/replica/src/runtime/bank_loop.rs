@@ -5,7 +5,9 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use heronfield_admission::{AdmissionOutput, BankSession, BankStage, InputInterval};
+use heronfield_admission::{
+    AdmissionOutput, BankSession, BankStage, InputInterval, OperationLimit,
+};
 use heronfield_protocol::authenticator::{SessionCredential, SessionKey};
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::credit::Demand;
@@ -27,7 +29,7 @@ pub(super) enum BankCommand {
     /// Closes the bank's connections whose key is no longer in the directory.
     CheckKeys(BankId),
     /// See [`BankStage::limit_operation_rate`].
-    LimitOperations(BankId),
+    LimitOperations(BankId, OperationLimit),
 }
 
 pub(super) struct BankLoop {
@@ -116,8 +118,8 @@ impl Handler for BankLoop {
             BankCommand::Broadcast(message) => {
                 self.send_messages(connections, self.stage.address_all_sessions(&message))
             }
-            BankCommand::LimitOperations(bank_id) => {
-                self.stage.limit_operation_rate(connections, bank_id)
+            BankCommand::LimitOperations(bank_id, limit) => {
+                self.stage.limit_operation_rate(connections, bank_id, limit)
             }
             BankCommand::CheckKeys(bank_id) => {
                 let directory = self.router.bank_keys.read();

@@ -6,7 +6,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use crossbeam_channel::Sender;
-use heronfield_admission::{Charge, KeyDirectory, SharedCreditScheduler, get_bank_loop_index};
+use heronfield_admission::{
+    Charge, KeyDirectory, OperationLimit, SharedCreditScheduler, get_bank_loop_index,
+};
 use heronfield_consensus_stage::WalCommand;
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::{BankId, BankMessage, ClusterId, Now, PublicKey, ReplicaIndex};
@@ -121,9 +123,9 @@ impl Router {
         }
     }
 
-    pub fn limit_operation_rate(&self, bank_id: BankId) {
+    pub fn limit_operation_rate(&self, bank_id: BankId, limit: OperationLimit) {
         self.bank_loops[self.get_bank_loop_index(bank_id)]
-            .send_command(BankCommand::LimitOperations(bank_id));
+            .send_command(BankCommand::LimitOperations(bank_id, limit));
     }
 
     pub fn send_to_wal(&self, command: WalCommand) {

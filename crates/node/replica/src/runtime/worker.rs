@@ -5,6 +5,7 @@ use std::thread::JoinHandle;
 use std::time::Instant;
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
+use heronfield_admission::OperationLimit;
 use heronfield_consensus_stage::{WalCommand, WalStage};
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::encode_value;
@@ -198,7 +199,12 @@ fn perform_state_action(router: &Router, action: StateAction) {
             });
         }
         StateAction::BankKeys(updates) => router.update_bank_keys(updates),
-        StateAction::LookupsThrottled(bank_id) => router.limit_operation_rate(bank_id),
+        StateAction::LookupsThrottled(bank_id) => {
+            router.limit_operation_rate(bank_id, OperationLimit::LookupsThrottled)
+        }
+        StateAction::OperationCost(bank_id, cost) => {
+            router.limit_operation_rate(bank_id, OperationLimit::MeasuredCost(cost))
+        }
         StateAction::Archive(archive) => router.status.set_archive(archive),
         StateAction::Details(details) => router.status.set_details(details),
         StateAction::Count(counter) => router.metrics.count_state_event(counter),

@@ -2,6 +2,7 @@
 
 mod backlog;
 mod epochs;
+mod read_meter;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -12,6 +13,7 @@ use heronfield_pipeline::{CommittedBlock, StateCommand, StateEvent};
 use heronfield_protocol::{Digest, Height, IdImport, Now, Seal, StateSummary, Timestamp};
 
 use self::backlog::{BlockError, Wait};
+use self::read_meter::ReadMeter;
 use crate::block_reader::{BatchMap, BlockReader};
 use crate::context::ExecutionContext;
 use crate::expired_ids::ExpiredIds;
@@ -37,6 +39,7 @@ struct Execution {
     executor: Executor,
     recent_batches: BatchMap,
     prefetcher: Prefetcher,
+    read_meter: ReadMeter,
     expired_ids: ExpiredIds,
     height: Height,
     reported_height: Height,
@@ -102,6 +105,7 @@ impl ExecutionStage {
                 .with_genesis_time(self.context.opening.timestamp),
             recent_batches: BatchMap::default(),
             prefetcher: Prefetcher::default(),
+            read_meter: ReadMeter::default(),
             expired_ids: ExpiredIds::new(&self.context, &state.certified.summary),
             height: checkpoint.block.height,
             reported_height: checkpoint.block.height,
@@ -199,6 +203,7 @@ impl Execution {
         &mut self,
         context: &ExecutionContext,
         committed: &CommittedBlock,
+        now: Duration,
         actions: &mut Vec<StateAction>,
     ) -> Result<(), BlockError> {
         let block = &committed.block;
@@ -239,6 +244,12 @@ impl Execution {
         if committed.replier.is_some() {
             let bank_ids = output.throttled_bank_ids.into_iter();
             actions.extend(bank_ids.map(StateAction::LookupsThrottled));
+            let sizes = committed
+                .requests
+                .iter()
+                .map(|request| (request.get_header().bank_id, request.get_operation_count()));
+            self.read_meter
+                .record_block(&output.old_read_prices_us, sizes, now);
         }
         let records = Bytes::from(output.records.into_boxed_slice());
         if let Some(feed_block) = output.feed_block {
@@ -379,6 +390,9 @@ impl StateStage for ExecutionStage {
         now: Now,
         actions: &mut Vec<StateAction>,
     ) -> Result<(), StateError> {
+        if let Some(execution) = &mut self.loaded {
+            execution.read_meter.start_step(now.monotonic, actions);
+        }
         match input {
             StateInput::Command(StateCommand::Execute { generation, block }) => {
                 match get_current(&mut self.loaded, generation) {
@@ -418,7 +432,9 @@ impl StateStage for ExecutionStage {
     }
 
     fn get_deadline(&self) -> Option<Duration> {
-        Some(self.loaded.as_ref()?.wait.as_ref()?.retry_at)
+        let execution = self.loaded.as_ref()?;
+        let retry_at = execution.wait.as_ref().map(|wait| wait.retry_at);
+        execution.read_meter.get_deadline().or(retry_at)
     }
 }
 

@@ -187,7 +187,9 @@ impl Cluster {
             StateAction::BankKeys(banks) => assert!(banks.iter().any(|bank| bank.keys.len() == 1)),
             StateAction::Archive(status) => replica.archive = status,
             StateAction::Details(status) => replica.details = status,
-            StateAction::Publish(..) | StateAction::LookupsThrottled(_) => {}
+            StateAction::Publish(..)
+            | StateAction::LookupsThrottled(_)
+            | StateAction::OperationCost(..) => {}
             StateAction::Replies(_) if replica.may_diverge => {}
             StateAction::Replies(replies) => {
                 for addressed in replies {

@@ -7,6 +7,7 @@ mod dissemination;
 mod leader_monitor;
 mod open_bugs;
 mod reconnects;
+mod slow_reads;
 
 use std::time::Duration;
 

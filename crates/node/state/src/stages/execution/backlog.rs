@@ -76,7 +76,7 @@ impl ExecutionStage {
             let checkpoint_number = Some(execution.interval.number);
             let result = match wait.is_some() && execution.height == block.block.height {
                 true => Ok(()),
-                false => execution.execute_block(context, &block, actions),
+                false => execution.execute_block(context, &block, now, actions),
             };
             match result.and_then(|()| execution.finish_block(context, &block, actions)) {
                 Ok(()) => record_block(context, block, checkpoint_number),

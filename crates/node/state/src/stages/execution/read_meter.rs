@@ -1,0 +1,184 @@
+//! Measures how long execution takes for each bank's old reads, so that admission can limit a bank to what this
+//! replica's disk and cores deliver.
+//!
+//! The read budget charges an assumed price and refills with block time, and ordering's windows count bytes. So on a
+//! replica that is slower than that price, neither bounds the time that other banks wait behind those reads.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use heronfield_protocol::BankId;
+
+use crate::StateAction;
+
+/// The shortest time over which reads are measured.
+const PERIOD: Duration = Duration::from_millis(250);
+/// A bank is limited once reads take this fraction of a period.
+const MIN_SHARE_DIVISOR: u32 = 4;
+/// The limit leaves the reads this fraction of execution's time.
+const MAX_SHARE_DIVISOR: u32 = 2;
+/// How long admission applies a cost. Meanwhile every period with reads of that bank corrects it.
+const OPERATION_COST_LIFETIME: Duration = Duration::from_secs(5);
+/// The time of an operation that does not count as reading.
+const OPERATION_TIME: Duration = Duration::from_micros(2);
+/// Reads count with at most this multiple of their price, because a longer step may have been a pause of the process.
+const MAX_PRICE_FACTOR: u64 = 32;
+/// A bank that has caused a smaller fraction of the reads is not limited.
+const MIN_BANK_SHARE_DIVISOR: u64 = 16;
+
+/// See the module documentation.
+#[derive(Default)]
+pub(super) struct ReadMeter {
+    /// It begins with the first old read after the previous one.
+    period: Option<Period>,
+    /// When the step began that is being measured. The next step follows at once, and so measures it.
+    step_start: Option<Duration>,
+    /// When the last cost that limits each bank expires.
+    limited_until: BTreeMap<BankId, Duration>,
+}
+
+#[derive(Default)]
+struct Period {
+    start: Duration,
+    /// The time of the steps with old reads, and the number of their operations.
+    step_time: Duration,
+    step_operation_count: u32,
+    banks: BTreeMap<BankId, BankUsage>,
+}
+
+#[derive(Default)]
+struct BankUsage {
+    operation_count: u32,
+    price_us: u64,
+}
+
+impl ReadMeter {
+    /// Accounts for a block of the step that began at `now`: the price of each bank's old reads, and the bank and the
+    /// number of operations of each request.
+    pub fn record_block(
+        &mut self,
+        prices_us: &BTreeMap<BankId, u64>,
+        requests: impl Iterator<Item = (BankId, usize)>,
+        now: Duration,
+    ) {
+        if !prices_us.is_empty() {
+            self.step_start.get_or_insert(now);
+            self.period.get_or_insert_with(|| Period {
+                start: now,
+                ..Period::default()
+            });
+        }
+        let Some(period) = &mut self.period else {
+            return;
+        };
+        for (&bank_id, &price_us) in prices_us {
+            let usage = period.banks.entry(bank_id).or_default();
+            usage.price_us = usage.price_us.saturating_add(price_us);
+        }
+        for (bank_id, count) in requests {
+            if let Some(usage) = period.banks.get_mut(&bank_id) {
+                usage.operation_count += count as u32;
+            }
+            if self.step_start.is_some() {
+                period.step_operation_count += count as u32;
+            }
+        }
+    }
+
+    /// Returns when [`Self::start_step`] must be called.
+    pub fn get_deadline(&self) -> Option<Duration> {
+        Some(self.step_start? + Duration::from_nanos(1))
+    }
+
+    /// Ends the measurement of the previous step, and reports the costs of a period that is over.
+    pub fn start_step(&mut self, now: Duration, actions: &mut Vec<StateAction>) {
+        let Some(period) = &mut self.period else {
+            return;
+        };
+        if let Some(start) = self.step_start.take_if(|start| *start < now) {
+            period.step_time += now - start;
+        }
+        if let Some(period) = self.period.take_if(|period| period.start + PERIOD <= now) {
+            self.report_costs(period, now, actions);
+        }
+    }
+
+    fn report_costs(&mut self, period: Period, now: Duration, actions: &mut Vec<StateAction>) {
+        let prices_us = period.banks.values().map(|usage| usage.price_us);
+        let total_price_us = prices_us.clone().fold(0, u64::saturating_add);
+        let max_price_us = prices_us.max().expect("a period begins with a read");
+        let read_time = period
+            .step_time
+            .saturating_sub(OPERATION_TIME * period.step_operation_count)
+            .min(Duration::from_micros(
+                total_price_us.saturating_mul(MAX_PRICE_FACTOR),
+            ));
+        let is_slow = read_time > (now - period.start) / MIN_SHARE_DIVISOR;
+        self.limited_until.retain(|_, time| now < *time);
+        for (bank_id, usage) in period.banks {
+            if is_slow && usage.price_us >= total_price_us / MIN_BANK_SHARE_DIVISOR {
+                self.limited_until
+                    .insert(bank_id, now + OPERATION_COST_LIFETIME);
+            }
+            if self.limited_until.contains_key(&bank_id) {
+                // The heaviest reader answers for all of the time, so that several together get no more than one.
+                let bank_time = read_time.mul_f64(usage.price_us as f64 / max_price_us as f64);
+                let cost = bank_time * MAX_SHARE_DIVISOR / usage.operation_count.max(1);
+                actions.push(StateAction::OperationCost(bank_id, cost));
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MILLISECOND: Duration = Duration::from_millis(1);
+
+    /// Runs one step of `step_ms` from `start_ms`, in which each bank of `page_counts` looks up that many pages.
+    /// Returns the costs that are reported 250 ms after its start or at its end, in microseconds.
+    fn measure_step(
+        meter: &mut ReadMeter,
+        start_ms: u32,
+        step_ms: u32,
+        page_counts: &[(u32, usize)],
+    ) -> Vec<(u32, u128)> {
+        let requests = page_counts
+            .iter()
+            .map(|&(bank_id, count)| (BankId(bank_id), count));
+        let prices_us = requests
+            .clone()
+            .map(|(bank_id, count)| (bank_id, 25 * count as u64));
+        meter.record_block(&prices_us.collect(), requests, MILLISECOND * start_ms);
+        let mut actions = Vec::new();
+        for elapsed_ms in [step_ms, step_ms.max(250)] {
+            meter.start_step(MILLISECOND * (start_ms + elapsed_ms), &mut actions);
+        }
+        Vec::from_iter(actions.iter().map(|action| match action {
+            StateAction::OperationCost(bank_id, cost) => (bank_id.0, cost.as_micros()),
+            _ => unreachable!(),
+        }))
+    }
+
+    #[test]
+    fn limit_only_the_heavy_readers_of_a_slow_period_until_their_reads_are_fast() {
+        let meter = &mut ReadMeter::default();
+        assert_eq!(measure_step(meter, 0, 50, &[(1, 5000)]), []);
+        let page_counts = [(1, 1000), (2, 990), (3, 10)];
+        assert_eq!(
+            measure_step(meter, 1000, 504, &page_counts),
+            [(1, 1000), (2, 1000)]
+        );
+        assert_eq!(measure_step(meter, 2000, 12, &[(1, 1000)]), [(1, 20)]);
+        assert_eq!(measure_step(meter, 7000, 12, &[(1, 1000)]), []);
+    }
+
+    #[test]
+    fn attribute_no_pause_of_the_process_to_a_few_reads() {
+        assert_eq!(
+            measure_step(&mut ReadMeter::default(), 0, 5000, &[(1, 100)]),
+            []
+        );
+    }
+}

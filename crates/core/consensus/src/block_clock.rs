@@ -67,9 +67,9 @@ pub(crate) struct BlockClock {
     /// The highest filtered clock that all but f of the reporting replicas have reached. A replica without a report is
     /// among the faulty ones, so those include f+1 honest replicas, and every honest leader confirms the same step.
     quorum_filtered: RunningClock,
-    /// Committed block time, continued at three quarters of the monotonic rate. It bounds block time
+    /// Certified block time, continued at three quarters of the monotonic rate. It bounds block time
     /// that is ahead of the clocks, which therefore catch up under a faulty leader too. It stays within
-    /// [`MAX_CLOCK_SKEW`] of the committed time, so that no single block can expire holds early.
+    /// [`MAX_CLOCK_SKEW`] of the certified time, so that no single block can expire holds early.
     slew_limit: RunningClock,
 }
 
@@ -98,8 +98,9 @@ impl BlockClock {
         self.confirmed_filtered = previous.confirmed_filtered;
     }
 
-    /// Makes the filtered clock follow the wall clock, except across an unconfirmed step.
-    pub(crate) fn observe_clocks(&mut self, committed_timestamp: Timestamp, now: Now) {
+    /// Makes the filtered clock follow the wall clock, except across an unconfirmed step. `certified_timestamp` is that
+    /// of the last committed block, or of the certified one that has opened a starting view.
+    pub(crate) fn observe_clocks(&mut self, certified_timestamp: Timestamp, now: Now) {
         let wall = RunningClock::new(now.wall, now.monotonic);
         let (stepped_at, stepped) = self.step.unwrap_or((now.monotonic, wall));
         let stepped = wall.clamp(stepped.min(self.filtered), stepped.max(self.filtered));
@@ -113,7 +114,7 @@ impl BlockClock {
             };
         let [min_limit, max_limit] = [Duration::ZERO, MAX_CLOCK_SKEW].map(|margin| {
             RunningClock::new(
-                committed_timestamp.saturating_add(margin),
+                certified_timestamp.saturating_add(margin),
                 get_slewed_monotonic(now),
             )
         });
@@ -219,6 +220,17 @@ impl BlockClock {
         if !is_unchanged && !is_within_skew(block.calendar_time, nearest_time) {
             return Err(InvalidBlock::ClockSkew(block.calendar_time));
         }
+        Ok(self.has_reached_timestamp(block, parent, now))
+    }
+
+    /// Returns whether the block time of `block` is at most [`MAX_BLOCK_TIME_LEAD`] ahead of the clocks, or within
+    /// the slew limit.
+    pub(crate) fn has_reached_timestamp(
+        &self,
+        block: &Block,
+        parent: &BlockContext,
+        now: Now,
+    ) -> bool {
         let own_time = self.build_report(now).filtered;
         let max_timestamp = own_time
             .max(self.confirmed_filtered.read_time(now.monotonic))
@@ -226,7 +238,7 @@ impl BlockClock {
             .min(own_time.saturating_add(MAX_CLOCK_SKEW))
             .max(self.slew_limit.read_time(get_slewed_monotonic(now)))
             .max(get_min_timestamp(parent.timestamp));
-        Ok(block.timestamp <= max_timestamp)
+        block.timestamp <= max_timestamp
     }
 
     /// Checks that the block of a vote holds neither time far behind.

@@ -23,6 +23,7 @@ mod compat;
 mod config;
 mod dissemination;
 mod engine;
+mod fetch_quota;
 mod leader_monitor;
 mod log_entry;
 mod outbox;

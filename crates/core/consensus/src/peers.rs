@@ -6,6 +6,8 @@ use heronfield_protocol::peer_message::{ComplaintSeverity, Heartbeat};
 use heronfield_protocol::status::PeerStatus;
 use heronfield_protocol::{Committee, Height, ReplicaIndex, TokenBucket, View};
 
+use crate::fetch_quota::FetchQuota;
+
 /// A peer that sends nothing for this long is treated as down.
 pub(crate) const SILENCE_TIMEOUT: Duration = Duration::from_millis(600);
 /// A voter must send a message within this time plus one vote delay: over two heartbeat intervals.
@@ -58,6 +60,7 @@ pub(crate) struct Peer {
     banned_until: Duration,
     avoided_until: Duration,
     serving_budget: TokenBucket,
+    pub(crate) fetch_quota: FetchQuota,
 }
 
 impl Peer {
@@ -73,6 +76,7 @@ impl Peer {
             banned_until: Duration::ZERO,
             avoided_until: Duration::ZERO,
             serving_budget: TokenBucket::new(SERVING_BURST),
+            fetch_quota: FetchQuota::default(),
         }
     }
 

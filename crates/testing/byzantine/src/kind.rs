@@ -113,12 +113,19 @@ pub enum ByzantineBehavior {
     /// As leader, sends each of f+1 followers its own chain of large blocks, and then only heartbeats.
     #[value(skip)]
     PrivateChains,
+    /// As leader, stops proposing, and reports fast votes for blocks that are dated up to 4 s ahead. A schedule
+    /// can name it, but no seed draws it.
+    #[value(skip)]
+    FutureReports,
 }
 
 impl std::str::FromStr for ByzantineBehavior {
     type Err = String;
 
     fn from_str(name: &str) -> Result<Self, String> {
+        if name == "future_reports" {
+            return Ok(Self::FutureReports);
+        }
         ValueEnum::from_str(name, true).map_err(|_| {
             let values = Self::value_variants().iter();
             let values = values.filter_map(Self::to_possible_value);

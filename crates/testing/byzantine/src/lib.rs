@@ -9,6 +9,7 @@ mod deferred_suspect;
 mod filler;
 mod flood;
 mod forks;
+mod future_reports;
 mod history;
 mod kind;
 mod lane_bursts;
@@ -36,6 +37,7 @@ use self::ancestors::FutureAncestors;
 use self::deferred_suspect::DeferredSuspect;
 use self::filler::RelayedRequests;
 use self::forks::{ForkKind, Forks};
+use self::future_reports::FutureReports;
 use self::history::RecentItems;
 pub use self::kind::ByzantineBehavior;
 use self::lane_bursts::LaneBursts;
@@ -119,6 +121,7 @@ pub struct ByzantineReplica {
     forks: Forks,
     vote_eviction: VoteEviction,
     future_ancestors: FutureAncestors,
+    future_reports: FutureReports,
     lane_bursts: LaneBursts,
     private_chains: PrivateChains,
     deferred_suspect: DeferredSuspect,
@@ -151,6 +154,7 @@ impl ByzantineReplica {
             forks: Forks::default(),
             vote_eviction: VoteEviction::new(committee.get_replica_count()),
             future_ancestors: FutureAncestors::default(),
+            future_reports: FutureReports::default(),
             lane_bursts: LaneBursts::default(),
             private_chains: PrivateChains::default(),
             deferred_suspect: DeferredSuspect::default(),
@@ -247,6 +251,9 @@ impl ByzantineReplica {
                 PeerMessage::GetReportedBlock(_),
             ) => {
                 return None;
+            }
+            (ByzantineBehavior::FutureReports, PeerMessage::GetReportedBlock(digest)) => {
+                self.future_reports.record_fetch(sender, *digest)
             }
             (ByzantineBehavior::SelectReports, PeerMessage::Report(report)) => {
                 self.report_selection.record_report(sender, report)
@@ -385,6 +392,10 @@ impl ByzantineReplica {
             }
             (ByzantineBehavior::ReportUnservedBlocks, PeerMessage::Report(report)) => {
                 vec![self.signer.overstate_report(report)]
+            }
+            (ByzantineBehavior::FutureReports, message) => {
+                self.future_reports
+                    .rewrite_message(receiver, message, &self.signer)
             }
             (ByzantineBehavior::ForkReports, message) => {
                 vec![self.fork_certified_chain(receiver, message)]

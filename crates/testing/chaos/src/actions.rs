@@ -282,7 +282,8 @@ fn is_signed_behavior(behavior: ByzantineBehavior) -> bool {
     match behavior {
         PrivateChains | Equivocate | AlternateChains | WrongCheckpoint | Flood | RevertChain
         | InvalidProposal | EvictCommitVotes | AccuseLeader | ProvokeSuspects
-        | UnderstateReports | ForkReports | ReportUnservedBlocks | SelectReports => true,
+        | UnderstateReports | ForkReports | FutureReports | ReportUnservedBlocks
+        | SelectReports => true,
         WrongReply
         | BadState
         | Censor

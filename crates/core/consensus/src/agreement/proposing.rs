@@ -10,7 +10,10 @@ use super::voting::Acceptance;
 use super::{Agreement, Context};
 use crate::block_store::{ChainPosition, get_key, get_parent_key};
 use crate::validation::InvalidBlock;
-use crate::{FullBlock, Participation};
+use crate::{FullBlock, MAX_CLOCK_SKEW, Participation};
+
+/// A leader whose window is full adds an empty block this often, so that its view outlasts an outage.
+const REFRESH_INTERVAL: Duration = MAX_CLOCK_SKEW.checked_div(2).unwrap();
 
 /// The position at which the leader may propose its next block.
 #[derive(Clone, Copy, Debug)]
@@ -40,17 +43,30 @@ impl Agreement {
         };
         let tip = context.store.get_tip_position();
         let run_ahead = self.compute_run_ahead(&parent, context);
-        let is_within_window = parent.block.height.count_since(tip.block.height)
-            < self.config.window_block_count
-            && run_ahead < self.get_idle_run_ahead_limit();
+        let is_within_windows = |window_count: u64| {
+            parent.block.height.count_since(tip.block.height)
+                < window_count * self.config.window_block_count
+                && run_ahead < self.get_idle_run_ahead_limit()
+        };
+        let is_within_window = is_within_windows(1);
+        // Followers vote for stale proposals only as ancestors of a fresh one, and accept two windows.
+        let needs_fresh_block = || {
+            let calendar_time = context
+                .clock
+                .choose_calendar_time(&parent.context, context.now);
+            calendar_time.duration_since(parent.context.calendar_time) >= REFRESH_INTERVAL
+                && is_within_windows(2)
+        };
         let uncommitted_bytes = parent.offset.saturating_sub(tip.offset) as usize;
         let has_wal_space = run_ahead < self.config.run_ahead_bytes
             && uncommitted_bytes <= self.config.max_uncommitted_bytes;
         // Without a first block, a window of uncommitted blocks from the previous view would never commit.
-        (is_within_window || last_proposal.is_none()).then_some(ProposalSlot {
-            parent,
-            can_hold_requests: is_within_window && has_wal_space,
-        })
+        (is_within_window || last_proposal.is_none() || needs_fresh_block()).then_some(
+            ProposalSlot {
+                parent,
+                can_hold_requests: is_within_window && has_wal_space,
+            },
+        )
     }
 
     /// Builds the block of `requests` at `slot`, `elapsed` after the previous proposal, and records
@@ -99,7 +115,7 @@ impl Agreement {
             .mark_accepted(&key, slot.parent.offset, context.wal_queue);
     }
 
-    /// Checks this leader's uncertified proposals as a follower would now. After a clock step or a long outage they
+    /// Checks this leader's uncertified proposals as a follower would now. After a clock step or an outage of minutes they
     /// can get no votes, and it cannot withdraw them. Faulty followers could make the timeout for that 5 s long.
     pub(super) fn check_own_proposals(&self, context: &Context<'_>) -> Result<(), InvalidBlock> {
         let (store, clock) = (&*context.store, context.clock);
@@ -131,7 +147,7 @@ impl Agreement {
                 tracing::warn!(%view, %error, "the previous leader has reported an invalid block");
                 (
                     self.view.start,
-                    self.view.start_builder.is_previous_leader_faulty,
+                    self.view.start_builder.excludes_previous_leader,
                 ) = (None, true);
                 return None;
             }

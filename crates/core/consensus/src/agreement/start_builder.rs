@@ -26,7 +26,8 @@ pub(crate) struct StartBuilder {
     /// The verified reports, and the highest certificate that came with them.
     pub(crate) reports: BTreeMap<ReplicaIndex, ChainReport>,
     pub(crate) high_certificate: Option<Verified<Certificate<Prepare>>>,
-    pub(crate) is_previous_leader_faulty: bool,
+    /// Whether a block that only the previous leader's report keeps is invalid, or has not been accepted yet.
+    pub(crate) excludes_previous_leader: bool,
 }
 
 impl StartBuilder {
@@ -78,7 +79,7 @@ impl StartBuilder {
             reports.retain(|report| !oversized.contains(&report.report.signer));
         }
         let previous_leader = committee.get_leader(highest.view);
-        if reports.len() > quorum_size || self.is_previous_leader_faulty {
+        if reports.len() > quorum_size || self.excludes_previous_leader {
             reports.retain(|report| report.report.signer != previous_leader);
             reports.truncate(quorum_size);
         }
@@ -118,7 +119,7 @@ impl StartBuilder {
             verify_until_invalid(&full.requests, committee.get_cluster_id()).len()
                 < full.requests.len()
         }) {
-            self.is_previous_leader_faulty = true;
+            self.excludes_previous_leader = true;
             return Err(missing);
         }
         for full in kept

@@ -3,7 +3,7 @@
 use heronfield_protocol::block::MAX_BLOCK_BYTES;
 use heronfield_protocol::view_start::{ReportMessage, StartBlocks, ViewStart};
 use heronfield_protocol::{
-    Block, BlockRef, PeerMessage, ReplicaIndex, Request, TimeoutCertificate,
+    Block, BlockRef, PeerMessage, ReplicaIndex, Request, TimeoutCertificate, Timestamp,
 };
 use heronfield_safety::Verified;
 
@@ -24,12 +24,18 @@ impl Agreement {
 
     /// Builds the start of a view that this replica leads, or requests the reported blocks that it lacks.
     /// If `has_honest_view_failed`, no report is left out for its size.
+    ///
+    /// An unattested block may have to wait for the clocks. Until the first proposal, a start without the previous
+    /// leader's report therefore replaces one with such a block. All of its blocks are attested.
     pub(crate) fn build_view_start(
         &mut self,
         has_honest_view_failed: bool,
         context: &mut Context<'_>,
     ) {
-        if self.view.start.is_some() || !self.signer.can_propose() {
+        let is_provisional = self.view.start.as_ref().is_some_and(|(_, blocks)| {
+            blocks.parent != blocks.attested && self.get_last_vote_in_view().is_none()
+        });
+        if self.view.start.is_some() && !is_provisional || !self.signer.can_propose() {
             return;
         }
         let (view, tip_height) = (self.get_view(), context.store.get_tip().height);
@@ -44,6 +50,7 @@ impl Agreement {
             false => self.count_spare_reports(context),
         };
         let (builder, fetched) = (&mut self.view.start_builder, &mut self.reported_blocks);
+        builder.excludes_previous_leader |= is_provisional;
         match builder.build_start(
             view,
             &self.epoch.committee,
@@ -81,6 +88,16 @@ impl Agreement {
     /// Returns the block of the high certificate that has opened a starting view.
     pub(crate) fn get_opening_block(&self, store: &BlockStore) -> Option<BlockRef> {
         Some(self.get_starting_proof(store)?.high_certificate.statement.0)
+    }
+
+    /// Returns the block time of the tip, or that of [`Self::get_opening_block`] if it is later.
+    pub(crate) fn get_certified_timestamp(&self, store: &BlockStore) -> Timestamp {
+        let tip_timestamp = store.get_tail().get_tip_timestamp();
+        self.get_opening_block(store)
+            .and_then(|block| store.get_node(&get_key(&block)))
+            .map_or(tip_timestamp, |node| {
+                node.block.timestamp.max(tip_timestamp)
+            })
     }
 
     pub(crate) fn get_start_holders(&self, store: &BlockStore) -> StartHolders {
@@ -121,7 +138,7 @@ impl Agreement {
                 return;
             };
             self.view.start_builder.high_certificate = Some(certificate);
-            self.view.start_builder.is_previous_leader_faulty = false;
+            self.view.start_builder.excludes_previous_leader = false;
         }
         self.reported_blocks.retain_reported(&message.chain_report);
         self.view

@@ -315,6 +315,13 @@ impl Agreement {
             if !has_steady_times(&full.block, &parent.context) {
                 return Err(InvalidBlock::ClockSkew(full.block.timestamp));
             }
+            // All its supporters may be faulty. Steady times limit the wait, even after a backward clock step.
+            if !context
+                .clock
+                .has_reached_timestamp(&full.block, &parent.context, context.now)
+            {
+                return Ok(None);
+            }
         } else if !is_certified {
             let is_logged = context
                 .store

@@ -87,6 +87,8 @@ pub(crate) struct BlockStore {
     tail: CommittedTail,
     /// The highest block that a certificate proves committed. It is never below the tip.
     commit_target: BlockRef,
+    /// The memory of all blocks that were ever restored, accepted or committed.
+    total_bytes: u64,
 }
 
 impl BlockStore {
@@ -97,6 +99,7 @@ impl BlockStore {
             tree: BlockTree::new(start_block.height),
             tail: CommittedTail::for_epoch(epoch),
             commit_target: start_block,
+            total_bytes: 0,
         }
     }
 
@@ -107,6 +110,10 @@ impl BlockStore {
         mut blocks: HashMap<Digest, FullBlock>,
         stable: Option<Checkpoint>,
     ) {
+        self.total_bytes += blocks
+            .values()
+            .map(FullBlock::get_memory_bytes)
+            .sum::<usize>() as u64;
         let last = stable.and_then(|stable| blocks.remove(&stable.block.digest));
         let chain = std::iter::successors(last, |child| blocks.remove(&child.block.parent_digest));
         for full in Vec::from_iter(chain).into_iter().rev() {
@@ -115,6 +122,10 @@ impl BlockStore {
         for full in blocks.into_values() {
             self.tree.insert_full_block(full, true);
         }
+    }
+
+    pub(crate) fn get_total_bytes(&self) -> u64 {
+        self.total_bytes
     }
 
     pub(crate) fn get_tree(&self) -> &BlockTree {
@@ -169,6 +180,9 @@ impl BlockStore {
 
     /// Moves the tip to its committed child `full`.
     pub(crate) fn commit_block(&mut self, full: FullBlock, is_logged: bool) {
+        if !is_logged {
+            self.total_bytes += full.get_memory_bytes() as u64;
+        }
         self.tree.raise_floor(full.block.height);
         self.tail.push_block(full, is_logged);
     }
@@ -242,6 +256,7 @@ impl BlockStore {
         };
         node.accepted_offset = Some(parent_offset + full.get_memory_bytes() as u64);
         if !std::mem::replace(&mut node.is_logged, true) {
+            self.total_bytes += full.get_memory_bytes() as u64;
             wal_queue.push_block(full);
         }
     }

@@ -9,6 +9,20 @@ use crate::block_store::count_header_bytes;
 /// A response stops growing at this size.
 pub(super) const MAX_HEADER_RESPONSE_BYTES: usize = 1 << 20;
 
+fn can_serve_fetch(peer: ReplicaIndex, context: &mut Context<'_>) -> bool {
+    let (peer, now) = (&mut context.peers[peer], context.now.monotonic);
+    peer.can_be_served(now)
+        && peer
+            .fetch_quota
+            .has_capacity(context.store.get_total_bytes(), now)
+}
+
+fn charge_fetch(peer: ReplicaIndex, byte_count: usize, context: &mut Context<'_>) {
+    let peer = &mut context.peers[peer];
+    peer.charge_served_bytes(byte_count, context.now.monotonic);
+    peer.fetch_quota.charge_bytes(byte_count);
+}
+
 /// Sends `peer` the header with `digest` and its ancestors down to `min_height`.
 pub(crate) fn serve_blocks(
     peer: ReplicaIndex,
@@ -16,7 +30,7 @@ pub(crate) fn serve_blocks(
     min_height: Height,
     context: &mut Context<'_>,
 ) {
-    if !context.peers[peer].can_be_served(context.now.monotonic) {
+    if !can_serve_fetch(peer, context) {
         return;
     }
     let mut blocks = Vec::new();
@@ -32,7 +46,7 @@ pub(crate) fn serve_blocks(
         next_digest = block.parent_digest;
         blocks.push(block.clone());
     }
-    context.peers[peer].charge_served_bytes(byte_count, context.now.monotonic);
+    charge_fetch(peer, byte_count, context);
     context
         .outbox
         .send_message(peer, PeerMessage::Blocks { digest, blocks });
@@ -45,7 +59,7 @@ pub(crate) fn serve_bodies(
     indexes: &[u16],
     context: &mut Context<'_>,
 ) -> bool {
-    if !context.peers[peer].can_be_served(context.now.monotonic) {
+    if !can_serve_fetch(peer, context) {
         return false;
     }
     let committed = context.store.get_tail().find_block(&block_digest);
@@ -67,7 +81,7 @@ pub(crate) fn serve_bodies(
         })
         .cloned()
         .collect();
-    context.peers[peer].charge_served_bytes(byte_count + indexes.len(), context.now.monotonic);
+    charge_fetch(peer, byte_count + indexes.len(), context);
     let response = PeerMessage::Bodies {
         block_digest,
         requests,
@@ -78,21 +92,18 @@ pub(crate) fn serve_bodies(
 
 /// Sends a new leader the complete block with `digest`.
 pub(crate) fn serve_reported_block(peer: ReplicaIndex, digest: Digest, context: &mut Context<'_>) {
+    if !can_serve_fetch(peer, context) {
+        return;
+    }
+    let store = &*context.store;
     let pending = || {
-        context
-            .store
-            .get_node(&context.store.get_tree().find_key(digest)?)?
+        store
+            .get_node(&store.get_tree().find_key(digest)?)?
             .get_full_block()
     };
-    if context.peers[peer].can_be_served(context.now.monotonic)
-        && let Some(full) = context
-            .store
-            .get_tail()
-            .find_block(&digest)
-            .or_else(pending)
-    {
-        context.peers[peer].charge_served_bytes(full.get_memory_bytes(), context.now.monotonic);
+    if let Some(full) = store.get_tail().find_block(&digest).or_else(pending) {
         let (block, requests) = (full.block.clone(), full.requests.to_vec());
+        charge_fetch(peer, full.get_memory_bytes(), context);
         context
             .outbox
             .send_message(peer, PeerMessage::ReportedBlock { block, requests });

@@ -17,7 +17,7 @@ impl Consensus {
     /// Does everything that the inputs so far and the time allow.
     pub fn advance_protocol(&mut self, now: Now) {
         self.clock
-            .observe_clocks(self.store.get_tail().get_tip_timestamp(), now);
+            .observe_clocks(self.agreement.get_certified_timestamp(&self.store), now);
         self.monitor.advance_clock(now.monotonic);
         self.call_agreement(now, Agreement::certify_commits);
         self.commit_decided_blocks(now);
@@ -55,6 +55,8 @@ impl Consensus {
     fn commit_decided_blocks(&mut self, now: Now) {
         while let Some(full) = self.call_block_sync(now, BlockSync::commit_next_block) {
             self.dissemination.handle_commit(&full);
+            self.monitor
+                .record_committed_bytes(full.count_request_bytes());
             self.committed_operation_count += full.count_operations() as u64;
         }
         if let Some(stable) = self.agreement.get_stable_checkpoint()

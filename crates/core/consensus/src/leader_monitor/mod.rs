@@ -1,10 +1,11 @@
 //! Decides when a follower complains about its leader.
 //!
 //! The leader owes its followers a certificate every so often, and one for each request that they have
-//! announced. Flow control bounds that work at any load, so one timeout covers it. The monitor's clock runs only
-//! while this replica runs and hears from a quorum, because no leader could do better otherwise.
+//! announced. Flow control bounds that work at any load, so one timeout covers it. All complaints use one
+//! clock, which stops while no leader could do better. See [`clock`].
 
 mod back_off;
+mod clock;
 mod complaint;
 mod observation;
 mod slowness;
@@ -15,11 +16,12 @@ use std::time::Duration;
 use heronfield_protocol::{Committee, Height, ReplicaIndex};
 
 use self::back_off::BackOff;
+use self::clock::MonitorClock;
 use self::complaint::{Complaint, ComplaintKind};
 pub(crate) use self::observation::LocalSample;
 use self::observation::Observation;
 use self::slowness::SlownessDetector;
-use crate::config::{TICK_INTERVAL, TIMEOUT_MARGIN};
+use crate::config::TIMEOUT_MARGIN;
 use crate::peers::Peers;
 use crate::view_change_budget::ViewChangeBudget;
 
@@ -66,13 +68,8 @@ pub(crate) struct LeaderMonitor {
     complaint: Option<Complaint>,
     /// Limits how often faulty peers can move the leadership by making it look slow.
     slowness_budget: ViewChangeBudget,
-    /// The monitor's clock, and the monotonic time of that reading.
-    time: Duration,
-    monotonic: Duration,
-    has_quorum: bool,
+    clock: MonitorClock,
     observed_at: Duration,
-    /// When the clock last stood still.
-    interrupted_at: Duration,
     certified_height: Height,
     timers: ViewTimers,
     back_off: BackOff,
@@ -83,51 +80,43 @@ impl LeaderMonitor {
     pub(crate) fn new(committee: Committee, window_block_count: u64) -> Self {
         Self {
             back_off: BackOff::new(committee.get_fault_limit()),
+            slowness: SlownessDetector::new(committee.get_fault_limit()),
             committee,
             window_block_count,
             complaint: None,
             slowness_budget: ViewChangeBudget::default(),
-            time: Duration::ZERO,
-            monotonic: Duration::ZERO,
-            has_quorum: false,
+            clock: MonitorClock::default(),
             observed_at: Duration::ZERO,
-            interrupted_at: Duration::ZERO,
             certified_height: Height::default(),
             timers: ViewTimers::default(),
-            slowness: SlownessDetector::default(),
         }
     }
 
     pub(crate) fn advance_clock(&mut self, monotonic: Duration) {
-        let elapsed = monotonic - std::mem::replace(&mut self.monotonic, monotonic);
-        let running_time = elapsed.min(4 * TICK_INTERVAL) * u32::from(self.has_quorum);
-        self.time += running_time;
-        if running_time < elapsed {
-            self.interrupted_at = self.time;
-        }
+        self.clock.advance_to(monotonic);
     }
 
     pub(crate) fn get_time(&self) -> Duration {
-        self.time
-    }
-
-    /// Returns whether the connections have had time to recover from an interruption. Until then, the
-    /// leader's may only be the last to open.
-    fn have_connections_recovered(&self) -> bool {
-        self.time >= self.interrupted_at + 2 * TIMEOUT_MARGIN
+        self.clock.get_time()
     }
 
     /// Records the `height` of the highest prepare certificate of the view.
     pub(crate) fn record_certificate(&mut self, height: Height) {
         if height > self.certified_height {
-            (self.certified_height, self.timers.certified_at) = (height, self.time);
+            (self.certified_height, self.timers.certified_at) = (height, self.get_time());
         }
     }
 
     /// Records that a block of the view has committed.
     pub(crate) fn record_commit(&mut self) {
-        (self.timers.certified_at, self.timers.committed_at) = (self.time, self.time);
-        self.back_off.record_commit(self.time);
+        let time = self.get_time();
+        (self.timers.certified_at, self.timers.committed_at) = (time, time);
+        self.back_off.record_commit(time);
+    }
+
+    /// Records the size of the requests in a committed block.
+    pub(crate) fn record_committed_bytes(&mut self, byte_count: usize) {
+        self.slowness.record_committed_bytes(byte_count);
     }
 
     /// See [`BackOff::has_honest_view_failed`].
@@ -144,8 +133,8 @@ impl LeaderMonitor {
     ) {
         self.charge_slowness_budget(peers, now);
         (self.complaint, self.certified_height) = (None, Height::default());
-        self.timers = ViewTimers::start_at(self.time);
-        self.back_off.enter_view(has_failed, self.time);
+        self.timers = ViewTimers::start_at(self.get_time());
+        self.back_off.enter_view(has_failed, self.get_time());
         self.slowness.enter_view(leader);
     }
 
@@ -163,12 +152,13 @@ impl LeaderMonitor {
 
     /// Updates the detectors for the time since the previous observation. Returns the most severe complaint.
     fn record_observation(&mut self, observation: &Observation) -> Option<Complaint> {
-        let elapsed = self.time - std::mem::replace(&mut self.observed_at, self.time);
-        self.has_quorum = observation.has_quorum;
-        let (wait, kind) = self.timers.measure_wait(observation, self.time);
+        let time = self.get_time();
+        let elapsed = time - std::mem::replace(&mut self.observed_at, time);
+        self.clock.record_observation(observation);
+        let (wait, kind) = self.timers.measure_wait(observation, time);
         let plain_timeout = self.compute_timeout(observation);
         if wait >= plain_timeout || observation.silent_time >= observation.silence_timeout {
-            self.back_off.record_excess(self.time);
+            self.back_off.record_excess(time);
         }
         for &voter in &observation.voters {
             self.back_off.record_voter(voter);
@@ -193,7 +183,7 @@ impl LeaderMonitor {
                 observation.silent_time,
                 observation.silence_timeout + extension,
             )
-            .filter(|_| self.have_connections_recovered());
+            .filter(|_| self.clock.have_connections_recovered());
         let slowness = self.slowness.record_observation(observation, elapsed);
         overdue.or(invalid_message).or(silence).or(slowness)
     }
@@ -219,6 +209,7 @@ mod tests {
             monitor.advance_clock(Duration::from_millis(time_ms));
             let observation = Observation {
                 has_quorum: true,
+                is_leader_voting: true,
                 round_trip: Duration::from_millis(20),
                 silence_timeout: Duration::from_secs(1),
                 due_since: run_step(&mut monitor, time_ms).map(Duration::from_millis),

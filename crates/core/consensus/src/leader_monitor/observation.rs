@@ -34,7 +34,9 @@ pub(super) struct Observation {
     pub(super) is_leader_distant: bool,
     /// Whether 2f peers are ready and not silent.
     pub(super) has_quorum: bool,
-    /// Those peers.
+    /// Whether this replica leads, or the leader is ready and not silent.
+    pub(super) is_leader_voting: bool,
+    /// The peers that are ready and not silent.
     pub(super) voters: Vec<ReplicaIndex>,
     /// See [`Peers::find_needed_delays`].
     pub(super) round_trip: Duration,
@@ -89,6 +91,7 @@ impl Observation {
                 mean.min(leader.get_last_round_trip()) > 2 * reference + SLOW_MARGIN
             }),
             has_quorum: committee.is_quorum(1 + voters.len()),
+            is_leader_voting: role.is_leader() || voters.contains(&role.leader),
             voters,
             round_trip,
             sync_time,

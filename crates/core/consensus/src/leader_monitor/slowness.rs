@@ -14,6 +14,40 @@ use super::observation::Observation;
 /// A replica is slow once its time as slow exceeds half of its time as fast by this much.
 const SLOW_DURATION: Duration = Duration::from_millis(700);
 
+/// For how long a slow leader's successors must be fast, to show that it was the cause and not the load.
+const EVALUATION_PERIOD: Duration = SLOW_DURATION.saturating_mul(4);
+/// The period passes this many times more slowly under a slow successor, which so stays for a minute at most.
+const SLOW_EVALUATION_DIVISOR: u32 = 20;
+/// The variation of a low steady load, in bytes per second.
+const LOAD_MARGIN: f64 = 65_536.0;
+
+/// The committed bytes per second.
+#[derive(Debug, Default)]
+struct Load {
+    /// Committed since the last update.
+    byte_count: usize,
+    current: f64,
+    /// What leaders have carried while they were fast, outside an evaluation period.
+    steady: f64,
+}
+
+impl Load {
+    fn update_rates(&mut self, is_steady: bool, elapsed: Duration) {
+        let byte_count = std::mem::take(&mut self.byte_count) as f64;
+        let smooth_rate = |rate: f64, period: Duration| {
+            (rate * period.as_secs_f64() + byte_count) / (period + elapsed).as_secs_f64()
+        };
+        self.current = smooth_rate(self.current, SLOW_DURATION);
+        if is_steady {
+            self.steady = smooth_rate(self.steady, EVALUATION_PERIOD);
+        }
+    }
+
+    fn has_risen(&self) -> bool {
+        self.current > 1.5 * self.steady + LOAD_MARGIN
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 struct SlowTimer {
     /// At most [`SLOW_DURATION`].
@@ -39,15 +73,37 @@ pub(super) struct SlownessDetector {
     leader_timer: SlowTimer,
     follower_timers: HashMap<ReplicaIndex, SlowTimer>,
     was_slow_as_follower: bool,
-    /// For how long a slow leader's successors must still be fast, to show that it was the cause. Under overload,
-    /// leading itself makes a replica slow.
+    /// The rest of the [`EVALUATION_PERIOD`]. Under overload, leading itself makes a replica slow.
     evaluation_period: Duration,
+    /// The slow leaders since one has been fast after that period.
+    slow_leader_count: usize,
+    fault_limit: usize,
+    load: Load,
 }
 
 impl SlownessDetector {
+    pub(super) fn new(fault_limit: usize) -> Self {
+        Self {
+            fault_limit,
+            ..Self::default()
+        }
+    }
+
+    pub(super) fn record_committed_bytes(&mut self, byte_count: usize) {
+        self.load.byte_count += byte_count;
+    }
+
+    /// Returns whether overload can explain the slow leaders: the load has risen, or they are too many to be faulty.
+    /// It never excuses the first, so padding the load keeps no leader that replaced a fast one.
+    fn may_be_overloaded(&self) -> bool {
+        !self.evaluation_period.is_zero()
+            && (self.load.has_risen() || self.slow_leader_count > self.fault_limit)
+    }
+
     pub(super) fn enter_view(&mut self, leader: ReplicaIndex) {
         if std::mem::take(&mut self.leader_timer).time >= SLOW_DURATION / 2 {
-            self.evaluation_period = 4 * SLOW_DURATION;
+            self.evaluation_period = EVALUATION_PERIOD;
+            self.slow_leader_count += 1;
         }
         let timer = self.follower_timers.remove(&leader).unwrap_or_default();
         self.was_slow_as_follower = timer.time >= SLOW_DURATION / 2;
@@ -65,10 +121,13 @@ impl SlownessDetector {
         }
         self.leader_timer
             .record_sample(observation.is_leader_slow, elapsed);
-        if self.leader_timer.time < SLOW_DURATION / 4 {
-            self.evaluation_period = self.evaluation_period.saturating_sub(elapsed);
-        }
-        let could_another_be_faster = self.was_slow_as_follower || self.evaluation_period.is_zero();
+        let is_fast = self.leader_timer.time < SLOW_DURATION / 4;
+        let divisor = if is_fast { 1 } else { SLOW_EVALUATION_DIVISOR };
+        self.evaluation_period = self.evaluation_period.saturating_sub(elapsed / divisor);
+        let is_steady = is_fast && self.evaluation_period.is_zero();
+        self.slow_leader_count *= usize::from(!is_steady);
+        self.load.update_rates(is_steady, elapsed);
+        let could_another_be_faster = self.was_slow_as_follower || !self.may_be_overloaded();
         (self.leader_timer.is_slow && could_another_be_faster).then_some(Complaint {
             kind: match observation.is_leader_distant {
                 true => ComplaintKind::Distant,
@@ -87,19 +146,22 @@ mod tests {
     const FAST: bool = false;
     const SLOW: bool = true;
 
-    /// Each view lists (is_slow, tenths of a second) for its leader. Replica 0 leads first, and replica 2 is
-    /// slow as a follower.
-    fn is_last_leader_slow(views: &[&[(bool, u32)]]) -> bool {
-        let (mut detector, mut complaint) = (SlownessDetector::default(), None);
+    const LOADS: [usize; 2] = [0, 5_000_000];
+
+    /// Each view lists (is_slow, bytes per second, tenths of a second) for its leader. Replica 0 leads first,
+    /// replica 3 is slow as a follower, and f = 1.
+    fn is_last_leader_slow(views: &[&[(bool, usize, u32)]]) -> bool {
+        let (mut detector, mut complaint) = (SlownessDetector::new(1), None);
         for (leader, periods) in (0..).map(ReplicaIndex).zip(views) {
             detector.enter_view(leader);
-            for &(is_leader_slow, step_count) in *periods {
+            for &(is_leader_slow, load, step_count) in *periods {
                 let observation = Observation {
                     is_leader_slow,
-                    slow_followers: vec![(ReplicaIndex(2), SLOW)],
+                    slow_followers: vec![(ReplicaIndex(3), SLOW)],
                     ..Observation::default()
                 };
                 for _ in 0..step_count {
+                    detector.record_committed_bytes(load / 10);
                     complaint = detector.record_observation(&observation, SLOW_DURATION / 7);
                 }
             }
@@ -109,39 +171,88 @@ mod tests {
 
     #[test]
     fn detect_lasting_and_intermittent_slowness_but_not_one_stall() {
-        let (fast, stall) = ((FAST, 30), (SLOW, 6));
-        assert!(is_last_leader_slow(&[&[fast, (SLOW, 10)]]));
-        assert!(is_last_leader_slow(&[&[fast, stall, (FAST, 2), stall]]));
-        assert!(!is_last_leader_slow(&[&[fast, stall, fast, stall]]));
+        for load in LOADS {
+            let (fast, stall, gap) = ((FAST, load, 30), (SLOW, load, 6), (FAST, load, 2));
+            assert!(is_last_leader_slow(&[&[fast, (SLOW, load, 10)]]));
+            assert!(is_last_leader_slow(&[&[fast, stall, gap, stall]]));
+            assert!(!is_last_leader_slow(&[&[fast, stall, fast, stall]]));
+        }
     }
 
     #[test]
     fn end_the_complaint_soon_after_a_long_slowness() {
-        assert!(is_last_leader_slow(&[&[(SLOW, 30), (FAST, 3)]]));
-        assert!(!is_last_leader_slow(&[&[(SLOW, 30), (FAST, 4)]]));
+        assert!(is_last_leader_slow(&[&[(SLOW, 0, 30), (FAST, 0, 3)]]));
+        assert!(!is_last_leader_slow(&[&[(SLOW, 0, 30), (FAST, 0, 4)]]));
     }
 
     #[test]
     fn detect_long_stalls_that_recur_after_each_complaint_has_ended() {
-        assert!(is_last_leader_slow(&[&[(FAST, 5), (SLOW, 3)].repeat(10)]));
+        let periods = [(FAST, 0, 5), (SLOW, 0, 3)].repeat(10);
+        assert!(is_last_leader_slow(&[&periods]));
     }
 
     #[test]
     fn keep_a_leader_that_stalls_briefly_after_it_was_slow_as_a_follower() {
-        assert!(!is_last_leader_slow(&[&[(FAST, 11)], &[], &[(SLOW, 6)]]));
+        assert!(!is_last_leader_slow(&[
+            &[(FAST, 0, 11)],
+            &[],
+            &[],
+            &[(SLOW, 0, 6)]
+        ]));
+    }
+
+    #[test]
+    fn keep_a_new_leader_that_stalls_just_after_it_has_recovered() {
+        let periods = [(FAST, 0, 1), (SLOW, 0, 3)];
+        assert!(!is_last_leader_slow(&[&[(FAST, 0, 7)], &[], &[], &periods]));
     }
 
     #[test]
     fn keep_a_leader_that_stalls_briefly_after_a_complaint_has_ended() {
-        assert!(!is_last_leader_slow(&[&[(SLOW, 30), (FAST, 7), (SLOW, 2)]]));
+        assert!(!is_last_leader_slow(&[&[
+            (SLOW, 0, 30),
+            (FAST, 0, 7),
+            (SLOW, 0, 2)
+        ]]));
     }
 
     #[test]
     fn find_the_leader_slow_only_if_another_would_be_fast() {
-        let (fast, slow) = ((FAST, 30), (SLOW, 100));
-        assert!(is_last_leader_slow(&[&[fast], &[slow]]));
-        assert!(!is_last_leader_slow(&[&[fast, slow], &[slow]]));
-        assert!(is_last_leader_slow(&[&[fast, slow], &[fast, slow]]));
-        assert!(is_last_leader_slow(&[&[fast, slow], &[slow], &[slow]]));
+        let (fast, overloaded) = ((FAST, 5_000_000, 60), (SLOW, 40_000_000, 100));
+        let first = [fast, overloaded];
+        assert!(is_last_leader_slow(&[&[fast], &[overloaded]]));
+        assert!(!is_last_leader_slow(&[&first, &[overloaded]]));
+        assert!(is_last_leader_slow(&[&first, &first]));
+        assert!(is_last_leader_slow(&[
+            &first,
+            &[overloaded],
+            &[overloaded],
+            &[overloaded]
+        ]));
+    }
+
+    #[test]
+    fn replace_f_plus_1_slow_leaders_in_a_row_at_a_steady_load() {
+        for load in LOADS {
+            let (fast, slow) = ((FAST, load, 60), (SLOW, load, 10));
+            assert!(is_last_leader_slow(&[&[fast, slow], &[slow]]));
+            assert!(is_last_leader_slow(&[
+                &[fast, slow],
+                &[(FAST, load, 20), slow]
+            ]));
+            assert!(!is_last_leader_slow(&[&[fast, slow], &[slow], &[slow]]));
+            assert!(is_last_leader_slow(&[
+                &[fast, slow],
+                &[fast, slow],
+                &[slow]
+            ]));
+        }
+    }
+
+    #[test]
+    fn replace_a_slow_successor_within_a_minute_at_any_load() {
+        let first = [(FAST, 0, 30), (SLOW, 40_000_000, 10)];
+        assert!(!is_last_leader_slow(&[&first, &[(SLOW, 40_000_000, 500)]]));
+        assert!(is_last_leader_slow(&[&first, &[(SLOW, 40_000_000, 600)]]));
     }
 }

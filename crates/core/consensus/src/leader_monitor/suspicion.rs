@@ -29,7 +29,7 @@ impl LeaderMonitor {
     ) -> Assessment {
         let role = sample.role;
         if !role.is_participating() || sample.is_run_ahead_exhausted {
-            self.timers = ViewTimers::start_at(self.time);
+            self.timers = ViewTimers::start_at(self.get_time());
         }
         let observation = Observation::new(sample, &self.committee, peers, now);
         let complaint = self
@@ -64,7 +64,7 @@ impl LeaderMonitor {
         now: Duration,
     ) -> Option<Suspicion> {
         let leader = &peers[role.leader];
-        if self.have_connections_recovered()
+        if self.clock.have_connections_recovered()
             && (!leader.is_live(now) || leader.get_report().is_some_and(|report| !report.is_ready))
         {
             return Some(Suspicion::Unavailable);

@@ -67,8 +67,8 @@ fn commit_in_four_message_delays_from_the_moment_that_two_replicas_are_silent() 
         cluster.set_link_filter(move |sender, receiver, _| {
             (!silent.contains(&sender) && !silent.contains(&receiver)).then_some(Duration::ZERO)
         });
-        let latencies = submit_requests(&mut cluster, 50);
-        assert!(latencies.len() >= 35, "latencies={latencies:?}");
+        let latencies = submit_requests(&mut cluster, 100);
+        assert!(latencies.len() >= 85, "latencies={latencies:?}");
         assert_max_latency(&latencies, 43);
     }
 }

@@ -4,12 +4,15 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use heronfield_byzantine::ByzantineBehavior;
 use heronfield_protocol::peer_message::Proposal;
 use heronfield_protocol::view_start::*;
 use heronfield_protocol::*;
+use heronfield_simulator::LinkConditions;
 
 use crate::agreement::false_ancestors::{build_child_header, deliver_message, wait_for_block};
 use crate::cluster::Cluster;
+use crate::leader_monitor::byzantine_monitoring::{build_load_settings, start_load};
 use crate::{ALL, SECOND, assert_max_latency, get_follower};
 
 /// Two honest reports arrive this late, so the first five include both faulty ones.
@@ -302,9 +305,37 @@ fn execute_valid_block_that_only_faulty_replicas_report() {
     assert_execution(ReportedChain::Valid, true);
 }
 
+/// An honest leader takes other reports, and the followers of a faulty one wait for their clocks.
 #[test]
-fn commit_after_reported_chain_with_the_largest_timestamp_steps() {
-    assert!(run_false_reports(ReportedChain::MaxTimestampSteps, false));
+fn execute_no_reported_chain_from_the_future() {
+    assert_execution(ReportedChain::MaxTimestampSteps, false);
+}
+
+/// With f = 1 the old leader's report alone keeps a chain. One honest report arrives after the chain's blocks.
+#[test]
+fn keep_block_time_although_the_leader_of_four_reports_a_chain_from_the_future() {
+    let mut simulation = start_load(build_load_settings(4), 200.0);
+    let (leader, late_follower) = (simulation.get_leader(), simulation.get_follower(3));
+    let conditions = LinkConditions {
+        extra_delay: REPORT_DELAY,
+        ..LinkConditions::default()
+    };
+    simulation.set_link_conditions(|sender, _| sender == late_follower, conditions);
+    simulation.set_behavior(leader, Some(ByzantineBehavior::FutureReports));
+    let start = simulation.take_snapshot();
+    for _ in 0..30 {
+        simulation.run_for(SECOND / 10);
+        let offset_us = simulation.get_block_time_offset_us().unwrap();
+        assert!(
+            offset_us < 500_000,
+            "block time is ahead: offset_us={offset_us}"
+        );
+    }
+    let report = simulation.measure_load(&(start..simulation.take_snapshot()));
+    assert!(
+        report.view_changes == 1 && report.max_commit_gap_ms < 1_200.0,
+        "{report}"
+    );
 }
 
 #[test]

@@ -335,7 +335,6 @@ fn start_view_without_reports_that_exceed_the_fast_chain_limit() {
 }
 
 #[test]
-#[should_panic(expected = "block time is ahead")]
 fn keep_block_time_although_two_faulty_replicas_report_a_chain_from_the_future() {
     let mut trial = Trial::start_cluster(BASE);
     let mut block = trial.parent.clone();

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use heronfield_byzantine::ByzantineBehavior;
-use heronfield_simulator::{Crash, Hardware, LoadReport, MONTH_END_EXPONENT, Settings, Simulation};
+use heronfield_simulator::{
+    Crash, Hardware, LinkConditions, LoadReport, MONTH_END_EXPONENT, Settings, Simulation,
+};
 
 use crate::SECOND;
 use crate::cluster::build_settings;
@@ -171,6 +173,22 @@ fn keep_the_leader_while_no_quorum_runs() {
     );
 }
 
+/// The proposals of the outage's first seconds are too old for a vote when it ends.
+#[test]
+fn keep_the_leader_while_no_quorum_runs_for_25_s() {
+    let mut simulation = start_load(build_load_settings(7), 200.0);
+    for machine in [2, 3, 4].map(|distance| simulation.get_follower(distance)) {
+        simulation.pause_replica(machine, 25 * SECOND);
+        simulation.schedule_action(25 * SECOND, move |cluster| cluster.resume_replica(machine));
+    }
+    let period = simulation.run_period(28 * SECOND);
+    let report = simulation.measure_load(&period);
+    assert!(
+        report.view_changes == 0 && (24_900.0..26_000.0).contains(&report.max_commit_gap_ms),
+        "the outage has ended the view: {report}"
+    );
+}
+
 #[test]
 fn keep_the_latency_while_followers_skew_round_trips_between_unequal_sites() {
     let report = measure_behavior(
@@ -198,6 +216,29 @@ fn answer_banks_while_byzantine_replicas_hide_that_the_quorum_needs_slow_disks()
         20 * SECOND,
     );
     assert!(report.max_commit_gap_ms < 5000.0, "{report}");
+}
+
+/// What the followers have measured before its restart must not count in its view.
+#[test]
+fn keep_a_leader_that_was_slow_until_it_restarted() {
+    let mut simulation = start_load(build_load_settings(4), 200.0);
+    let (leader, successor) = (simulation.get_leader(), simulation.get_follower(1));
+    let conditions = LinkConditions {
+        extra_delay: Duration::from_millis(40),
+        ..LinkConditions::default()
+    };
+    simulation.set_link_conditions(|sender, _| sender == successor, conditions);
+    simulation.run_for(2 * SECOND);
+    simulation.crash_replica(successor, Crash::Kill);
+    simulation.start_replica(successor);
+    assert!(simulation.run_until(5 * SECOND, |simulation| simulation.is_ready(successor)));
+    simulation.run_for(SECOND / 10);
+    simulation.stop_replica(leader);
+    assert!(simulation.run_until(SECOND, |simulation| simulation.get_leader() == successor));
+    simulation.run_for(SECOND / 4);
+    simulation.set_link_conditions(|sender, _| sender == successor, LinkConditions::default());
+    simulation.run_for(2 * SECOND);
+    assert_eq!(simulation.get_leader(), successor);
 }
 
 /// More than f short views in a row start the back-off, which disables the silence timeout.

@@ -83,6 +83,24 @@ fn keep_the_latency_while_followers_replay_requests() {
 }
 
 #[test]
+fn keep_the_latency_once_followers_that_repeat_fetches_have_used_their_quota() {
+    let settings = Settings {
+        bank_count: 20,
+        has_details: true,
+        ..build_load_settings(7)
+    };
+    let mut simulation = start_load(settings, 1_000.0);
+    measure_behavior(&mut simulation, ByzantineBehavior::RepeatFetches, 2, SECOND);
+    let period = simulation.run_period(2 * SECOND);
+    simulation.run_for(SECOND);
+    let report = simulation.measure_load(&period);
+    assert!(
+        report.p99_ms < 65.0,
+        "the fetches delay the calls: {report}"
+    );
+}
+
+#[test]
 fn stop_relying_on_repliers_that_are_late_or_silent() {
     for behavior in [
         ByzantineBehavior::WithholdDirectReplies,
@@ -125,11 +143,31 @@ fn delay_each_bank_at_most_once_while_followers_reply_late() {
         wal: Settings::new(7).wal,
         ..Settings::new_for_load(20, Hardware::default())
     };
-    let mut simulation = Simulation::start_cluster(settings, 10);
-    simulation.run_for(3 * SECOND);
-    simulation.set_total_rate(1_000.0, MONTH_END_EXPONENT);
-    simulation.run_for(SECOND);
-    assert_at_most_one_delay(simulation, ByzantineBehavior::RepeatFetches, 4);
+    for seed in 10..20 {
+        let mut simulation = Simulation::start_cluster(settings.clone(), seed);
+        simulation.run_for(3 * SECOND);
+        simulation.set_total_rate(1_000.0, MONTH_END_EXPONENT);
+        simulation.run_for(SECOND);
+        assert_at_most_one_delay(simulation, ByzantineBehavior::RepeatFetches, 4);
+    }
+}
+
+/// Fetches delay a follower's replies only within its quota, so here its links to the banks do.
+#[test]
+fn delay_each_bank_at_most_once_while_the_replies_of_two_followers_are_delayed() {
+    for delay_ms in [30, 60, 90, 150, 400] {
+        let mut simulation = start_twenty_banks();
+        let late_followers = [2, 3].map(|distance| simulation.get_follower(distance));
+        let first_bank = simulation.get_bank_node(0);
+        simulation.set_link_conditions(
+            |sender, receiver| receiver >= first_bank && late_followers.contains(&sender),
+            LinkConditions {
+                extra_delay: Duration::from_millis(delay_ms),
+                ..LinkConditions::default()
+            },
+        );
+        assert_at_most_one_delay(simulation, ByzantineBehavior::RepeatFetches, 2);
+    }
 }
 
 #[track_caller]

@@ -56,6 +56,29 @@ fn keep_a_distant_leader_whose_quorum_needs_the_followers_that_lack_a_broadcast(
     assert_eq!(cluster.get_view(), view);
 }
 
+/// Banks broadcast 2.8 MB/s, and the leader's uplink carries 3.1 MB/s, so not two copies of each request.
+#[test]
+fn keep_a_distant_leader_while_two_followers_report_no_requests() {
+    let mut cluster = start_cluster(200);
+    let (view, followers) = (cluster.get_view(), list_all_except(cluster.get_leader()));
+    cluster.uplink_byte_time = Duration::from_nanos(320);
+    cluster.set_link_filter(move |sender, _, message| {
+        let is_inventory = matches!(message, PeerMessage::Inventory { .. });
+        (!is_inventory || !followers[..2].contains(&sender)).then_some(Duration::ZERO)
+    });
+    let mut submissions = Vec::new();
+    for step in 0..220 {
+        submissions.push((
+            cluster.submit_sized(1 + step % 16, 1, 100_000, &ALL),
+            cluster.time,
+        ));
+        cluster.run_for(Duration::from_millis(36));
+    }
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.get_view(), view);
+    assert_max_latency(&cluster.list_latencies(&submissions), 600);
+}
+
 fn set_sync_time(cluster: &mut Cluster, replica: usize, sync_time_ms: u64) {
     cluster.simulation.change_hardware(replica, |hardware| {
         hardware.sync_time = Duration::from_millis(sync_time_ms)
@@ -88,7 +111,7 @@ fn withhold_all_but_heartbeats(cluster: &mut Cluster, senders: [usize; 2]) {
 
 /// Returns the commit gap while two faulty leaders in a row get blocks certified that the replicas at
 /// `distances` lack, and serve none of them. Only the first `proposer_count` of the two propose, each
-/// `block_count` blocks. Those commit all the same, so a leader that goes on proposing may stay.
+/// `block_count` blocks. Those commit all the same, so a leader that goes on proposing stays.
 fn measure_withholding_gap(
     round_trip_ms: u64,
     distances: [usize; 2],
@@ -123,11 +146,8 @@ fn measure_withholding_gap(
     }
     let gap = measure_commit_gap(&mut cluster, excluded[0], 8 * SECOND);
     println!("round_trip_ms={round_trip_ms}, distances={distances:?}, gap={gap:?}");
-    let view_count = cluster.get_view().0 - view.0;
-    assert!(
-        view_count == 2 || view_count < 2 && block_count == usize::MAX,
-        "view_count={view_count}, gap={gap:?}"
-    );
+    let expected_count = if block_count == usize::MAX { 0 } else { 2 };
+    assert_eq!(cluster.get_view().0 - view.0, expected_count, "gap={gap:?}");
     gap
 }
 

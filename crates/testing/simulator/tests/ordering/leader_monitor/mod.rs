@@ -26,6 +26,27 @@ fn skip_two_crashed_leaders_without_timeout() {
     assert_max_latency(&cluster.run_load(SECOND, &ALL), 100);
 }
 
+/// The leader's links return 350 ms after the others, and its first proposals are lost for 150 ms more.
+#[test]
+fn keep_a_leader_that_is_the_last_to_return_after_an_outage() {
+    let mut cluster = Cluster::start_replicas();
+    let (view, leader) = (cluster.get_view(), cluster.get_leader());
+    cluster.set_link_filter(|_, _, _| None);
+    cluster.run_for(SECOND / 2);
+    cluster.set_link_filter(move |sender, receiver, _| {
+        (sender != leader && receiver != leader).then_some(Duration::ZERO)
+    });
+    cluster.run_for(Duration::from_millis(350));
+    cluster.set_link_filter(|_, _, message| {
+        (!matches!(message, PeerMessage::Proposal(_))).then_some(Duration::ZERO)
+    });
+    cluster.run_for(Duration::from_millis(150));
+    cluster.set_link_filter(|_, _, _| Some(Duration::ZERO));
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.get_view(), view, "the leader was replaced");
+    assert_max_latency(&cluster.run_load(SECOND / 5, &ALL), 42);
+}
+
 #[test]
 fn replace_two_leaders_that_withhold_proposals() {
     let mut cluster = Cluster::start_replicas();

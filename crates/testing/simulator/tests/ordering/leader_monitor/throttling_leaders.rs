@@ -147,13 +147,11 @@ fn replace_two_slow_leaders_in_a_row() {
     );
 }
 
-/// The evaluation period after a slow leader advances only while its successor is fast, so it never ends
-/// if the successor becomes slow first.
+/// The load has not risen, so overload cannot explain the second slow leader.
 #[test]
-#[should_panic(expected = "the throttling leader has stayed, fast_duration=2s")]
 fn replace_a_leader_that_starts_throttling_2_s_after_a_slow_one_was_replaced() {
     // The control starts after the evaluation period.
-    for fast_duration in [3 * SECOND, 2 * SECOND] {
+    for fast_duration in [3 * SECOND, 2 * SECOND, SECOND / 2] {
         let mut simulation = start_load(build_load_settings(7), 200.0);
         assert!(
             is_throttling_leader_replaced(&mut simulation),

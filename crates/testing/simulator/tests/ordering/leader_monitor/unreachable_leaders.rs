@@ -86,7 +86,7 @@ fn serve_banks_while_the_leader_and_a_follower_ignore_them() {
     for machine in [1, 4] {
         simulation.set_behavior(machine, Some(ByzantineBehavior::IgnoreBanks));
     }
-    check_rising_load(simulation, 2_000.0);
+    check_rising_load(simulation, 20_000.0);
 }
 
 /// No rule counts banks, so they cannot replace a leader however many they are.

@@ -249,7 +249,7 @@ fn send_copies_for_a_while_after_a_redirect_of_the_leader_alone() {
 }
 
 #[test]
-fn send_the_followers_one_request_during_a_stall() {
+fn send_the_followers_one_request_during_a_stall_and_return_to_the_route() {
     let mut harness = start_direct_route();
     for operation in 0..30 {
         harness.submit_operation(operation);
@@ -261,6 +261,24 @@ fn send_the_followers_one_request_during_a_stall() {
         .partition(|(replica, _)| replica.0 == 1);
     assert!(to_leader.len() > 5);
     assert_eq!(to_followers.len(), 6);
+    for (_, request) in to_leader {
+        harness.send_replies(&[2, 4, 5], &request, b"ok");
+    }
+    // The broadcasts of one round trip measure the other path, and the session then returns to its route.
+    let mut receiver_counts = Vec::new();
+    for operation in 30..60 {
+        harness.submit_operation(operation);
+        harness.advance_time(10 * MILLISECOND);
+        let sent = std::mem::take(&mut harness.sent);
+        for copies in sent.chunk_by(|first, second| first.1.get_digest() == second.1.get_digest()) {
+            receiver_counts.push(copies.len());
+            harness.send_replies(&[2, 4, 5], &copies[0].1, b"ok");
+        }
+    }
+    assert!(
+        receiver_counts.len() > 20 && receiver_counts[2..].iter().all(|&count| count == 1),
+        "receiver_counts={receiver_counts:?}"
+    );
 }
 
 #[test]

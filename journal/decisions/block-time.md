@@ -53,3 +53,28 @@ Blocks beyond the last checkpoint are executed again after an upgrade, and must 
 An activation height would need agreement among replicas that stopped at different heights. A version in each header needs
 none: a voter accepts version 1 only in a block that a certificate covers. The released header starts with an epoch that is
 always 0, so a first word of 2 marks the new layout and old digests stay valid.
+
+## Reported blocks wait for the clocks
+
+A view must keep a block with f supporters among q reports, and those [can all be faulty](../bugs/reported-chain-from-the-future.md).
+
+| Option | Why not, or why |
+|---|---|
+| Refuse such a block by the clock | Failed [before](fast-commit.md#what-went-wrong): after a backward step it is refused for ever, although it may have committed |
+| Shorter chains or steps | Only scales the 4 s. An idle leader's blocks are 100 ms apart, and a loaded one needs about 16 above its certificate |
+| Execute it with a clamped time | Replicas that have committed it have used its own time |
+| Only wait for the clocks | Each honest view would time out for up to 4 s, on top of two faulty leaders. That was the reason to give up, and it overlooked the leader's choice of reports |
+| **Wait, and let the leader choose other reports** | Chosen. No message, signature or rule of the ledger changes |
+
+**Why an honest leader does not wait.** A kept block is *attested* if f replicas other than the old leader support it. With that leader they are f+1, so an honest one has checked its time.
+An unattested block therefore needs the old leader's report. If its time is false, that leader is faulty, the 2f+1 honest replicas report, and their reports alone make a start.
+If only q replicas report, they are all honest, and the block is not ahead. A faulty new leader can insist on the chain, but then gets no votes and loses its view like any that withholds proposals.
+
+**Why the wait ends** after a backward step of all clocks: the slew limit continues at three quarters of the monotonic rate, and a chain spans at most 4 s.
+The limit stayed within 10 s of the *committed* time, which a certified block can exceed by a day. So it now also follows the certified block that has opened the view. No directed test reaches that case.
+
+**The model** has no times. A block from the future is its `forged_blocks=1`: one that the faulty leader signs and no honest replica accepts. Delaying a vote and choosing any q reports are among its executions, so no voting rule has changed.
+With four replicas it finds no violation in 1,233,559 states, nor in 20,000 random executions with seven. With `remove=AdmissionVerifiesSignatures`, in which the leader keeps the old leader's report, it finds `NextViewBlocked`.
+
+**Cost.** Under this attack the leader awaits one more report. With that one 150 ms late, commits stopped for 996, 843 and 1,036 ms, against 722, 483 and 748 ms, on a loaded machine.
+A leader of release 0.4 keeps the chain, so upgraded followers replace it. The fix needs f+1 upgraded honest voters.

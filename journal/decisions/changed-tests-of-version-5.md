@@ -81,3 +81,21 @@ Each verdict is by a model that wrote none of the changes, from the diffs alone.
 | `withhold_few_recurring_payments` (4d059a60) | Stricter | One limit falls from 188 to 0; same seed, rows and schemes. `count_duplicates` now also passes each row's reference. As before, only the current release's count is asserted; those of 0.4 and format 3 are printed |
 | `view_reset.rs`, `damage_state_files` (b4d50017) | As strict | The loop's body moved unchanged |
 | `epochs/resets.rs`, `save_network` and `store_transfer_on_observer` (b4d50017) | As strict | `keep_the_transfers_that_only_an_observer_holds` has the same steps and assertions. The sealed segment is only in the set-up of new tests |
+
+## Eased tests of leaders and timers
+
+These verdicts are by the author of the changes, and await another model's check. The ids are those of the list of tests that were eased between format 3 and release 0.4.
+
+| Test | Now | Why |
+|---|---|---|
+| E2: `serve_banks_while_the_leader_and_a_follower_ignore_them` | Restored | 20,000 transfers/s, like its siblings. It passes |
+| E2: the view changes of `unreachable_leaders.rs`, `single_stalls.rs` and `IgnoreBanks`; four tests that counted banks | Not restored; the old tests were wrong | They required the mechanism, not a result. Followers cannot tell a leader that ignores banks from banks that avoid it, so over a third of the banks could replace any leader, which `keep_the_leader_while_all_banks_withhold_their_requests_from_it` forbids. The results are checked as before or more strictly: the p99 of 600 ms, a new limit of 700 ms per call, and a p99 of 70 ms under two leaders with `IgnoreBanks`, where the old test checked no latency |
+| E3: unit tests of `slowness.rs` | Restored, except two assertions | The loads and `keep_a_new_leader_that_stalls_just_after_it_has_recovered` are back. The old test kept the *first* slow leader under a risen load, which is how padding kept a faulty one. It also kept the second at a steady load with f = 1, which is the bug of the slow successor. The replica that is slow as a follower is now the fourth leader, and its 700 ms count from its own view |
+| E3: `end_the_back_off_under_a_slow_leader`, and two tests of the end of a complaint | Not lost | They are `end_the_back_off_under_a_leader_that_commits_once_a_second` and `end_the_complaint_with_*`, whose complaints end 100 ms sooner |
+| E4: `delay_each_bank_at_most_once_while_followers_reply_late` | Restored | Seeds 10 to 19. It [failed](../bugs/repeated-fetches-spend-the-uplink.md) until fetches had a quota. That also makes those followers less late, so a new test delays their replies by 30 to 400 ms |
+| E5: `keep_a_leader_that_has_just_restarted` | Kept, with two directed tests | A seed cannot be restored, because any change alters its trace. `keep_a_leader_that_was_slow_until_it_restarted` has the first seed's case, and was not seen to fail. `keep_a_leader_that_is_the_last_to_return_after_an_outage` has the second's |
+| E13: `measure_withholding_gap` | Exact again | Two view changes if the leaders stop proposing, and none if they go on. The old two were wrong for the latter: since heartbeats carry certificates, those blocks commit |
+| E15: `commit_in_four_message_delays_from_the_moment_that_two_replicas_are_silent` | Restored | 85 of 100, with the harder fault |
+| E16: `send_the_followers_one_request_during_a_stall_and_return_to_the_route` | Replaced | Keeping the route [raised the p99](relay-budget-and-one-timeout.md#wrong-guesses) on contended hosts by a third. The test now allows two broadcasts after the stall, and requires the route for all later requests |
+| E21: the goals in `docs/testing.md` | Restored | 5% ordered twice, one view change, and six syncs |
+| `commit_after_reported_chain_with_the_largest_timestamp_steps`, now `execute_no_reported_chain_from_the_future` | Replaced | It required the chain from the future to execute, which was the bug. Its limit of 250 ms stays, and a faulty new leader is added |

@@ -54,3 +54,15 @@ No change. Round trips alone did not separate a degraded successor from an overl
 see [the relay budget](relay-budget-and-one-timeout.md). The timeout still bounds such a leader, and a restart hands over.
 
 `replace_a_leader_that_starts_throttling_2_s_after_a_slow_one_was_replaced` is the expected failure. Its control starts the same fault after 3 s.
+
+## Later: the load decides only about successors
+
+The release's estimate excused *any* slow leader, so padding kept one. It is back, in 25 lines, only as a condition of the evaluation period. It can therefore only shorten a slow leader's stay.
+
+| Part | Why |
+|---|---|
+| The period applies only while the committed bytes exceed 1.5 times their rate before the first slow leader, plus 64 KiB/s | That rate is frozen during the period, because an overloaded successor is fast at first, at the full load |
+| Or after f+1 slow leaders in a row | The capacity can fall at a constant load, and the load can rise too slowly to be seen. With f, as in the release, four replicas would keep the second of two successive faults |
+| The period passes at a twentieth of the rate under a slow leader | A successor that degrades just as the load rises looks like an overloaded one. Only a change can tell them apart |
+
+**Cost,** by reading: an overload in which every leader is slow changes the view once a minute, and up to f more times at its start if the load has not risen.

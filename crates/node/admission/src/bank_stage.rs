@@ -27,6 +27,8 @@ const ORDERING_BUDGET_SIZE: usize = 32 << 20;
 const BUSY_PAUSE: Duration = Duration::from_millis(20);
 /// An invalid signature fails the batch for every bank in it, so it causes a long pause.
 const UNAUTHORIZED_PAUSE: Duration = Duration::from_secs(1);
+/// A smaller read is not checked for a loss, which saves a system call for each single call.
+const MIN_SAMPLED_READ_BYTES: usize = 1 << 10;
 
 /// The authenticated remote end of a bank's connection.
 #[derive(Clone, Copy, Debug)]
@@ -286,6 +288,9 @@ impl<Id: Copy + Ord> BankStage<Id> {
         let key = session.get_key();
         self.credit_events
             .push((key, CreditEvent::Read { byte_count }));
+        if byte_count >= MIN_SAMPLED_READ_BYTES && connections.take_input_loss(id) {
+            self.credit_events.push((key, CreditEvent::Loss));
+        }
         if self.metered_principals.contains(&key.0)
             && let Some(sender) = self.senders.find_sender(key.0)
         {

@@ -49,6 +49,10 @@ pub trait ConnectionTable {
     fn set_paused(&mut self, id: Self::Id, is_paused: bool);
     /// See [`Connections::limit_receive_buffer`].
     fn limit_receive_buffer(&mut self, id: Self::Id, max_size: Option<usize>);
+    /// See [`Connections::take_input_loss`].
+    fn take_input_loss(&mut self, _id: Self::Id) -> bool {
+        false
+    }
     /// See [`Connections::close_connection`].
     fn close_connection(&mut self, id: Self::Id);
 }
@@ -74,6 +78,10 @@ impl ConnectionTable for Connections {
 
     fn limit_receive_buffer(&mut self, id: ConnectionId, max_size: Option<usize>) {
         Connections::limit_receive_buffer(self, id, max_size);
+    }
+
+    fn take_input_loss(&mut self, id: ConnectionId) -> bool {
+        Connections::take_input_loss(self, id)
     }
 
     fn close_connection(&mut self, id: ConnectionId) {

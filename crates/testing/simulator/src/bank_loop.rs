@@ -173,6 +173,10 @@ impl BankLoop {
             let mut read_bytes = 0;
             while read_bytes < MAX_CLIENT_READ_SIZE {
                 let Some(Frame::Request(frame)) = connections.read_frame(node) else {
+                    if let Some(session) = self.sessions.get(&node).filter(|_| read_bytes == 0) {
+                        // The bytes of an incomplete frame are charged with the rest.
+                        self.stage.record_read(connections, node, session, 0);
+                    }
                     return false;
                 };
                 read_bytes += frame.len();

@@ -9,7 +9,7 @@ use heronfield_protocol::ReplicaIndex;
 use heronfield_workload::Random;
 use rand::seq::SliceRandom;
 
-use super::schedule::FaultSchedule;
+use super::schedule::{FaultSchedule, LinkOverload};
 use super::{Coverage, Profile, Settings, Simulation};
 
 /// The result of one seed.
@@ -60,6 +60,10 @@ fn run_faults_of_seed(profile: Profile, seed: u64) -> Simulation {
 
 /// Runs the simulation that `profile` and `seed` determine.
 pub fn run_seed(profile: Profile, seed: u64) -> SeedReport {
+    if profile == Profile::Links {
+        let overload = LinkOverload::draw_overload(&mut Random::new(seed));
+        return build_report(&overload.run_overload(seed), Duration::ZERO);
+    }
     run_final_checks(run_faults_of_seed(profile, seed))
 }
 
@@ -71,6 +75,10 @@ fn run_final_checks(mut simulation: Simulation) -> SeedReport {
     simulation.check_block_time();
     simulation.check_history();
     simulation.check_details_complete();
+    build_report(&simulation, resume_time)
+}
+
+fn build_report(simulation: &Simulation, resume_time: Duration) -> SeedReport {
     SeedReport {
         violations: simulation.get_violations().clone(),
         coverage: simulation.get_coverage().clone(),

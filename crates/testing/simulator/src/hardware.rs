@@ -13,7 +13,7 @@ use heronfield_state::{StateAction, StateInput};
 
 use super::network::count_encoded_bytes;
 use super::process::StageOutput;
-use super::{LinkConditions, NodeId, Simulation};
+use super::{LinkConditions, NodeId, Policer, Simulation};
 
 /// One read from or write to a socket, with its TLS record.
 const SYSTEM_CALL_NS: usize = 7_000;
@@ -210,6 +210,11 @@ impl Simulation {
     /// Limits what `node` sends to all others, and what it receives from them, or removes the limit.
     pub fn set_bandwidth(&mut self, node: NodeId, megabits_per_second: Option<f64>) {
         self.network.medium.set_bandwidth(node, megabits_per_second);
+    }
+
+    /// Drops the input of `node` that exceeds `policer`, or removes its policer.
+    pub fn set_policer(&mut self, node: NodeId, policer: Option<Policer>) {
+        self.network.medium.set_policer(node, policer);
     }
 
     /// Replaces the conditions of the (sender, receiver) pairs for which `is_affected` holds.

@@ -31,6 +31,8 @@ pub enum Profile {
     Epochs,
     /// Like epochs, with up to six changes that also resize the cluster and admit, promote and remove observers.
     Membership,
+    /// Hundreds of banks overload links that are thin, uneven, policed, lossy or jittery, with up to two replicas down.
+    Links,
 }
 
 /// Everything about a simulated cluster that is fixed at its start.
@@ -225,7 +227,7 @@ impl Settings {
                 settings.draw_limits(random);
                 settings.draw_transfer_limits(random);
             }
-            Profile::DefaultLimits => {
+            Profile::DefaultLimits | Profile::Links => {
                 settings.draw_sites(random);
                 settings.draw_default_limits(random);
             }

@@ -10,10 +10,13 @@
 //! queue, and the bank is not read until the bucket has paid it.
 
 mod excess;
+mod jitter;
+mod loss;
 mod rate;
 mod reply_bucket;
 #[cfg(test)]
 mod tests;
+mod window;
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
@@ -76,6 +79,8 @@ pub(crate) enum CreditEvent {
         byte_count: usize,
     },
     Demand(Demand),
+    /// A packet of the connection was lost.
+    Loss,
     Closed,
 }
 
@@ -260,9 +265,14 @@ impl CreditScheduler {
         for (key, event) in events {
             match event {
                 CreditEvent::Read { byte_count } => self.charge_input(key, byte_count, 0, output),
-                CreditEvent::Request { byte_count } => self.charge_frame(key, byte_count, output),
+                CreditEvent::Request { byte_count } => {
+                    self.charge_frame(key, byte_count, output);
+                    self.rate.window.record_request(key.0, now);
+                }
                 CreditEvent::Demand(demand) => self.queue_demand(key, demand, output),
+                CreditEvent::Loss => self.rate.loss.record_loss(key.0, now),
                 CreditEvent::Closed => {
+                    self.rate.loss.record_frame(key, now);
                     self.cancel_credit(key);
                     self.sessions.remove(&key);
                 }
@@ -270,7 +280,10 @@ impl CreditScheduler {
             self.update_allowance(key, output);
         }
         self.rate.update_estimates(self.is_limiting(now), now);
-        while self.balance_bytes > 0.0 && self.serve_next_claim(output) {}
+        while self.balance_bytes > 0.0
+            && self.rate.window.is_open()
+            && self.serve_next_claim(output)
+        {}
         let debt_time = (-self.balance_bytes).max(0.0) / self.rate.get_rate();
         let interval = Duration::from_secs_f64(debt_time);
         (!self.queue.is_empty())
@@ -316,6 +329,7 @@ impl CreditScheduler {
         self.active_sessions
             .record_frame(&mut session.active_at, self.refilled_at);
         self.charge_input(key, byte_count, FRAME_COST_BYTES, output);
+        self.rate.loss.record_frame(key, self.refilled_at);
     }
 
     /// Charges `byte_count` bytes from a socket, and `overhead_bytes`, which no grant covers.
@@ -327,6 +341,9 @@ impl CreditScheduler {
         output: &mut CreditOutput,
     ) {
         let session = self.sessions.entry(key).or_default();
+        if session.granted_bytes > 0 && (byte_count > 0 || overhead_bytes == 0) {
+            self.rate.loss.record_granted_input(key, self.refilled_at);
+        }
         let ungranted_bytes = byte_count.saturating_sub(session.granted_bytes) + overhead_bytes;
         session.granted_bytes = session.granted_bytes.saturating_sub(byte_count);
         self.rate.record_arrival(byte_count + overhead_bytes);
@@ -484,6 +501,7 @@ impl CreditScheduler {
     fn send_grant(&mut self, key: SessionKey, grant: Grant, output: &mut CreditOutput) {
         let session = self.sessions.entry(key).or_default();
         (session.granted_bytes, session.queue_key) = (grant.byte_count as usize, None);
+        (self.rate.window).record_grant(key.0, session.granted_bytes, self.refilled_at);
         self.update_allowance(key, output);
         push_message(key, BankMessage::Grant(grant), output);
     }

@@ -1,13 +1,17 @@
 //! How many bytes per second a replica grants to all banks together.
 //!
-//! The rate is a multiple of the estimated capacity, which follows the bytes that arrive. The only sign of a
-//! full link is the queueing delay of the peers' connections. It excludes the waits of threads, so a busy host
-//! is not taken for a full link.
+//! The rate is a multiple of the estimated capacity, which follows the bytes that arrive. A full link shows in the
+//! queueing delay of the peers' connections, or else in the loss on the banks'. Both exclude the waits of threads, so
+//! a busy host is not taken for a full link.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use heronfield_protocol::ReplicaIndex;
+
+use super::jitter::{DelaySample, JitterProbe};
+use super::loss::LossDetector;
+use super::window::GrantWindow;
 
 /// The interval between two updates of the estimates.
 const UPDATE_INTERVAL: Duration = Duration::from_millis(10);
@@ -52,6 +56,9 @@ pub(super) struct RateController {
     queueing_delay: Duration,
     /// The average of that median without a backlog, in seconds.
     jitter_s: f64,
+    jitter_probe: JitterProbe,
+    pub loss: LossDetector,
+    pub window: GrantWindow,
     is_silent: bool,
     congested_at: Option<Instant>,
     /// In bytes per second, like the two averages.
@@ -72,6 +79,9 @@ impl RateController {
             is_silent: false,
             congested_at: None,
             jitter_s: 0.0,
+            jitter_probe: JitterProbe::new(now),
+            loss: LossDetector::new(now),
+            window: GrantWindow::new(now),
             capacity: INITIAL_CAPACITY,
             short_average: 0.0,
             long_average: 0.0,
@@ -106,7 +116,10 @@ impl RateController {
         let approach_value = |value: &mut f64, target: f64, period| {
             *value = target + (*value - target) * (-elapsed.div_duration_f64(period)).exp();
         };
-        let arrival_rate = std::mem::take(&mut self.arrived_bytes) as f64 / elapsed.as_secs_f64();
+        let arrived_bytes = std::mem::take(&mut self.arrived_bytes);
+        self.loss.update_estimates(arrived_bytes, now);
+        self.window.update_window(arrived_bytes, elapsed, now);
+        let arrival_rate = arrived_bytes as f64 / elapsed.as_secs_f64();
         approach_value(&mut self.short_average, arrival_rate, SHORT_PERIOD);
         approach_value(&mut self.long_average, arrival_rate, LONG_PERIOD);
 
@@ -120,14 +133,24 @@ impl RateController {
             let sample = median.min(MAX_JITTER).as_secs_f64();
             approach_value(&mut self.jitter_s, sample, JITTER_PERIOD);
         }
-        let jitter = Duration::from_secs_f64(JITTER_GAIN * self.jitter_s);
+        let sample = DelaySample {
+            delay: median,
+            is_congested: have_backlog && self.has_queue() && !self.loss.is_overloaded(),
+            arrived_bytes,
+            capacity: self.capacity,
+        };
+        if let Some(capacity) = self.jitter_probe.record_sample(sample, MIN_CAPACITY, now) {
+            (self.capacity, self.congested_at) = (self.capacity.max(capacity), None);
+        }
+        let jitter = Duration::from_secs_f64(JITTER_GAIN * self.jitter_s)
+            .max(self.jitter_probe.get_tolerance());
         self.queueing_delay = median.saturating_sub(jitter.saturating_sub(MAX_IDLE_DELAY));
 
         let peers = self.peer_delays.values();
         let silent_peers = peers.filter(|peer| now >= peer.recorded_at + MAX_SILENCE);
         self.is_silent = 2 * silent_peers.count() > self.peer_delays.len();
 
-        if self.is_congested() {
+        if self.has_queue() {
             self.congested_at = Some(now);
             if have_backlog {
                 self.capacity = self.limit_capacity();
@@ -143,6 +166,10 @@ impl RateController {
             self.capacity = self
                 .short_average
                 .clamp(self.capacity, self.capacity * max_growth);
+        }
+        if let Some((delivered_rate, gain)) = self.loss.get_limit(now) {
+            let max_capacity = MIN_CAPACITY.max(delivered_rate * gain.max(1.0));
+            self.capacity = self.capacity.min(max_capacity);
         }
     }
 
@@ -165,13 +192,30 @@ impl RateController {
     /// Returns whether the peers' input shows no queue, and has shown none for [`GAIN_RISE_TIME`].
     pub fn is_idle(&self) -> bool {
         !self.is_silent
+            && !self.loss.is_lossy()
+            && !self.is_limited_by_loss()
             && self
                 .congested_at
                 .is_none_or(|time| self.updated_at >= time + GAIN_RISE_TIME)
     }
 
     pub fn is_congested(&self) -> bool {
+        self.has_queue() || self.is_limited_by_loss()
+    }
+
+    fn has_queue(&self) -> bool {
         self.queueing_delay > MAX_IDLE_DELAY
+    }
+
+    /// Returns the bytes per second that an earlier loss of packets allows.
+    fn get_loss_limit(&self) -> Option<f64> {
+        let (delivered_rate, gain) = self.loss.get_limit(self.updated_at)?;
+        Some(delivered_rate.max(MIN_CAPACITY) * gain)
+    }
+
+    fn is_limited_by_loss(&self) -> bool {
+        let limit = self.get_loss_limit();
+        limit.is_some_and(|limit| limit < IDLE_GAINS[1] * self.capacity)
     }
 
     /// Returns the bytes per second that the link is known to carry for the banks.
@@ -181,7 +225,7 @@ impl RateController {
 
     /// A router's queue bounds the delay, so during congestion only the arrivals show a capacity that is far too high.
     fn limit_capacity(&self) -> f64 {
-        match self.is_congested() {
+        match self.has_queue() {
             true => (MAX_CAPACITY_RATIO * self.short_average.max(self.long_average))
                 .clamp(MIN_CAPACITY, self.capacity),
             false => self.capacity,
@@ -190,11 +234,21 @@ impl RateController {
 
     /// Returns the bytes per second to grant.
     pub fn get_rate(&self) -> f64 {
-        let gain = match self.is_congested() {
+        let gain = match self.has_queue() {
             _ if self.is_silent => MIN_GAIN,
             true => DRAIN_TIME.div_duration_f64(DRAIN_TIME + self.queueing_delay),
             false => self.get_idle_gain(),
         };
-        self.limit_capacity() * gain.max(MIN_GAIN)
+        // Requests become overdue only after a while, in which a capacity from a policer's burst would overshoot.
+        let lossy_limit = (self.loss.is_lossy())
+            .then(|| INITIAL_CAPACITY.max(MAX_CAPACITY_RATIO * self.short_average));
+        [
+            lossy_limit,
+            self.get_loss_limit(),
+            self.jitter_probe.get_limit(),
+        ]
+        .into_iter()
+        .flatten()
+        .fold(self.limit_capacity() * gain.max(MIN_GAIN), f64::min)
     }
 }

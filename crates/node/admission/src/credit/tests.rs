@@ -41,6 +41,13 @@ impl Harness {
         output
     }
 
+    /// Shows a queue of `delay_ms` that drains twice a second. One that never did would not be the banks'.
+    fn show_queue(&mut self, delay_ms: u32, time_ms: u32) {
+        let has_drained = time_ms % 500 >= 380;
+        self.peer_delays_ms
+            .fill(if has_drained { 0 } else { delay_ms });
+    }
+
     fn is_paused(&self, id: u32) -> bool {
         self.scheduler
             .lock()
@@ -155,7 +162,6 @@ fn send_nothing_to_a_session_without_a_demand_and_pause_its_flood_only_while_lim
 #[test]
 fn pause_no_session_that_sends_what_a_backlog_is_granted_beside_small_demands() {
     let mut harness = Harness::new();
-    harness.peer_delays_ms.fill(50);
     let build_demand = |id| {
         let max_bytes = if id < 10 { 2_000 } else { u32::MAX };
         let demand = Demand {
@@ -166,7 +172,8 @@ fn pause_no_session_that_sends_what_a_backlog_is_granted_beside_small_demands() 
     };
     let mut events = Vec::from_iter((0..=10).map(build_demand));
     let mut paused_ids = BTreeSet::new();
-    for _ in 0..10_000 {
+    for time_ms in 0..10_000 {
+        harness.show_queue(50, time_ms);
         let output = harness.run_step(std::mem::take(&mut events));
         paused_ids.extend(output.debtors.iter().map(|principal| principal.bank_id.0));
         for (id, byte_count) in list_grants(output) {
@@ -214,9 +221,8 @@ fn keep_the_capacity_after_a_short_queue_without_a_backlog() {
     assert_eq!(harness.scheduler.lock().get_capacity(), capacity);
 }
 
-/// Known issue: a policer drops packets without delaying any, and the delay is the only signal of a full link.
+/// A policer drops packets without delaying any.
 #[test]
-#[should_panic(expected = "the grants exceed the policed link")]
 fn grant_only_what_a_policed_link_delivers() {
     const LINK_BYTES_PER_MS: usize = 3_750;
     let (mut harness, demand) = (Harness::new(), CreditEvent::Demand(LARGE_DEMAND));
@@ -224,12 +230,16 @@ fn grant_only_what_a_policed_link_delivers() {
     // The senders retransmit what the policer of 30 Mbit/s drops.
     let (mut undelivered_grants, mut link_bytes) = (VecDeque::new(), 0);
     for _ in 0..2_000 {
-        undelivered_grants.extend(list_grants(harness.run_step(std::mem::take(&mut events))));
+        let grants = list_grants(harness.run_step(std::mem::take(&mut events)));
+        let first_read = CreditEvent::Read { byte_count: 0 };
+        events.extend(grants.iter().map(|grant| (grant.0, first_read)));
+        undelivered_grants.extend(grants);
         link_bytes += LINK_BYTES_PER_MS;
         while let Some((id, byte_count)) =
             undelivered_grants.pop_front_if(|grant| grant.1 <= link_bytes)
         {
             link_bytes -= byte_count;
+            events.extend((!undelivered_grants.is_empty()).then_some((id, CreditEvent::Loss)));
             events.extend([(id, CreditEvent::Request { byte_count }), (id, demand)]);
         }
     }
@@ -241,9 +251,7 @@ fn grant_only_what_a_policed_link_delivers() {
     );
 }
 
-/// Known issue: the estimate of the jitter is frozen while the replica is limiting, which the jitter itself causes.
 #[test]
-#[should_panic(expected = "jitter throttles an idle link with idle_ms=0")]
 fn restore_the_rate_when_the_delay_does_not_fall_with_it() {
     for idle_ms in [5_000, 0] {
         let mut harness = Harness::new();
@@ -321,10 +329,10 @@ fn end_the_pauses_of_a_bank_that_asks_for_credit_once_the_link_is_idle() {
 #[test]
 fn grant_a_bank_one_share_however_many_sessions_it_has() {
     let (mut harness, demand) = (Harness::new(), CreditEvent::Demand(LARGE_DEMAND));
-    harness.peer_delays_ms.fill(10);
     let ids = (0..16).map(|index| 2 + index * SESSION_STRIDE).chain([1]);
     let (mut events, mut granted_bytes) = (Vec::from_iter(ids.map(|id| (id, demand))), [0; 3]);
     for time_ms in 0..20_000 {
+        harness.show_queue(10, time_ms);
         for (id, byte_count) in list_grants(harness.run_step(std::mem::take(&mut events))) {
             granted_bytes[(id % SESSION_STRIDE) as usize] +=
                 usize::from(time_ms > 5_000) * byte_count;
@@ -348,4 +356,31 @@ fn pause_a_flood_of_demands_and_keep_its_debt_after_its_session_closes() {
     }
     harness.run_step(vec![(1, CreditEvent::Closed)]);
     assert!(harness.is_paused(1));
+}
+
+/// The banks would spend them all at once when they resume.
+#[test]
+fn grant_little_while_no_granted_bytes_arrive() {
+    let mut harness = Harness::new();
+    let demand = CreditEvent::Demand(Demand {
+        number: 2,
+        min_bytes: 32_000,
+        max_bytes: 32_000,
+    });
+    let mut events = Vec::from_iter((100..1_600).map(|id| (id, demand)));
+    let grants =
+        (0..1_000).flat_map(|_| list_grants(harness.run_step(std::mem::take(&mut events))));
+    let granted_bytes: usize = grants.map(|grant| grant.1).sum();
+    assert!(granted_bytes < 3_000_000, "granted_bytes={granted_bytes}");
+}
+
+#[test]
+fn keep_granting_beside_banks_that_never_use_their_grants() {
+    let (mut harness, demand) = (Harness::new(), CreditEvent::Demand(LARGE_DEMAND));
+    let mut granted_bytes = 0;
+    for _ in 0..30 {
+        harness.run_step(Vec::from_iter((100..200).map(|id| (id, demand))));
+        granted_bytes = harness.run_backlog(100);
+    }
+    assert!(granted_bytes > 10_000_000, "granted_bytes={granted_bytes}");
 }

@@ -10,8 +10,8 @@ use mio::net::TcpStream;
 use super::delayed_ack::DelayedAck;
 use super::liveness::Liveness;
 use super::socket::{
-    SocketWriter, count_unacknowledged_bytes, measure_queueing_delay, read_with_arrival_time,
-    restore_receive_buffer,
+    SocketWriter, count_out_of_order_packets, count_unacknowledged_bytes, measure_queueing_delay,
+    read_with_arrival_time, restore_receive_buffer,
 };
 use crate::frame::{
     FrameDecoder, HEADER_SIZE, RETAINED_CAPACITY, compute_transit_time, encode_header,
@@ -42,6 +42,7 @@ pub(super) struct Connection {
     /// Whether frames were queued after the last timestamp, on a connection that has timestamps.
     needs_timestamp: bool,
     pub queueing_delay: QueueingDelay,
+    out_of_order_count: u32,
     /// Taken out while its frames are delivered, so that the handler can borrow the connection.
     pub decoder: Option<FrameDecoder>,
     /// Frames that are not encrypted yet.
@@ -83,6 +84,7 @@ impl Connection {
             origin: Instant::now(),
             needs_timestamp: false,
             queueing_delay: QueueingDelay::default(),
+            out_of_order_count: 0,
             stream,
             session,
             link,
@@ -112,6 +114,11 @@ impl Connection {
 
     pub fn get_remote_address(&self) -> Option<std::net::SocketAddr> {
         self.stream.peer_addr().ok()
+    }
+
+    pub fn take_input_loss(&mut self) -> bool {
+        let count = count_out_of_order_packets(&self.stream);
+        std::mem::replace(&mut self.out_of_order_count, count) != count
     }
 
     pub fn measure_queueing_delay(&self) -> Duration {

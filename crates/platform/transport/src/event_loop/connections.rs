@@ -117,6 +117,12 @@ impl Connections {
         self.get_open_connection(id)?.queueing_delay.take_lowest()
     }
 
+    /// Returns whether the input has had a gap since the last call, which a lost packet leaves. It costs a system call.
+    pub fn take_input_loss(&mut self, id: ConnectionId) -> bool {
+        self.get_open_connection(id)
+            .is_some_and(Connection::take_input_loss)
+    }
+
     /// Returns the remote end, or `None` if the connection is down.
     pub fn get_peer(&self, id: ConnectionId) -> Option<&Peer> {
         self.find_open_connection(id)

@@ -11,7 +11,9 @@ use super::connection::{Connection, has_timestamps};
 use super::connections::TimerKind;
 use super::handle::{Arrival, Message};
 use super::liveness::{CHECK_INTERVAL, Liveness, Role, Verdict};
-use super::socket::{enable_arrival_times, move_to_high_descriptor};
+use super::socket::{
+    enable_arrival_times, move_to_high_descriptor, shorten_retransmission_timeouts,
+};
 use super::timer::{Timer, poll_events};
 use super::{ConnectionId, Connections, Handler};
 use crate::handshake::Established;
@@ -196,6 +198,7 @@ impl<H: Handler> Driver<H> {
     ) -> Result<(), CloseReason> {
         if established.link.peer.hello.kind == ConnectionKind::Consensus {
             move_to_high_descriptor(&mut established.stream);
+            shorten_retransmission_timeouts(&established.stream);
         }
         let interest = Interest::READABLE | Interest::WRITABLE;
         self.poll

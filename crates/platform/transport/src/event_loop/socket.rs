@@ -26,6 +26,20 @@ pub(super) fn enable_arrival_times(stream: &TcpStream) -> io::Result<()> {
     Ok(setsockopt(stream, sockopt::ReceiveTimestamp, &true)?)
 }
 
+/// Makes the kernel retransmit after 50 ms instead of 200, and without a back-off while few packets are in flight.
+/// Every commit waits for a lost vote if f replicas are down. Linux ignores the first before 6.15.
+pub(super) fn shorten_retransmission_timeouts(stream: &TcpStream) {
+    use nix::libc::{IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, c_int, socklen_t};
+    const TCP_RTO_MIN_US: c_int = 45;
+    // The receiver may delay an acknowledgement by 40 ms.
+    let options: [(c_int, c_int); 2] = [(TCP_RTO_MIN_US, 50_000), (TCP_THIN_LINEAR_TIMEOUTS, 1)];
+    for (name, value) in options {
+        let (pointer, size) = ((&raw const value).cast(), size_of::<c_int>() as socklen_t);
+        // SAFETY: the descriptor is open, and the kernel reads one `c_int`.
+        unsafe { nix::libc::setsockopt(stream.as_raw_fd(), IPPROTO_TCP, name, pointer, size) };
+    }
+}
+
 /// Reads once. Returns the size and the time at which the last byte arrived, or the current time if
 /// the kernel does not say. An injected delay starts then, however late the event loop reads.
 pub(super) fn read_with_arrival_time(
@@ -103,12 +117,12 @@ pub(super) fn count_unacknowledged_bytes(stream: &TcpStream) -> usize {
     byte_count.try_into().unwrap_or(0)
 }
 
-/// Returns by how much a round trip may now exceed the lowest one, or zero if the kernel does not say.
-pub(super) fn measure_queueing_delay(stream: &TcpStream) -> Duration {
+/// Returns the kernel's statistics of `stream`. Those that it does not have are 0.
+fn read_tcp_info(stream: &TcpStream) -> nix::libc::tcp_info {
     use nix::libc::{IPPROTO_TCP, TCP_INFO, getsockopt, socklen_t, tcp_info};
     let mut size = size_of::<tcp_info>() as socklen_t;
     // SAFETY: `tcp_info` has only integers, the descriptor is open, and the kernel writes at most `size` bytes.
-    let info = unsafe {
+    unsafe {
         let mut info: tcp_info = std::mem::zeroed();
         getsockopt(
             stream.as_raw_fd(),
@@ -118,7 +132,17 @@ pub(super) fn measure_queueing_delay(stream: &TcpStream) -> Duration {
             &raw mut size,
         );
         info
-    };
+    }
+}
+
+/// Returns how many packets have arrived after a gap, or 0 before Linux 5.4.
+pub(super) fn count_out_of_order_packets(stream: &TcpStream) -> u32 {
+    read_tcp_info(stream).tcpi_rcv_ooopack
+}
+
+/// Returns by how much a round trip may now exceed the lowest one, or zero if the kernel does not say.
+pub(super) fn measure_queueing_delay(stream: &TcpStream) -> Duration {
+    let info = read_tcp_info(stream);
     let [round_trip, deviation, min_round_trip] = [
         info.tcpi_rtt,
         info.tcpi_rttvar,
@@ -145,5 +169,19 @@ impl Write for SocketWriter<'_> {
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn shorten_the_retransmission_timeouts() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let stream = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        shorten_retransmission_timeouts(&stream);
+        let socket = socket2::SockRef::from(&stream);
+        assert!(socket.tcp_thin_linear_timeouts().unwrap());
     }
 }

@@ -21,7 +21,7 @@ use heronfield_transport::timeouts::{DIAL_STEP_TIMEOUT, MIN_REDIAL_DELAY, SILENC
 use heronfield_workload::Random;
 
 pub use self::channel::{Channel, Frame, count_encoded_bytes};
-pub use self::medium::{ETHERNET_PACKET_BYTES, LinkConditions};
+pub use self::medium::{ETHERNET_PACKET_BYTES, LinkConditions, Policer};
 use self::medium::{Flow, Medium};
 pub use self::queues::NodeConnections;
 use self::queues::Queues;

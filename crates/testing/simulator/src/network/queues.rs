@@ -157,6 +157,9 @@ impl Network {
                     .push_event(queues.burst_end, NetworkEvent::BurstEnd(route));
             }
             let byte_count = queued.unsent_bytes.min(BURST_BYTES - queues.burst_bytes);
+            let loss =
+                (self.medium).police_segment(route.receiver, &mut state.flow, byte_count, self.now);
+            let byte_count = loss.map_or(byte_count, |(passed_bytes, _)| passed_bytes);
             let pair = (route.sender, route.receiver);
             let passage = self.medium.send_segment(
                 pair,
@@ -167,9 +170,18 @@ impl Network {
             );
             queues.burst_bytes += byte_count;
             queues.burst_end = queues.burst_end.max(passage.sent_at);
+            if let Some((_, retry_at)) = loss {
+                (queues.burst_bytes, queues.burst_end) = (BURST_BYTES, retry_at);
+            }
             state.last_arrival = state
                 .last_arrival
                 .max(passage.arrives_at + queued.extra_delay);
+            if loss.is_some() && byte_count > 0 && route.channel == Channel::Bank {
+                // The receiver reads the start of the frame.
+                let arrival = (queued.connection, Packet::Readable, 0, queued.written_at);
+                self.events
+                    .push_event(state.last_arrival, NetworkEvent::Arrival(route, arrival));
+            }
             queued.unsent_bytes -= byte_count;
             if let Some(sent) = queues
                 .unsent_packets
@@ -249,6 +261,11 @@ impl ConnectionTable for NodeConnections<'_> {
     fn limit_receive_buffer(&mut self, remote: NodeId, max_size: Option<usize>) {
         let route = self.get_inbound_route(remote);
         self.network.get_state(route).queues.max_unread_bytes = max_size;
+    }
+
+    fn take_input_loss(&mut self, remote: NodeId) -> bool {
+        let route = self.get_inbound_route(remote);
+        std::mem::take(&mut self.network.get_state(route).flow.has_loss)
     }
 
     fn close_connection(&mut self, remote: NodeId) {

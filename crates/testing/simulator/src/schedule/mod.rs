@@ -8,6 +8,7 @@
 
 mod clocks;
 mod injection;
+mod links;
 mod view_reset;
 
 use std::time::Duration;
@@ -16,6 +17,7 @@ use clap::ValueEnum;
 use heronfield_workload::Random;
 
 use self::clocks::MAX_CLOCK_OFFSET_US;
+pub use self::links::LinkOverload;
 use super::event_queue::EventQueue;
 use super::{Crash, NodeId, Simulation};
 

@@ -8,6 +8,7 @@ mod credit;
 mod epochs;
 mod failover;
 mod first_use;
+mod links;
 mod liveness;
 mod load;
 mod power_loss;

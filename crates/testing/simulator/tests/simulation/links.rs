@@ -1,0 +1,40 @@
+//! Banks overload links that drop, lose or delay packets.
+
+use std::time::Duration;
+
+use heronfield_simulator::LinkOverload;
+
+use crate::scenario::{SECOND, Scenario};
+
+#[test]
+fn carry_a_burst_behind_policers_while_two_replicas_are_down() {
+    let overload = LinkOverload {
+        bank_count: 800,
+        down_count: 2,
+        policer_burst_time: Some(SECOND),
+        ..LinkOverload::default()
+    };
+    overload.run_overload(1).assert_no_violations();
+}
+
+#[test]
+fn carry_a_burst_while_jitter_starts() {
+    for jitter in [20, 60].map(Duration::from_millis) {
+        let overload = LinkOverload {
+            jitter,
+            ..LinkOverload::default()
+        };
+        overload.run_overload(1).assert_no_violations();
+    }
+}
+
+/// Known issue: a request that one replica gets late is also sent to it by a peer, and the copies fill the link.
+#[test]
+#[should_panic(expected = "loss_probability: 0.01")]
+fn carry_a_burst_on_paths_that_lose_one_packet_in_a_hundred() {
+    let overload = LinkOverload {
+        loss_probability: 0.01,
+        ..LinkOverload::default()
+    };
+    overload.run_overload(1).assert_no_violations();
+}

@@ -1,0 +1,77 @@
+# The rate on uneven, policed, lossy and jittery links
+
+## Problem
+
+[Credit](credit-by-rate.md) inferred a full link from the peers' queueing delay alone, and a session discounted f connected replicas besides those that were down.
+Bursts stopped commits for 20 s on uneven or policed links, and jitter throttled idle ones. The goal: a gap of at most 1 s and 80% of the link, with two replicas down.
+
+## Design
+
+| Part | Rule |
+|---|---|
+| `session/grants.rs` | A session awaits 2f+1 grants and sends what they all cover. A much smaller one, which may be faulty, waits 500 ms for a replacement |
+| `credit/window.rs` | Granted bytes that have not arrived are bounded by 1 MB plus recent arrivals. A grant counts for 500 ms, and not at all after its bank's last one timed out |
+| `credit/loss.rs` | Out-of-order packets on three banks' sockets, and most requests stalled between first and last byte, limit the rate to what was delivered. The limit grows with the cube of the time |
+| `credit/jitter.rs` | A lasting delay halves the rate. If it outlasts two changes of the arrivals, the rate returns and the delay is tolerated |
+| Transport | Consensus connections retransmit after 50 ms, without a back-off while few packets are in flight |
+
+## Results
+
+Real processes in network namespaces, one run each, on a shared host with a load average of 60 to 280 on 32 cores. Round trips of 20 ms are injected above TCP, whose own is near zero.
+The rate is that between 10% and 90% of a burst. A link with a queue of 50 ms carried 125,000 transfers/s at 30 Mbit/s, so 83,000 at 20 and 209,000 at 50. Rows with a star precede the last change of the jitter probe.
+
+| Case | Before: gap, unanswered | After: gap, unanswered, share of the link |
+|---|---|---|
+| * Policers of 30 Mbit/s, 1,500 banks | 16,171 ms, 263,171 | 278 ms, 0, 100% |
+| * Policers of 20 Mbit/s, 1,800 banks, two down | Not run | 606 ms, 0, 94% |
+| * 50 Mbit/s with 2 ms of queue, 800 banks | Five view changes, by the finder | 147 ms, 0, 90% |
+| * One down, two at 30 Mbit/s, four at 500 | 19 to 21 s, by the finder | 189 ms, 0, 85% |
+| Two down, 5% loss on all, `payments` at 20,000/s | 1,102 ms with all but the retransmission change | 130 ms, 0 |
+| Two down, 10% loss on all, `month-end` at 5,000/s | 3,078 ms, 0 | 178 ms, 0 |
+| A partition of 12 s during a burst, 30 Mbit/s | Answers resumed 8 s after it; 398,147 | 0.3 s after it; 0. This includes the enforcement of credit |
+
+Three of these ran once at a load average of 390 without priority, where the hosts themselves stalled: gaps of 1,391 ms with two down, 581 ms with the short queue and 3,410 ms on uneven links.
+
+## Each change alone
+
+Simulator, 20 Mbit/s, a burst, seed 1, of 38,000 calls/s. With all changes each carries at least 80% with a gap below 1 s.
+
+| Without | Case | Gap, ms | Calls/s |
+|---|---|---|---|
+| The window and the loss signal | Policers with 1 s of bucket, 800 banks, two down | 2,285 | 29,300 |
+| The window | The same | 1,622 | 25,800 |
+| The loss signal | The same | 735 | 25,700 |
+| The jitter probe | 0 to 20 ms of jitter, 300 banks | 34 | 12,500 |
+
+The simulator's policer is milder than the real one, which stopped commits for 16 s: it has no congestion window, and it drops no acknowledgements.
+
+## What failed
+
+| Attempt | Result |
+|---|---|
+| The loss signal without a window | 18,537 ms on real policers. I had expected the overshoot to be one detection time of the rate. But the banks' process paused while it submitted, and 1,000 grants were outstanding at the first loss |
+| A grant is overdue from the time it was sent | It mostly waits for the other replicas' grants. With 1% of random loss the rate fell to 11% of the link. From the request's first byte: 81% |
+| The jitter probe needs the arrivals to fall twice in a row, and starts at half of the rate | Banks also send on other replicas' grants, so some probes never ended. 0 to 20 ms of jitter left 27% of the link; counting changes in either direction and starting at 80% gives 81% |
+
+Rejected without building:
+
+| Option | Why |
+|---|---|
+| Loss on the peers' connections | A token bucket passes small votes while it drops large packets, so they lose little until the harm is done |
+| A threshold on the share of lossy requests | 1% of random loss hits a third of the requests of 64 KB |
+| The disagreement of the peers' delays as the jitter | Requests of 64 KB make a real queue swing by 25 ms between two peers' samples |
+| Copies only for the replicas that have granted | The thin replica fetches the same bytes from its peers |
+
+## Cost
+
+- **A simultaneous burst on idle links.** 1,800 banks submit 200 transfers each at 1 Gbit/s, in the simulator. The window raises the p99 from 443 to 470 ms and the slowest call from 464 to 962.
+  In seven sites with round trips of up to 150 ms, it raises the p99 from 726 to 1,375 ms: it starts at 1 MB per round trip, and replicas see the demands in different orders.
+- **More than f unusable replicas.** A session that is cut off from an honest replica while f others withhold their grants sends only 4 KiB in 8 s. It cannot tell them from thin links that the quorum needs.
+- One `getsockopt` for each read of 1 KiB or more from a bank.
+
+## What stands in the way
+
+- With 1% of loss, a thin replica showed a queue of 7 to 17 ms while the banks filled only 65% of its link. So its peers send the rest, probably bodies of requests that a retransmission delayed; that was not measured.
+- Jitter near the limit of 5 ms ends a probe by chance. With two replicas down, one replica that has not finished its probe sets the rate: 68% in seed 12.
+- If all seven run, banks follow the five fastest, and two thin ones fall behind. When a fast one then fails, commits wait for their catch-up. Not measured.
+- [A stream's first round trip](allowance-as-a-window.md#why-one-round-trip-stays) and the headers of 1,800 banks' single calls are unchanged.

@@ -46,6 +46,7 @@ An entry describes the code of its time; [`docs/`](../docs) describes the presen
 - [Transport and threads](decisions/transport.md)
 - [A short uplink queue instead of an excuse for saturation](decisions/uplink-queue.md)
 - [A slow successor of a slow leader stays](decisions/slow-successor.md)
+- [One clock for all complaints, and the waits that remain](decisions/one-monitor-clock.md)
 
 ## Ledger
 

@@ -17,15 +17,21 @@ pub fn map_items<T: Send, R: Send>(
     }
 }
 
-/// Runs both functions, on the rayon pool if `is_parallel`.
+/// Runs `first` on the calling thread, and `second` beside it on the rayon pool if `is_parallel`.
+///
+/// The pool has a low priority. On busy cores, a series of reads there would wait for a core after each.
 pub fn run_both<A: Send, B: Send>(
     is_parallel: bool,
     first: impl FnOnce() -> A + Send,
     second: impl FnOnce() -> B + Send,
 ) -> (A, B) {
-    if is_parallel {
-        rayon::join(first, second)
-    } else {
-        (first(), second())
+    if !is_parallel {
+        return (first(), second());
     }
+    let mut second_result = None;
+    let first_result = rayon::in_place_scope(|scope| {
+        scope.spawn(|_| second_result = Some(second()));
+        first()
+    });
+    (first_result, second_result.expect("the scope has ended"))
 }

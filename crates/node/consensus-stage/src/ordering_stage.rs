@@ -401,19 +401,30 @@ impl OrderingStage {
                 self.close_feed(now);
                 self.state_progress.phase = Phase::NotExecuting;
             } else if feed.get_next_height() < self.consensus.get_tail_start_height() {
-                let generation = feed.get_generation();
                 tracing::info!(height = %feed.get_next_height(), "the next block is gone; transferring state");
-                actions.push(OrderingAction::State(StateCommand::Synchronize {
-                    generation,
-                }));
                 if self.catch_up.start_transfer(now.monotonic) {
                     self.consensus.pause_catch_up();
                 }
-                self.close_feed(now);
+                self.request_transfer(now, actions);
+            } else {
+                let backlog = self
+                    .consensus
+                    .find_skippable_backlog(fed_height, byte_limit);
+                if self.catch_up.skip_backlog(backlog, now.monotonic) {
+                    tracing::info!(height = %fed_height, "execution gains too slowly; transferring state");
+                    self.request_transfer(now, actions);
+                }
             }
         }
         self.consensus
             .evict_committed_blocks(fed_height, self.is_ready);
+    }
+
+    fn request_transfer(&mut self, now: Now, actions: &mut Vec<OrderingAction>) {
+        let generation = self.feed.as_ref().map(ExecutionFeed::get_generation);
+        let command = generation.map(|generation| StateCommand::Synchronize { generation });
+        actions.extend(command.map(OrderingAction::State));
+        self.close_feed(now);
     }
 
     fn observe_lag(&mut self, now: Now) {

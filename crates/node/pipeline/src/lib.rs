@@ -59,7 +59,7 @@ pub enum StateCommand {
     /// An observer needs the blocks after this checkpoint. It gets one [`StateEvent::Fetched`], unless a later command
     /// replaces this one.
     FetchBlocks(Checkpoint),
-    /// The next block is no longer available: reach the newest stable certificate by state
+    /// The next block is no longer available, or too many wait for execution: reach the newest stable certificate by state
     /// transfer, then report [`StateEvent::Loaded`]. No more blocks of this generation follow.
     Synchronize {
         /// The generation of the last [`StateEvent::Loaded`].

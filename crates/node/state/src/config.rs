@@ -34,6 +34,8 @@ pub struct StateConfig {
     pub recent_block_bytes: usize,
     /// The limit on fetching the records that a loaded state has missed. A refill is not limited.
     pub catch_up_bytes_per_second: u64,
+    /// The assumed time to execute the operations of one record. A transfer that is faster continues to a newer checkpoint.
+    pub execution_time_per_record: Duration,
     /// The limit on fetching the segments that the archive lacks, and again on verifying those that
     /// this process has not written.
     pub archive_refill_bytes_per_second: u64,
@@ -80,6 +82,7 @@ impl StateConfig {
             observer_bytes_per_second: 16_000_000,
             recent_block_bytes: 96 << 20,
             catch_up_bytes_per_second: 350_000_000,
+            execution_time_per_record: Duration::from_micros(2),
             archive_refill_bytes_per_second: 32_000_000,
             scrub_bytes_per_second: 4_000_000,
             index_bytes_per_second: 32_000_000,

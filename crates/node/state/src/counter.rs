@@ -23,6 +23,8 @@ pub enum StateCounter {
     InvalidAnswer,
     /// A transfer moved to a newer checkpoint because peers no longer had what it needed.
     Retargeted,
+    /// A transfer reached its target and continued to a newer checkpoint, because that is faster than execution.
+    TransferContinued,
     /// A transfer finished on the tables and index that were already in memory.
     SynchronizedInMemory,
     /// A damaged file was replaced while execution continued.
@@ -46,6 +48,7 @@ impl StateCounter {
         Self::IdPartitionFetched,
         Self::InvalidAnswer,
         Self::Retargeted,
+        Self::TransferContinued,
         Self::SynchronizedInMemory,
         Self::Repaired,
         Self::ArchiveRefilled,
@@ -64,6 +67,7 @@ impl StateCounter {
             Self::IdPartitionFetched => "id_partition_fetched",
             Self::InvalidAnswer => "invalid_answer",
             Self::Retargeted => "retargeted",
+            Self::TransferContinued => "transfer_continued",
             Self::SynchronizedInMemory => "synchronized_in_memory",
             Self::Repaired => "repaired",
             Self::ArchiveRefilled => "archive_refilled",

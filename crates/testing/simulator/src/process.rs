@@ -346,17 +346,22 @@ fn build_state_config(
     random: &mut Random,
 ) -> StateConfig {
     let archive_path = settings.has_archive.then(|| directory.get_archive_path());
+    let defaults = StateConfig::new(
+        index,
+        directory.get_state_path(),
+        archive_path,
+        random.draw_bytes(),
+    );
+    let size_factor = heronfield_protocol::Parameters::default().segment_record_count
+        / settings.parameters.segment_record_count;
     StateConfig {
         is_parallel: false,
         history_cache_bytes: settings.history_cache_bytes,
         scrub_bytes_per_second: settings.scrub_bytes_per_second,
         removal_delay: settings.removal_delay,
         recent_block_bytes: settings.consensus.tail_bytes * 8,
-        ..StateConfig::new(
-            index,
-            directory.get_state_path(),
-            archive_path,
-            random.draw_bytes(),
-        )
+        // With small segments, a transfer of a few records continues too.
+        execution_time_per_record: defaults.execution_time_per_record * size_factor as u32,
+        ..defaults
     }
 }

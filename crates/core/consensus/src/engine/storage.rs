@@ -1,7 +1,11 @@
 //! The interface to the WAL, to execution and to state transfer.
 
+use std::ops::Range;
+
 use hashbrown::HashMap;
-use heronfield_protocol::{BlockRef, Checkpoint, Height, Now, PeerMessage, StableCertificate};
+use heronfield_protocol::{
+    BlockRef, Checkpoint, Height, Now, PeerMessage, StableCertificate, Timestamp,
+};
 use heronfield_safety::PendingRecord;
 
 use super::Consensus;
@@ -102,12 +106,35 @@ impl Consensus {
         let stable_height = self.agreement.get_stable_height();
         self.store
             .evict_executed_blocks(stable_height.min(executed_height));
-        // After a restart, a signer of the stable checkpoint reproduces it from these blocks. If all
-        // signers have restarted, there is no peer to transfer it from.
-        let signed_checkpoint = self.get_record().get_last_checkpoint();
-        if signed_checkpoint.is_none_or(|signed| signed.block.height < stable_height) {
+        if self.may_skip_stable_blocks() {
             self.store.evict_unexecuted_blocks(stable_height, is_ready);
         }
+    }
+
+    /// After a restart, a signer of the stable checkpoint reproduces it from its blocks. If all
+    /// signers have restarted, there is no peer to transfer it from.
+    fn may_skip_stable_blocks(&self) -> bool {
+        let signed_checkpoint = self.get_record().get_last_checkpoint();
+        let stable_height = self.agreement.get_stable_height();
+        signed_checkpoint.is_none_or(|signed| signed.block.height < stable_height)
+    }
+
+    /// Returns the times of the block after `executed_height` and of the stable checkpoint, if a state transfer
+    /// may replace the blocks between them, and those in memory exceed `min_bytes`.
+    pub fn find_skippable_backlog(
+        &self,
+        executed_height: Height,
+        min_bytes: usize,
+    ) -> Option<Range<Timestamp>> {
+        let (tail, stable) = (
+            self.store.get_tail(),
+            &self.get_stable_certificate()?.statement,
+        );
+        let next_block = &tail.get_block(executed_height.get_next())?.block;
+        let byte_count = (tail.get_offset_after(stable.block.height))
+            .saturating_sub(tail.get_offset_after(executed_height));
+        (byte_count > min_bytes as u64 && self.may_skip_stable_blocks())
+            .then_some(next_block.timestamp..stable.timestamp)
     }
 
     /// Returns the stable certificate with the highest number.

@@ -2,8 +2,10 @@
 //!
 //! Targets come only from certificates and never move behind the replica's own state. The loader
 //! stays on one until it is complete, peers no longer have a piece of it, or a view reset may have
-//! dropped it. The first complete target ends the load: only
-//! ordering knows whether it holds the next block, and it starts another transfer if it does not.
+//! dropped it. Each complete target is verified and stored. The transfer then continues to the newest
+//! checkpoint while that halves the lag and is faster than execution, whose one thread gains little on
+//! busy peers. Otherwise the load ends: only ordering knows whether it holds the next block, and it starts
+//! another transfer if it does not.
 //!
 //! Let u be the growth of the history divided by the bandwidth that the banks' broadcasts leave. Each
 //! further transfer lasts u times as long as the one before, plus a fixed time c of a few round trips
@@ -16,7 +18,7 @@ use std::time::Duration;
 
 use heronfield_pipeline::StateEvent;
 use heronfield_protocol::status::{Phase, RecoveryProgress};
-use heronfield_protocol::{BlockRef, Checkpoint, Height, ReplicaIndex, Statement};
+use heronfield_protocol::{BlockRef, Checkpoint, Height, ReplicaIndex, Statement, Timestamp};
 use heronfield_state_files::certified::{CertifiedState, read_certified_state};
 use heronfield_state_files::history::HistoryWriter;
 use heronfield_state_files::image::{NewImage, PartialImage};
@@ -35,6 +37,8 @@ use crate::{StateAction, StateCounter, StateError};
 /// After this many request timeouts without an honest peer's checkpoint at the required height, the
 /// newest known one is loaded: the others may need this replica in order to form the next.
 const FIRST_TARGET_TIMEOUT_FACTOR: u32 = 6;
+/// A transfer takes at least this long, in round trips and syncs.
+const MIN_TRANSFER_DURATION: Duration = Duration::from_millis(100);
 
 /// See the module documentation.
 #[derive(Default)]
@@ -47,6 +51,10 @@ pub struct Loader {
     min_height: Height,
     /// Until when to wait for a suitable first target.
     first_target_deadline: Option<Duration>,
+    /// The block time that the first target should have, and until when to wait for that.
+    min_timestamp: (Timestamp, Duration),
+    /// When the first target was chosen.
+    started_at: Duration,
     /// The state from execution, until there is a target.
     replay: Option<Replay>,
     builder: Option<StateBuilder>,
@@ -264,7 +272,69 @@ impl Loader {
             return Ok(None);
         };
         self.stall_alarm.clear_alarm(actions);
+        if self.should_continue(&resources.context, now) {
+            self.continue_transfer(&resources.context, now, actions);
+            return Ok(None);
+        }
         Ok(Some(self.finish_load(*writer, generation, actions)))
+    }
+
+    /// Returns whether the records after the finished target are better transferred than executed.
+    fn should_continue(&self, context: &RecoveryContext, now: Duration) -> bool {
+        let (Some(builder), Some(candidate)) = (&self.builder, &self.candidate) else {
+            return false;
+        };
+        let summary = &builder.target.summary;
+        let own_count = self.own_state.as_ref().map(|own| own.summary.record_count);
+        let first_index = summary.get_first_stored_index().max(own_count.unwrap_or(0));
+        let fetched_count = summary.record_count.saturating_sub(first_index) as f64;
+        // The candidate shows the load, but its answer may have waited behind the records.
+        let newer_count = (candidate.summary.record_count).saturating_sub(summary.record_count);
+        let newer_span =
+            (candidate.checkpoint.timestamp).duration_since(builder.target.checkpoint.timestamp);
+        let duration = now - self.started_at;
+        let missed_count = match newer_span.is_zero() {
+            true => 0.0,
+            false => newer_count as f64 * duration.div_duration_f64(newer_span).max(1.0),
+        };
+        let seconds_per_record = context.config.execution_time_per_record.as_secs_f64();
+        missed_count <= fetched_count / 2.0
+            && missed_count * seconds_per_record >= MIN_TRANSFER_DURATION.as_secs_f64()
+            && fetched_count * seconds_per_record >= duration.as_secs_f64()
+    }
+
+    /// Starts another transfer from the finished target, without the cost of a mirror of the tables.
+    fn continue_transfer(
+        &mut self,
+        context: &RecoveryContext,
+        now: Duration,
+        actions: &mut Vec<StateAction>,
+    ) {
+        let builder = self.builder.take().expect("the builder has finished");
+        let replay = builder.replay.expect("the builder has finished");
+        tracing::info!(
+            record_count = builder.target.summary.record_count,
+            "reached the target; transferring what has committed since"
+        );
+        actions.push(StateAction::Count(StateCounter::TransferContinued));
+        let suspension = Suspension {
+            index: Some(replay.index),
+            tables: Some(replay.tables),
+            min_height: builder.target.checkpoint.block.height.get_next(),
+        };
+        // Outdated answers to earlier polls may still be on the link.
+        let min_progress = (now - self.started_at) / 2;
+        *self = Self {
+            min_timestamp: (
+                builder
+                    .target
+                    .checkpoint
+                    .timestamp
+                    .saturating_add(min_progress),
+                now + context.config.request_timeout / 2,
+            ),
+            ..Self::from_suspension(context, suspension, replay.new_image)
+        };
     }
 
     fn update_target(
@@ -283,6 +353,7 @@ impl Loader {
         });
         let Some(builder) = &mut self.builder else {
             if let Some(target) = self.choose_first_target(&resources.context, now) {
+                self.started_at = now;
                 self.builder = Some(StateBuilder::new(resources, target, self.replay.take())?);
             }
             return Ok(());
@@ -313,8 +384,12 @@ impl Loader {
         let timeout = context.config.request_timeout * FIRST_TARGET_TIMEOUT_FACTOR;
         let deadline = *self.first_target_deadline.get_or_insert(now + timeout);
         let is_trusted = !self.needs_peers || self.poll.has_honest_answer(context);
+        let (min_timestamp, timestamp_deadline) = self.min_timestamp;
         self.candidate
             .clone()
+            .filter(|state| {
+                state.checkpoint.timestamp >= min_timestamp || timestamp_deadline <= now
+            })
             .filter(|state| match deadline <= now {
                 true => self.poll.has_reset_witness(context) || self.is_own_state(state),
                 false => is_trusted && state.checkpoint.block.height >= self.min_height,

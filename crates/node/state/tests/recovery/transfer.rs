@@ -47,6 +47,49 @@ fn advance_the_state_in_memory_without_reading_it_again() {
     }
 }
 
+/// Returns the blocks that a replica lacks after missing 4 s of 400 kB/s, and how often its transfer has continued.
+fn transfer_under_load(execution_time_per_record: Duration) -> (u64, u64) {
+    let parameters = Parameters {
+        retention_bytes: 1 << 30,
+        segment_record_count: 1024,
+        checkpoint_operation_count: 100,
+        ..build_parameters()
+    };
+    let mut cluster = Cluster::start_with(4, parameters, 0);
+    cluster.chain.operations_per_block = 100;
+    cluster.wait_until_caught_up(3);
+    let replica = &mut cluster.replicas[3];
+    replica.kill_process();
+    replica.config.execution_time_per_record = execution_time_per_record;
+    replica.downlink_bytes_per_second = Some(1_600_000);
+    cluster.run_blocks(400);
+    cluster.start_replica(3);
+    cluster.run_until(|cluster| {
+        let replica = &cluster.replicas[3];
+        replica.get_count(StateCounter::SynchronizedInMemory) > 0 && replica.feed.is_some()
+    });
+    let (_, next_height) = cluster.replicas[3].feed.unwrap();
+    let missing_count = cluster.chain.blocks.len() as u64 + 1 - next_height;
+    let continued_count = cluster.replicas[3].get_count(StateCounter::TransferContinued);
+    cluster.log_length = 1000;
+    cluster.wait_until_caught_up(3);
+    (missing_count, continued_count)
+}
+
+#[test]
+fn continue_a_transfer_while_it_is_faster_than_execution() {
+    let (missing_count, continued_count) = transfer_under_load(Duration::from_micros(100));
+    assert!(missing_count < 20, "missing_count={missing_count}");
+    assert!(continued_count > 0);
+}
+
+#[test]
+fn end_a_transfer_that_is_slower_than_execution() {
+    let (missing_count, continued_count) = transfer_under_load(Duration::from_micros(15));
+    assert!(missing_count > 80, "missing_count={missing_count}");
+    assert_eq!(continued_count, 0);
+}
+
 #[test]
 fn catch_up_from_any_distance() {
     let mut cluster = Cluster::start_replicas(4);

@@ -32,6 +32,8 @@ pub struct Cluster {
     pub clock_lags: [Duration; REPLICA_COUNT],
     /// Added to the time that a replica takes to load or transfer its state.
     pub transfer_duration: Duration,
+    /// How late each replica reports its execution, which so takes `in_flight_bytes` per delay.
+    pub execution_delays: [Duration; REPLICA_COUNT],
     /// When each request was first executed anywhere.
     pub commit_times: BTreeMap<Digest, Duration>,
     pub refusals: Vec<RefusalReason>,
@@ -127,6 +129,7 @@ impl Cluster {
             wall_offset: Duration::ZERO,
             clock_lags: Default::default(),
             transfer_duration: Duration::ZERO,
+            execution_delays: Default::default(),
             commit_times: BTreeMap::new(),
             refusals: Vec::new(),
             time: Duration::ZERO,
@@ -330,11 +333,12 @@ impl Cluster {
             self.checkpoint_withholders.clone(),
             self.root_skippers.clone(),
         );
-        let transfer_duration = self.transfer_duration;
+        let (transfer_duration, execution_delays) = (self.transfer_duration, self.execution_delays);
         self.simulation.hooks.state_event_delay = Some(Box::new(move |index, event| match event {
             StateEvent::CheckpointReady(_) if withholders.contains(&index) => None,
             StateEvent::Matched(_) | StateEvent::Durable(_) if skippers.contains(&index) => None,
             StateEvent::Loaded { .. } => Some(transfer_duration),
+            StateEvent::Executed { .. } => Some(execution_delays[index]),
             _ => Some(Duration::ZERO),
         }));
     }

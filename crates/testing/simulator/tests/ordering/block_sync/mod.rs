@@ -3,6 +3,7 @@
 mod catch_up;
 mod distant_catch_up;
 mod header_fetch;
+mod slow_execution;
 mod slow_link_catch_up;
 mod unresponsive_holders;
 

@@ -69,6 +69,7 @@ An entry describes the code of its time; [`docs/`](../docs) describes the presen
 - [Keeping the archive complete](decisions/archive-refill.md)
 - [`history_unavailable` beside `too_old`](decisions/history-unavailable.md)
 - [Tables of 100 million accounts](decisions/large-tables.md)
+- [A restart under national load](decisions/restart-under-load.md)
 - [Merkle hashing of the tables](decisions/merkle-hashing.md)
 - [Look-ups and resends of old ids](decisions/old-reads.md)
 - [Seven days of ids in the replicas](decisions/replica-id-index.md)

@@ -634,5 +634,30 @@ mod tests {
         }
         add_session(&mut stage, &mut connections, 116);
         assert_eq!(connections.1, BTreeSet::from_iter(100..117));
+
+        // Of 16 requests of 8 kB, the bank is admitted few unless a demand has announced them.
+        let header = RequestHeader {
+            bank_id: BankId(1),
+            public_key,
+            session_id: SessionId(116),
+            route: Route::BROADCAST,
+            nonce: 0,
+            expires_at: Timestamp(1),
+            operation_count: 1,
+        };
+        let key = SigningKey::from_seed([1; 32]);
+        let request = Request::build_signed(header, &[0; 8_000], ClusterId::default(), &key);
+        let admitted_counts = [0, 200_000].map(|max_bytes| {
+            let demand = heronfield_protocol::encode_value(&Demand {
+                max_bytes,
+                ..Demand::default()
+            });
+            let requests = std::iter::repeat_n(request.as_ref().unwrap().as_bytes(), 16);
+            for frame in std::iter::once(&demand[..]).chain(requests) {
+                stage.handle_frame(&mut connections, 116, &build_session(116), frame);
+            }
+            stage.flush_batch().0.requests.len()
+        });
+        assert_eq!(admitted_counts, [2, 16]);
     }
 }

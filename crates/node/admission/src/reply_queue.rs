@@ -174,3 +174,85 @@ impl<Id: Copy + Ord> ReplyQueue<Id> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use heronfield_protocol::{Digest, ReplicaIndex, SessionId, View};
+
+    use super::*;
+    use crate::CreditScheduler;
+
+    /// One connection that stands for the uplink, with the bytes in its queue.
+    struct Uplink(Instant, usize);
+
+    impl ConnectionTable for Uplink {
+        type Id = ();
+
+        fn get_time(&self) -> Instant {
+            self.0
+        }
+
+        fn get_queued_size(&self, (): ()) -> Option<usize> {
+            Some(0)
+        }
+
+        fn count_undelivered_bytes(&self, (): ()) -> Option<usize> {
+            Some(self.1)
+        }
+
+        fn set_paused(&mut self, (): (), _: bool) {}
+
+        fn limit_receive_buffer(&mut self, (): (), _: Option<usize>) {}
+
+        fn close_connection(&mut self, (): ()) {}
+    }
+
+    fn build_reply(bank_id: u32, request_byte: u8, byte_count: usize) -> AddressedMessage {
+        AddressedMessage {
+            bank_id: BankId(bank_id),
+            session_id: SessionId(1),
+            message: BankMessage::Reply(Reply {
+                request_digest: Digest([request_byte; 32]),
+                view: View::default(),
+                payload: vec![0; byte_count].into(),
+            }),
+        }
+    }
+
+    #[test]
+    fn let_a_small_reply_pass_unless_it_follows_a_page_of_its_request() {
+        let mut queue = ReplyQueue::<()>::default();
+        let has_passed = [(1, 100_000), (2, 100), (1, 100)]
+            .map(|(request_byte, size)| queue.queue_reply(build_reply(1, request_byte, size)))
+            .map(|addressed| addressed.is_some());
+        assert_eq!(has_passed, [false, true, false]);
+    }
+
+    #[test]
+    fn send_the_pages_of_300_banks_no_faster_than_the_uplink_drains() {
+        const LINK_BYTES_PER_MS: usize = 2_500;
+        let mut uplink = Uplink(Instant::now(), 0);
+        let scheduler = CreditScheduler::new_shared(uplink.0);
+        let mut queue = ReplyQueue::default();
+        let pages = (0..300).map(|bank_id| build_reply(bank_id, 1, 50_000));
+        let mut replies = Vec::from_iter(pages.filter_map(|page| queue.queue_reply(page)));
+        let (mut sent_count, mut max_delay_ms) = (0, 0);
+        for _ in 0..7_500 {
+            replies.extend(queue.release_replies(&uplink, &scheduler));
+            for reply in replies.drain(..) {
+                queue.record_send((), &reply);
+                (uplink.1, sent_count) = (uplink.1 + count_payload_bytes(&reply), sent_count + 1);
+            }
+            let delay = Duration::from_millis((uplink.1 / LINK_BYTES_PER_MS) as u64);
+            max_delay_ms = delay.as_millis().max(max_delay_ms);
+            uplink.0 += Duration::from_millis(1);
+            uplink.1 = uplink.1.saturating_sub(LINK_BYTES_PER_MS);
+            let mut scheduler = scheduler.lock();
+            scheduler.record_output_delay(ReplicaIndex(1), delay, uplink.0);
+        }
+        assert!(
+            sent_count == 300 && max_delay_ms < 200,
+            "sent_count={sent_count}, max_delay_ms={max_delay_ms}"
+        );
+    }
+}

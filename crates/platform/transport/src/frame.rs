@@ -20,6 +20,15 @@ pub(crate) fn encode_header(payload: &[u8]) -> [u8; HEADER_SIZE] {
 /// A header with this bit has no payload. Its other bits are a time in microseconds, which wraps around.
 const TIMESTAMP_FLAG: u32 = 1 << 31;
 
+/// A header with this bit alone has no payload either. Its other bits are a queueing delay in microseconds.
+const DELAY_REPORT_FLAG: u32 = 1 << 30;
+
+/// Returns the header that tells the remote end that its output has waited for `delay`.
+pub(crate) fn encode_delay_report(delay: Duration) -> [u8; HEADER_SIZE] {
+    let delay_us = delay.as_micros().min((DELAY_REPORT_FLAG - 1).into());
+    (delay_us as u32 | DELAY_REPORT_FLAG).to_le_bytes()
+}
+
 /// Returns the header that states the sender's clock, which reads `time`.
 pub(crate) fn encode_timestamp(time: Duration) -> [u8; HEADER_SIZE] {
     (time.as_micros() as u32 | TIMESTAMP_FLAG).to_le_bytes()
@@ -36,10 +45,12 @@ pub(crate) struct FrameDecoder {
     max_frame_size: usize,
     /// The received prefix of an incomplete frame, with its header.
     partial_frame: Vec<u8>,
-    /// Whether timestamps are allowed.
+    /// Whether timestamps and delay reports are allowed.
     pub has_timestamps: bool,
     /// The timestamp with which the last input ended. Any earlier one may have arrived long before that input's end.
     pub timestamp: Option<u32>,
+    /// The last delay report.
+    pub reported_delay: Option<Duration>,
 }
 
 impl FrameDecoder {
@@ -49,21 +60,27 @@ impl FrameDecoder {
             partial_frame: Vec::new(),
             has_timestamps: false,
             timestamp: None,
+            reported_delay: None,
         }
     }
 
-    /// Calls `deliver` for every frame that `input` completes, except heartbeats and timestamps.
+    /// Calls `deliver` for every frame that `input` completes, except heartbeats, timestamps and delay reports.
     pub fn decode_frames(
         &mut self,
         mut input: &[u8],
         mut deliver: impl FnMut(&[u8]),
     ) -> Result<(), CloseReason> {
-        let mut timestamp = None;
+        let (mut timestamp, mut reported_delay) = (None, self.reported_delay);
         let mut deliver_payload = |frame: &[u8]| {
             let header = frame
                 .first_chunk()
                 .map(|header| u32::from_le_bytes(*header));
             timestamp = header.filter(|header| header & TIMESTAMP_FLAG != 0);
+            if let Some(delay_us @ ..DELAY_REPORT_FLAG) =
+                header.map(|bits| bits ^ DELAY_REPORT_FLAG)
+            {
+                reported_delay = Some(Duration::from_micros(delay_us.into()));
+            }
             if frame.len() > HEADER_SIZE {
                 deliver(&frame[HEADER_SIZE..]);
             }
@@ -86,6 +103,7 @@ impl FrameDecoder {
                 self.partial_frame.shrink_to(RETAINED_CAPACITY);
             }
         }
+        self.reported_delay = reported_delay;
         self.timestamp = timestamp.filter(|_| self.partial_frame.is_empty());
         Ok(())
     }
@@ -101,7 +119,7 @@ impl FrameDecoder {
             return Ok(HEADER_SIZE);
         };
         let header = u32::from_le_bytes(*header);
-        if self.has_timestamps && header & TIMESTAMP_FLAG != 0 {
+        if self.has_timestamps && header >= DELAY_REPORT_FLAG {
             return Ok(HEADER_SIZE);
         }
         let frame_size = header as usize;
@@ -118,6 +136,20 @@ impl FrameDecoder {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn decode_a_delay_report_before_a_timestamp() {
+        let (mut decoder, delay) = (FrameDecoder::new(16), Duration::from_millis(7));
+        decoder.has_timestamps = true;
+        let input = [encode_delay_report(delay), encode_timestamp(Duration::MAX)].concat();
+        decoder
+            .decode_frames(&input, |_| panic!("no frame was sent"))
+            .unwrap();
+        assert_eq!(
+            (decoder.reported_delay, decoder.timestamp.is_some()),
+            (Some(delay), true)
+        );
+    }
 
     #[test]
     fn decode_same_frames_for_every_chunk_size() {

@@ -436,14 +436,18 @@ impl Simulation {
         {
             return;
         }
+        let delay = self.network.take_queueing_delay(route);
+        let delay = delay.filter(|_| !peer.is_observer());
+        // The report of the delay reaches its sender at once.
+        if let Some((delay, sender)) = delay.zip(self.machines[route.sender].process.as_ref()) {
+            let (index, now) = (self.machines[machine].index, self.network.get_instant());
+            let mut scheduler = sender.credit_scheduler.lock();
+            scheduler.record_output_delay(index, delay, now);
+        }
         let Some(process) = &mut self.machines[machine].process else {
             return;
         };
-        if let Some(delay) = self
-            .network
-            .take_queueing_delay(route)
-            .filter(|_| !peer.is_observer())
-        {
+        if let Some(delay) = delay {
             let mut scheduler = process.credit_scheduler.lock();
             let now = self.network.get_instant();
             scheduler.record_peer_delay(peer, delay, now);

@@ -16,7 +16,7 @@ use super::grants::{Grants, Release};
 use super::leaders::LeaderTracker;
 
 /// What a new or idle session may send at once.
-const MIN_ALLOWANCE_BYTES: usize = 2 << 10;
+pub(super) const MIN_ALLOWANCE_BYTES: usize = 2 << 10;
 /// The allowance counts this much more for each request, for its packets, its MACs and its replies.
 const REQUEST_COST_BYTES: usize = 512;
 /// The allowance includes half of the bytes that were granted or acknowledged in about this time.
@@ -27,6 +27,9 @@ const LINK_PERIOD: Duration = Duration::from_secs(1);
 const MIN_LINK_BYTES: usize = 5 << 10;
 /// Bounds the extrapolation from one sample, because a traffic shaper passes a short burst at once.
 const MAX_LINK_GAIN: f64 = 16.0;
+/// Grants that the network has delayed for longer are not used. What the replicas grant during an outage of the
+/// banks' network arrives together.
+const MAX_GRANT_DELAY: Duration = Duration::from_millis(250);
 
 struct PendingDemand {
     demand: Demand,
@@ -66,6 +69,8 @@ pub(super) struct CreditTracker {
     demand_count: u32,
     /// Whether the last grant has waited for the replicas' token buckets.
     pub was_delayed: bool,
+    /// Whether the last grant was not used because of [`MAX_GRANT_DELAY`]. The next is, so a slower path still carries requests.
+    was_stale: bool,
     /// Random, from 0 to 1.
     phase: f64,
     /// By replica index.
@@ -96,6 +101,7 @@ impl CreditTracker {
             pending: None,
             demand_count: 0,
             was_delayed: false,
+            was_stale: false,
             phase,
             allowances: vec![Allowance::default(); replica_count],
             allowance: Allowance::default(),
@@ -237,6 +243,12 @@ impl CreditTracker {
         pending.is_some_and(|pending| pending.demand.max_bytes > 0)
     }
 
+    /// Returns whether the pending demand asks for a request of at least `min_bytes`.
+    pub(super) fn is_waiting_for(&self, min_bytes: usize) -> bool {
+        let pending = self.pending.as_ref();
+        pending.is_some_and(|pending| pending.demand.min_bytes as usize >= min_bytes)
+    }
+
     /// Returns whether a demand after `sent_bytes` per replica could double the estimate of the link.
     pub(super) fn can_measure_link(&self, sent_bytes: usize) -> bool {
         self.pending.is_none()
@@ -332,6 +344,11 @@ impl CreditTracker {
         let pending = self.pending.take_if(|_| due_at <= now)?;
         let (answered_at, wait) = pending.grants.find_answer_time(leaders)?;
         self.was_delayed = !wait.is_zero();
+        let link_share = pending.preceding_bytes as f64 / self.link_bytes as f64;
+        let max_latency = LINK_PERIOD.mul_f64(2.0 * link_share) + MAX_GRANT_DELAY;
+        let is_late =
+            |round_trip| (pending.grants).are_late(pending.sent_at + round_trip + max_latency);
+        self.was_stale = !self.was_stale && self.round_trip.is_some_and(is_late);
         let latency = answered_at.saturating_sub(pending.sent_at + wait);
         let link_time = latency.saturating_sub(self.round_trip.unwrap_or_default());
         self.round_trip = Some(self.round_trip.unwrap_or(latency).min(latency));
@@ -340,7 +357,7 @@ impl CreditTracker {
             self.link_bytes = link_bytes;
         }
         self.acknowledge_requests(pending.offset, now);
-        (pending.demand.max_bytes > 0).then_some(byte_count.min(self.link_bytes))
+        (pending.demand.max_bytes > 0 && !self.was_stale).then_some(byte_count.min(self.link_bytes))
     }
 
     /// Records that a batch has reached its deadline, perhaps in the bank's own link.

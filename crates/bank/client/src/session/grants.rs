@@ -46,6 +46,14 @@ impl Grants {
         Some((grants.last()?.2, wait))
     }
 
+    /// Returns whether most grants, without their waits at the replicas, have arrived after `deadline`.
+    pub(super) fn are_late(&self, deadline: Duration) -> bool {
+        let is_late = |(_, grant, arrived_at): &&(ReplicaIndex, Grant, Duration)| {
+            *arrived_at > deadline + Duration::from_micros(grant.wait_us.into())
+        };
+        2 * self.0.iter().filter(is_late).count() > self.0.len()
+    }
+
     /// Returns `None` if the grants of `demand` allow nothing. `phase` is random, from 0 to 1.
     pub(super) fn find_release(
         &self,

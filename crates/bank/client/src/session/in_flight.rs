@@ -21,6 +21,14 @@ use super::witnesses::Witnesses;
 /// timeout, the oldest batch is signed again, and then whenever its age has doubled.
 pub(super) const PROBE_DELAY: Duration = Duration::from_secs(3);
 
+/// How a batch is sent again.
+#[derive(Clone, Copy)]
+pub(super) enum Resend {
+    /// Its request goes to the replicas that lack it.
+    Copies,
+    NewRequest,
+}
+
 /// The newest request of a batch.
 pub(super) struct Attempt {
     /// Whether the ledger has answered `clock_stepped`.
@@ -108,6 +116,13 @@ impl Attempt {
         leaders: &LeaderTracker,
         actions: &mut Vec<Action<Token>>,
     ) {
+        for replica in self.find_lacking_replicas(leaders).list_replicas() {
+            self.receivers.insert_replica(replica);
+            actions.push(Action::Send(replica, self.request.clone()));
+        }
+    }
+
+    pub(super) fn find_lacking_replicas(&self, leaders: &LeaderTracker) -> ReplicaMask {
         let targets = match self.path.receiver {
             Receiver::Leader if self.is_relayed => leaders.find_direct_receivers(),
             Receiver::Follower(follower)
@@ -117,10 +132,7 @@ impl Attempt {
             }
             _ => leaders.get_connected(),
         };
-        for replica in (targets - self.receivers).list_replicas() {
-            self.receivers.insert_replica(replica);
-            actions.push(Action::Send(replica, self.request.clone()));
-        }
+        targets - self.receivers
     }
 
     /// Returns whether only its relayer has the request, for less than its timeout, and has neither refused
@@ -173,6 +185,10 @@ pub(super) struct InFlightBatch<Token> {
     /// The part of its time in the queue for which the session lacked credit.
     pub(super) credit_wait: Duration,
     pub(super) has_priority: bool,
+    /// Whether the session has lacked connections to a quorum since the batch last had credit.
+    pub(super) was_cut_off: bool,
+    /// What waits for a grant.
+    pub(super) waiting_resend: Option<Resend>,
 }
 
 impl<Token> InFlightBatch<Token> {
@@ -319,6 +335,7 @@ impl<Token> InFlightBatch<Token> {
     }
 
     pub(super) fn replace_attempt(&mut self, attempt: Attempt) {
+        self.waiting_resend = None;
         let previous = std::mem::replace(&mut self.attempt, attempt);
         self.earlier_attempts.push(previous.get_summary());
     }

@@ -20,6 +20,7 @@ mod pacer;
 mod queue;
 mod read_order;
 mod reply_quorum;
+mod resending;
 mod retry_timer;
 mod routing;
 mod sending;
@@ -340,12 +341,6 @@ impl<Token> Session<Token> {
         self.cluster.committee.get_weak_quorum_size()
     }
 
-    fn send_copies(&mut self, actions: &mut Vec<Action<Token>>) {
-        for batch in &mut self.in_flight {
-            batch.attempt.send_copies(&self.leaders, actions);
-        }
-    }
-
     fn record_connection(
         &mut self,
         replica: ReplicaIndex,
@@ -375,7 +370,9 @@ impl<Token> Session<Token> {
         self.leaders.record_disconnection(replica, now);
         self.record_allowance(replica, Allowance::default());
         self.router.replace_replier(replica, &self.leaders);
+        let connected_count = self.leaders.get_connected().count_replicas();
         for batch in &mut self.in_flight {
+            batch.was_cut_off |= connected_count < self.cluster.committee.get_quorum_size();
             batch.record_disconnection(replica, &self.leaders, now);
         }
         self.send_copies(actions);
@@ -608,26 +605,16 @@ impl<Token> Session<Token> {
         }
         let needs_new_request = batch.is_lost(weak_quorum_size, self.answered_until, now)
             || index == 0 && batch.needs_probe(silence, retry_timeout, now.monotonic);
-        let (request, max_expires_at) = (batch.attempt.request.clone(), batch.max_expires_at);
         if !needs_new_request {
             batch.attempt.record_retry(weak_quorum_size, now.monotonic);
-            batch.attempt.send_copies(&self.leaders, actions);
+            self.send_batch_copies(index, actions);
         } else if batch.is_past_max_expiry(weak_quorum_size, now) {
             batch.deadline = now.monotonic;
         } else {
             if batch.attempt.get_route().is_direct() && !batch.quorum.is_empty() {
                 self.router.record_withheld_replies(now.monotonic);
             }
-            let (payload, count) = (request.get_payload(), request.get_operation_count());
-            let attempt = self.send_request(
-                payload,
-                count,
-                max_expires_at,
-                Path::BROADCAST,
-                now,
-                actions,
-            );
-            self.in_flight[index].replace_attempt(attempt);
+            self.replace_request(index, now, actions);
         }
     }
 

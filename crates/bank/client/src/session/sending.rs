@@ -88,6 +88,9 @@ impl<Token> Session<Token> {
                 allowed_bytes: usize::MAX,
             });
         }
+        if self.count_waiting_resend_bytes().is_some() {
+            return None;
+        }
         let retry_timeout = self.retry_timer.get_timeout();
         // Under a lasting backlog the oldest batch is always about to expire. If it went first, every
         // batch would expire in flight.
@@ -169,13 +172,16 @@ impl<Token> Session<Token> {
             .is_some_and(|next| grant.is_some() || next.due_at <= now.monotonic);
         self.lacks_credit_since =
             is_grant_due.then(|| self.lacks_credit_since.unwrap_or(now.monotonic));
+        let resend_bytes = self.count_waiting_resend_bytes();
         if is_grant_due && !self.credit.is_waiting()
+            || resend_bytes.is_some_and(|(min_bytes, _)| !self.credit.is_waiting_for(min_bytes))
             // A demand returns the rest of a grant to the replicas.
             || unused_bytes.is_some_and(|byte_count| byte_count > MIN_GRANT_BYTES)
             || self.credit.can_measure_link(sent_bytes)
         {
-            let (min_bytes, backlog_bytes) =
-                waiting_batch.map_or((0, 0), |next| (next.min_bytes, next.backlog_bytes));
+            let (min_bytes, backlog_bytes) = resend_bytes
+                .or(waiting_batch.map(|next| (next.min_bytes, next.backlog_bytes)))
+                .unwrap_or_default();
             let demand =
                 self.credit
                     .start_demand(min_bytes, backlog_bytes, sent_bytes, now.monotonic);
@@ -198,7 +204,7 @@ impl<Token> Session<Token> {
         now: Now,
         actions: &mut Vec<Action<Token>>,
     ) -> usize {
-        let mut sent_bytes = 0;
+        let mut sent_bytes = self.spend_grant_on_resends(granted_bytes, now, actions);
         loop {
             let mut queue = self.queue.lock();
             let has_credit = |next: &NextBatch| {
@@ -276,6 +282,8 @@ impl<Token> Session<Token> {
                 now.monotonic.saturating_sub(time.max(batch.opened_at))
             }),
             has_priority: batch.has_priority,
+            was_cut_off: false,
+            waiting_resend: None,
         });
     }
 }

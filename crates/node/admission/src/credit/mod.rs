@@ -221,6 +221,10 @@ impl CreditScheduler {
     pub fn record_peer_delay(&mut self, peer: ReplicaIndex, delay: Duration, now: Instant) {
         self.rate.update_estimates(self.is_limiting(now), now);
         self.rate.record_peer_delay(peer, delay, now);
+    }
+
+    /// Records the queueing delay that `peer` has reported of this replica's output.
+    pub fn record_output_delay(&mut self, peer: ReplicaIndex, delay: Duration, now: Instant) {
         self.reply_bucket.refill_tokens(0, now);
         self.reply_bucket.rate.record_peer_delay(peer, delay, now);
     }

@@ -1,6 +1,6 @@
 //! How many bytes of large replies a replica may send, so that they leave its uplink room for the votes.
 //!
-//! Every replica sends every page, so full uplinks show as the delay of the peers' input.
+//! The peers report how long the replica's output has waited in the network.
 
 use std::time::{Duration, Instant};
 

@@ -173,7 +173,7 @@ impl PeerLinks {
         }
     }
 
-    /// Tells the credit scheduler how long the peers' input has waited in the network, and publishes its state.
+    /// Tells the credit scheduler how long the peers' input and output have waited in the network, and publishes its state.
     /// Returns whether the link is known to be full.
     pub fn report_queueing_delays(&self, connections: &mut Connections) -> bool {
         let Some(mut scheduler) = self.router.credit_scheduler.try_lock() else {
@@ -185,6 +185,9 @@ impl PeerLinks {
         for id in self.links.iter().filter_map(|link| link.id) {
             if let Some(delay) = connections.take_queueing_delay(id) {
                 scheduler.record_peer_delay(get_peer_index(id), delay, now);
+            }
+            if let Some(delay) = connections.take_output_delay(id) {
+                scheduler.record_output_delay(get_peer_index(id), delay, now);
             }
         }
         scheduler.is_limiting(now)

@@ -14,8 +14,8 @@ use super::socket::{
     read_with_arrival_time, restore_receive_buffer,
 };
 use crate::frame::{
-    FrameDecoder, HEADER_SIZE, RETAINED_CAPACITY, compute_transit_time, encode_header,
-    encode_timestamp,
+    FrameDecoder, HEADER_SIZE, RETAINED_CAPACITY, compute_transit_time, encode_delay_report,
+    encode_header, encode_timestamp,
 };
 use crate::handshake::Established;
 use crate::link::Link;
@@ -26,6 +26,8 @@ const MAX_FLUSH_SIZE: usize = 512 * 1024;
 /// The most bytes that one iteration reads from a client, whose small frames cost far more per byte
 /// than a replica's.
 pub const MAX_CLIENT_READ_SIZE: usize = 32 * 1024;
+/// The first wire version with delay reports.
+const MIN_DELAY_REPORT_VERSION: u16 = 5;
 /// Reading stops while this much input waits for its injected delay.
 const MAX_DELAYED_SIZE: usize = 8 * 1024 * 1024;
 /// A bank chooses its own delay and has many connections, so its limit is smaller.
@@ -41,8 +43,10 @@ pub(super) struct Connection {
     origin: Instant,
     /// Whether frames were queued after the last timestamp, on a connection that has timestamps.
     needs_timestamp: bool,
-    pub queueing_delay: QueueingDelay,
     out_of_order_count: u32,
+    queueing_delay: QueueingDelay,
+    /// The lowest result of [`Self::take_queueing_delay`] that the remote end has yet to be told.
+    unreported_delay: Option<Duration>,
     /// Taken out while its frames are delivered, so that the handler can borrow the connection.
     pub decoder: Option<FrameDecoder>,
     /// Frames that are not encrypted yet.
@@ -85,6 +89,7 @@ impl Connection {
             needs_timestamp: false,
             queueing_delay: QueueingDelay::default(),
             out_of_order_count: 0,
+            unreported_delay: None,
             stream,
             session,
             link,
@@ -147,8 +152,8 @@ impl Connection {
         if self.send_queue.len() + HEADER_SIZE + payload.len() > max_queued_size {
             return Err(CloseReason::SendQueueFull { max_queued_size });
         }
-        // The second header is for a timestamp.
-        self.send_queue.reserve(2 * HEADER_SIZE + payload.len());
+        // The other headers are for a delay report and a timestamp.
+        self.send_queue.reserve(3 * HEADER_SIZE + payload.len());
         self.send_queue.extend_from_slice(&encode_header(payload));
         self.send_queue.extend_from_slice(payload);
         self.liveness.record_send(now);
@@ -166,6 +171,14 @@ impl Connection {
         }
     }
 
+    pub fn take_queueing_delay(&mut self) -> Option<Duration> {
+        let delay = self.queueing_delay.take_lowest()?;
+        if self.link.peer.format_version >= MIN_DELAY_REPORT_VERSION {
+            self.unreported_delay = Some(self.unreported_delay.unwrap_or(delay).min(delay));
+        }
+        Some(delay)
+    }
+
     pub fn needs_flush(&self) -> bool {
         let has_output = !self.send_queue.is_empty() || self.session.wants_write();
         has_output && !self.is_write_blocked && self.close_reason.is_none() && self.link.is_open()
@@ -174,6 +187,10 @@ impl Connection {
     /// Encrypts and writes queued frames, in one system call if they are small.
     pub fn flush_frames(&mut self) -> Result<(), CloseReason> {
         if self.needs_flush() && std::mem::take(&mut self.needs_timestamp) {
+            if let Some(delay) = self.unreported_delay.take() {
+                self.send_queue
+                    .extend_from_slice(&encode_delay_report(delay));
+            }
             let timestamp = encode_timestamp(self.origin.elapsed());
             self.send_queue.extend_from_slice(&timestamp);
         }

@@ -114,7 +114,13 @@ impl Connections {
 
     /// Returns the lowest [`crate::QueueingDelay`] of a consensus connection's input since the last call.
     pub fn take_queueing_delay(&mut self, id: ConnectionId) -> Option<Duration> {
-        self.get_open_connection(id)?.queueing_delay.take_lowest()
+        self.get_open_connection(id)?.take_queueing_delay()
+    }
+
+    /// Returns the remote end's newest report of its [`Self::take_queueing_delay`], once.
+    pub fn take_output_delay(&mut self, id: ConnectionId) -> Option<Duration> {
+        let decoder = self.get_open_connection(id)?.decoder.as_mut()?;
+        decoder.reported_delay.take()
     }
 
     /// Returns whether the input has had a gap since the last call, which a lost packet leaves. It costs a system call.

@@ -184,4 +184,16 @@ mod tests {
         let socket = socket2::SockRef::from(&stream);
         assert!(socket.tcp_thin_linear_timeouts().unwrap());
     }
+
+    #[test]
+    fn restore_a_limited_receive_buffer() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let stream = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let stream = TcpStream::from_std(stream);
+        let socket = socket2::SockRef::from(&stream);
+        let expected_size = socket.recv_buffer_size().unwrap();
+        socket.set_recv_buffer_size(8 << 10).unwrap();
+        restore_receive_buffer(&stream, expected_size);
+        assert!(socket.recv_buffer_size().unwrap() >= expected_size);
+    }
 }

@@ -327,9 +327,7 @@ fn answer_10_000_calls_of_a_new_session_within_six_round_trips_of_380_ms() {
     assert_eq!(answered_count, 10_000);
 }
 
-/// Known issue: a new connection gets every request in flight, so banks that reconnect together fill the links.
 #[test]
-#[should_panic(expected = "a reconnection resends without credit")]
 fn resend_a_backlog_after_a_reconnection_only_with_a_grant() {
     let mut bank = submit_backlog(Harness::connect_session(Limits::default()), 300);
     while bank.deliver_grant() {}
@@ -348,6 +346,8 @@ fn resend_a_backlog_after_a_reconnection_only_with_a_grant() {
         sent_bytes <= 2 << 10,
         "a reconnection resends without credit: sent_bytes={sent_bytes}"
     );
+    while bank.deliver_grant() {}
+    assert_ne!(bank.take_requests(), []);
 }
 
 /// Returns a session with a measured link and a backlog, while `disconnected_count` replicas are down.
@@ -395,4 +395,16 @@ fn send_slowly_if_a_quorum_lacks_the_grant_of_a_connected_replica() {
     assert!(deadline <= bank.time + 12 * SECOND, "deadline={deadline:?}");
     bank.advance_time(deadline - bank.time);
     assert!((3_000..=4_096).contains(&deliver_grants(&mut bank, &[])));
+}
+
+#[test]
+fn ask_once_more_if_an_outage_has_delayed_the_grants() {
+    let mut bank = submit_backlog(Harness::connect_session(Limits::default()), 300);
+    for is_sent in [false, true] {
+        bank.advance_time(SECOND);
+        for _ in 0..7 {
+            bank.deliver_grant();
+        }
+        assert_eq!(!bank.take_requests().is_empty(), is_sent);
+    }
 }

@@ -35,7 +35,7 @@ The first run of 0.4 had the most stolen time, and its own script's run shows th
 
 ## The 3.3 s
 
-**They come from neither the eviction nor the disk, but from a machine without idle cores.** Release 0.4 with its old script had 201 ms on the quiet guest.
+**The eviction and the shared disk alone do not cause them; a machine without idle cores reproduces them.** Release 0.4 with its old script had 201 ms on the quiet guest.
 On a guest that compilers shared, the new script gave 378 ms with 1 to 8% idle, and 3,580 ms with no idle time and 250 runnable threads. Those two runs had different builds.
 In the second, the restarting replica's bank threads took 1 to 1.9 cores instead of 0.2, probably for late requests that banks send to all replicas.
 
@@ -48,7 +48,7 @@ It now reads after the load, has a fixed downtime, and evicts only the replica's
 |---|---|
 | A load reads on the recovery thread, not on the pool. The pool has a low priority, so each read of 1 MiB had waited for a core | The load: 12.5 to 10.0 s, and 21.8 to 18.8 s at half speed. Nothing else in these phases was changed, but other commits lie between the two builds |
 | A transfer continues to the newest checkpoint while that halves the lag and takes under 2 µs per record | After the first transfer: 3.5 to 1.3 s. On the shared guest, 4.5 to 1.4 s |
-| Ordering skips a backlog on which execution hardly gains, also on a ready replica | Not needed in the runs above. See below |
+| Ordering skips a backlog on which execution hardly gains, also on a ready replica | It did not occur in the runs above; see the other cases. Its gain was not timed alone |
 
 Each target is verified against its certificate and stored before the next is chosen. A replica that has signed the stable checkpoint skips nothing, for the reason that it evicts nothing.
 The backlog is measured up to the stable checkpoint, which must advance, so an overload of all replicas makes none of them leave.
@@ -62,10 +62,28 @@ The backlog is measured up to the stable checkpoint, which must advance, so an o
 | Skip the reads that a replica does not answer | Not built. Look-ups are charged to budgets in the state, so only reads of accounts could be skipped, and a transfer skips them all |
 | Fetch the missed records during the load | Not built. It would save 1.4 s, and a load from an intact disk would depend on peers |
 
+## Other cases
+
+One run each with a million accounts, 200 banks and four replicas, on the shared guest. Every call was answered and every balance was right. Only the first run had priority over
+the compilers. The others were starved of CPU, with a p99 of 0.6 to 12 s, so they show only that the replica converges.
+
+| Case | Transfers/s | Ready, s | Course |
+|---|---|---|---|
+| `HALF_SPEED`, down for 8 s | 200,000 | 6.5 | Transfers of 1.8, 0.6 and 0.4 s, and 0.5 s of blocks. The p99 was 69 ms |
+| `HALF_SPEED`, down for 12 s | 100,000 | 26 | One backlog skipped |
+| `paused` | 100,000 | 8 | The ready replica skipped its backlog |
+| `empty` | 100,000 | 23 | One backlog skipped |
+| `during` | 100,000 | 10 | One transfer |
+| Two of seven at once | 70,000 | 15 | One transfer. Only the last replica was timed |
+
+The paused replica reported `ready` for 0.6 s before `not_executing`, because that takes 2 s of commits. The script ends at the first `ready`, so the 8 s come from the log.
+100 million accounts were not run.
+
 ## What stands in the way
 
-- **The p99 of 150 ms is missed, and not because of the restart:** without one it is 239 ms. In the second half of every run, 9 to 26% of the vCPUs waited for the one disk that seven WALs, histories and images share.
+- **The p99 of 150 ms is missed, and would be without the restart:** the control has 239 ms. Late in every run, up to 9 to 26% of the vCPUs' time was spent waiting for the one disk that seven WALs, histories and images share. Whether that or the burst sets the p99 was not measured.
 - **Half speed misses 15 s.** `HALF_SPEED` stops the whole process half of the time, its one read in flight included, and the load alone then takes 19 s.
-  Its first transfer ran at 53 MB/s with under half a core of work. It fell into the period of disk waits, but the cause is not established.
+  Its first transfer ran at 53 MB/s with under half a core of work. It fell into the period of disk waits, and with four replicas it ran at 130 MB/s. That points to the shared disk, but does not prove it.
 - **The load costs 500 ns of CPU per record.** In a profile on a Xeon, decoding for the replay took 41% of that, the id index 22%, hashing 17% and the additions 9%. No single instruction has more than 8% of the decoding.
+- A skip first executes the blocks that are already in flight, up to 32 MB. That took 1.6 to 3.3 s on the starved replicas.
 - A replica whose execution is slower than the load stays within seconds of its peers, but cannot stay ready.

@@ -1,6 +1,6 @@
 //! A faulty leader and a faulty follower report fast votes for blocks that no honest replica has seen.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -8,10 +8,10 @@ use heronfield_byzantine::ByzantineBehavior;
 use heronfield_protocol::peer_message::Proposal;
 use heronfield_protocol::view_start::*;
 use heronfield_protocol::*;
-use heronfield_simulator::LinkConditions;
+use heronfield_simulator::{LinkConditions, Settings};
 
 use crate::agreement::false_ancestors::{build_child_header, deliver_message, wait_for_block};
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, build_settings};
 use crate::leader_monitor::byzantine_monitoring::{build_load_settings, start_load};
 use crate::{ALL, SECOND, assert_max_latency, get_follower};
 
@@ -335,6 +335,56 @@ fn keep_block_time_although_the_leader_of_four_reports_a_chain_from_the_future()
     assert!(
         report.view_changes == 1 && report.max_commit_gap_ms < 1_200.0,
         "{report}"
+    );
+}
+
+/// Four replicas start a day ahead, certify one block and commit none. The leader casts fast votes for later blocks,
+/// which it alone holds. After the correction, one replica stays down, so the next view must keep those.
+#[test]
+fn keep_reported_blocks_above_a_certified_one_after_the_clocks_have_stepped_back() {
+    let mut cluster = Cluster::start_with_settings(Settings {
+        replica_count: 4,
+        ..build_settings(64)
+    });
+    cluster.run_for(2 * SECOND);
+    (0..4).for_each(|index| cluster.cut_power(index));
+    let first_height = Rc::new(Cell::new(None));
+    let captured = Rc::clone(&first_height);
+    cluster.set_link_filter(move |_, _, message| {
+        let is_sent = match message {
+            PeerMessage::Commit(_) | PeerMessage::FastVote(_) => false,
+            PeerMessage::Proposal(proposal) => {
+                captured.set(captured.get().or(Some(proposal.block.height)));
+                captured.get() == Some(proposal.block.height)
+            }
+            _ => true,
+        };
+        is_sent.then_some(Duration::ZERO)
+    });
+    cluster.wall_offset = DAY;
+    cluster.run_for(SECOND);
+    (0..4).for_each(|index| cluster.start_replica(index));
+    while first_height.get().is_none() {
+        cluster.run_for(SECOND / 100);
+    }
+    cluster.run_for(SECOND / 3);
+    let leader = cluster.get_leader();
+    let voted_height = cluster.get_status(leader).voted_height;
+    assert!(Some(voted_height) > first_height.get());
+    (0..4).for_each(|index| cluster.cut_power(index));
+    cluster.wall_offset = Duration::ZERO;
+    cluster.set_link_filter(move |_, _, message| {
+        // A commit of the certified block would raise the slew limit too.
+        let is_old = |block: &BlockRef| block.view.0 % 4 == leader as u64;
+        (!matches!(message, PeerMessage::Commit(vote) if is_old(&vote.statement.0)))
+            .then_some(Duration::ZERO)
+    });
+    cluster.run_for(SECOND);
+    (0..3).for_each(|distance| cluster.start_replica((leader + distance) % 4));
+    cluster.run_for(4 * SECOND);
+    assert!(
+        cluster.get_status(leader).height > voted_height,
+        "the reported blocks wait for ever"
     );
 }
 

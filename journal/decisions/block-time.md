@@ -71,7 +71,7 @@ An unattested block therefore needs the old leader's report. If its time is fals
 If only q replicas report, they are all honest, and the block is not ahead. A faulty new leader can insist on the chain, but then gets no votes and loses its view like any that withholds proposals.
 
 **Why the wait ends** after a backward step of all clocks: the slew limit continues at three quarters of the monotonic rate, and a chain spans at most 4 s.
-The limit stayed within 10 s of the *committed* time, which a certified block can exceed by a day. So it now also follows the certified block that has opened the view. No directed test reaches that case.
+The limit stayed within 10 s of the *committed* time, which a certified block can exceed by a day. So it now also follows the certified block that has opened the view. Without that, `keep_reported_blocks_above_a_certified_one_after_the_clocks_have_stepped_back` fails.
 
 **The model** has no times. A block from the future is its `forged_blocks=1`: one that the faulty leader signs and no honest replica accepts. Delaying a vote and choosing any q reports are among its executions, so no voting rule has changed.
 With four replicas it finds no violation in 1,233,559 states, nor in 20,000 random executions with seven. With `remove=AdmissionVerifiesSignatures`, in which the leader keeps the old leader's report, it finds `NextViewBlocked`.

@@ -20,6 +20,8 @@ Three known issues looked like one cause, a timer that charges the leader for an
 
 **Cost,** by counting: after an outage, a faulty leader can stay 400 ms longer. `repro back-off-outlasts-outage` gave a stall of 0.8 s.
 
+With all of these changes, 810 fresh seeds from 9,100,000 and 9,200,000 ran over five profiles. One failed: 9100031 of `view-reset`, with the known `LostDetails` of hundreds of small segments, in a build before their fix.
+
 ## The waits that remain
 
 R is the round trip and S the sync time. Only the first argument holds for every protocol. The others hold for these voting rules and a stable leader, and name what would have to change.
@@ -47,5 +49,5 @@ The earlier argument, that two such leaders would exceed 5 s, is too weak: only 
 
 Without any margin that is still 10R + 12S, which exceeds 5 s from R = 140 ms on. A shorter timeout replaces honest leaders. Only rotating leaders avoid the timeouts, at one more delay for every call.
 
-**The leader that once stayed for 3.7 s** was not reproduced. `benchmarks/degrade leader-throttling-lanes` replaced it after 897, 921 and 923 ms on 32 cores, and after 939, 929 and 1,061 ms on 12, 8 and 6. So a saturated host does not explain it, although 8 and 6 cores did not carry the load afterwards.
+**The leader that once stayed for 3.7 s** was not reproduced. `benchmarks/degrade leader-throttling-lanes` replaced it after 897, 921 and 923 ms on 32 cores, and after 939, 929 and 1,061 ms on 12, 8 and 6. So a saturated host does not explain it, although 8 and 6 cores did not carry the load afterwards. On 6, the checker reported banks that had waited for over 5 s.
 An evaluation period from before the load would, and [that is now shorter](slow-successor.md#later-the-load-decides-only-about-successors) only if the load has not risen.

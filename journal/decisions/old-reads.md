@@ -187,3 +187,47 @@ The other bank's maximum latency in the simulator, rounded up to 0.1 s, from one
 
 What remains is the first period: the limit starts only when a slow block has ended, and what was ordered meanwhile must execute. That wait grows with the square of the disk's slowness, until the leader's window is full.
 So a bank that reads in bursts, more than 5 s apart, causes it each time.
+
+## What the new transfers wait for
+
+`old-ids` on a quiet machine of 32 EPYC vCPUs, alternating with release 0.4. `COLD=1` evicts the history from the page cache a second before the old ids join. Everything was answered. The figures are the new transfers' p99 in ms, alone and beside the old ids.
+
+| Case | Release 0.4 | With the limit above |
+|---|---|---|
+| Cold | 58, 525; 55, 473; 69, 539 | 55, 484; 58, 478; 74, 923, with four times the steal of any other run |
+| Warm | Not run | 57, 190; 63, 194 |
+| Control: 150,000 new transfers/s and no old ids | Not run | 95 |
+
+**The target of 1.25 times is missed:** 8.8 times cold, as in the release, and 3.2 times warm. Nothing was changed for it. `benchmarks/phases`, from one run each, shows why the read path cannot meet it:
+
+| Wait of a call, ms: typical; slowest 1% | Control | Warm | Cold |
+|---|---|---|---|
+| SDK: batching and window | 9; 39 | 19; 63 | 16; 96 |
+| SDK: credit | 0; 0 | 0; 0 | 0; 334 |
+| Pool | 2; 3 | 2; 7 | 2; 138 |
+| Queue to execution, and execution | 2; 2 | 4; 39 | 4; 13 |
+| In all | 67; 108 | 81; 216 | 76; 641 |
+
+- At least 97% of the slowest 1% are in the first second of the old ids, warm or cold.
+- From a cold cache they wait for credit and in the pool, and hardly for execution. Probably the credit's rate falls when the replicas stall on their shared disk, and recovers more slowly than they do. That was not tested.
+- The control alone is 1.65 times the p99 at 100,000/s, and its largest wait is the SDK's batching.
+
+| Not built | Why |
+|---|---|
+| Read a whole segment once a block needs many of its pages | It would suit only this benchmark's three segments, and multiply a bank's reads by 200 |
+| Let a load fill the page cache with the newest segments | It would help after a real power loss, but slow every restart |
+
+## Unanswered calls after a restart of all replicas
+
+The same trace in `chaos`, with all replicas killed at 11 s, which stops commits for about 3 s. One run each, on a machine that others loaded.
+
+| Build, cache | Unanswered | p99 |
+|---|---|---|
+| Without the limit, warm | 0 | 10.2 s |
+| Without the limit, cold | 6,342 | 8.6 s |
+| With the limit, cold | 84,104; 99,344 | Infinite |
+| The same with `old_read_cost_us=40` | 0 | 4.0 s |
+
+Where the history was read, all of them were bank 1's, and no answered call of that bank had taken over 13 s, against a timeout of 20 s. That bank got a third of its rate or less until the others' load ended, and then drained
+230,000 calls a second, a third of them old: twice its budget. So they were most likely `throttled`, which `bench` counts as unanswered and `execute_batch` repeats. No transfer was lost.
+The limit may have enlarged that backlog, because it also slows a heavy reader on starved cores. These runs cannot tell.

@@ -2,8 +2,11 @@
 
 use std::time::Duration;
 
+use heronfield_ledger::{Span, build_activity_index};
 use heronfield_protocol::{ImageRef, Parameters, ReplicaIndex, encode_value};
 use heronfield_state::{StateCounter, TransferMessage, TransferRequest, route_peer_message};
+use heronfield_state_files::directory::StateFile;
+use heronfield_state_files::history::{Geometry, SegmentIndex};
 
 use crate::cluster::Cluster;
 use crate::replica::{Behavior, read_synced_file};
@@ -115,21 +118,25 @@ fn catch_up_from_any_distance() {
             assert!(read(1) == read(0), "{path:?}");
         }
     }
-    // An index can be rebuilt, so it need not be synced. Replica 0 has built only those that peers needed.
-    cluster.replicas[0].kill_process();
-    cluster.replicas[0].config.index_bytes_per_second = 1 << 30;
-    cluster.start_replica(0);
-    for (path, length) in cluster.replicas[1].list_files(ARCHIVE_PATH, "index-") {
-        let file = (path.clone(), length);
-        cluster.run_until(|cluster| {
-            cluster.replicas[0]
-                .list_files(ARCHIVE_PATH, "index-")
-                .contains(&file)
-        });
-        let [expected, actual] = [0, 1].map(|index| {
-            let file_system = cluster.replicas[index].disk.mount_file_system();
-            heronfield_storage::read_file(&*file_system, &path).unwrap()
-        });
+    // An index can be rebuilt, so it need not be synced.
+    let geometry = Geometry::new(&cluster.genesis.parameters);
+    let index_files = cluster.replicas[1].list_files(ARCHIVE_PATH, "index-");
+    assert!(!index_files.is_empty());
+    for (path, _) in index_files {
+        let name = path.file_name().unwrap().to_str().unwrap();
+        let Some(StateFile::Index(Span { level: 0, number })) = StateFile::parse_name(name) else {
+            panic!("{path:?} is not the index of a segment");
+        };
+        let segment_path = path.with_file_name(StateFile::Segment(number).get_name());
+        let records = read_synced_file(&cluster.replicas[0].disk, &segment_path);
+        let record_count = geometry.get_segment_size();
+        let pages = SegmentIndex::scan_records(geometry, &records, record_count);
+        let activity = build_activity_index(number, record_count, pages.compute_root(), &records);
+        let expected = [pages.encode_page_table(), activity.unwrap()].concat();
+        let file_system = cluster.replicas[1].disk.mount_file_system();
+        let actual = heronfield_storage::read_file(&*file_system, &path)
+            .unwrap()
+            .unwrap();
         assert!(actual == expected, "{path:?}");
     }
 }

@@ -194,7 +194,7 @@ So a bank that reads in bursts, more than 5 s apart, causes it each time.
 
 | Case | Release 0.4 | With the limit above |
 |---|---|---|
-| Cold | 58, 525; 55, 473; 69, 539 | 55, 484; 58, 478; 74, 923, with four times the steal of any other run |
+| Cold | 58, 525; 55, 473; 69, 539 | 55, 484; 58, 478; 74, 923. The third pair of runs had 0.6 and 0.8 cores of steal, the others under 0.2 |
 | Warm | Not run | 57, 190; 63, 194 |
 | Control: 150,000 new transfers/s and no old ids | Not run | 95 |
 

@@ -36,6 +36,17 @@ fn answer_other_banks_within_5_s_beside_old_resends_and_on_other_disks() {
     }
 }
 
+/// An open bug: the limit starts only when a slow block has ended, and the blocks behind it must still execute.
+#[test]
+#[should_panic(expected = "a call of bank 2 has waited for over 5 s")]
+fn answer_other_banks_within_5_s_when_old_reads_start_on_disks_of_20_mb_per_second() {
+    let simulation = run_old_reads(Parameters::default().old_read_cost_us, 20.0, false);
+    assert!(
+        simulation.count_delay_periods(1, 5 * SECOND) == 0,
+        "a call of bank 2 has waited for over 5 s"
+    );
+}
+
 /// For 5 s, bank 1 looks up or resends 20,000 old pages of 14 kB a second, while bank 2 sends transfers.
 fn run_old_reads(
     old_read_cost_us: u64,

@@ -29,6 +29,14 @@ The rate is that between 10% and 90% of a burst. A link with a queue of 50 ms ca
 | Two down, 5% loss on all, `payments` at 20,000/s | 1,102 ms with all but the retransmission change | 130 ms, 0 |
 | Two down, 10% loss on all, `month-end` at 5,000/s | 3,078 ms, 0 | 178 ms, 0 |
 | A partition of 12 s during a burst, 30 Mbit/s | Answers resumed 8 s after it; 398,147 | 0.3 s after it; 0. This includes the enforcement of credit |
+| The finders' scripts: policed; uneven | 18 to 21 s; 19 to 21 s | 365 ms, 0; 202 ms, 0 |
+| Their jitter of 60; 25 ms on idle links, 40,000/s | 15,000/s; passed | 39,720/s with a p99 of 849; 214 ms |
+| † Policers of 100 Mbit/s, 1,800 banks | Not run | 118 ms, 0, 107% with the bucket |
+| † Policers of 500 Mbit/s and one of 50, two down, 1% loss, 1,800 banks | Not run | 394 ms, 0, 75% |
+| † Policers of 20 Mbit/s, two down, 1,800 banks offer 300,000/s for 6 s | Not run | **3,276 ms,** 1,149,389, 62% |
+
+Rows with a dagger had the lossy gain of 1.2 below, which was not kept. With that gain and `month-end` at 700,000/s on idle links, a typical call waited 2.7 ms for credit and the slowest 1% 24 ms.
+That host saved only 531,000/s, and those calls took 551 and 3,610 ms in all.
 
 Three of these ran once at a load average of 390 without priority, where the hosts themselves stalled: gaps of 1,391 ms with two down, 581 ms with the short queue and 3,410 ms on uneven links.
 
@@ -71,6 +79,20 @@ Rejected without building:
 
 ## What stands in the way
 
+The goal is met for the scripts' bursts, but not for every case. Seeds 0 to 29 of the profile `links`, which requires a gap of at most 1 s and half of the link:
+
+| Variant | Failed seeds, all among the 17 with policers | Median share of the link |
+|---|---|---|
+| Kept | 7, with gaps of up to 3 s | Not computed; 56 to 98% without a policer |
+| The model's consensus connections retransmit after 50 ms; while lossy, 1.2 times the arrivals or 8 Mbit/s; no lower capacity during an overload | 7 | 73% |
+| The same with 1.5 times or 16 Mbit/s | 7 | 81% |
+
+On five of those seeds, a window of 0.5 MB, a stall of 60 ms, a drain gain of 0.5 and slower regrowth removed no more failures. No variant was kept.
+**The model's timeout matters:** with 50 ms, as the product sets it on recent kernels, `carry_a_burst_behind_policers_while_two_replicas_are_down` carries 71% and fails. The model keeps the 200 ms of older kernels. Real processes carried 94% in a like case.
+
+- Only granted requests count as stalled, and only once a first packet has passed. In a trace with small grants, 100 banks lost packets for half a second without an overload being declared.
+  A steady load also grows on its allowance while the policer's bucket lasts, which no window bounds; that is the likely cause of the 3.3 s, and was not traced.
+- An overload starts with a delivered rate of 0, so the capacity falls to its minimum and needs about 0.5 s to return.
 - With 1% of loss, a thin replica showed a queue of 7 to 17 ms while the banks filled only 65% of its link. So its peers send the rest, probably bodies of requests that a retransmission delayed; that was not measured.
 - Jitter near the limit of 5 ms ends a probe by chance. With two replicas down, one replica that has not finished its probe sets the rate: 68% in seed 12.
 - If all seven run, banks follow the five fastest, and two thin ones fall behind. When a fast one then fails, commits wait for their catch-up. Not measured.

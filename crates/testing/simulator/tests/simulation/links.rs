@@ -38,3 +38,20 @@ fn carry_a_burst_on_paths_that_lose_one_packet_in_a_hundred() {
     };
     overload.run_overload(1).assert_no_violations();
 }
+
+/// Known issue: probably the policer's bucket lets sessions raise their allowances before any packet is lost.
+#[test]
+#[should_panic(expected = "CommitStall")]
+fn keep_committing_when_four_times_a_policed_link_is_offered() {
+    let overload = LinkOverload {
+        bank_count: 800,
+        down_count: 1,
+        fast_count: 4,
+        policer_burst_time: Some(SECOND),
+        jitter: Duration::from_millis(60),
+        has_reconnections: true,
+        is_burst: false,
+        ..LinkOverload::default()
+    };
+    overload.run_overload(14).assert_no_violations();
+}

@@ -13,6 +13,8 @@ use crate::credit::{MIN_TIMER_INTERVAL, SharedCreditScheduler};
 const MIN_QUEUED_BYTES: usize = 16 << 10;
 /// Above this, the bank with the most queued bytes loses its newest reply, and asks again.
 const MAX_TOTAL_BYTES: usize = 64 << 20;
+/// A bank with this much queued loses further replies. It is the size of one connection's send queue.
+const MAX_BANK_BYTES: usize = 16 << 20;
 /// How often, and of how many connections at most, the kernel is asked what the banks have acknowledged.
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_POLL_COUNT: usize = 64;
@@ -73,6 +75,9 @@ impl<Id: Copy + Ord> ReplyQueue<Id> {
             && !bank.is_some_and(|bank| bank.messages.iter().any(is_same_request))
         {
             return Some(addressed);
+        }
+        if bank.is_some_and(|bank| bank.byte_count >= MAX_BANK_BYTES) {
+            return None;
         }
         self.turns
             .extend(bank.is_none().then_some(addressed.bank_id));

@@ -28,8 +28,8 @@ const MIN_LINK_BYTES: usize = 5 << 10;
 /// Bounds the extrapolation from one sample, because a traffic shaper passes a short burst at once.
 const MAX_LINK_GAIN: f64 = 16.0;
 /// Grants that the network has delayed for longer are not used. What the replicas grant during an outage of the
-/// banks' network arrives together.
-const MAX_GRANT_DELAY: Duration = Duration::from_millis(250);
+/// banks' network arrives together. The queue at the start of a burst must stay below it.
+const MAX_GRANT_DELAY: Duration = Duration::from_secs(1);
 
 struct PendingDemand {
     demand: Demand,

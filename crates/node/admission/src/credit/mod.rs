@@ -59,6 +59,8 @@ const MAX_EXCESS_BYTES: usize = 16 << 10;
 /// Each receive buffer of a bank that has had a debt holds one grant, but at least these bytes and the rate of this time.
 const MIN_RECEIVE_BUFFER_BYTES: usize = 8 << 10;
 const RECEIVE_BUFFER_DURATION: Duration = Duration::from_millis(2);
+/// A flood that only the link itself slows has no debt for seconds.
+const METERING_DURATION: Duration = Duration::from_secs(10);
 /// The shortest time between two wake-ups for grants.
 pub(crate) const MIN_TIMER_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -88,7 +90,7 @@ pub(crate) enum CreditEvent {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum ReadState {
     Unlimited,
-    /// It has had a debt within [`LIMITING_DURATION`].
+    /// It has had a debt within [`METERING_DURATION`], and the replica is still limiting.
     Metered,
     /// It has a debt.
     Paused,
@@ -498,7 +500,7 @@ impl CreditScheduler {
         let bank = self.banks.entry(principal).or_default();
         // The bank has spent its share of the wait on the debt.
         self.excesses.add_bytes(principal, max_bytes, max_bytes);
-        bank.metered_until = Some(self.refilled_at + LIMITING_DURATION);
+        bank.metered_until = Some(self.refilled_at + METERING_DURATION);
         std::mem::take(&mut bank.debt_bytes)
     }
 

@@ -401,7 +401,7 @@ fn send_slowly_if_a_quorum_lacks_the_grant_of_a_connected_replica() {
 fn ask_once_more_if_an_outage_has_delayed_the_grants() {
     let mut bank = submit_backlog(Harness::connect_session(Limits::default()), 300);
     for is_sent in [false, true] {
-        bank.advance_time(SECOND);
+        bank.advance_time(2 * SECOND);
         for _ in 0..7 {
             bank.deliver_grant();
         }

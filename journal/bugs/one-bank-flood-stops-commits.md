@@ -28,4 +28,6 @@ With pauses of 2 s, 16 connections still passed 256 kB/s, and the replicas fille
 **Cost.** An honest bank that keeps exceeding one replica's grants, as on a replica with a thinner link, is read slowly there for longer than the congestion lasts. [Equal links suffice](honest-bank-throttled-after-congestion.md).
 A flood on a thin link still causes view changes: the last step's runs ended in views 2 to 16. The receive buffers are not limited, so each flood starts with what they hold.
 
-**Tests.** `pause_every_session_of_a_bank_whose_reads_together_exceed_its_credit`, `keep_limiting_a_flood_after_its_pause_has_ended_the_congestion`.
+**Second fix.** [Debts and refusals](../decisions/enforced-credit.md) have replaced those pauses.
+
+**Tests.** `pause_every_session_of_a_bank_whose_reads_together_exceed_its_credit`, `read_a_flood_no_faster_than_the_link_drains`.

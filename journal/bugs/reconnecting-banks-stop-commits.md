@@ -1,14 +1,11 @@
-# Banks that reconnect during a burst stop commits (open)
+# Banks that reconnected during a burst stopped commits
 
 **Found by** an independent model testing release 0.4.
 
-**How it showed.** 800 banks submit 1,000 transfers each on links of 30 Mbit/s, and their network drops packets for 4 s. After that, nothing commits for 10 to 15 s.
+**How it showed.** The network of 800 banks dropped all packets for 4 s during a burst on links of 30 Mbit/s. Afterwards nothing committed for 10 to 20 s.
 
-**Cause.** Only a first transmission needs credit. A new connection gets every request in flight, and once f+1 repliers have reconnected, the SDK signs each again and broadcasts it.
-In the test, a session sends a replica 99 kB for a backlog of 50 kB, without a grant and just after all replicas have reported congestion: a reconnection also forgets their allowances.
+**Cause.** Resends needed no credit, and the grants of the whole outage were used at once.
 
-**Open.** No fix was tried. The [limit per bank](one-bank-flood-stops-commits.md) does not apply, because each bank stays within it.
-Copies and new signatures must wait for the allowance or a grant. Those are per session, but copies are per replica, and the retry timers assume that a copy leaves at once.
-The simulator's `CreditChecker` exempts retries, and must change with the SDK.
+**Fix.** A resend waits for a grant, and a delayed grant is asked for again. [The measurements](../decisions/enforced-credit.md#reconnection).
 
-**Test.** `resend_a_backlog_after_a_reconnection_only_with_a_grant`, expected to fail.
+**Tests.** `resend_a_backlog_after_a_reconnection_only_with_a_grant`, `ask_once_more_if_an_outage_has_delayed_the_grants`.

@@ -78,7 +78,7 @@ create_certificate() {
 lint_python_files() {
     ruff check --no-cache --select E,F,I,B,UP --config 'lint.isort.known-third-party=["gateway_client"]' "$@"
     ruff format --no-cache --check "$@"
-    mypy --strict --follow-imports=silent "$@"
+    mypy --strict --scripts-are-modules --follow-imports=silent "$@"
 }
 
 run_checks() {

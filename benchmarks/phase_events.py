@@ -73,22 +73,17 @@ class Events:
                     for digest in re.findall(r"\w+", fields.get("digests", "")):
                         self.heights.setdefault((digest, replica), height)
 
-    def find_step(
-        self, name: str, height: int, end_ms: float, replica: str | None = None
-    ) -> tuple[float, str]:
+    def find_step(self, name: str, height: int, end_ms: float, replica: str | None = None) -> tuple[float, str]:
         """Returns the last such step until `end_ms`, or raises IndexError."""
         times = self.steps.get((name, height), [])
         times = times[: bisect_right(times, end_ms, key=lambda step: step[0])]
         return [step for step in times if replica in (None, step[1])][-1]
 
-    def build_call(
-        self, answered_ms: float, fields: dict[str, str], delay_ms: float
-    ) -> Call:
+    def build_call(self, answered_ms: float, fields: dict[str, str], delay_ms: float) -> Call:
         """Follows the reply that completed the quorum back to the request."""
         digest, replier = fields["digest"], fields["replica"]
         queue_ms, credit_ms, retry_ms, flight_ms = (
-            int(fields[f"{name}_us"]) / 1000
-            for name in ("queue", "credit", "retry", "flight")
+            int(fields[f"{name}_us"]) / 1000 for name in ("queue", "credit", "retry", "flight")
         )
         signed_ms = answered_ms - flight_ms
         height = self.heights[digest, replier]
@@ -124,9 +119,7 @@ class Events:
         weight = int(fields["operation_count"])
         return Call(answered_ms, weight, phases_ms, voter, replier)
 
-    def list_block_steps(
-        self, start_ms: float, end_ms: float
-    ) -> dict[str, list[list[float]]]:
+    def list_block_steps(self, start_ms: float, end_ms: float) -> dict[str, list[list[float]]]:
         """Returns, by step and block, each replica's time since the proposal."""
         result = defaultdict(list)
         for (name, height), proposals in self.steps.items():

@@ -55,10 +55,7 @@ def compute_mean(calls: list[Call], phase: str) -> float:
 
 def print_calls(calls: list[Call]) -> None:
     groups = [select_calls(calls, 0.4, 0.6), select_calls(calls, 0.99, 1)]
-    means = {
-        phase: [compute_mean(group, phase) for group in groups]
-        for phase in calls[0].phases_ms
-    }
+    means = {phase: [compute_mean(group, phase) for group in groups] for phase in calls[0].phases_ms}
     means["**In all**"] = [sum(column) for column in zip(*means.values(), strict=True)]
     print_table(
         ["Phase of a call, ms", "Typical", "Slowest 1%"],
@@ -70,10 +67,7 @@ def print_calls(calls: list[Call]) -> None:
         "last voter": [int(call.last_voter) for call in slowest],
         "last replier": [int(call.last_replier) for call in slowest],
     }.items():
-        shares = (
-            f"{value} ({count / len(slowest):.0%})"
-            for value, count in Counter(values).most_common(3)
-        )
+        shares = (f"{value} ({count / len(slowest):.0%})" for value, count in Counter(values).most_common(3))
         print(f"\nThe slowest 1% by {label}: {', '.join(shares)}.", end="")
     print()
 
@@ -92,9 +86,7 @@ def print_blocks(events: Events, start_ms: float, end_ms: float) -> None:
     print_table([label, "Half of the replicas", "90%", "The last"], rows)
 
 
-def measure_threads(
-    process: Process, start_ms: float, end_ms: float
-) -> dict[str, list[Usage]]:
+def measure_threads(process: Process, start_ms: float, end_ms: float) -> dict[str, list[Usage]]:
     """Returns the usage of the threads with each name."""
     result = defaultdict(list)
     for (_, name), all_samples in process.threads.items():
@@ -174,9 +166,7 @@ def print_restart(events: Events, process: Process) -> None:
     print(f"\nPhase `{changes[-1][1]}` after {last_s:.1f} s. First vote: {vote}.")
 
 
-def find_load_interval(
-    processes: list[Process], answers: list[float]
-) -> tuple[float, float]:
+def find_load_interval(processes: list[Process], answers: list[float]) -> tuple[float, float]:
     """The load's generator threads exist only between its opening and closing reads."""
     times_ms = [
         sample.time_s * 1000

@@ -30,9 +30,7 @@ class Process:
     name: str
     started_at_s: float
     # By thread id and name.
-    threads: dict[tuple[str, str], list[ThreadSample]] = field(
-        default_factory=lambda: defaultdict(list)
-    )
+    threads: dict[tuple[str, str], list[ThreadSample]] = field(default_factory=lambda: defaultdict(list))
 
 
 def list_descendants(process_id: int) -> Iterator[int]:
@@ -62,9 +60,7 @@ def sample_thread(directory: str) -> tuple[str, ThreadSample]:
         runnable_ns = int(schedule.read().split()[1])
     fields = rest.split()
     user_s, system_s = int(fields[11]) * TICK_S, int(fields[12]) * TICK_S
-    sample = ThreadSample(
-        time.time(), user_s, system_s, runnable_ns / 1e9, fields[0] == "D"
-    )
+    sample = ThreadSample(time.time(), user_s, system_s, runnable_ns / 1e9, fields[0] == "D")
     return name.rstrip("-0123456789"), sample
 
 

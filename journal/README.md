@@ -28,6 +28,7 @@ An entry describes the code of its time; [`docs/`](../docs) describes the presen
 
 - [Credit is paced by rate, and only the peers' one-way delay slows it](decisions/credit-by-rate.md)
 - [The rate on uneven, policed, lossy and jittery links](decisions/link-rate.md)
+- [The receiver enforces credit: a debt waits in the queue of the grants](decisions/enforced-credit.md)
 - [Credit on idle links, and small requests on full ones](decisions/credit-on-idle-and-full-links.md)
 - [The allowance is a window](decisions/allowance-as-a-window.md)
 - [One window type, and reports instead of guesses](decisions/delivery-windows.md)

@@ -11,12 +11,12 @@ Each session had its own share, and resends and replies had no credit.
 `docs/protocol.md` has the rules.
 
 1. **One queue.** Bytes beyond a bank's grants and its fair share are a debt. It waits among the demands, and the bank is not read until the bucket has paid it. A flood thus follows the same control loop as the grants,
-   and no state outlasts the congestion by more than a second.
+   and its pauses end with the congestion.
 2. **Small receive buffers** while a bank has debts, so that reads and arrivals are the same thing.
 3. **Refusal.** Replicas read a paused bank at different times, and then send each other what only some have, up to six times each. So of what no demand has announced, they admit 16 kB/s.
 4. **On a thin link** a follower announces 21 kB of one bank at a time, and the leader's window stays at its minimum for 30 s instead of 0.2 s.
 5. **Replies of 16 KiB or more** wait for a second bucket. Its signal is the delay that the peers report of this replica's output.
-6. **The SDK** resends only with a grant after it was cut off or while links are full, and asks again if the network has delayed a grant by 250 ms.
+6. **The SDK** resends only with a grant after it was cut off or while links are full, and asks again if the network has delayed a grant by 1 s.
 
 ## Floods
 
@@ -31,7 +31,11 @@ The machine had a load average of 70 to 260. Rows marked * ran without priority 
 | `SO_RCVBUF` instead of the clamp. The refusal lasts while the limit on the request rate pauses the bank | 567; 1 | 247; 0 |
 | A tolerance of 100 ms of the link instead of 16 KiB, without the lane window | 769; 3 | 911; 2 |
 | The same with round trips of 20 ms: without and with the lane window | 2,098; 2 and 1,208; 3 | Not run |
-| As shipped: a tolerance of 16 KiB and 10 ms, and the lane window per bank. Round trips of 20 ms | 511; 0 | 105; 0 |
+| A tolerance of 16 KiB and 10 ms, and the lane window per bank. Round trips of 20 ms | 511; 0 | 105; 0 |
+| With the estimates of loss and jitter | 646; 1 | Not run |
+
+At 50 Mbit/s the last version had 573 ms and two view changes with four banks' small requests. Large requests gave 448 ms with three view changes in 8 s, and * 1,436 ms with eight in 30 s,
+probably because a flood that only the link slowed had no debt for a second, so that its requests were admitted again. With 10 s of metering, as shipped, * 20 s of that flood gave 287 ms and no view change.
 
 What failed:
 
@@ -52,11 +56,13 @@ Rejected without building: a higher price for debts. It lowers the estimate of t
 | * Before | 20.5 | 6 |
 | Debts and refusal, with the earlier SDK | 35.2 | 7 |
 | * Resends wait for a grant | 3.1 | 5 |
-| A delayed grant is asked for again | 1.9 | 3 |
+| A grant that is 250 ms late is asked for again | 1.9 | 3 |
 | * Also the window of outstanding grants; two runs | 0.4, 0.4 | 0, 0 |
 
 The report blamed the resends alone. But a bank that waits for a grant keeps its connections, so TCP probably delivered all grants of the outage together. Enforcement does not help there, because each bank stays within its credit.
-OLDSDK
+The last row's version also had a gap of 0.8 s with two view changes, and 3.6 s with banks of the earlier SDK, whose calls were all answered.
+
+A limit of 250 ms on a grant's delay also discarded the first round of a burst of 1,800 banks in the simulator, which then carried 70% of the link. With 1 s, as shipped, that test passes, and the gap above was 0.8 s with one view change.
 
 ## Replies
 
@@ -69,6 +75,7 @@ Banks export statements over 20 Mbit/s beside a light load, one run each, all wi
 | The peers report the delay of its output; two runs | 100 | 109, 92 | 0, 0 | 40 to 95% of the link, about 65% on average. The second run's statements took 32 s |
 
 That misses 80% of the link. A page of 100 kB is 40 ms of that link, against a target delay of 5 ms, which probably keeps the rate low. Smaller units need frames that can be sent in parts.
+At first one bank could hold all 64 MiB of the queue, which a test of memory found; it now has 16.
 
 ## An honest bank with four sessions
 

@@ -38,6 +38,9 @@ pub struct PaymentLoadOptions {
     /// Return those of the first N payments that settle, each through two clients at once
     #[arg(long, value_name = "N", default_value_t = 0)]
     pub return_count: u64,
+    /// The size of each payment's details before encryption [default: 107 to 391]
+    #[arg(long, value_name = "BYTES")]
+    pub details_bytes: Option<usize>,
 }
 
 /// What a run has measured and found.

@@ -25,10 +25,6 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// The least time between two batches of the feed, which keeps their queries within the read budget.
 const BATCH_INTERVAL: Duration = Duration::from_millis(25);
-/// While this many batches wait for their details, the feed's pages accumulate, so that a late bank needs fewer queries.
-const MAX_BATCH_COUNT: usize = 8;
-/// A batch ends after about as many records of all banks as one query for details covers.
-const MAX_BATCH_RECORD_COUNT: u64 = 14_000;
 
 /// What a bank has seen.
 #[derive(Default)]
@@ -75,10 +71,10 @@ pub async fn read_account(client: &Client) -> Result<AccountState> {
     }
 }
 
-/// Returns the plain text of payment `number`. With encryption it has 342 bytes on average.
-fn build_details(number: u64) -> Vec<u8> {
+/// Returns the plain text of payment `number`. Without `byte_count` it has 342 bytes on average, with encryption.
+fn build_details(number: u64, byte_count: Option<usize>) -> Vec<u8> {
     let mut details = format!("Erika Mustermann DE89370400440532013000 {number} ").into_bytes();
-    details.resize(107 + number as usize % 285, b'.');
+    details.resize(byte_count.unwrap_or(107 + number as usize % 285), b'.');
     details
 }
 
@@ -160,7 +156,8 @@ impl<'a> Bank<'a> {
     }
 
     async fn send_payment(&self, number: u64) -> Result<()> {
-        let (plan, details) = (self.plan, build_details(number));
+        let plan = self.plan;
+        let details = build_details(number, plan.options.details_bytes);
         let [debit_bank_id, credit_bank_id] = plan.get_banks(number);
         let transfer = Transfer {
             debit_account: AccountId(debit_bank_id.0.into()),
@@ -220,20 +217,14 @@ impl<'a> Bank<'a> {
             anyhow::Ok((!pages.is_empty()).then_some((pages, feed)))
         });
         batches
-            .map_ok(|pages| self.read_payments(pages))
-            .try_buffer_unordered(MAX_BATCH_COUNT)
-            .try_for_each_concurrent(None, async |numbers| {
-                let numbers = numbers.into_iter().filter(|_| self.plan.options.answer);
-                try_join_all(numbers.map(|number| self.answer_offer(number))).await?;
-                Ok(())
-            })
+            .try_for_each_concurrent(None, |pages| self.handle_pages(pages))
             .await
     }
 
     /// Returns the pages that have arrived, or none once the feed has reached its end.
     async fn read_pages(&self, feed: &mut Feed) -> Result<Vec<Page>> {
         Delay::new(BATCH_INTERVAL).await;
-        let mut pages = Vec::<Page>::new();
+        let mut pages = Vec::new();
         while feed.get_cursor().map(get_record_index) < Some(self.plan.end_index.load(Relaxed)) {
             let page = match pages.is_empty() {
                 true => Some(feed.read_page().await),
@@ -244,17 +235,11 @@ impl<'a> Bank<'a> {
                 Some(Err(error)) if error.is_transient() => {}
                 Some(page) => pages.push(page?),
             }
-            if let [first, .., last] = &pages[..]
-                && last.end_index - first.start_index >= MAX_BATCH_RECORD_COUNT
-            {
-                break;
-            }
         }
         Ok(pages)
     }
 
-    /// Notes the records of `pages`, reads their details, and returns the numbers of the payments to this bank.
-    async fn read_payments(&self, pages: Vec<Page>) -> Result<Vec<u64>> {
+    async fn handle_pages(&self, pages: Vec<Page>) -> Result<()> {
         let records = pages.iter().flat_map(|page| page.entries.iterate_records());
         let received = Vec::from_iter(records.filter_map(|(index, record)| {
             Some((self.observe_record(index, &record)?, index, record))
@@ -269,11 +254,16 @@ impl<'a> Bank<'a> {
         })
         .await?;
         let is_equal = |(entry, details): &(&(u64, _, _), Option<Vec<u8>>)| {
-            *details == Some(build_details(entry.0))
+            *details == Some(build_details(entry.0, self.plan.options.details_bytes))
         };
         self.log.borrow_mut().readable_count +=
             received.iter().zip(details).filter(is_equal).count() as u64;
-        Ok(received.iter().map(|entry| entry.0).collect())
+        let numbers = received
+            .iter()
+            .map(|entry| entry.0)
+            .filter(|_| self.plan.options.answer);
+        try_join_all(numbers.map(|number| self.answer_offer(number))).await?;
+        Ok(())
     }
 
     /// Notes what `record` says, and returns the number of the payment to this bank that it starts.

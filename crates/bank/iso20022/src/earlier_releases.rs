@@ -149,6 +149,9 @@ impl EarlierTransfers {
         attempts: &mut [Attempt<'_>],
         report_progress: impl Fn(Progress),
     ) -> Result<(), ClientError> {
+        if !has_earlier_releases(client) {
+            return Ok(());
+        }
         let build_candidate = |(index, attempt): (usize, &Attempt)| {
             let transaction = attempt.transaction;
             let payment = build_new_payment(transaction, directory)

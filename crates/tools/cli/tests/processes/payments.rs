@@ -358,6 +358,7 @@ fn end_every_offer_once_under_load_while_the_leader_is_killed() {
         answer: true,
         offer_timeout: 3,
         return_count: 200,
+        details_bytes: None,
     };
     let kill_leader = || {
         wait_until("offers are pending", || {

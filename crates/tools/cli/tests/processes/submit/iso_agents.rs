@@ -179,7 +179,7 @@ fn settle_an_id_that_is_cancelled_for_another_debtor_agent() {
 
 #[test]
 fn settle_nothing_again_under_an_agent_id_after_an_earlier_release() {
-    let cluster = TestCluster::start_cluster("");
+    let cluster = TestCluster::start_cluster("--rules-version 4");
     let [first, second] = [("AAAADEFF", "1.00"), ("BBBBDEFF", "2.00")]
         .map(|(agent, amount)| format_sponsored_payment(agent, amount));
     // That release rejected the second payment, so the bank may have paid it under another id.

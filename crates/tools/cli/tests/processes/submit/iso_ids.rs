@@ -114,7 +114,7 @@ fn give_a_document_of_an_earlier_release_its_first_results() {
 
 #[test]
 fn withhold_a_converted_id_that_an_earlier_release_has_settled() {
-    let cluster = TestCluster::start_cluster("");
+    let cluster = TestCluster::start_cluster("--rules-version 4");
     cluster.settle_as_earlier_release(&build_payment("Łódź-1").format_payment());
     for id in ["Lodz-1", "£ódŸ-1"] {
         cluster.expect_status_report(
@@ -145,7 +145,7 @@ fn withhold_a_converted_id_that_an_earlier_release_has_settled() {
 
 #[test]
 fn compare_only_with_earlier_releases_while_a_gateway_keeps_its_cache() {
-    let cluster = TestCluster::start_cluster("");
+    let cluster = TestCluster::start_cluster("--rules-version 4");
     cluster.settle_as_earlier_release(&build_payment("Łódź-1").format_payment());
     let client = cluster.connect_bank(1);
     let (cache, runtime) = (
@@ -181,4 +181,22 @@ fn compare_only_with_earlier_releases_while_a_gateway_keeps_its_cache() {
         assert_eq!(statuses.unwrap()[0].reason_code, expected, "id={id}");
     }
     assert_eq!(cluster.read_balance(2), format_balance(3 * 850));
+}
+
+#[test]
+fn read_no_history_on_a_network_that_no_earlier_release_has_used() {
+    let cluster = TestCluster::start_cluster("");
+    let client = cluster.connect_bank(1);
+    let text = build_payment("T-1").format_payment();
+    let document = read_document(text.as_bytes(), &BusinessTimeZone::UTC).unwrap();
+    let reject_read = |progress| assert!(!matches!(progress, Progress::CheckingDuplicates { .. }));
+    let (cache, runtime) = (
+        LedgerCache::default(),
+        tokio::runtime::Runtime::new().unwrap(),
+    );
+    for _ in 0..2 {
+        let statuses = runtime.block_on(process_document(&client, &cache, &document, reject_read));
+        assert_eq!(statuses.unwrap()[0].reason_code, None);
+    }
+    assert_eq!(cluster.read_balance(2), format_balance(850));
 }

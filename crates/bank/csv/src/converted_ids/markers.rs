@@ -8,13 +8,16 @@ use heronfield_client::{Client, ClientError};
 use heronfield_formats::identity::{convert_to_id, derive_id};
 use heronfield_formats::table::is_digits;
 use heronfield_protocol::{Digest, OperationId, ResultCode, Timestamp};
-use heronfield_submission::execution::{get_result_code, look_up_ids, write_markers};
+use heronfield_submission::execution::{
+    get_result_code, look_up_ids, renew_markers, write_markers,
+};
 
 use super::id_form::{IdForm, may_be_day_number, may_be_rounded};
 use crate::TransferRow;
 
 /// How long after its payment a row is compared.
 pub(super) const WINDOW: Duration = Duration::from_secs(7 * 24 * 3600);
+const HOUR_US: u64 = 3_600_000_000;
 /// Earlier releases left no marker for a week. Their rows are searched among this many of the ledger's newest records.
 const MAX_UNMARKED_RECORD_COUNT: u64 = 1 << 24;
 /// A search for those rows is recorded up to a multiple of this record index.
@@ -53,8 +56,8 @@ impl IdKind {
     }
 }
 
-fn read_week() -> u64 {
-    Timestamp::read_clock().0 / WINDOW.as_micros() as u64
+fn get_week(time: Timestamp) -> u64 {
+    time.0 / WINDOW.as_micros() as u64
 }
 
 /// Returns the id of the marker which says that the accounts and the amount of `row` were submitted in `week` under an id
@@ -84,12 +87,13 @@ async fn check_used_ids(client: &Client, ids: Vec<OperationId>) -> Result<Vec<bo
         .collect())
 }
 
-/// Writes the markers of the present week for those of `rows` whose ids programs convert.
+/// Writes or renews the markers of the present week for those of `rows` whose ids programs convert.
 pub(crate) async fn record_convertible_ids(
     client: &Client,
     rows: &[TransferRow],
 ) -> Result<(), ClientError> {
-    let (week, mut kinds, mut row_ids) = (read_week(), BTreeSet::new(), BTreeSet::new());
+    let now = Timestamp::read_clock();
+    let (week, mut kinds, mut row_ids) = (get_week(now), BTreeSet::new(), BTreeSet::new());
     for row in rows {
         let kind = IdKind::classify_row(row);
         if kind == Some(IdKind::Other) {
@@ -101,28 +105,17 @@ pub(crate) async fn record_convertible_ids(
         }
         kinds.extend(kind);
     }
-    if kinds.is_empty() {
-        return Ok(());
-    }
     let week_ids = kinds.into_iter().map(|kind| kind.derive_week_id(week));
-    let markers = Vec::from_iter(week_ids.chain(row_ids).map(|id| (id, None)));
-    let min_created_at = rows
-        .iter()
-        .map(|row| row.created_at)
-        .min()
-        .unwrap_or_default();
-    let answers = write_markers(client, &markers, min_created_at).await;
-    answers
-        .into_iter()
-        .try_for_each(|answer| match get_result_code(&answer) {
-            Some(ResultCode::IdUsed | ResultCode::TooOld) => Ok(()),
-            _ => answer.map(drop),
-        })
+    // One microsecond per hour of the week. The id index counts its window from a record that is at least an hour old, so
+    // one renewal per hour suffices.
+    let hour = now.0 % WINDOW.as_micros() as u64 / HOUR_US;
+    let ids = Vec::from_iter(week_ids.chain(row_ids));
+    renew_markers(client, &ids, Duration::from_micros(hour)).await
 }
 
 /// Returns the kinds of ids that the bank may have paid within [`WINDOW`], each with the weeks of its markers.
 pub(super) async fn read_marked_kinds(client: &Client) -> Result<MarkedKinds, ClientError> {
-    let week = read_week();
+    let week = get_week(Timestamp::read_clock());
     let kinds = PADDED_WIDTHS.map(IdKind::Padded).chain([IdKind::Other]);
     // A submission may outlast the week of its marker, and the clock of another machine may be ahead.
     let (kinds, ids): (Vec<_>, Vec<_>) = kinds

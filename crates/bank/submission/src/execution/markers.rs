@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use heronfield_client::{CallResult, Client, ClientError};
+use heronfield_client::{CallResult, Client, ClientError, OutcomeUnknown};
 use heronfield_protocol::{Command, Operation, OperationId, ResultCode, TermsDigest, Timestamp};
 
 use super::{generate_undated_id, get_result_code};
@@ -17,6 +17,8 @@ const DATE_OFFSET: Duration = Duration::from_millis(1);
 const RETRY_MARGINS_S: [u64; 5] = [0, 1, 16, 256, u32::MAX as u64];
 /// How many dates one request of that search tests.
 const PROBE_COUNT: u64 = 1024;
+/// How many renewed markers one test of their date follows.
+const RENEWAL_CHUNK_LENGTH: usize = 256;
 
 /// The id and the digest of a marker.
 pub type Marker = (OperationId, Option<TermsDigest>);
@@ -96,6 +98,50 @@ pub async fn write_markers(
     answers
 }
 
+/// Writes a marker for each of `ids`, or renews it, so that the id index keeps it for a full window from now.
+///
+/// A used id gets a new record only under a date above the horizon and above its retained dates, and its answer does not
+/// show that. So the date is the earliest accepted one plus `date_offset`, and a look-up after the writes tests it again.
+/// While the record of an id is in the state, it is renewed only if `date_offset` has grown.
+pub async fn renew_markers(
+    client: &Client,
+    ids: &[OperationId],
+    date_offset: Duration,
+) -> Result<(), ClientError> {
+    let mut chunks = Vec::from_iter(ids.chunks(RENEWAL_CHUNK_LENGTH));
+    let (mut min_date, mut margins) = (Timestamp(1), RetryMargins::default());
+    while !chunks.is_empty() {
+        let margin =
+            (margins.get_margin()).ok_or(OutcomeUnknown::Indeterminate(ResultCode::TooOld))?;
+        min_date = find_accepted_date(client, min_date).await?;
+        let created_at =
+            (min_date.saturating_add(date_offset + margin)).min(Timestamp::read_clock());
+        let (id, mut operations) = (generate_undated_id(), Vec::new());
+        for chunk in &chunks {
+            let build_write = |&id| Operation::build_write(id, created_at, Command::Marker);
+            operations.extend(chunk.iter().map(build_write));
+            operations.push(Operation::GetTransfer { id, created_at });
+        }
+        let mut date_answers = Vec::new();
+        for (operation, answer) in operations
+            .iter()
+            .zip(client.execute_in_order(&operations, |_| {}).await)
+        {
+            match (get_result_code(&answer), &answer) {
+                (Some(ResultCode::IdUsed | ResultCode::TooOld), _) | (_, Ok(_)) => {}
+                (_, Err(error)) => return Err(*error),
+            }
+            if matches!(operation, Operation::GetTransfer { .. }) {
+                date_answers.push(answer);
+            }
+        }
+        margins.record_retry(&date_answers);
+        let mut date_answers = date_answers.iter();
+        chunks.retain(|_| date_answers.next().is_some_and(is_too_old));
+    }
+    Ok(())
+}
+
 /// Returns the first date from `min_date` on under which a new id is not `too_old`, at most the present.
 async fn find_accepted_date(
     client: &Client,
@@ -123,7 +169,6 @@ async fn find_accepted_date(
 
 #[cfg(test)]
 mod tests {
-    use heronfield_client::OutcomeUnknown;
     use heronfield_protocol::Outcome;
 
     use super::*;

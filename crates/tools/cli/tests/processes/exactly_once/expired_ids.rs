@@ -3,11 +3,13 @@
 use std::fmt::Write;
 use std::fs;
 
-use heronfield_client::WriteId;
+use heronfield_client::{WriteId, get_result_code};
 use heronfield_csv::TransferFile;
-use heronfield_formats::identity::convert_to_id;
+use heronfield_formats::identity::{convert_to_id, derive_id};
 use heronfield_formats::time::{format_time, parse_time};
-use heronfield_protocol::{AccountId, Command, Digest, Operation, TermsDigest, Timestamp};
+use heronfield_protocol::{
+    AccountId, Command, Digest, Operation, ResultCode, TermsDigest, Timestamp,
+};
 use pollster::block_on;
 use serde_json::json;
 
@@ -223,6 +225,36 @@ fn pay_other_file_after_markers_of_an_appended_row_have_expired() {
     let now = format_time(Timestamp::read_clock()).to_string();
     submit_rows(&[("Lodz-2", &now)]).expect_failure("already paid under another id");
     assert_eq!(cluster.read_balance(2), "1000000003.00");
+}
+
+#[test]
+fn refuse_a_copy_of_an_appended_row_after_the_first_row_has_left_the_id_index() {
+    const SPAN_RECORD_COUNT: u64 = 64 * 256;
+    let cluster = TestCluster::start_cluster(
+        "--parameter segment_record_count=256 --parameter retention_bytes=50000 --parameter min_retention_us=0 \
+         --parameter id_retention_us=1 --parameter id_span_segment_count=64 --replica-setting archive=\"keep\"",
+    );
+    let (payer, other_bank) = (cluster.connect_bank(1), cluster.connect_bank(3));
+    let first_content = format!("{CSV_HEADER}Łódź-1,{FIRST_DATE},1,2,1,\n");
+    cluster.submit_csv(&first_content, "").expect_success();
+    let lookup = payer.build_lookup(derive_id("Łódź-1"), Some(Timestamp(u64::MAX)));
+    expire_records(&cluster);
+    wait_for_segment_removal(&cluster, || {
+        let range = block_on(other_bank.find_range(None, None, None)).unwrap();
+        range.record_count >= SPAN_RECORD_COUNT
+    });
+    let content = format!("{first_content}Kraków-2,{LATER_DATE},1,2,7,\n");
+    cluster.submit_csv(content, "").expect_success();
+    wait_for_segment_removal(&cluster, || {
+        get_result_code(&block_on(payer.execute_operation(lookup.clone())))
+            == Some(ResultCode::NotFound)
+    });
+    let now = format_time(Timestamp::read_clock());
+    let copy = format!("{CSV_HEADER}Krakow-2,{now},1,2,7,\n");
+    cluster
+        .submit_csv(copy, "")
+        .expect_failure("already paid under another id");
+    assert_eq!(cluster.read_balance(2), "1000000008.00");
 }
 
 /// Acts like a submission that is interrupted between its markers and its payments.

@@ -29,7 +29,24 @@ connection, so a pause between any two steps only shortens the validity.
 
 HTTP/2 stops reading while it cannot answer a ping, so the wait ends after 10 s with a 504. Otherwise a suspended caller would keep the gateway from exiting.
 
+## A cancellation that has not arrived
+
+**Wrong guess.** Both fixes assumed that a cancellation reaches the kernel of a paused gateway. [Behind a full TCP window](../bugs/full-tcp-window-hides-cancellation.md) it does not.
+
+| Option | Result |
+|---|---|
+| A PING round trip before each write | Not built. It also covers a partition, but only in HTTP/2. It adds a round trip to each write, and the HTTP server exposes no pings |
+| Date a write by when its socket was last empty | Not built. The socket is also empty between two flights of the backlog |
+| Refuse writes for some time after a pause | Not built. It guesses how long the backlog takes |
+| A 404 that cancels the id in the ledger | Not built. The resend after an outage would be rejected |
+| **Stop the time of each connection that has seen a pause, and close it** | The reproduction pays 0 of 20 |
+
+A heartbeat gives each connection its time, also one that waits in the listen queue. A gap of over 5 s stops that time for good, so no write on such a connection is valid 30 s after the pause began, whether or not a cancellation is seen.
+A resend uses a new connection and gets the present time. A shorter gap only delays the time by as much for 30 s, so that a loaded machine keeps its connections.
+The cost: a caller that has waited through a pause of 30 s gets a 504 and must resend, as must one whose batch still runs 30 s after a pause of over 5 s began.
+The checks for a cancellation stay, because they stop a running batch and the writes of a short pause.
+
 ## What no gateway can do
 
-It cannot see an attempt end behind a proxy that holds the request back, or after a caller's machine has vanished during a long batch. The held request has the same bytes as a retry after the 404,
+It cannot see an attempt end behind a proxy or a network that holds the request back, or after a caller's machine has vanished during a long batch. The held request has the same bytes as a retry after the 404,
 and that retry must be executed. Only a deadline from the caller tells them apart. `created_at` is none, because a retry repeats it. Sending the write again is safe in every case.

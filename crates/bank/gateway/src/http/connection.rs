@@ -17,9 +17,12 @@ use super::admission::{Admission, ConnectionService, MAX_HEADER_BYTES, MAX_HEADE
 use super::anonymous::PacedStream;
 use super::connection_limit::ConnectionPermit;
 use super::idle::{ConnectionActivity, IdleStream, MAX_UNSENT_BYTES};
+use super::pauses::RunPeriod;
 
 /// Lets one HTTP/2 connection carry 20,000 requests per second at a latency of 200 ms.
 const MAX_CONCURRENT_STREAMS: u32 = 4096;
+/// A connection that has seen a pause is closed after this time, in which it answers the requests of its backlog.
+const CLOSE_DELAY: Duration = Duration::from_millis(500);
 
 /// What all connections share.
 #[derive(Clone)]
@@ -36,8 +39,10 @@ impl ConnectionContext {
         mut self,
         socket: TcpStream,
         permit: ConnectionPermit,
+        period: RunPeriod,
     ) -> Result<(), BoxError> {
         let activity = Arc::new(ConnectionActivity::default());
+        activity.socket.period.get_or_init(|| period);
         let stream = IdleStream::new(socket, permit, activity.clone(), self.idle_timeout.clone())?;
         let Some(config) = self.tls_config.take() else {
             return self.serve_http(stream, activity).await;
@@ -74,14 +79,31 @@ impl ConnectionContext {
         });
         let service = ConnectionService {
             admission: self.admission,
-            activity,
+            activity: activity.clone(),
         };
         let mut connection = pin!(builder.serve_connection(stream, service));
         tokio::select! {
             result = &mut connection => return result,
+            () = wait_until_outdated(&activity) => {}
             _ = self.is_stopping.wait_for(|&is_stopping| is_stopping) => {}
         }
         connection.as_mut().graceful_shutdown();
         connection.await
+    }
+}
+
+/// Completes when the caller must open a new connection, because the writes of this one are dated before a pause.
+/// One that has shown no token has no writes yet.
+async fn wait_until_outdated(activity: &ConnectionActivity) {
+    let period = activity.socket.period.get();
+    period
+        .expect("serve_socket has set it")
+        .wait_for_end()
+        .await;
+    loop {
+        tokio::time::sleep(CLOSE_DELAY).await;
+        if activity.authentication.has_shown_token() {
+            return;
+        }
     }
 }

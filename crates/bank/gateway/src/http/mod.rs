@@ -28,6 +28,7 @@ mod lists;
 mod membership;
 mod metrics;
 mod orphaned_writes;
+mod pauses;
 mod payment_end;
 mod payment_view;
 mod payments;

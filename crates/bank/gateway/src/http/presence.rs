@@ -3,7 +3,8 @@
 //! After a pause, the gateway reads requests whose callers have given up, and whose look-ups may have had a final 404.
 //! The HTTP server notices a closed connection only after the handler has run, so each poll of a write asks the kernel first.
 //! An HTTP/2 caller can also leave by resetting its stream. So such a write first waits until the server has parsed all
-//! that has arrived, and then gives the server the opportunity to drop it.
+//! that has arrived, and then gives the server the opportunity to drop it. A cancellation that has not yet arrived is
+//! covered by the connection's [`RunPeriod`].
 
 use std::future::poll_fn;
 use std::io;
@@ -19,6 +20,8 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
+
+use super::pauses::RunPeriod;
 
 /// An HTTP/2 stream is checked again after this time. It shortens the validity of a write by at most as much.
 const STREAM_CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -41,6 +44,8 @@ pub(super) fn get_connected_time() -> Timestamp {
 #[derive(Default)]
 pub(super) struct CallerSocket {
     pub stream: OnceLock<Weak<Mutex<TcpStream>>>,
+    /// The period in which the connection has arrived.
+    pub period: OnceLock<RunPeriod>,
     /// It changes only under the lock of `stream`.
     read_byte_count: AtomicU64,
     /// The server has processed every complete frame within this many bytes.
@@ -92,7 +97,11 @@ impl CallerSocket {
                     return Poll::Ready(None);
                 }
             }
-            let connected_at = checked_at.map_or(now, |time| time.min(now));
+            let period_time = self.period.get().map(RunPeriod::get_time);
+            let connected_at = checked_at
+                .into_iter()
+                .chain(period_time)
+                .fold(now, Timestamp::min);
             CONNECTED_AT.sync_scope(connected_at, || handler.as_mut().poll(context).map(Some))
         })
         .await

@@ -9,6 +9,7 @@ use std::time::Duration;
 use axum::serve::Listener;
 use axum_server::tls_rustls::RustlsConfig;
 use heronfield_client::Client;
+use heronfield_protocol::Timestamp;
 use tokio::net::TcpSocket;
 use tokio::sync::watch;
 
@@ -16,6 +17,7 @@ use super::admission::Admission;
 use super::connection::ConnectionContext;
 use super::connection_limit::ConnectionLimit;
 use super::metrics::Metrics;
+use super::pauses::{RunPeriod, has_queued_connections};
 use super::{Tokens, build_router};
 
 /// How long a connection may make no progress, in any of its states.
@@ -139,11 +141,24 @@ impl Server {
             is_stopping,
         };
         let accept_connections = async move {
+            let mut period = RunPeriod::start_period(Timestamp::read_clock());
+            // How many connections were accepted after the end of `period`. They may have arrived during the pause.
+            let mut late_count = 0;
             loop {
-                // This retries after an error, such as a lack of descriptors.
-                let (socket, _) = Listener::accept(&mut listener).await;
+                let (now, has_ended) = (Timestamp::read_clock(), period.has_ended());
+                if has_ended && (late_count > LISTEN_BACKLOG || !has_queued_connections(&listener))
+                {
+                    (period, late_count) = (RunPeriod::start_period(now), 0);
+                    continue;
+                }
+                let (socket, _) = tokio::select! {
+                    // This retries after an error, such as a lack of descriptors.
+                    connection = Listener::accept(&mut listener) => connection,
+                    () = period.wait_for_end(), if !has_ended => continue,
+                };
+                late_count += u32::from(has_ended);
                 let permit = connection_limit.acquire_permit().await;
-                tokio::spawn(context.clone().serve_socket(socket, permit));
+                tokio::spawn(context.clone().serve_socket(socket, permit, period.clone()));
             }
         };
         tokio::select! {

@@ -5,6 +5,7 @@ use std::net::{Ipv4Addr, TcpStream};
 use std::time::{Duration, Instant};
 
 use heronfield_client::WriteId;
+use heronfield_client::session::REQUEST_LIFETIME;
 use heronfield_formats::time::format_time;
 use heronfield_protocol::Timestamp;
 use heronfield_setup::cluster::Signal;
@@ -20,6 +21,7 @@ const HEADERS: u8 = 1;
 const RST_STREAM: u8 = 3;
 const SETTINGS: u8 = 4;
 const PING: u8 = 6;
+const GOAWAY: u8 = 7;
 
 fn encode_frame(frame_type: u8, flags: u8, stream_id: u16, payload: &[u8]) -> Vec<u8> {
     let [high, low] = u16::try_from(payload.len()).unwrap().to_be_bytes();
@@ -74,15 +76,18 @@ fn encode_preface() -> Vec<u8> {
 fn read_response_flags(stream: &mut TcpStream) -> u8 {
     let mut header = [0; 9];
     while header[3] != HEADERS {
-        stream.read_exact(&mut header).unwrap();
-        stream
-            .read_exact(&mut vec![
-                0;
-                u16::from_be_bytes([header[1], header[2]]).into()
-            ])
-            .unwrap();
+        header = read_frame_header(stream);
     }
     header[4]
+}
+
+/// Reads one frame, and returns its header.
+fn read_frame_header(stream: &mut TcpStream) -> [u8; 9] {
+    let mut header = [0; 9];
+    stream.read_exact(&mut header).unwrap();
+    let length = u16::from_be_bytes([header[1], header[2]]);
+    stream.read_exact(&mut vec![0; length.into()]).unwrap();
+    header
 }
 
 fn encode_transfer(gateway: &RawGateway, stream_id: u16, amount: &str) -> Vec<u8> {
@@ -96,6 +101,51 @@ fn encode_transfer(gateway: &RawGateway, stream_id: u16, amount: &str) -> Vec<u8
     .concat()
 }
 
+fn pause_gateway(gateway: &RawGateway) {
+    gateway.command.send_signal(Signal::STOP);
+    let status_path = format!("/proc/{}/status", gateway.command.get_process_id());
+    wait_until("the gateway has stopped", || {
+        std::fs::read_to_string(&status_path)
+            .unwrap()
+            .contains("(stopped)")
+    });
+}
+
+/// The caller sends no cancellation, because one behind a full TCP window does not arrive in time either.
+#[test]
+fn pay_no_request_that_may_have_waited_for_its_lifetime_and_pay_its_resend() {
+    let cluster = TestCluster::start_cluster("");
+    let gateway = RawGateway::start_gateway(&cluster);
+    let open_stream = || {
+        let mut stream = open_connection(&gateway);
+        stream.write_all(&encode_preface()).unwrap();
+        stream
+    };
+    let accepted_stream = open_stalled_stream(&gateway, &gateway.token);
+    pause_gateway(&gateway);
+    let mut streams = [accepted_stream, open_stream(), open_stream()];
+    let requests = [(); 3].map(|()| encode_transfer(&gateway, 3, "1.00"));
+    for (stream, request) in streams.iter_mut().zip(&requests) {
+        stream.write_all(request).unwrap();
+    }
+    std::thread::sleep(REQUEST_LIFETIME);
+    gateway.command.send_signal(Signal::CONT);
+    for stream in &mut streams {
+        let mut missing_types = vec![HEADERS, GOAWAY];
+        while !missing_types.is_empty() {
+            let header = read_frame_header(stream);
+            missing_types.retain(|&frame_type| frame_type != header[3]);
+            assert_eq!(cluster.read_balance(2), "1000000000.00");
+        }
+    }
+    for request in &requests {
+        let mut stream = open_stream();
+        stream.write_all(request).unwrap();
+        read_response_flags(&mut stream);
+    }
+    assert_eq!(cluster.read_balance(2), "1000000003.00");
+}
+
 #[test]
 fn pay_only_the_http2_requests_that_were_not_cancelled_during_a_pause() {
     const CANCEL: [u8; 4] = [0, 0, 0, 8];
@@ -104,13 +154,7 @@ fn pay_only_the_http2_requests_that_were_not_cancelled_during_a_pause() {
     let gateway = RawGateway::start_gateway(&cluster);
     // One connection has shown its token, so the gateway reads all of its requests before it starts one.
     let mut streams = vec![open_stalled_stream(&gateway, &gateway.token)];
-    gateway.command.send_signal(Signal::STOP);
-    let status_path = format!("/proc/{}/status", gateway.command.get_process_id());
-    wait_until("the gateway has stopped", || {
-        std::fs::read_to_string(&status_path)
-            .unwrap()
-            .contains("(stopped)")
-    });
+    pause_gateway(&gateway);
     streams.resize_with(CONNECTION_COUNT, || {
         let mut stream = open_connection(&gateway);
         stream.write_all(&encode_preface()).unwrap();

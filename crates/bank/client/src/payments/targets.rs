@@ -1,8 +1,11 @@
 //! Corrects the result of a write whose queued transfer or hold the ledger no longer has in its state.
 
+use std::time::Duration;
+
 use futures_util::future::BoxFuture;
 use heronfield_protocol::{
-    Command, Detail, Operation, Outcome, PaymentEnd, PaymentKey, PaymentState, ResultCode,
+    Command, Detail, LinkKind, Operation, OperationId, Outcome, PaymentEnd, PaymentKey,
+    PaymentLink, PaymentRef, PaymentState, ResultCode, Timestamp,
 };
 
 use super::{PaymentError, convert_read_error};
@@ -68,6 +71,48 @@ impl Client {
         Ok(answer?.result)
     }
 
+    /// Returns whether the id index proves that the bank has never used `id`, whatever its present horizon. `id_time` is the
+    /// date of [`Self::build_lookup`].
+    async fn is_id_unused(&self, id: OperationId, id_time: Timestamp) -> bool {
+        if self.build_reader().get_first_link_index().is_none() {
+            return false;
+        }
+        // The first record that may have `id`.
+        let record_index = match id_time {
+            Timestamp(0) => 0,
+            _ => {
+                let margin =
+                    Duration::from_micros(self.get_genesis().parameters.id_retention_us / 2);
+                match self
+                    .find_range(None, Some(id_time.saturating_sub(margin)), None)
+                    .await
+                {
+                    Ok(range) => range.start_index,
+                    Err(_) => return false,
+                }
+            }
+        };
+        let bank_id = self.get_bank_id();
+        let key = PaymentKey {
+            debit_bank_id: bank_id,
+            id,
+        };
+        // This is `beyond_id_window` if the index has dropped the ids of that record.
+        let coverage_lookup = Operation::FindLink(PaymentLink {
+            kind: LinkKind::End,
+            payment: PaymentRef { key, record_index },
+            credit_bank_id: bank_id,
+        });
+        let lookups = [
+            self.build_lookup(id, Some(Timestamp(u64::MAX))),
+            coverage_lookup,
+        ];
+        let answers = self.execute_batch_verbatim(&lookups).await;
+        answers
+            .iter()
+            .all(|answer| get_result_code(answer) == Some(ResultCode::NotFound))
+    }
+
     /// Replaces `unknown_payment` among `answers` with how the transfer has ended, and `unknown_hold` with `too_old` if
     /// the hold may have ended before the retained history. The box keeps the look-ups out of the future of every call.
     pub(crate) fn resolve_unknown_targets<'a>(
@@ -126,7 +171,13 @@ impl Client {
             }
             let (lookups, answers): (Vec<_>, Vec<_>) = holds.into_iter().unzip();
             let creations = self.execute_batch_verbatim(&lookups).await;
-            for (creation, answer) in creations.into_iter().zip(answers) {
+            for ((lookup, mut creation), answer) in lookups.iter().zip(creations).zip(answers) {
+                if let (Some(ResultCode::TooOld), &Operation::GetTransfer { id, created_at }) =
+                    (get_result_code(&creation), lookup)
+                    && self.is_id_unused(id, created_at).await
+                {
+                    creation = Ok(Outcome::new(ResultCode::NotFound, 0));
+                }
                 match (creation, &answer) {
                     (Ok(creation), Ok(outcome))
                         if !is_earlier_hold(&creation, outcome.sequence) => {}

@@ -549,6 +549,37 @@ fn look_up_a_late_cancellation_or_void_with_the_result_of_its_write() {
     }
 }
 
+/// Voids `hold_ids`, which do not exist, and checks the results again after the records have left the state.
+fn expect_lasting_void_result(options: &str, hold_ids: &[OperationId]) {
+    let cluster = TestCluster::start_cluster(&format!("{SMALL_RETENTION} {options}"));
+    let payer = cluster.connect_bank(1);
+    let (ids, writes): (Vec<_>, Vec<_>) = (hold_ids.iter())
+        .map(|&id| build_write(Command::VoidHold(id)))
+        .unzip();
+    let expected = vec![ResultCode::UnknownHold; ids.len()];
+    assert_eq!(execute_writes(&payer, &writes), expected);
+    (0..2).for_each(|_| expire_all_records(&payer));
+    for id in ids {
+        let output = cluster.run_command(&format!("lookup {id} --config bank-1/bank.toml"));
+        let result = &output.parse_json()["result"];
+        assert_eq!(result, "unknown_hold", "the look-up has changed");
+    }
+    assert_eq!(execute_writes(&payer, &writes), expected);
+}
+
+#[test]
+fn keep_the_result_of_the_void_of_an_unknown_hold_after_its_record_has_expired() {
+    let hold_ids = [OperationId([1; 16]), WriteId::generate_unique().id];
+    expect_lasting_void_result("", &hold_ids);
+}
+
+#[test]
+#[should_panic(expected = "the look-up has changed")]
+fn keep_the_result_of_the_void_of_an_unknown_hold_after_the_id_index_has_dropped_ids() {
+    let options = "--parameter id_retention_us=1 --parameter id_span_segment_count=1";
+    expect_lasting_void_result(options, &[OperationId([1; 16])]);
+}
+
 #[test]
 fn never_deny_a_return_or_an_end_at_the_edge_of_the_id_window() {
     let options = format!(

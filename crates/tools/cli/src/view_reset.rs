@@ -293,8 +293,18 @@ fn approve_plan(arguments: &PlanArguments, accepts_loss: bool, path: &Path) -> R
         .split_state
         .as_ref()
         .and_then(SplitState::get_checkpoint);
+    // It has also withdrawn a state of an earlier epoch, on which a plan relies only if `holds_checkpoint`.
+    let is_withdrawn = stored.is_none()
+        && inventory
+            .get_certificate()
+            .map(get_statement)
+            .is_some_and(|state| {
+                own_report.stored.as_ref().map(get_statement) == Some(state)
+                    && files.committee.to_own_checkpoint(state).is_none()
+            });
     ensure!(
         is_reported(own_report)
+            || is_withdrawn
             || stored.is_some() && (reports.iter().any(is_reported) || stored == split_checkpoint),
         "the state of replica {index} has changed since its report; all must use a new report of it"
     );

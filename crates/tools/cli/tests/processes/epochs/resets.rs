@@ -40,6 +40,12 @@ fn save_network(mut network: Network) -> Network {
 
 /// Restores `saved` on the four emptied voters, resets the view with the reports of `sources` too, and returns the plan.
 fn reset_from_backup(cluster: &mut TestCluster, sources: &[&str]) -> Value {
+    let reports = report_from_backup(cluster, sources);
+    complete_reset(cluster, &reports)
+}
+
+/// Restores `saved` on the four emptied voters, and returns the names of their reports and those of `sources`.
+fn report_from_backup(cluster: &mut TestCluster, sources: &[&str]) -> String {
     cluster.kill_replicas(0..4);
     remove_data(cluster, 0..4);
     let mut names = Vec::from_iter((0..4).map(|index| format!("replica-{index}")));
@@ -52,7 +58,11 @@ fn reset_from_backup(cluster: &mut TestCluster, sources: &[&str]) -> Value {
         let report = format!("view-reset report --output {name}.bin --config {name}/replica.toml");
         cluster.run_command(&report).expect_success();
     }
-    let reports = names.join(".bin ") + ".bin";
+    names.join(".bin ") + ".bin"
+}
+
+/// Approves and applies the plan of `reports` on the four voters, starts them, and returns the plan.
+fn complete_reset(cluster: &mut TestCluster, reports: &str) -> Value {
     let [plan, ..] = [0, 1, 2, 3].map(|index| {
         let step = format!("approve {reports} --accept-loss --output approval-{index}");
         run_step(cluster, index, &step).expect_success()
@@ -108,6 +118,28 @@ fn keep_the_transfers_of_a_retired_replica_with_a_damaged_segment() {
         FIRST_SEGMENT,
     );
     reset_from_backup(cluster, &["old-3"]);
+    assert_eq!(cluster.read_balance(2), "1000000002.00");
+}
+
+#[test]
+fn approve_again_once_the_state_of_a_retired_replica_has_arrived() {
+    let mut network = start_saved_network();
+    network.cluster.run_command(TRANSFER).expect_success();
+    wait_until_stored(&mut network.cluster, "replica-3");
+    replace_replica(&mut network, 1, 3, "0 1 2");
+    let cluster = &mut network.cluster;
+    let reports = report_from_backup(cluster, &["old-3"]);
+    let [state_path, transit_path] =
+        ["old-3.bin.state", "in-transit"].map(|name| cluster.directory.get_root().join(name));
+    fs::rename(&state_path, &transit_path).unwrap();
+    for index in 0..4 {
+        let step = format!("approve {reports} --accept-loss --output early-{index}");
+        run_step(cluster, index, &step).expect_success();
+    }
+    let step = "apply early-0 early-1 early-2 early-3 --accept-loss";
+    run_step(cluster, 0, step).expect_failure("approve again");
+    fs::rename(&transit_path, &state_path).unwrap();
+    complete_reset(cluster, &reports);
     assert_eq!(cluster.read_balance(2), "1000000002.00");
 }
 

@@ -68,6 +68,16 @@ fn refuse_a_change_until_the_rotated_key_has_voted() {
         .cluster
         .run_command(&format!("{approve} forced --max-stopped 1"));
     result.expect_success();
+    // Offline approvals ask nobody, so only the submitter checks.
+    for index in 0..3 {
+        let approve = format!(
+            "governance approve admit.json --offline --config replica-{index}/operator.toml --output offline-{index}"
+        );
+        network.cluster.run_command(&approve).expect_success();
+    }
+    let submit = "governance submit admit.json offline-0 offline-1 offline-2 --config replica-0/operator.toml";
+    let result = network.cluster.run_command(submit);
+    result.expect_failure("replica 3 has a new consensus key and is not known to have voted");
 
     // Once it has voted, the others attest that while it is down.
     network.cluster.restart_replicas([3]);

@@ -1,11 +1,9 @@
 //! Fast votes. 3f of them commit a block one message delay before its commit votes would.
 
-use std::time::Duration;
-
-use heronfield_protocol::{Block, BlockRef, Certificate, FastVote, Prepare, RulesVersion, Signed};
+use heronfield_protocol::{Block, BlockRef, Certificate, FastVote, Prepare, Signed};
 use heronfield_safety::Verified;
 
-use super::{Agreement, Context};
+use super::{Agreement, Context, MAX_FAST_CHAIN_BYTES};
 use crate::block_store::get_key;
 use crate::peers::Peers;
 use crate::validation::has_steady_times;
@@ -17,14 +15,6 @@ impl Agreement {
         let round_trip = peers.get_round_trip();
         self.can_commit_fast = voting_peer_count + 1 >= self.epoch.committee.get_fast_quorum_size()
             && round_trip / 2 >= peers.get_vote_delay().saturating_sub(round_trip);
-    }
-
-    /// Records that `total_bytes` of requests have arrived until `now`. A leader of release 0.4 would take a
-    /// longer chain than its constant limit for that of a faulty replica.
-    pub(crate) fn update_fast_chain_limit(&mut self, total_bytes: u64, now: Duration) {
-        if self.epoch.rules >= RulesVersion::V5 {
-            self.fast_chain_limit.record_arrivals(total_bytes, now);
-        }
     }
 
     /// Casts a fast vote for each prepared block that the leader has signed.
@@ -62,9 +52,7 @@ impl Agreement {
                 has_steady_times(block, &parent).then(|| block.get_context())
             })?;
         let last_block = chain.get(block_count - 1)?.get_ref();
-        if self.count_fast_chain_bytes(&last_block, context)?
-            > self.fast_chain_limit.get_bytes() as u64
-        {
+        if self.count_fast_chain_bytes(&last_block, context)? > MAX_FAST_CHAIN_BYTES as u64 {
             return None;
         }
         let mut leader_vote = None;

@@ -7,7 +7,6 @@ mod checkpoint_tracker;
 mod checkpoints;
 mod committing;
 mod dropped_history;
-mod fast_chain_limit;
 mod fast_votes;
 mod invariants;
 mod proofs;
@@ -36,7 +35,6 @@ use heronfield_safety::{Signer, Verified, VotingRecord};
 
 use self::checkpoint_tracker::CheckpointTracker;
 use self::dropped_history::ResetChain;
-use self::fast_chain_limit::FastChainLimit;
 use self::reported_blocks::ReportedBlocks;
 use self::slow_path::SlowPath;
 use self::start_builder::StartBuilder;
@@ -52,6 +50,9 @@ use crate::{ConsensusConfig, Outbox, Participation};
 
 /// The suspects and timeouts kept per replica.
 const VIEW_VOTE_CAPACITY: usize = 8;
+/// The most memory of the blocks above a replica's high certificate that have its fast vote. The next
+/// leader must fetch that much from each reporter, and may have to verify the signatures in it.
+const MAX_FAST_CHAIN_BYTES: usize = 1 << 20;
 
 /// The limits on uncommitted blocks and on blocks above the stable checkpoint.
 #[derive(Clone, Copy, Debug)]
@@ -61,7 +62,6 @@ pub(crate) struct AgreementConfig {
     run_ahead_bytes: usize,
     /// The memory of uncommitted blocks above which a leader proposes only empty blocks.
     max_uncommitted_bytes: usize,
-    relay_budget_mbit: u64,
 }
 
 impl AgreementConfig {
@@ -74,7 +74,6 @@ impl AgreementConfig {
             window_block_count: config.window_block_count,
             run_ahead_bytes: config.run_ahead_bytes.max(min_run_ahead_bytes),
             max_uncommitted_bytes: config.in_flight_bytes / 2,
-            relay_budget_mbit: config.relay_budget_mbit,
         }
     }
 }
@@ -179,7 +178,6 @@ pub(crate) struct Agreement {
     fast_certificate: Option<Verified<Certificate<FastVote>>>,
     /// Whether 3f replicas can vote, and their fast votes would arrive before the commit votes.
     can_commit_fast: bool,
-    fast_chain_limit: FastChainLimit,
 
     /// Each replica's latest report for a view that this one leads.
     unverified_reports: BTreeMap<ReplicaIndex, Box<ReportMessage>>,
@@ -224,7 +222,6 @@ impl Agreement {
             commit_certificate: None,
             fast_certificate: None,
             can_commit_fast: false,
-            fast_chain_limit: FastChainLimit::new(config.relay_budget_mbit),
             unverified_reports: BTreeMap::new(),
             reported_blocks: ReportedBlocks::default(),
             view_change_budgets: BTreeMap::new(),

@@ -17,7 +17,7 @@ use std::time::Duration;
 use heronfield_protocol::view_start::MAX_FAST_CHAIN_LENGTH;
 use heronfield_protocol::{Height, Prepare};
 
-use super::{Agreement, Context};
+use super::{Agreement, Context, MAX_FAST_CHAIN_BYTES};
 use crate::Participation;
 use crate::config::{HEARTBEAT_INTERVAL, compute_block_interval};
 use crate::peers::Peers;
@@ -121,7 +121,7 @@ impl Agreement {
             || self
                 .get_last_vote_in_view()
                 .and_then(|block| self.count_fast_chain_bytes(&block, context))
-                .is_none_or(|byte_count| byte_count > self.fast_chain_limit.get_bytes() as u64 / 2);
+                .is_none_or(|byte_count| byte_count > MAX_FAST_CHAIN_BYTES as u64 / 2);
         let state = &mut self.view.slow_path;
         state
             .quorums

@@ -15,7 +15,7 @@ use heronfield_protocol::view_start::{ChainReport, StartBlocks, ViewStart};
 use heronfield_protocol::{BlockRef, Certificate, Committee, Height, Prepare, ReplicaIndex, View};
 use heronfield_safety::Verified;
 
-use super::fast_chain_limit::ReportLimits;
+use super::MAX_FAST_CHAIN_BYTES;
 use super::reported_blocks::{MissingBlocks, ReportedBlocks};
 use crate::block_store::{BlockTree, get_key};
 use crate::verification::verify_until_invalid;
@@ -31,8 +31,9 @@ pub(crate) struct StartBuilder {
 }
 
 impl StartBuilder {
-    /// Returns a start of `view`, and moves the blocks that it keeps from `fetched` into `tree`. The reports
-    /// that `limits` finds oversized do not count.
+    /// Returns a start of `view`, and moves the blocks that it keeps from `fetched` into `tree`. Up to
+    /// `spare_count` reports whose uncommitted blocks exceed [`MAX_FAST_CHAIN_BYTES`] do not count. If there
+    /// are more, all count.
     pub(crate) fn build_start(
         &mut self,
         view: View,
@@ -40,7 +41,7 @@ impl StartBuilder {
         tree: &mut BlockTree,
         fetched: &mut ReportedBlocks,
         tip_height: Height,
-        limits: ReportLimits,
+        spare_count: usize,
     ) -> Result<ViewStart, MissingBlocks> {
         let quorum_size = committee.get_quorum_size();
         let high_certificate = self
@@ -60,7 +61,7 @@ impl StartBuilder {
                 .get_block(&block.digest)
                 .or_else(|| tree.get_node(&get_key(block))?.get_full_block())
         };
-        let (mut missing, mut reports, mut sizes) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut missing, mut reports, mut oversized) = (Vec::new(), Vec::new(), Vec::new());
         for (&signer, report) in &self.reports {
             let (missing_count, mut chain_bytes) = (missing.len(), 0);
             for block in list_uncommitted(report) {
@@ -72,10 +73,11 @@ impl StartBuilder {
             if missing.len() == missing_count {
                 reports.push(report.clone());
             }
-            sizes.push((signer, chain_bytes));
+            oversized.extend((chain_bytes > MAX_FAST_CHAIN_BYTES).then_some(signer));
         }
-        let oversized = limits.list_oversized(&sizes);
-        reports.retain(|report| !oversized.contains(&report.report.signer));
+        if oversized.len() <= spare_count {
+            reports.retain(|report| !oversized.contains(&report.report.signer));
+        }
         let previous_leader = committee.get_leader(highest.view);
         if reports.len() > quorum_size || self.excludes_previous_leader {
             reports.retain(|report| report.report.signer != previous_leader);

@@ -57,7 +57,7 @@ impl Agreement {
             context.store.get_tree_mut(),
             fetched,
             tip_height,
-            self.fast_chain_limit.build_report_limits(spare_count),
+            spare_count,
         ) {
             Ok(start) => match Verified::new(start, &self.epoch.committee) {
                 Ok(start) => self.adopt_view_start(start),

@@ -172,11 +172,6 @@ impl Dissemination {
         self.pool.clear_requests();
     }
 
-    /// Returns the size of all requests that have entered the pool, from banks and from peers.
-    pub(crate) fn get_received_bytes(&self) -> u64 {
-        self.pool.received_bytes
-    }
-
     pub(crate) fn get_pool_bytes(&self) -> usize {
         self.pool.get_memory_bytes()
     }

@@ -83,8 +83,6 @@ impl Consensus {
         let voting_peer_count = self.peers.list_voters(sample.sync_time, now).count();
         self.agreement
             .update_fast_voting(voting_peer_count, &self.peers);
-        self.agreement
-            .update_fast_chain_limit(self.dissemination.get_received_bytes(), now);
         let assessment = self.monitor.observe_leader(&sample, &self.peers, now);
         if let Some(deadline) = assessment.silence_deadline {
             self.timers.limit_deadline(Timer::Observation, deadline);

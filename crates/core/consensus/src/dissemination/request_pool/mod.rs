@@ -134,8 +134,6 @@ pub(crate) struct RequestPool {
     /// The queues with unhandled items, by [`Class`].
     schedules: [Schedule; 2],
     memory_bytes: usize,
-    /// The encoded size of all requests that have ever been added.
-    pub(crate) received_bytes: u64,
     capacity_bytes: usize,
     /// By replica index.
     operator_keys: Vec<PublicKey>,
@@ -154,7 +152,6 @@ impl RequestPool {
             queues: BTreeMap::new(),
             schedules: Default::default(),
             memory_bytes: 0,
-            received_bytes: 0,
             capacity_bytes,
             operator_keys: Vec::new(),
             unreported: Vec::new(),
@@ -185,7 +182,6 @@ impl RequestPool {
     pub(crate) fn clear_requests(&mut self) {
         *self = Self {
             refused: std::mem::take(&mut self.refused),
-            received_bytes: self.received_bytes,
             operator_keys: std::mem::take(&mut self.operator_keys),
             ..Self::new(self.capacity_bytes)
         };
@@ -316,7 +312,6 @@ impl RequestPool {
         }
         let entry = entry.or_insert_with(|| {
             self.memory_bytes += request.get_memory_bytes();
-            self.received_bytes += request.as_bytes().len() as u64;
             if has_valid_signature {
                 self.unreported.push(digest);
                 self.has_urgent_report |= is_large_broadcast(&request);

@@ -4,11 +4,9 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use heronfield_consensus_stage::ConsensusConfig;
 use heronfield_protocol::PeerMessage;
-use heronfield_simulator::Settings;
 
-use crate::cluster::{Cluster, build_settings};
+use crate::cluster::Cluster;
 use crate::{ALL, SECOND, assert_max_latency, get_follower};
 
 /// Returns a cluster whose blocks commit fast, and are too frequent for each to be certified.
@@ -101,25 +99,4 @@ fn cast_the_commit_votes_that_a_peer_without_fast_votes_needs() {
             "the victim has height {actual}, a favored replica {expected}"
         );
     }
-}
-
-/// At 100 MB/s, the blocks of one round trip exceed the 1 MiB to which a slow link limits a replica's fast votes.
-#[test]
-fn commit_in_four_message_delays_at_100_megabytes_per_second() {
-    let mut cluster = Cluster::start_with_settings(Settings {
-        consensus: ConsensusConfig::default(),
-        ..build_settings(64)
-    });
-    cluster.run_ahead_bytes = ConsensusConfig::default().run_ahead_bytes;
-    cluster.run_for(3 * SECOND);
-    // The leader has the longest chain, and now every vote is needed.
-    cluster.cut_power(get_follower(&cluster, 3));
-    let submissions = Vec::from_iter((0..150).map(|index| {
-        let digest = cluster.submit_sized(1 + index % 8, 1, 300_000, &ALL);
-        let sent_at = cluster.time;
-        cluster.run_for(Duration::from_millis(3));
-        (digest, sent_at)
-    }));
-    cluster.run_for(SECOND / 10);
-    assert_max_latency(&cluster.list_latencies(&submissions[50..]), 33);
 }

@@ -59,6 +59,7 @@ An entry describes the code of its time; [`docs/`](../docs) describes the presen
 - [Checking every operation on real processes](decisions/checking-every-operation.md)
 - [The liquidity queue](decisions/liquidity-queue.md)
 - [Payment details beside the history](decisions/payment-details.md)
+- [What payments with details wait for](decisions/payment-latency.md)
 - [Repeated ids](decisions/repeated-ids.md)
 - [Scheme control](decisions/scheme-control.md)
 - [Fresh transfers were `too_old` with a retention of 1 MB](decisions/too-old-with-small-retention.md)

@@ -34,6 +34,8 @@ Each row now stores the form of its id: plain, convertible with the hash of its 
 - 19bb28b left a marker for each simpler spelling. One look-up of the new id finds it, for CSV and ISO 20022, on networks whose genesis precedes rules 5.
 - It stored nothing for ids such as `2027-01`. About 100,000 hashes recover those.
 - 0.4 stored only the digit mask, so its rows count as unstable: the middle column applies to them for a week after the upgrade. It left no marker for the week, so a file with plain ids searches only the ledger's newest 16.8 million records for them.
+- An ISO 20022 payment with a text id was compared with the transfers of releases before 0.4 on every network. After a file of a million rows, that read made one pacs.009 take 3.2 s.
+  Those releases cannot connect to a network that was founded with rules 5, so it now skips the comparison and its look-ups. An upgraded network still reads.
 
 ## Corrections after independent tests
 

@@ -15,7 +15,7 @@ use crate::StateAction;
 const PERIOD: Duration = Duration::from_millis(250);
 /// A bank is limited once reads take this fraction of a period.
 const MIN_SHARE_DIVISOR: u32 = 4;
-/// The limit leaves the reads this fraction of execution's time.
+/// The limit leaves the reads of the limited banks this fraction of execution's time.
 const MAX_SHARE_DIVISOR: u32 = 2;
 /// How long admission applies a cost. Meanwhile every period with reads of that bank corrects it.
 const OPERATION_COST_LIFETIME: Duration = Duration::from_secs(5);
@@ -105,8 +105,7 @@ impl ReadMeter {
 
     fn report_costs(&mut self, period: Period, now: Duration, actions: &mut Vec<StateAction>) {
         let prices_us = period.banks.values().map(|usage| usage.price_us);
-        let total_price_us = prices_us.clone().fold(0, u64::saturating_add);
-        let max_price_us = prices_us.max().expect("a period begins with a read");
+        let total_price_us = prices_us.fold(0, u64::saturating_add);
         let read_time = period
             .step_time
             .saturating_sub(OPERATION_TIME * period.step_operation_count)
@@ -115,17 +114,26 @@ impl ReadMeter {
             ));
         let is_slow = read_time > (now - period.start) / MIN_SHARE_DIVISOR;
         self.limited_until.retain(|_, time| now < *time);
-        for (bank_id, usage) in period.banks {
+        let mut banks = period.banks;
+        banks.retain(|&bank_id, usage| {
             if is_slow && usage.price_us >= total_price_us / MIN_BANK_SHARE_DIVISOR {
                 self.limited_until
                     .insert(bank_id, now + OPERATION_COST_LIFETIME);
             }
-            if self.limited_until.contains_key(&bank_id) {
-                // The heaviest reader answers for all of the time, so that several together get no more than one.
-                let bank_time = read_time.mul_f64(usage.price_us as f64 / max_price_us as f64);
-                let cost = bank_time * MAX_SHARE_DIVISOR / usage.operation_count.max(1);
-                actions.push(StateAction::OperationCost(bank_id, cost));
-            }
+            self.limited_until.contains_key(&bank_id)
+        });
+        let prices_us = banks.values().map(|usage| usage.price_us);
+        let limited_price_us = prices_us.clone().fold(0, u64::saturating_add);
+        let Some(max_price_us) = prices_us.max() else {
+            return;
+        };
+        // The heaviest reader is charged the time of all limited banks, so that several together get no more than one.
+        // The time of the other banks does not fall with its rate, so a charge for that would reduce its rate without end.
+        let limited_time = read_time.mul_f64(limited_price_us as f64 / total_price_us as f64);
+        for (bank_id, usage) in banks {
+            let bank_time = limited_time.mul_f64(usage.price_us as f64 / max_price_us as f64);
+            let cost = bank_time * MAX_SHARE_DIVISOR / usage.operation_count.max(1);
+            actions.push(StateAction::OperationCost(bank_id, cost));
         }
     }
 }
@@ -168,10 +176,24 @@ mod tests {
         let page_counts = [(1, 1000), (2, 990), (3, 10)];
         assert_eq!(
             measure_step(meter, 1000, 504, &page_counts),
-            [(1, 1000), (2, 1000)]
+            [(1, 995), (2, 995)]
         );
         assert_eq!(measure_step(meter, 2000, 12, &[(1, 1000)]), [(1, 20)]);
         assert_eq!(measure_step(meter, 7000, 12, &[(1, 1000)]), []);
+    }
+
+    /// A cost that rose as the bank's rate fell would reduce that rate until the bank's calls time out.
+    #[test]
+    fn charge_a_limited_bank_none_of_the_time_of_unlimited_banks() {
+        let meter = &mut ReadMeter::default();
+        for (index, page_count) in [2000, 500, 100].into_iter().enumerate() {
+            let mut page_counts = Vec::from_iter((2..102).map(|bank_id| (bank_id, 20)));
+            page_counts.push((1, page_count));
+            // Each read takes 48 µs beside the 2 µs of its operation.
+            let step_ms = (2000 + page_count as u32) / 20;
+            let costs = measure_step(meter, 1000 * index as u32, step_ms, &page_counts);
+            assert_eq!(costs, [(1, 96)], "page_count={page_count}");
+        }
     }
 
     #[test]

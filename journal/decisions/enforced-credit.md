@@ -63,6 +63,7 @@ The report blamed the resends alone. But a bank that waits for a grant keeps its
 The last row's version also had a gap of 0.8 s with two view changes, and 3.6 s with banks of the earlier SDK, whose calls were all answered.
 
 A limit of 250 ms on a grant's delay also discarded the first round of a burst of 1,800 banks in the simulator, which then carried 70% of the link. With 1 s, as shipped, that test passes, and the gap above was 0.8 s with one view change.
+1,800 banks with 300 transfers each at 20 Mbit/s had 0.7 s and one view change.
 
 ## Replies
 

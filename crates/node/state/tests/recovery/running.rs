@@ -83,6 +83,22 @@ fn skip_roots_only_while_behind_and_reach_the_same_state() {
     assert!(count_skipped_roots(Some(heronfield_protocol::ReplicaIndex(0))) > 80);
 }
 
+#[test]
+fn skip_the_roots_of_frequent_checkpoints_except_the_last() {
+    let parameters = heronfield_protocol::Parameters {
+        checkpoint_block_count: 1,
+        ..build_parameters()
+    };
+    let mut cluster = Cluster::start_with(4, parameters, 0);
+    cluster.run_blocks(83);
+    cluster.has_load = false;
+    let height = cluster.chain.blocks.len() as u64;
+    cluster.run_until(|cluster| cluster.stable.statement.block.height.0 == height);
+    cluster.wait_until_caught_up(1);
+    let skipped_count = cluster.replicas[1].get_count(StateCounter::CheckpointSkipped);
+    assert!((50..=73).contains(&skipped_count), "{skipped_count}");
+}
+
 /// The newest certificate may be for any checkpoint, and no later one may form until this replica votes.
 #[test]
 fn skip_no_root_before_becoming_ready() {

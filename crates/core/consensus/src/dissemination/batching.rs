@@ -32,6 +32,7 @@ impl Dissemination {
             context.peers.get_round_trip(),
             context.peers.get_vote_delay(),
         );
+        flow_control.record_commit(tip_height, now);
         flow_control.release_lanes(now);
         let credit = match can_hold_requests {
             true => {
@@ -77,6 +78,11 @@ impl Dissemination {
             // Requests that remain wait for a report, whose arrival repeats the selection.
             retry_at: (now < idle_block_at).then_some(idle_block_at),
         }
+    }
+
+    /// See [`super::flow_control::FlowControl::compute_paced_interval`].
+    pub(crate) fn compute_paced_interval(&self, round_trip: Duration) -> Duration {
+        self.flow_control.compute_paced_interval(round_trip)
     }
 
     /// Returns the time since the last proposal in this view, or zero before the first.

@@ -19,11 +19,19 @@ use crate::config::{IDLE_BLOCK_INTERVAL, compute_block_interval};
 /// Beyond what is in transit, each window queues this much work plus one largest block.
 const MAX_QUEUEING_DELAY: Duration = Duration::from_millis(50);
 const FULL_LINK_BLOCK_INTERVAL: Duration = Duration::from_millis(25);
+/// Blocks are at least this multiple of the time from commit to execution apart. That time exceeds half of the interval
+/// only if the cores are nearly full, and then fewer blocks save more latency than the wait for them adds.
+const EXECUTION_DELAY_GAIN: u32 = 2;
+/// The limit on that, as a multiple of [`compute_block_interval`].
+const MAX_INTERVAL_GAIN: u32 = 3;
+/// The inverse of the weight of a new sample of that time.
+const SMOOTHING_DIVISOR: u32 = 16;
 
 #[derive(Debug)]
 struct ProposedBlock {
     height: Height,
     proposed_at: Duration,
+    committed_at: Option<Duration>,
     bank_weight: usize,
     lane_weights: BTreeMap<ReplicaIndex, usize>,
 }
@@ -45,6 +53,8 @@ pub(crate) struct FlowControl {
     /// The sync time of the slowest follower that a quorum needs.
     sync_time: Duration,
     has_executed_block: bool,
+    /// The smoothed time from the commit of a block until it was executed here.
+    execution_delay: Duration,
     last_proposal_at: Option<Duration>,
     /// When a batch was last selected, unless it filled its block.
     last_partial_batch_at: Option<Duration>,
@@ -94,6 +104,12 @@ impl FlowControl {
         }
     }
 
+    /// Returns the least time between two blocks that are not full, at `round_trip`.
+    pub(crate) fn compute_paced_interval(&self, round_trip: Duration) -> Duration {
+        let interval = compute_block_interval(round_trip);
+        (EXECUTION_DELAY_GAIN * self.execution_delay).clamp(interval, MAX_INTERVAL_GAIN * interval)
+    }
+
     /// Returns the earliest time at which the next batch may be selected.
     ///
     /// The interval is proportional to the time that the uncommitted blocks span, over the free part of
@@ -117,7 +133,7 @@ impl FlowControl {
         let interval = span * committee.get_quorum_size() as u32 / 2 / free_count.max(1) as u32;
         // The requests of a view's first blocks have already waited for the view change.
         let round_trip = self.min_round_trip.filter(|_| self.has_executed_block);
-        let paced_interval = compute_block_interval(round_trip.unwrap_or_default());
+        let paced_interval = self.compute_paced_interval(round_trip.unwrap_or_default());
         let min_interval = config.min_block_interval.max(paced_interval);
         self.last_partial_batch_at
             .map_or(Duration::ZERO, |at| at + interval.max(min_interval))
@@ -158,6 +174,7 @@ impl FlowControl {
         self.unexecuted.push_back(ProposedBlock {
             height,
             proposed_at: now,
+            committed_at: None,
             bank_weight: batch.bank_weight,
             lane_weights: batch.lane_weights.clone(),
         });
@@ -167,12 +184,25 @@ impl FlowControl {
         }
     }
 
+    /// Records that the blocks up to `height` have committed.
+    pub(crate) fn record_commit(&mut self, height: Height, now: Duration) {
+        let blocks = self.unexecuted.iter_mut();
+        for block in blocks.take_while(|block| block.height <= height) {
+            block.committed_at.get_or_insert(now);
+        }
+    }
+
     /// Records that this replica has executed the blocks up to `height`.
     pub(crate) fn record_execution(&mut self, height: Height, now: Duration) {
         self.uplink.record_reception(height, now);
         while let Some(block) = self.unexecuted.pop_front_if(|block| block.height <= height) {
             self.execution_window
                 .record_delivery(block.bank_weight, now);
+            // The limit lets the interval recover within a few blocks after one long pause.
+            let max_delay = MAX_INTERVAL_GAIN * compute_block_interval(self.get_min_round_trip());
+            let delay = max_delay.min(now - block.committed_at.unwrap_or(now));
+            self.execution_delay =
+                (self.execution_delay * (SMOOTHING_DIVISOR - 1) + delay) / SMOOTHING_DIVISOR;
             self.executed.push_back(block);
             self.has_executed_block = true;
         }
@@ -213,5 +243,37 @@ impl FlowControl {
             ],
             "execution_window or lane_weights differs from the blocks in flight"
         );
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the interval at a round trip of 20 ms, after each (block count, execution delay in µs) of `phases`.
+    fn compute_interval_us(phases: &[(usize, u64)]) -> u128 {
+        let (mut flow_control, round_trip) = (FlowControl::default(), Duration::from_millis(20));
+        flow_control.record_delays(round_trip, round_trip);
+        let delays_us = phases
+            .iter()
+            .flat_map(|&(count, delay_us)| vec![delay_us; count]);
+        for (number, delay_us) in (1..).zip(delays_us) {
+            let (height, proposed_at) = (Height(number), Duration::from_secs(number));
+            flow_control.record_proposal(height, &Batch::default(), 0, proposed_at);
+            // A slow commit, as with two replicas down, is no sign of full cores.
+            let committed_at = proposed_at + 2 * round_trip;
+            flow_control.record_commit(height, committed_at);
+            flow_control.record_execution(height, committed_at + Duration::from_micros(delay_us));
+        }
+        flow_control.compute_paced_interval(round_trip).as_micros()
+    }
+
+    #[test]
+    fn lengthen_the_block_interval_only_while_execution_lags() {
+        assert_eq!(compute_interval_us(&[(100, 600)]), 2_500);
+        assert_eq!(compute_interval_us(&[(100, 600), (1, 500_000)]), 2_500);
+        assert!((4_900..=5_000).contains(&compute_interval_us(&[(100, 2_500)])));
+        assert_eq!(compute_interval_us(&[(100, 50_000)]), 7_500);
+        assert_eq!(compute_interval_us(&[(100, 50_000), (50, 600)]), 2_500);
     }
 }

@@ -9,7 +9,7 @@ use super::timers::Timer;
 use crate::FullBlock;
 use crate::agreement::Agreement;
 use crate::block_sync::{BlockSync, VotingNeeds};
-use crate::config::{TICK_INTERVAL, compute_block_interval};
+use crate::config::TICK_INTERVAL;
 use crate::dissemination::Dissemination;
 use crate::leader_monitor::LocalSample;
 
@@ -49,7 +49,8 @@ impl Consensus {
 
     /// Returns the least time between two blocks that are not full, at the present round trip.
     pub fn get_block_interval(&self) -> Duration {
-        compute_block_interval(self.peers.get_round_trip())
+        self.dissemination
+            .compute_paced_interval(self.peers.get_round_trip())
     }
 
     fn commit_decided_blocks(&mut self, now: Now) {

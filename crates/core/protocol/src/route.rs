@@ -49,6 +49,11 @@ impl Route {
         self.repliers != u32::MAX
     }
 
+    /// Returns the number of replicas that reply to a direct request. With over 32 replicas there may be more.
+    pub fn count_repliers(self) -> usize {
+        self.repliers.count_ones() as usize
+    }
+
     /// Returns whether `replica` replies.
     pub fn has_replier(self, replica: ReplicaIndex) -> bool {
         self.repliers & get_bit(replica) != 0

@@ -249,10 +249,12 @@ impl<Token> InFlightBatch<Token> {
         let (route, attempt) = (self.attempt.get_route(), &mut self.attempt);
         if route.has_replier(replica) && !attempt.may_lack_replies {
             attempt.finished_replicas.insert_replica(replica);
-            // A direct request may have only one spare replier, so one reply is evidence.
+            // With fewer than f spare repliers, one reply is evidence. Otherwise the rest are probably just late.
+            let has_few_spares =
+                route.is_direct() && route.count_repliers() < 2 * weak_quorum_size - 1;
             attempt.may_lack_replies = attempt.finished_replicas.count_replicas()
                 >= weak_quorum_size
-                || has_replied && route.is_direct();
+                || has_replied && has_few_spares;
             let grace_end = now + attempt.get_first_interval() / 2;
             if attempt.may_lack_replies && !attempt.is_relayed {
                 self.retry_at = grace_end;
@@ -305,8 +307,12 @@ impl<Token> InFlightBatch<Token> {
         let is_overtaken = !attempt.is_relayed
             && attempt.queued_at < answered_until
             && attempt.refusals.len() < weak_quorum_size;
+        // An honest replier may have skipped the block while f others are silent.
+        let is_quorum_overdue = attempt
+            .first_reply_at
+            .is_some_and(|time| now.monotonic >= time + MAX_RETRY_INTERVAL);
         is_overtaken
-            || attempt.may_lack_replies && attempt.get_route().is_direct()
+            || (attempt.may_lack_replies || is_quorum_overdue) && attempt.get_route().is_direct()
             || attempt.is_expired(weak_quorum_size, now)
     }
 

@@ -464,3 +464,30 @@ fn send_the_next_calls_at_once_after_a_late_reply() {
     (2..4).for_each(|operation| harness.submit_operation(operation));
     assert_eq!(harness.take_requests().len(), 2);
 }
+
+/// Returns a session whose last request has had a late reply, and has been answered just now.
+fn start_session_after_late_reply() -> Harness {
+    let (mut harness, request) = start_direct_request();
+    for (delay_ms, replicas) in [(50, &[2, 4][..]), (70, &[5])] {
+        harness.advance_time(delay_ms * MILLISECOND);
+        harness.send_replies(replicas, &request, b"ok");
+    }
+    harness
+}
+
+/// Near saturation the replicas execute a block at different times, and a second request would add to their work.
+#[test]
+fn sign_again_only_after_a_full_quorum_of_repliers_has_had_time_to_reply() {
+    let mut harness = start_session_after_late_reply();
+    let (probe, _) = send_next_request(&mut harness);
+    answer_request(&mut harness, &probe, 50);
+    let (request, _) = send_next_request(&mut harness);
+    assert_eq!(request.get_header().route.count_repliers(), 5);
+    let request_count = harness.session.get_request_count();
+    harness.advance_time(50 * MILLISECOND);
+    harness.send_replies(&[2, 4], &request, b"ok");
+    harness.advance_time(400 * MILLISECOND);
+    assert_eq!(harness.session.get_request_count(), request_count);
+    harness.advance_time(400 * MILLISECOND);
+    assert_eq!(harness.session.get_request_count(), request_count + 1);
+}

@@ -494,7 +494,7 @@ impl<Token> Session<Token> {
             let first_reply_at = first_reply_at.saturating_sub(retry_timer::MAX_PAUSE / 2);
             let due_at = first_reply_at.max(signed_at + self.pacer.get_base_latency());
             self.router
-                .record_reply_delay(now.saturating_sub(due_at), now);
+                .record_reply_delay(now.saturating_sub(due_at), &self.leaders, now);
         }
         self.answered_until = self.answered_until.max(signed_at);
         self.unanswered_since = (!self.in_flight.is_empty()).then_some(now);

@@ -97,6 +97,8 @@ pub(super) struct Router {
     /// `None` after a failure, until a broadcast is answered.
     repliers: Option<ReplicaMask>,
     full_quorum_until: Duration,
+    /// Whether the next request is a broadcast, whatever `rotation` is.
+    is_probe_due: bool,
     /// Counts requests from a random start, which spreads all sessions' broadcasts, spare repliers and relayers.
     rotation: u64,
     avoid_duration: Duration,
@@ -121,6 +123,7 @@ impl Router {
         Self {
             repliers: None,
             full_quorum_until: Duration::ZERO,
+            is_probe_due: false,
             rotation,
             avoid_duration: AVOID_DURATION.mul_f64(1.0 + jitter),
             follower: None,
@@ -257,9 +260,23 @@ impl Router {
 
     /// Records that a direct request waited `delay` for its last replier alone. Faulty repliers could
     /// otherwise hold every request until just before its retry timeout.
-    pub(super) fn record_reply_delay(&mut self, delay: Duration, now: Duration) {
+    ///
+    /// The repliers have answered, so they stay, and only the next request looks for faster ones. Saturated
+    /// replicas are late for all sessions at once, and broadcasts from all would multiply their load.
+    pub(super) fn record_reply_delay(
+        &mut self,
+        delay: Duration,
+        leaders: &LeaderTracker,
+        now: Duration,
+    ) {
         if delay > MAX_PAUSE && now >= self.full_quorum_until {
-            self.record_withheld_replies(now);
+            self.full_quorum_until = now + FULL_QUORUM_DURATION;
+            self.is_probe_due = true;
+            let quorum_size = leaders.get_committee().get_quorum_size();
+            self.repliers = self.repliers.map(|repliers| {
+                let add_spare = |repliers, _| self.add_spare_replier(repliers, leaders);
+                (repliers.count_replicas()..quorum_size).fold(repliers, add_spare)
+            });
         }
     }
 
@@ -320,7 +337,8 @@ impl Router {
         now: Duration,
     ) -> Path {
         self.rotation = self.rotation.wrapping_add(1);
-        let Some(repliers) = self.repliers else {
+        let is_probe_due = std::mem::take(&mut self.is_probe_due);
+        let Some(repliers) = self.repliers.filter(|_| !is_probe_due) else {
             return Path::BROADCAST;
         };
         let receiver = self.choose_receiver(repliers, leaders, now);

@@ -491,3 +491,16 @@ fn sign_again_only_after_a_full_quorum_of_repliers_has_had_time_to_reply() {
     harness.advance_time(400 * MILLISECOND);
     assert_eq!(harness.session.get_request_count(), request_count + 1);
 }
+
+#[test]
+fn broadcast_only_one_request_after_a_late_reply() {
+    let mut harness = start_session_after_late_reply();
+    harness.sent.clear();
+    let routes = [1, 2, 3].map(|operation| {
+        harness.submit_operation(operation);
+        harness.advance_time(20 * MILLISECOND);
+        let route = std::mem::take(&mut harness.sent)[0].1.get_header().route;
+        route.is_direct().then(|| route.count_repliers())
+    });
+    assert_eq!(routes, [None, Some(5), Some(5)]);
+}

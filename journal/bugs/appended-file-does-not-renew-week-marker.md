@@ -8,8 +8,9 @@
 The same holds for a marker that is still in the state, if the new file is dated no later.
 
 **Fix.** `renew_markers` dates the week's and the rows' markers just above the horizon, plus a microsecond per hour of the week, so that the date grows whatever the rows' dates are. A look-up after the writes shows whether the horizon has passed that date meanwhile.
-It costs a file with convertible ids up to six round trips, and its markers raise the horizon by under 0.2 ms, or by the margin of a retry.
+At first that look-up was in the writes' request, and failed as reordered when a file of 20,000 rows was repeated. It now follows each chunk, and the chunks double.
+It costs a file with convertible ids about seven round trips, and two per doubling. Its markers raise the horizon by under 0.2 ms each time that they expire, or by the margin of a retry.
 
 The other callers of `write_markers` need no renewal, by reading. A file's lock only has to outlast its submission, and a lost search marker only causes a longer search. The ISO markers qualify the record of a plain id, which each later payment renews under its own date.
 
-**Test.** `processes/exactly_once/expired_ids.rs`: `refuse_a_copy_of_an_appended_row_after_the_first_row_has_left_the_id_index`.
+**Test.** `processes/exactly_once/expired_ids.rs`: `refuse_a_copy_of_an_appended_row_after_the_first_row_has_left_the_id_index`, `repeat_a_file_whose_markers_exceed_the_retention`.

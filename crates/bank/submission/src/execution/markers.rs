@@ -17,8 +17,8 @@ const DATE_OFFSET: Duration = Duration::from_millis(1);
 const RETRY_MARGINS_S: [u64; 5] = [0, 1, 16, 256, u32::MAX as u64];
 /// How many dates one request of that search tests.
 const PROBE_COUNT: u64 = 1024;
-/// How many renewed markers one test of their date follows.
-const RENEWAL_CHUNK_LENGTH: usize = 256;
+/// How many renewed markers the first test of their date follows.
+const MIN_CHUNK_LENGTH: usize = 256;
 
 /// The id and the digest of a marker.
 pub type Marker = (OperationId, Option<TermsDigest>);
@@ -105,41 +105,57 @@ pub async fn write_markers(
 /// While the record of an id is in the state, it is renewed only if `date_offset` has grown.
 pub async fn renew_markers(
     client: &Client,
-    ids: &[OperationId],
+    mut ids: &[OperationId],
     date_offset: Duration,
 ) -> Result<(), ClientError> {
-    let mut chunks = Vec::from_iter(ids.chunks(RENEWAL_CHUNK_LENGTH));
     let (mut min_date, mut margins) = (Timestamp(1), RetryMargins::default());
-    while !chunks.is_empty() {
+    let mut is_retry = false;
+    while !ids.is_empty() {
         let margin =
             (margins.get_margin()).ok_or(OutcomeUnknown::Indeterminate(ResultCode::TooOld))?;
         min_date = find_accepted_date(client, min_date).await?;
         let created_at =
             (min_date.saturating_add(date_offset + margin)).min(Timestamp::read_clock());
-        let (id, mut operations) = (generate_undated_id(), Vec::new());
-        for chunk in &chunks {
-            let build_write = |&id| Operation::build_write(id, created_at, Command::Marker);
-            operations.extend(chunk.iter().map(build_write));
-            operations.push(Operation::GetTransfer { id, created_at });
-        }
-        let mut date_answers = Vec::new();
-        for (operation, answer) in operations
-            .iter()
-            .zip(client.execute_in_order(&operations, |_| {}).await)
-        {
-            match (get_result_code(&answer), &answer) {
-                (Some(ResultCode::IdUsed | ResultCode::TooOld), _) | (_, Ok(_)) => {}
-                (_, Err(error)) => return Err(*error),
+        // The horizon may pass the date during a long chunk, so the chunks grow only while it does not.
+        let mut chunk_length = MIN_CHUNK_LENGTH;
+        while !ids.is_empty() {
+            let (chunk, remaining_ids) = ids.split_at(chunk_length.min(ids.len()));
+            let lookup = write_and_test_date(client, chunk, created_at).await?;
+            let is_renewed = !is_too_old(&lookup);
+            if is_retry || is_renewed {
+                margins.record_retry(&[lookup]);
             }
-            if matches!(operation, Operation::GetTransfer { .. }) {
-                date_answers.push(answer);
+            is_retry = !is_renewed;
+            if is_retry {
+                break;
             }
+            (ids, chunk_length) = (remaining_ids, 2 * chunk_length);
         }
-        margins.record_retry(&date_answers);
-        let mut date_answers = date_answers.iter();
-        chunks.retain(|_| date_answers.next().is_some_and(is_too_old));
     }
     Ok(())
+}
+
+/// Writes a marker for each of `ids`, and then returns the look-up of a new id under the same `created_at`.
+async fn write_and_test_date(
+    client: &Client,
+    ids: &[OperationId],
+    created_at: Timestamp,
+) -> Result<CallResult, ClientError> {
+    let check_answer = |answer: CallResult| match get_result_code(&answer) {
+        Some(ResultCode::IdUsed | ResultCode::TooOld) => Ok(answer),
+        _ => answer.map(Ok),
+    };
+    let build_write = |&id| Operation::build_write(id, created_at, Command::Marker);
+    let writes = Vec::from_iter(ids.iter().map(build_write));
+    for answer in client.execute_in_order(&writes, |_| {}).await {
+        check_answer(answer).map(drop)?;
+    }
+    // Beside repeated writes, a read may fail as reordered.
+    let lookup = [Operation::GetTransfer {
+        id: generate_undated_id(),
+        created_at,
+    }];
+    check_answer(client.execute_in_order(&lookup, |_| {}).await.remove(0))
 }
 
 /// Returns the first date from `min_date` on under which a new id is not `too_old`, at most the present.

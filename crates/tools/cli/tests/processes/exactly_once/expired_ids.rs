@@ -257,6 +257,19 @@ fn refuse_a_copy_of_an_appended_row_after_the_first_row_has_left_the_id_index() 
     assert_eq!(cluster.read_balance(2), "1000000008.00");
 }
 
+#[test]
+fn repeat_a_file_whose_markers_exceed_the_retention() {
+    let cluster = start_cluster("keep");
+    let rows =
+        (0..10_000).map(|index| format!("Łódź-{index},2026-12-01T09:00:00.{index:06}Z,1,2,1,\n"));
+    let content = format!("{CSV_HEADER}{}", String::from_iter(rows));
+    for _ in 0..3 {
+        cluster.submit_csv(&content, "").expect_success();
+    }
+    expect_later_file_paid_after_expiry(&cluster);
+    assert_eq!(cluster.read_balance(2), "1000010001.00");
+}
+
 /// Acts like a submission that is interrupted between its markers and its payments.
 fn write_file_markers(cluster: &TestCluster, content: &str) {
     let mut file = TransferFile::read_file(content.as_bytes(), Default::default()).unwrap();

@@ -137,6 +137,7 @@ An entry describes the code of its time; [`docs/`](../docs) describes the presen
 - [Latency at 70,000 transfers/s](decisions/latency.md)
 - [Measurements of format versions 1 to 3](decisions/measurements-of-formats-1-to-3.md)
 - [Measurements of format version 4](decisions/measurements-of-format-4.md)
+- [Where the time goes](decisions/where-the-time-goes.md)
 - [Measuring faults on real processes](decisions/measuring-faults.md)
 - [Measuring other systems](decisions/peers.md)
 - [First measurements of recovery](decisions/recovery-measurements.md)

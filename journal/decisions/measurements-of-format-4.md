@@ -93,7 +93,7 @@ One run each on the same kind of machine.
 | `DURATION=40 national restart before` | Ready after 32.7 s; the load's p99 was 6.4 s |
 | `national faults --retention 4GB` | Restarts ready after 2.6 to 17.3 s. The check of its history ran into the time limit, so it printed no latency |
 
-The simulated figures of `docs/performance.md` come from [credit by rate](credit-by-rate.md), [full links](credit-on-idle-and-full-links.md), [the allowance](allowance-as-a-window.md), [two censors](two-censors.md) and [the uplink queue](uplink-queue.md).
+The simulated figures of release 0.4 come from [credit by rate](credit-by-rate.md), [full links](credit-on-idle-and-full-links.md), [the allowance](allowance-as-a-window.md), [two censors](two-censors.md) and [the uplink queue](uplink-queue.md).
 [Large tables](large-tables.md) has the run with 100 million accounts, and [the id index](replica-id-index.md) the billion ids.
 
 ## Rows of formats 1 and 2 that left the documentation
@@ -140,3 +140,60 @@ Three alternating runs of 19bb28b and f419777c, each with its own scripts. Times
 
 The causes were not examined. `benchmarks/features` gave no figures: the release exceeded the 90 s allowed, and format 4 refuses the script's large file, whose rows have the accounts, amount and time of its first payment.
 A million other rows took 6.0 s with `submit`, in one run on a busy machine.
+
+## What release 0.4 published
+
+These tables left `docs/performance.md` with version 5. "This version" in them is format 4.
+
+### Targets
+
+Times are in ms. The *release* is 19bb28b (format 3). A ratio to it divides the medians of three alternating runs, of which the third pair had a contended host.
+
+| Case and command | Goal | Result | Ratio | Status | Commit |
+|---|---|---|---|---|---|
+| A follower and two leaders restart within 32 s: `chaos` | p99 0.78 × the release, and 50 on a quiet host; p99.9 and commit gap no worse | p50 47, 47, 54. p99 56, 56, 92 against 77, 63, 540. p99.9 86, 92, 121 against 102, 103, 777. Gap 57, 65, 58 against 60, 62, 186 | 0.73; 0.90; 0.94 | **Missed**: the ratio of the p99 is within the release's spread, whose quiet runs have 57 to 63 | 21fcfa7 |
+| Ten fresh clusters: `measure month-end:70000:8` | No p99 above 1.15 × their median | 51, 51, 59, 59, 56, 51, 51, 51, 51, 52 | 1.16 | **Missed** | 21fcfa7 |
+| Busy cores at 70,000/s; at 5,000/s: `measure` | 0.55 ×; 0.4 × the release | 13.2, 13.0, 13.4 against 19.1, 18.2, 16.5; 5.9, 5.7, 6.1 against 11.2, 11.0, 8.8 | 0.72; 0.53 | **Missed** | 21fcfa7 |
+| `uniform`; `month-end` at 350,000/s; at 700,000/s: `measure` | p99 0.8 ×; 0.5 × the release; 150 | 58, 59, 85 against 68, 71, 140; 150, 112, 140 against 128, 122, 661; 756, 1,908, 2,531 against 431, 455, 2,898 | 0.83; 1.09; 4.2 | **Missed** | 21fcfa7 |
+| `payments` through those restarts, on 1 Gbit/s links: `chaos` | p99 1.25 × that of `month-end` | Without a link limit: 78, 74, 95 against 56, 56, 92; once 655 at 5469cc4. Simulated with it: 62 against 53 | 1.39 | **Missed** | 21fcfa7 |
+| Bursts and fourfold overload on 20 to 1,000 Mbit/s: `simulate` | Commit gap 1 s; one view change; 90% of capacity | Simulated: gap at most 722. Overload fills 71 to 87% of 20 Mbit/s and about 95% of 50 and 200, or 74% around a view change; on starved cores it changes the view twice | | Gap met; the rest partly **missed** | 72e43e3 to 6d253bd |
+| Two faulty leaders in a row, with round trips to 380 or syncs to 300 | No call over 5 s | Simulated: 4.3 to 4.6 s, but up to 5.1 s with syncs of 300 and round trips of 100 | | **Missed** in that combination | fbb98de |
+| 31 replicas: `simulate --cases steady --replicas 31` | p99 0.4 × that without relays | Simulated p99 69, against 151 | 0.46, one run each | **Missed** | b13b743 |
+| 25 million accounts at 200,000/s, five restarts: `national latency` | p99 75 | p99 121 | | **Missed** | 5469cc4 |
+| 100 million accounts, across an image write, on 8-core machines: `national send` | p99 100 | p99 185 for 120 s. Three replicas were then unready for 5.1 s, so 4,815 overall | | **Missed** | Before d32c3b8 |
+| 25 million accounts, killed at the worst moment: `national restart before` | Ready in 15 s | 33.2 s; meanwhile p99 2,935 | | **Missed** | 5469cc4 |
+| 50,000 old ids/s beside 100,000 new transfers/s: `old-ids` | Old ids: all answered, p99 1 s. New transfers: p99 1.25 × | All answered, p99 169 to 180. New transfers 174, against 74 alone | 2.35 | Met; **missed** | 5469cc4 |
+| A billion ids: `national ids` | 2 bytes of memory per id; p99 through restarts within 5% | 1.92 bytes | | Met; p99 **not measured** | Before af0d312 |
+| All replicas are replaced; upgraded: `chaos` with `replace-all.csv`; `upgrade-all.csv` | All calls answered; commit gap 1 s | All answered; gap 179; 134 | | Met | c8a6101 |
+
+### Other figures
+
+| Case | Result | Command | Commit |
+|---|---|---|---|
+| No fault, alternating with [Autobahn](peers.md#beside-format-4) on another idle machine of that size | p50 45, 45, 45 and p99 49, 48, 49. Autobahn, up to its third commit and without a reply: p50 72, 73, 74 and p99 92, 94, 93 | `measure month-end:70000:10` | 485ff35 |
+| `month-end` without delay | p50 9.0, 8.6, 22.5 and p99 26, 19, 46; the release 6.6, 6.2, 6.2 and 40, 16, 28, on a less contended host | `measure month-end:70000:10` | f419777 |
+| `bulk`, offered 2,200,000/s for 5 s without delay | 1.68, 1.53, 1.75 million/s; the release 1.97, 1.81, 1.60. One run of each left calls unanswered | `measure` | f419777 |
+| No quorum for 25 s | The backlog drains in 3.2, 2.6, 4.2 s; the release 3.0, 2.6, 2.8 | `degrade outage-paused` | f419777 |
+| 1,800 live feeds | p99 65, 67, 148; the release 111, 111, 876 | `heronfield bench --feeds` | f419777 |
+| `bulk` at 1,500,000/s without delay | p99 51, 42, 142; the release 33, 24, 1,153 | `measure bulk:1500000:5` | 21fcfa7 |
+| Three banks [flood](../../docs/testing.md#floods) look-ups | The others' p99 91, 58, 119; the release 471, 514, 630 | `measure flood:lookups:…` | 21fcfa7 |
+| 70,000 encrypted offers/s from 32 banks while the leader is killed | p99 119; all 4.2 million readable | `payments 70000 60 32` | 21fcfa7 |
+| One bank at 5,000/s with an HSM of 100 signatures/s | p99 61, 61, 61; with a key file 47, 47, 47 | `hsm 8` | 21fcfa7 |
+| A million queued transfers | p99 57, 57, 57; before 54, 53, 53 | `measure queue:100` | 5469cc4 |
+| The leader loses power, is cut off or is paused; two leaders are silent | Commit gap 198, 198, 200; 251 | `degrade failed` | c8a6101 |
+| The leader censors; sends 60 ms late | Replaced after 741; 838 | `degrade` | c8a6101 |
+| The leader syncs slowly, pauses repeatedly or shares a core | Replaced after 790, 190, 887 | `degrade degraded` | Before 9cdbb02 |
+| An idle start with 25; 100 million accounts | Verified in 6.1 to 6.7 s with 5.8 GB of memory; 10.1 to 12.4 s with 17.9 GB | `national load` | Before df34c62 |
+| Restarts with 100 million accounts under load, on 8-core machines | Ready in 28 to 72 s; an empty replica without load in 135 s | `national replica` | Before d32c3b8 |
+
+This version has no figure for other floods, catching up, 60 GB of state, statements, the gateway, files or seven sites.
+[Earlier versions do](measurements-of-formats-1-to-3.md): a restart with 60 GB took 33 to 44 s.
+
+### Worse than the release
+
+- At 700,000/s the p99 is 4.2 times the release's, and the cluster saves 679,000, 598,000 and 532,000/s, against 681,000, 682,000 and 472,000. At 350,000/s the p99 is 1.09 times the release's, within the spread.
+- The p99 of `bulk` is 1.55 times the release's, and the p99.9 at 5,000/s is 1.19 times. A bank that starts to send waits for [credit](../../docs/protocol.md#credit).
+- Without delay the p50 is 1.45 times the release's. After an outage the first commit takes 1.9 times as long, and the backlog 1.13 times.
+- A replica takes 4% more memory at 70,000/s.
+- A leader that shares a core was replaced after 887 ms instead of 577 with the release's data path, in one run. One that ignores the banks stays, at a p99 of 65 ms. One that also throttles the lanes stayed for 884, 3,715 and 904 ms, against 968.
+- A slow successor of a slow leader can stay, and old look-ups on slow disks can delay other banks by seconds. Both are [known issues](../../docs/known-issues.md).

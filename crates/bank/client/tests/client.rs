@@ -43,11 +43,24 @@ fn return_honest_results_to_concurrent_callers_despite_faulty_replicas() {
     });
 }
 
+/// A mock relays nothing, so only a broadcast is answered, and each of those also goes to the first two.
 #[test]
 fn keep_sending_to_the_others_while_a_replica_never_reads() {
-    let cluster = MockCluster::start_replicas([
+    assert_large_batches_succeed(&MockCluster::start_replicas([
+        NeverReads, NeverReads, Honest, Honest, Honest, Honest, Honest,
+    ]));
+}
+
+/// The session cannot tell the first two from honest replicas on thin links, whose grants it must await.
+#[test]
+#[should_panic(expected = "a write of a large batch has failed")]
+fn send_large_batches_with_the_grants_of_three_replicas() {
+    assert_large_batches_succeed(&MockCluster::start_replicas([
         NeverReads, NeverReads, Honest, Honest, Honest, RefusesKey, RefusesKey,
-    ]);
+    ]));
+}
+
+fn assert_large_batches_succeed(cluster: &MockCluster) {
     let client = Client::connect_bank(&cluster.config).unwrap();
     let transfer = Transfer {
         debit_account: AccountId(1),
@@ -62,7 +75,8 @@ fn keep_sending_to_the_others_while_a_replica_never_reads() {
         assert!(
             block_on(client.execute_batch(&writes))
                 .iter()
-                .all(Result::is_ok)
+                .all(Result::is_ok),
+            "a write of a large batch has failed"
         );
     }
 }

@@ -333,6 +333,11 @@ impl ImageWriter {
         })
     }
 
+    /// Returns the reference of the image that is being written.
+    pub fn get_image(&self) -> ImageRef {
+        self.partial.layout.image
+    }
+
     /// Returns the image, for a later [`Self::start_image`].
     pub fn suspend_writing(self) -> NewImage {
         NewImage {

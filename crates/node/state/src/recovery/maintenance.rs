@@ -25,12 +25,18 @@ use crate::context::RecoveryContext;
 use crate::internal::{ImportRequest, Message};
 use crate::{StageId, StateAction, StateCounter, StateError};
 
+/// A step writes the due chunks of an image up to the size of one default chunk, because chunks shrink with segments.
+const IMAGE_STEP_BYTES: usize = 1 << 20;
+
 /// See the module documentation.
 pub struct Maintenance {
     context: Arc<RecoveryContext>,
     /// The newest state that has matched its certificate.
     matched: Arc<CertifiedState>,
     is_stored: bool,
+    /// The newest earlier state that is not stored, and has an image on disk or with the writer. If an image takes
+    /// longer than two intervals, `matched` no longer lists it when it is finished.
+    fallback_state: Option<Arc<CertifiedState>>,
     next_store: Duration,
     image_writer: Option<ImageWriter>,
     /// The newest image is written first: once certified, it makes any between it and the current one unnecessary.
@@ -86,6 +92,7 @@ impl Maintenance {
         }
         Ok(Self {
             is_stored: true,
+            fallback_state: None,
             next_store: now,
             image_writer: None,
             next_image,
@@ -139,7 +146,15 @@ impl Maintenance {
             // The next epoch waits for this state to be stored.
             self.next_store = Duration::ZERO;
         }
-        self.matched = state;
+        let previous = std::mem::replace(&mut self.matched, state);
+        let images = previous.summary.images;
+        let is_being_written = |writer: &ImageWriter| images.contains(&writer.get_image());
+        if !self.is_stored
+            && (self.context.has_any_image(&images)
+                || self.image_writer.as_ref().is_some_and(is_being_written))
+        {
+            self.fallback_state = Some(previous);
+        }
         self.is_stored = false;
         self.review_skipped_images();
     }
@@ -192,7 +207,7 @@ impl Maintenance {
             .max(self.get_earliest_archive_step());
         let deadlines = [
             self.get_image_deadline(),
-            self.get_store_deadline(),
+            self.find_storable_state().map(|_| self.next_store),
             self.scrubber.get_deadline(&self.context),
             self.ids.get_deadline(&self.context),
             self.import_load.as_ref().map(ImportLoad::get_deadline),
@@ -248,22 +263,22 @@ impl Maintenance {
     ) -> Result<(), IoError> {
         let is_due = |deadline: Option<Duration>| deadline.is_some_and(|time| time <= now);
         if is_due(self.get_image_deadline()) {
-            self.write_image_chunk(now, actions)?;
+            self.write_image_chunks(now, actions)?;
         }
-        let summary = self.matched.summary;
-        if is_due(self.get_store_deadline()) {
-            resources.store_state(&self.matched)?;
-            self.is_stored = true;
+        if self.next_store <= now
+            && let Some(state) = self.find_storable_state().cloned()
+        {
+            let summary = state.summary;
+            resources.store_state(&state)?;
+            self.is_stored = Arc::ptr_eq(&state, &self.matched);
+            self.fallback_state = None;
             self.scrubber.stored_summary = summary;
             self.next_store = now + self.context.config.certificate_interval;
             self.expiry.schedule_removal(&self.context, summary, now);
             self.ids.set_stored_state(&self.context, &summary, now);
-            let event = StateEvent::Durable(self.matched.checkpoint);
-            actions.push(StateAction::Event(event));
+            actions.push(StateAction::Event(StateEvent::Durable(state.checkpoint)));
             if summary.seal.is_some() {
-                actions.push(
-                    Message::SealStored(Arc::clone(&self.matched)).address_to(StageId::Execution),
-                );
+                actions.push(Message::SealStored(state).address_to(StageId::Execution));
             }
         }
         match self.scrubber.scrub_next(&self.context, now) {
@@ -287,7 +302,7 @@ impl Maintenance {
         }
         if self.import_load.is_none() {
             self.repair
-                .advance_repair(resources, &summary, now, actions)?;
+                .advance_repair(resources, &self.matched.summary, now, actions)?;
         }
         resources.downloads.send_requests(now, actions);
         Ok(())
@@ -328,9 +343,10 @@ impl Maintenance {
     }
 
     /// A certificate is stored only when a restart could load it.
-    fn get_store_deadline(&self) -> Option<Duration> {
-        (!self.is_stored && self.context.has_any_image(&self.matched.summary.images))
-            .then_some(self.next_store)
+    fn find_storable_state(&self) -> Option<&Arc<CertifiedState>> {
+        let unstored = (!self.is_stored).then_some(&self.matched);
+        let mut states = unstored.into_iter().chain(&self.fallback_state);
+        states.find(|state| self.context.has_any_image(&state.summary.images))
     }
 
     /// Writing is unpaced while it has fallen a whole image behind.
@@ -343,7 +359,7 @@ impl Maintenance {
             .map(|_| self.image_pacer.get_next_start())
     }
 
-    fn write_image_chunk(
+    fn write_image_chunks(
         &mut self,
         now: Duration,
         actions: &mut Vec<StateAction>,
@@ -359,15 +375,20 @@ impl Maintenance {
             self.image_pacer = Pacer::default();
             return Ok(());
         };
-        if let Some(byte_count) = writer.write_next_chunk()? {
+        let mut step_bytes = 0;
+        while let Some(byte_count) = writer.write_next_chunk()? {
             self.image_pacer
                 .charge_work(byte_count, context.config.image_bytes_per_second, now);
-            self.image_writer = Some(writer);
-        } else {
-            context.publish_image(writer.finish_image(&context.store.directory)?);
-            actions.push(StateAction::Count(StateCounter::ImageWritten));
-            self.review_skipped_images();
+            step_bytes += byte_count;
+            let is_due = self.next_image.is_some() || self.image_pacer.is_due(now);
+            if !is_due || step_bytes >= IMAGE_STEP_BYTES {
+                self.image_writer = Some(writer);
+                return Ok(());
+            }
         }
+        context.publish_image(writer.finish_image(&context.store.directory)?);
+        actions.push(StateAction::Count(StateCounter::ImageWritten));
+        self.review_skipped_images();
         Ok(())
     }
 }

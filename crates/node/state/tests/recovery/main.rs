@@ -17,6 +17,7 @@ mod replica;
 mod replies;
 mod running;
 mod slow_archive;
+mod slow_images;
 mod state_volume;
 mod transfer;
 mod workload;

@@ -58,6 +58,8 @@ pub struct Replica {
     pub sync_duration: Duration,
     /// How long opening a file of the archive blocks the stage that calls it.
     pub archive_open_duration: Duration,
+    /// How long each step of the recovery stage blocks it.
+    pub recovery_step_duration: Duration,
     /// Empty while the replica is down.
     stages: Vec<StageThread>,
     /// The open generation and the next height to execute.
@@ -103,6 +105,7 @@ impl Replica {
             downlink_busy_until: Duration::ZERO,
             sync_duration: Duration::ZERO,
             archive_open_duration: Duration::ZERO,
+            recovery_step_duration: Duration::ZERO,
             stages: Vec::new(),
             feed: None,
             is_connected: true,
@@ -174,7 +177,8 @@ impl Replica {
 
     /// Gives each stage its queued inputs and a timer if it is due. A fatal error stops the replica.
     pub fn run_stages(&mut self, now: Now, actions: &mut Vec<StateAction>) {
-        let result = self.stages.iter_mut().try_for_each(|thread| {
+        let mut threads = StageId::ALL.into_iter().zip(&mut self.stages);
+        let result = threads.try_for_each(|(stage_id, thread)| {
             if now.monotonic < thread.busy_until {
                 return Ok(());
             }
@@ -186,15 +190,20 @@ impl Replica {
                 .inputs
                 .drain(..)
                 .try_for_each(|input| stage.handle_input(input, now, actions))?;
+            let mut step_duration = Duration::ZERO;
             if stage
                 .get_deadline()
                 .is_some_and(|time| time <= now.monotonic)
             {
                 stage.handle_input(StateInput::Timer, now, actions)?;
+                if stage_id == StageId::Recovery {
+                    step_duration = self.recovery_step_duration;
+                }
             }
             let sync_count = self.disk.get_statistics().sync_count - sync_count;
             let open_count = self.disk.get_open_count(ARCHIVE_PATH.as_ref()) - open_count;
             thread.busy_until = now.monotonic
+                + step_duration
                 + self.sync_duration * sync_count as u32
                 + self.archive_open_duration * open_count as u32;
             if now.monotonic < thread.busy_until {

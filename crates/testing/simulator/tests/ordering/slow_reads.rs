@@ -47,12 +47,29 @@ fn answer_other_banks_within_5_s_when_old_reads_start_on_disks_of_20_mb_per_seco
     );
 }
 
-/// For 5 s, bank 1 looks up or resends 20,000 old pages of 14 kB a second, while bank 2 sends transfers.
-fn run_old_reads(
-    old_read_cost_us: u64,
-    disk_megabytes_per_second: f64,
-    uses_resends: bool,
-) -> Simulation {
+/// An open bug: the read budget holds 0.5 s, and a bank sends its backlog much faster than that refills.
+#[test]
+#[should_panic(expected = "calls of the backlog have no outcome")]
+fn answer_a_backlog_of_3_s_of_old_ids_at_the_first_attempt() {
+    let (mut simulation, transfers) = start_with_old_pages(Parameters::default().old_read_cost_us);
+    let initial_count = simulation.count_answered_calls();
+    // The control has a tenth of the backlog, which the budget holds.
+    let [control_count, call_count] = [7_500, 75_000];
+    let mut count_answers = |count| {
+        simulation.submit_calls(0, transfers.iter().copied().cycle().take(count));
+        simulation.run_for(5 * SECOND);
+        simulation.count_answered_calls() - initial_count
+    };
+    assert_eq!(count_answers(control_count), control_count);
+    let missing_count = control_count + call_count - count_answers(call_count);
+    assert!(
+        missing_count == 0,
+        "{missing_count} calls of the backlog have no outcome"
+    );
+}
+
+/// Lets bank 1 fill 1,000 old pages of 14 kB, and returns the first transfer of each.
+fn start_with_old_pages(old_read_cost_us: u64) -> (Simulation, Vec<CallOperation>) {
     const PAGE_COUNT: usize = 1_000;
     const PAGE_RECORD_COUNT: usize = 64;
     const REFERENCE_LENGTH: u128 = 175;
@@ -76,16 +93,26 @@ fn run_old_reads(
     simulation.submit_calls(0, ids.clone().map(build_transfer));
     simulation.run_for(2 * SECOND);
     assert_eq!(simulation.count_answered_calls(), ids.len());
+    let transfers = ids.step_by(PAGE_RECORD_COUNT).map(build_transfer);
+    (simulation, transfers.collect())
+}
 
+/// For 5 s, bank 1 looks up or resends 20,000 old pages a second, while bank 2 sends transfers.
+fn run_old_reads(
+    old_read_cost_us: u64,
+    disk_megabytes_per_second: f64,
+    uses_resends: bool,
+) -> Simulation {
+    let (mut simulation, transfers) = start_with_old_pages(old_read_cost_us);
     for machine in 0..4 {
         simulation.change_hardware(machine, |hardware| {
             hardware.disk_megabytes_per_second = disk_megabytes_per_second
         });
     }
     simulation.set_bank_rate(1, 10.0);
-    let reads = ids.step_by(PAGE_RECORD_COUNT).map(|id| match uses_resends {
-        true => build_transfer(id),
-        false => CallOperation::GetTransfer { id },
+    let reads = transfers.iter().map(|&transfer| match transfer {
+        CallOperation::Transfer { id, .. } if !uses_resends => CallOperation::GetTransfer { id },
+        _ => transfer,
     });
     for _ in 0..100 {
         simulation.submit_calls(0, reads.clone());

@@ -231,3 +231,46 @@ The same trace in `chaos`, with all replicas killed at 11 s, which stops commits
 Where the history was read, all of them were bank 1's, and no answered call of that bank had taken over 13 s, against a timeout of 20 s. That bank got a third of its rate or less until the others' load ended, and then drained
 230,000 calls a second, a third of them old: twice its budget. So they were most likely `throttled`, which `bench` counts as unanswered and `execute_batch` repeats. No transfer was lost.
 The limit may have enlarged that backlog, because it also slows a heavy reader on starved cores. These runs cannot tell.
+
+### The causes
+
+Later runs printed each error and each measured cost. All are single runs of optimized builds without LTO, at raised priority beside 150 to 460 runnable threads, from a cold cache.
+
+1. **The limit charged bank 1 for the reads of all banks** ([bug](../bugs/heavy-reader-pays-for-all-old-reads.md)). That enlarged its backlog, and is fixed.
+2. **A backlog exceeds the read budget,** with or without the limit. It holds 0.5 s, or 20,000 pages, and 3 s of outage leave bank 1 with 75,000. It drains them at up to 370,000 calls a second.
+   Of 210 sampled errors, 203 were `throttled` and 7 `ReorderedRead`. The caller of `submit_operations` must repeat both, and `bench` counts them as unanswered. The `execute_*` calls repeat them.
+
+| Build | Commit gap, s | Unanswered | p99, s |
+|---|---|---|---|
+| Charged for all reads | 2.7 | 0 | 4.5 |
+| Charged for its own | 2.5; 3.5; 6.0 | 0; 56,975; 152,778 | 3.8; infinite; infinite |
+| Also paced by the price of its reads, once they outrun the refill for one period | 12.2 | 213,035, of which 99,845 were not sent | Infinite |
+| Charged for its own, and a `bench` that repeats those two errors every 200 ms for 20 s | 3.0; 7.3 | 0 after 49,527 repeats; 14 after 195,048 | 9.2; 19.2 |
+
+The gaps over 5 s come from a longer outage. The machine's load differed too much between the runs to compare their latencies.
+
+| Not kept | Why |
+|---|---|
+| Pacing by the price | A replica learns a request's price only by executing it. About 75,000 calls were throttled within 0.2 s, before its first period had ended |
+| Repeats in `bench` | It would change the measurement and the workload of the fault tests, and no bank's result |
+| Let the budget fill beyond 0.5 s during a gap between two blocks | The likely fix, because the replicas read nothing then. It changes the rules and the meaning of `reads_refilled_at`, also for the shared budget. Not built |
+
+So "all answered at the first attempt" is missed, and has an expected-failure test.
+In the run with the gap of 7.3 s, bank 1 also got no answer for 5.0 s while others did. Its measured cost was then under 5 µs, so the limit was not the cause, which is unknown.
+
+## Credit is not the cause of the cold tail
+
+`COLD=1 old-ids`, cut to 14 s, so its p99 covers only the first 4 s of the old ids. One run each under `benchmarks/phases`, on that loaded machine, in ms. Everything was answered.
+
+| Build | New transfers' p99: alone; beside old ids | Their p50 beside old ids | Slowest 1%: credit; pool; queue to execution |
+|---|---|---|---|
+| Bank 1 charged for all reads | 109; 1,348 | 450 | 1,178; 4; 22 |
+| Charged for its own | 107; 695 | 180 | 0; 180; 63 |
+| The same with an SDK that never waits for credit | 126; 683 | 324 | 0; 114; 122 |
+
+- The first row's wait for credit fits the limit's pause: a bank that is not read gets no grant. On the quiet machine, release 0.4 had the same p99 without that limit, so the fix may gain nothing there.
+- Without credit the p99 is the same, so the guess that credit recovers too slowly is not supported. The small banks, which are never limited, wait about as long as bank 1.
+- What stands in the way is the disk. Seven replicas need 350,000 pages a second from one disk, which delivered 19,353 reads and 284 MB in the first second, or 33,626 without read-ahead (above).
+  Blocks execute in order, and only a read tells a resend from a new transfer, so all calls wait until most of the history is cached. A p99 over 14 s tolerates only 0.14 s of that.
+
+The target of 1.25 times is still missed, at 6.5 in this cut. These runs were not repeated on a quiet machine or with one disk per replica.

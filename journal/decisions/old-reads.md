@@ -274,3 +274,9 @@ In the run with the gap of 7.3 s, bank 1 also got no answer for 5.0 s while othe
   Blocks execute in order, and only a read tells a resend from a new transfer, so all calls wait until most of the history is cached. A p99 over 14 s tolerates only 0.14 s of that.
 
 The target of 1.25 times is still missed, at 6.5 in this cut. These runs were not repeated on a quiet machine or with one disk per replica.
+
+## The case of 25 MB/s passed only by its seed
+
+Another developer measured 4.6, 5.2, 8.2, 8.9, 8.7 and 8.7 s on seeds 1 to 6, against the test's limit of 5 s. After later changes of timing, seeds 1 to 4 gave 8.8, 5.2, 4.6 and 5.2 s, and the test failed.
+Ending the first period early changed none of them: the first block alone takes 576 ms, and the limit starts when it ends. Why seed 1 waits 4 s longer is not known.
+So the case belongs to the open bug of the first period. It moved, with the same load and limit and six seeds, into an expected-failure test. No second developer has checked that replacement yet.

@@ -7,12 +7,12 @@ use std::sync::mpsc::{self, RecvTimeoutError, Sender};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
 
-use crate::{IoError, IoOperation};
+use crate::{IoError, IoOperation, MAX_CONCURRENT_SYNC_COUNT};
 
 /// The timeout of a call that is repeated doubles up to this, so that a slow device makes progress.
 const MAX_TIMEOUT: Duration = Duration::from_secs(300);
 /// Exceeds the calls of any job that is repeated as a whole.
-const MAX_SLOW_CALL_COUNT: usize = 64;
+const MAX_SLOW_CALL_COUNT: usize = 64 + MAX_CONCURRENT_SYNC_COUNT;
 /// How often a waiting caller looks for a new deadline.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -33,6 +33,8 @@ struct PoolState {
     slow_calls: VecDeque<((IoOperation, PathBuf), Duration)>,
     /// No caller waits beyond this.
     deadline: Option<Instant>,
+    /// The number of syncs that have returned.
+    sync_count: u64,
 }
 
 impl PoolState {
@@ -73,7 +75,8 @@ impl CallPool {
         drop(state);
         let timeout = entry.map_or(self.timeout, |(_, timeout)| timeout);
         let (started_at, owned_path) = (Instant::now(), path.to_owned());
-        let result = self.run_job(timeout, move || call(&owned_path));
+        let is_sync = matches!(operation, IoOperation::Sync | IoOperation::SyncDirectory);
+        let result = self.run_job(timeout, is_sync, move || call(&owned_path));
         if started_at.elapsed() >= self.timeout {
             let next_timeout = match result {
                 Ok(_) => timeout,
@@ -96,18 +99,23 @@ impl CallPool {
         } else {
             Duration::ZERO
         };
-        let _ = self.run_job(timeout, || drop(value));
+        let _ = self.run_job(timeout, false, || drop(value));
     }
 
+    /// A device may serve overlapping syncs one at a time, in any order. So the `timeout` of a sync restarts
+    /// when another returns, for as many as can overlap with it.
     fn run_job<T: Send + 'static>(
         &self,
         timeout: Duration,
+        is_sync: bool,
         job: impl FnOnce() -> T + Send + 'static,
     ) -> io::Result<T> {
         let idle_thread = self.lock_state().idle_threads.pop();
         let thread = idle_thread.map_or_else(spawn_thread, Ok)?;
         let ((sender, receiver), token) = (mpsc::channel(), Arc::new(()));
-        let (weak_token, started_at) = (Arc::downgrade(&token), Instant::now());
+        let (weak_token, mut started_at) = (Arc::downgrade(&token), Instant::now());
+        let mut sync_count = self.lock_state().sync_count;
+        let max_sync_count = sync_count + u64::from(is_sync) * MAX_CONCURRENT_SYNC_COUNT as u64;
         let _ = thread.send(Box::new(move || {
             let _token = token;
             let _ = sender.send(job());
@@ -115,8 +123,12 @@ impl CallPool {
         loop {
             let result = receiver.recv_timeout(POLL_INTERVAL.min(timeout));
             let mut state = self.lock_state();
+            if sync_count < state.sync_count.min(max_sync_count) {
+                (sync_count, started_at) = (state.sync_count, Instant::now());
+            }
             match result {
                 Ok(value) => {
+                    state.sync_count += u64::from(is_sync);
                     state.idle_threads.push(thread);
                     return Ok(value);
                 }
@@ -192,6 +204,45 @@ mod tests {
             let _ = pool.run_call(IoOperation::Sync, "a".as_ref(), |_| Ok(()));
         }
         assert_eq!(list_timeouts(), [TIMEOUT * 2]);
+    }
+
+    #[test]
+    fn time_out_no_sync_that_waits_behind_others_that_return() {
+        let (pool, device) = (CallPool::new(TIMEOUT * 15), Arc::new(Mutex::new(())));
+        std::thread::scope(|scope| {
+            for index in 0..24 {
+                let (pool, device) = (&pool, Arc::clone(&device));
+                scope.spawn(move || {
+                    let path = PathBuf::from(index.to_string());
+                    let result = pool.run_call(IoOperation::Sync, &path, move |_| {
+                        let _guard = device.lock().unwrap();
+                        std::thread::sleep(TIMEOUT);
+                        Ok(())
+                    });
+                    result.unwrap();
+                });
+            }
+        });
+    }
+
+    #[test]
+    fn time_out_a_hung_sync_although_others_keep_returning() {
+        let (pool, (_sender, receiver)) = (CallPool::new(TIMEOUT), mpsc::channel::<()>());
+        std::thread::scope(|scope| {
+            let hung_sync = scope.spawn(|| {
+                pool.run_call(
+                    IoOperation::Sync,
+                    "a".as_ref(),
+                    move |_| Ok(receiver.recv()),
+                )
+            });
+            while !hung_sync.is_finished() {
+                pool.lock_state().sync_count += 1;
+                std::thread::sleep(Duration::from_millis(5));
+            }
+            let error = hung_sync.join().unwrap().unwrap_err();
+            assert_eq!(error.cause.kind(), ErrorKind::TimedOut);
+        });
     }
 
     #[test]

@@ -28,30 +28,31 @@ impl RetryingFileSystem {
     }
 
     fn retry_call<T>(&self, call: impl Fn() -> Result<T, IoError>) -> Result<T, IoError> {
-        self.retry_call_if(IoError::is_exhaustion, call)
+        retry_call_if(self.timeout, IoError::is_exhaustion, call)
     }
+}
 
-    fn retry_call_if<T>(
-        &self,
-        should_retry: impl Fn(&IoError) -> bool,
-        call: impl Fn() -> Result<T, IoError>,
-    ) -> Result<T, IoError> {
-        let mut first_failure = None;
-        loop {
-            match call() {
-                Err(error) if should_retry(&error) => {
-                    let first_failure = first_failure.get_or_insert_with(|| {
-                        tracing::warn!(%error, timeout = ?self.timeout, "repeating the call");
-                        Instant::now()
-                    });
-                    let waited = first_failure.elapsed();
-                    if waited >= self.timeout {
-                        return Err(error);
-                    }
-                    thread::sleep((waited / 4).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY));
+/// Repeats `call` for up to `timeout` while `should_retry` accepts its error.
+pub(crate) fn retry_call_if<T>(
+    timeout: Duration,
+    should_retry: impl Fn(&IoError) -> bool,
+    call: impl Fn() -> Result<T, IoError>,
+) -> Result<T, IoError> {
+    let mut first_failure = None;
+    loop {
+        match call() {
+            Err(error) if should_retry(&error) => {
+                let first_failure = first_failure.get_or_insert_with(|| {
+                    tracing::warn!(%error, ?timeout, "repeating the call");
+                    Instant::now()
+                });
+                let waited = first_failure.elapsed();
+                if waited >= timeout {
+                    return Err(error);
                 }
-                result => return result,
+                thread::sleep((waited / 4).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY));
             }
+            result => return result,
         }
     }
 }
@@ -89,7 +90,9 @@ impl FileSystem for RetryingFileSystem {
                 Some(Errno::MFILE | Errno::NFILE)
             )
         };
-        self.retry_call_if(has_not_started, || self.inner.sync_directory(path))
+        retry_call_if(self.timeout, has_not_started, || {
+            self.inner.sync_directory(path)
+        })
     }
 
     fn sync_files(&self, files: &[Arc<dyn File>]) -> Result<(), IoError> {

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use self::call_pool::CallPool;
+use crate::retrying_file_system::retry_call_if;
 use crate::{
     AlignedBuffer, File, FileLock, FileSystem, IoError, IoOperation, OpenMode, VolumeMarker,
 };
@@ -20,7 +21,8 @@ use crate::{
 pub struct TimeoutFileSystem {
     inner: Arc<dyn FileSystem>,
     directory: PathBuf,
-    marker: Option<VolumeMarker>,
+    /// With how long its check waits out a [lack of a resource](IoError::is_exhaustion).
+    marker: Option<(VolumeMarker, Duration)>,
     pool: Arc<CallPool>,
 }
 
@@ -37,9 +39,10 @@ impl TimeoutFileSystem {
     }
 
     /// Makes the calls on paths below the directory fail while the volume of `marker` is not mounted.
-    pub fn with_volume_marker(self, marker: VolumeMarker) -> Self {
+    /// Reading the marker is repeated for `exhaustion_timeout`, as in a [`crate::RetryingFileSystem`].
+    pub fn with_volume_marker(self, marker: VolumeMarker, exhaustion_timeout: Duration) -> Self {
         Self {
-            marker: Some(marker),
+            marker: Some((marker, exhaustion_timeout)),
             ..self
         }
     }
@@ -61,7 +64,9 @@ impl TimeoutFileSystem {
         }
         let (inner, marker) = (Arc::clone(&self.inner), self.marker.clone());
         self.pool.run_call(operation, path, move |path| {
-            marker.iter().try_for_each(VolumeMarker::verify_mount)?;
+            if let Some((marker, timeout)) = marker {
+                retry_call_if(timeout, IoError::is_exhaustion, || marker.verify_mount())?;
+            }
             call(&*inner, path)
         })
     }

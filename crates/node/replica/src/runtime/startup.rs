@@ -71,7 +71,7 @@ pub(super) fn start_replica(
             directory.get_archive_path(),
             ARCHIVE_TIMEOUT,
         )
-        .with_volume_marker(archive_marker),
+        .with_volume_marker(archive_marker, EXHAUSTION_TIMEOUT),
     );
 
     let monitoring_server = MonitoringServer::start_server(MonitoringSources {

@@ -19,7 +19,7 @@ use crate::credit::{
 };
 use crate::reply_backlog::ReplyBacklog;
 use crate::reply_queue::ReplyQueue;
-use crate::request_limiter::{OperationLimit, RequestLimiter};
+use crate::request_limiter::{OperationLimit, RequestLimiter, SessionUsage};
 use crate::{AdmissionOutput, AdmissionStage, ConnectionTable, KeyDirectory, PauseSchedule};
 
 /// The most memory in requests that one stage may have queued for ordering.
@@ -58,6 +58,7 @@ struct OpenSession<Id> {
     has_sent_request: bool,
     /// What has not arrived of its last demand.
     demanded_bytes: usize,
+    usage: SessionUsage,
 }
 
 /// What one [`Principal`] uses.
@@ -215,6 +216,7 @@ impl<Id: Copy + Ord> BankStage<Id> {
             id,
             has_sent_request: false,
             demanded_bytes: 0,
+            usage: SessionUsage::default(),
         });
         // The key may have been revoked since the handshake.
         self.close_revoked_sessions(connections, session.bank_id, directory);
@@ -329,9 +331,11 @@ impl<Id: Copy + Ord> BankStage<Id> {
         self.credit_events
             .push((key, CreditEvent::Request { byte_count }));
         let is_admitted = open.demanded_bytes > 0
-            || sender
-                .limiter
-                .admit_undemanded_request(frame.len(), connections.get_time());
+            || sender.limiter.admit_undemanded_request(
+                &mut open.usage,
+                frame.len(),
+                connections.get_time(),
+            );
         open.demanded_bytes = open.demanded_bytes.saturating_sub(frame.len());
         open.has_sent_request = true;
         let result = match is_admitted {

@@ -19,6 +19,8 @@ const OPERATION_LIMIT_DURATION: Duration = Duration::from_secs(1);
 /// While a bank exceeds its credit, the inverse of the 16 kB/s of requests without a demand that are admitted.
 const UNDEMANDED_BYTE_INTERVAL: Duration = Duration::from_micros(64);
 const UNDEMANDED_BURST_DURATION: Duration = Duration::from_secs(1);
+/// The inverse of the 2 kB/s of such requests up to which a session is nearly idle.
+const IDLE_SESSION_BYTE_INTERVAL: Duration = Duration::from_micros(500);
 /// The copies of the largest such request take 0.3 s of a link of 20 Mbit/s.
 const MAX_UNDEMANDED_REQUEST_BYTES: usize = 128 << 10;
 
@@ -36,10 +38,20 @@ pub enum OperationLimit {
     MeasuredCost(Duration),
 }
 
+/// What one session has sent without a demand while its bank exceeded its credit, whether or not it was admitted.
+pub(crate) struct SessionUsage(TokenBucket);
+
+impl Default for SessionUsage {
+    fn default() -> Self {
+        Self(TokenBucket::new(UNDEMANDED_BURST_DURATION))
+    }
+}
+
 /// A token bucket with a pause in place of a refusal.
 pub(crate) struct RequestLimiter {
     bucket: TokenBucket,
-    undemanded_bucket: TokenBucket,
+    /// For the nearly idle sessions, and for the others. So a flood refuses no single call of another session.
+    undemanded_buckets: [TokenBucket; 2],
     origin: Instant,
     operations_limited_until: Instant,
     undemanded_limited_until: Instant,
@@ -51,7 +63,7 @@ impl RequestLimiter {
     pub fn new(now: Instant) -> Self {
         Self {
             bucket: TokenBucket::new(BURST_DURATION),
-            undemanded_bucket: TokenBucket::new(UNDEMANDED_BURST_DURATION),
+            undemanded_buckets: [UNDEMANDED_BURST_DURATION; 2].map(TokenBucket::new),
             origin: now,
             operations_limited_until: now,
             undemanded_limited_until: now,
@@ -91,7 +103,12 @@ impl RequestLimiter {
     ///
     /// Replicas read a bank that they pause at different times, and send each other every request that only some have. So
     /// admitting all that they read would fill their uplinks several times over. The limit ends when the pauses do.
-    pub fn admit_undemanded_request(&mut self, byte_count: usize, now: Instant) -> bool {
+    pub fn admit_undemanded_request(
+        &mut self,
+        session_usage: &mut SessionUsage,
+        byte_count: usize,
+        now: Instant,
+    ) -> bool {
         if now >= self.undemanded_limited_until {
             return true;
         }
@@ -99,11 +116,13 @@ impl RequestLimiter {
             self.limit_undemanded_requests(now);
         }
         let now = now.saturating_duration_since(self.origin);
-        let is_admitted =
-            byte_count <= MAX_UNDEMANDED_REQUEST_BYTES && self.undemanded_bucket.has_capacity(now);
+        let SessionUsage(session_bucket) = session_usage;
+        session_bucket.charge_cost(IDLE_SESSION_BYTE_INTERVAL * byte_count as u32, now);
+        let is_session_busy = session_bucket.get_excess(now).is_some();
+        let bucket = &mut self.undemanded_buckets[usize::from(is_session_busy)];
+        let is_admitted = byte_count <= MAX_UNDEMANDED_REQUEST_BYTES && bucket.has_capacity(now);
         if is_admitted {
-            self.undemanded_bucket
-                .charge_cost(UNDEMANDED_BYTE_INTERVAL * byte_count as u32, now);
+            bucket.charge_cost(UNDEMANDED_BYTE_INTERVAL * byte_count as u32, now);
         }
         is_admitted
     }
@@ -149,6 +168,34 @@ mod tests {
         assert_eq!(
             limiter.get_required_pause(now),
             Some(500 * REQUEST_INTERVAL)
+        );
+    }
+
+    #[test]
+    fn admit_a_single_call_while_other_sessions_of_the_bank_flood() {
+        let start = Instant::now();
+        let mut limiter = RequestLimiter::new(start);
+        let mut flood_usages: [SessionUsage; 15] = Default::default();
+        let mut admitted_bytes = 0;
+        for offset_ms in 0..10_000 {
+            let now = start + Duration::from_millis(offset_ms);
+            limiter.limit_undemanded_requests(now);
+            for usage in &mut flood_usages {
+                let is_admitted = limiter.admit_undemanded_request(usage, 200, now);
+                admitted_bytes += 200 * usize::from(is_admitted);
+            }
+            if offset_ms % 1_000 == 999 {
+                let usage = &mut SessionUsage::default();
+                assert!(
+                    limiter.admit_undemanded_request(usage, 200, now),
+                    "offset_ms={offset_ms}"
+                );
+            }
+        }
+        // The rate of 11 s, and the burst of the nearly idle sessions.
+        assert!(
+            admitted_bytes < 12 * 16_000,
+            "admitted_bytes={admitted_bytes}"
         );
     }
 

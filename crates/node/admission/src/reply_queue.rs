@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use heronfield_protocol::bank_message::AddressedMessage;
-use heronfield_protocol::{BankId, BankMessage, Reply};
+use heronfield_protocol::{BankId, BankMessage};
 
 use crate::ConnectionTable;
 use crate::credit::{MIN_TIMER_INTERVAL, SharedCreditScheduler};
@@ -53,29 +53,21 @@ impl<Id> Default for ReplyQueue<Id> {
     }
 }
 
-fn get_reply(addressed: &AddressedMessage) -> Option<&Reply> {
+fn count_payload_bytes(addressed: &AddressedMessage) -> usize {
     match &addressed.message {
-        BankMessage::Reply(reply) => Some(reply),
-        _ => None,
+        BankMessage::Reply(reply) => reply.payload.len(),
+        _ => 0,
     }
 }
 
-fn count_payload_bytes(addressed: &AddressedMessage) -> usize {
-    get_reply(addressed).map_or(0, |reply| reply.payload.len())
-}
-
 impl<Id: Copy + Ord> ReplyQueue<Id> {
-    /// Returns `addressed` unless it must wait. The pages of one subscription stay in order.
+    /// Returns `addressed` unless it must wait.
     pub fn queue_reply(&mut self, addressed: AddressedMessage) -> Option<AddressedMessage> {
-        let get_digest = |addressed| get_reply(addressed).map(|reply| reply.request_digest);
-        let is_same_request = |other| get_digest(other) == get_digest(&addressed);
         let byte_count = count_payload_bytes(&addressed);
-        let bank = self.banks.get(&addressed.bank_id);
-        if byte_count < MIN_QUEUED_BYTES
-            && !bank.is_some_and(|bank| bank.messages.iter().any(is_same_request))
-        {
+        if byte_count < MIN_QUEUED_BYTES {
             return Some(addressed);
         }
+        let bank = self.banks.get(&addressed.bank_id);
         if bank.is_some_and(|bank| bank.byte_count >= MAX_BANK_BYTES) {
             return None;
         }
@@ -182,7 +174,7 @@ impl<Id: Copy + Ord> ReplyQueue<Id> {
 
 #[cfg(test)]
 mod tests {
-    use heronfield_protocol::{Digest, ReplicaIndex, SessionId, View};
+    use heronfield_protocol::{Digest, ReplicaIndex, Reply, SessionId, View};
 
     use super::*;
     use crate::CreditScheduler;
@@ -225,12 +217,12 @@ mod tests {
     }
 
     #[test]
-    fn let_a_small_reply_pass_unless_it_follows_a_page_of_its_request() {
+    fn let_small_replies_pass_a_large_one() {
         let mut queue = ReplyQueue::<()>::default();
         let has_passed = [(1, 100_000), (2, 100), (1, 100)]
             .map(|(request_byte, size)| queue.queue_reply(build_reply(1, request_byte, size)))
             .map(|addressed| addressed.is_some());
-        assert_eq!(has_passed, [false, true, false]);
+        assert_eq!(has_passed, [false, true, true]);
     }
 
     #[test]

@@ -310,6 +310,7 @@ impl CreditScheduler {
     }
 
     fn refill_bucket(&mut self, now: Instant) {
+        self.rate.probe_suspended_until = self.reply_bucket.busy_until;
         let elapsed = now - std::mem::replace(&mut self.refilled_at, now);
         let byte_count = self.count_bytes_in(elapsed);
         self.add_tokens(byte_count);

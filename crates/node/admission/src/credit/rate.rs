@@ -57,6 +57,8 @@ pub(super) struct RateController {
     /// The average of that median without a backlog, in seconds.
     jitter_s: f64,
     jitter_probe: JitterProbe,
+    /// Until then large replies may keep the uplinks full whatever the arrival rate, so a delay is not probed.
+    pub probe_suspended_until: Instant,
     pub loss: LossDetector,
     pub window: GrantWindow,
     is_silent: bool,
@@ -80,6 +82,7 @@ impl RateController {
             congested_at: None,
             jitter_s: 0.0,
             jitter_probe: JitterProbe::new(now),
+            probe_suspended_until: now,
             loss: LossDetector::new(now),
             window: GrantWindow::new(now),
             capacity: INITIAL_CAPACITY,
@@ -135,7 +138,10 @@ impl RateController {
         }
         let sample = DelaySample {
             delay: median,
-            is_congested: have_backlog && self.has_queue() && !self.loss.is_overloaded(),
+            is_congested: have_backlog
+                && self.has_queue()
+                && !self.loss.is_overloaded()
+                && now >= self.probe_suspended_until,
             arrived_bytes,
             capacity: self.capacity,
         };
@@ -201,6 +207,11 @@ impl RateController {
 
     pub fn is_congested(&self) -> bool {
         self.has_queue() || self.is_limited_by_loss()
+    }
+
+    /// Returns whether the arrivals exceed the lowest estimate of a link.
+    pub fn has_substantial_traffic(&self) -> bool {
+        self.long_average > MIN_CAPACITY
     }
 
     fn has_queue(&self) -> bool {

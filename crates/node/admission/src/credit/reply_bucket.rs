@@ -15,6 +15,8 @@ pub(crate) struct ReplyBucket {
     refilled_at: Instant,
     /// [`LIMITING_DURATION`] after the last wait for tokens on a congested link.
     limiting_until: Instant,
+    /// [`LIMITING_DURATION`] after the banks have last acknowledged large replies at a substantial rate.
+    pub(super) busy_until: Instant,
 }
 
 impl ReplyBucket {
@@ -24,6 +26,7 @@ impl ReplyBucket {
             balance_bytes: 0.0,
             refilled_at: now,
             limiting_until: now,
+            busy_until: now,
         }
     }
 
@@ -33,6 +36,9 @@ impl ReplyBucket {
         let elapsed = now - std::mem::replace(&mut self.refilled_at, now);
         self.rate.record_arrival(delivered_bytes);
         self.rate.update_estimates(now < self.limiting_until, now);
+        if self.rate.has_substantial_traffic() {
+            self.busy_until = now + LIMITING_DURATION;
+        }
         let rate = self.rate.get_rate();
         let returned_bytes = usize::from(self.rate.is_idle()) * delivered_bytes;
         self.balance_bytes += rate * elapsed.as_secs_f64() + returned_bytes as f64;

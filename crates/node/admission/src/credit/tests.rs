@@ -159,8 +159,8 @@ fn send_nothing_to_a_session_without_a_demand_and_pause_its_flood_only_while_lim
 
 /// Banks 0 to 9 have small demands, and bank 10 a backlog. Bank 11 sends as much as bank 10 on the grants of faster
 /// replicas, and bank 12 four times as much.
-#[test]
-fn pause_no_session_that_sends_what_a_backlog_is_granted_beside_small_demands() {
+/// Returns the paused banks. For each grant of a backlog, bank 11 sends as much without a grant, and bank 12 four times that.
+fn list_paused_banks(has_demands: bool) -> BTreeSet<u32> {
     let mut harness = Harness::new();
     let build_demand = |id| {
         let max_bytes = if id < 10 { 2_000 } else { u32::MAX };
@@ -185,12 +185,30 @@ fn pause_no_session_that_sends_what_a_backlog_is_granted_beside_small_demands() 
                 // Each demand is withdrawn before this replica can grant it.
                 let end = CreditEvent::Demand(Demand::default());
                 for id in [11, 12, 12, 12, 12] {
-                    events.extend([build_demand(id), (id, request), (id, end)]);
+                    events.extend(has_demands.then(|| build_demand(id)));
+                    events.push((id, request));
+                    events.extend(has_demands.then_some((id, end)));
                 }
             }
         }
     }
-    assert_eq!(paused_ids, BTreeSet::from([12]));
+    paused_ids
+}
+
+#[test]
+fn pause_no_session_that_sends_what_a_backlog_is_granted_beside_small_demands() {
+    assert_eq!(list_paused_banks(true), BTreeSet::from([12]));
+}
+
+/// Known issue: only a demand raises the tolerated excess to the size of a grant.
+#[test]
+#[should_panic(expected = "paused_ids={11, 12}")]
+fn pause_no_bank_that_sends_its_share_without_demands() {
+    let paused_ids = list_paused_banks(false);
+    assert!(
+        paused_ids == BTreeSet::from([12]),
+        "paused_ids={paused_ids:?}"
+    );
 }
 
 #[test]
@@ -267,6 +285,26 @@ fn restore_the_rate_when_the_delay_does_not_fall_with_it() {
     }
 }
 
+/// The pages that wait in the sockets keep the uplinks full while the rate of the requests halves.
+#[test]
+fn take_no_delay_for_jitter_while_large_replies_are_sent() {
+    let mut harness = Harness::new();
+    harness.peer_delays_ms.fill(20);
+    let demand = CreditEvent::Demand(LARGE_DEMAND);
+    let mut events = Vec::from_iter((0..100).map(|id| (id, demand)));
+    for time_ms in 0..10_000 {
+        for (id, byte_count) in list_grants(harness.run_step(std::mem::take(&mut events))) {
+            events.extend([(id, CreditEvent::Request { byte_count }), (id, demand)]);
+        }
+        let mut scheduler = harness.scheduler.lock();
+        scheduler.reply_bucket.refill_tokens(2_000, harness.now);
+        assert!(
+            time_ms < 500 || scheduler.is_limiting(harness.now),
+            "time_ms={time_ms}"
+        );
+    }
+}
+
 /// The flood sends whatever is read, into a link of 20 Mbit/s that shows its queue 20 ms later.
 #[test]
 fn read_a_flood_no_faster_than_the_link_drains() {
@@ -339,6 +377,7 @@ fn grant_a_bank_one_share_however_many_sessions_it_has() {
             events.extend([(id, CreditEvent::Request { byte_count }), (id, demand)]);
         }
     }
+    assert!(harness.scheduler.lock().is_limiting(harness.now));
     assert!(
         granted_bytes[2] < 2 * granted_bytes[1] && granted_bytes[1] < 2 * granted_bytes[2],
         "granted_bytes={granted_bytes:?}"

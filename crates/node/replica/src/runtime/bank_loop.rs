@@ -25,6 +25,9 @@ use crate::{Endpoint, ReplicaConfig};
 
 pub(super) enum BankCommand {
     Send(Vec<AddressedMessage>),
+    /// Live pages bypass [`BankStage::queue_reply`]. No bank waits for one before it writes again, so only a full
+    /// uplink slows the writes that produce them.
+    SendLivePages(Vec<AddressedMessage>),
     Broadcast(BankMessage),
     /// Closes the bank's connections whose key is no longer in the directory.
     CheckKeys(BankId),
@@ -115,6 +118,7 @@ impl Handler for BankLoop {
                 let messages = messages.into_iter().filter_map(queue_reply).collect();
                 self.send_messages(connections, messages)
             }
+            BankCommand::SendLivePages(messages) => self.send_messages(connections, messages),
             BankCommand::Broadcast(message) => {
                 self.send_messages(connections, self.stage.address_all_sessions(&message))
             }

@@ -93,15 +93,27 @@ impl Router {
         get_bank_loop_index(bank_id, self.bank_loops.len())
     }
 
-    /// Sends each bank loop its share of `messages` as one command.
     pub fn send_to_banks(&self, messages: Vec<AddressedMessage>) {
+        self.distribute_messages(messages, BankCommand::Send);
+    }
+
+    pub fn send_live_pages(&self, pages: Vec<AddressedMessage>) {
+        self.distribute_messages(pages, BankCommand::SendLivePages);
+    }
+
+    /// Sends each bank loop its share of `messages` as one command.
+    fn distribute_messages(
+        &self,
+        messages: Vec<AddressedMessage>,
+        build_command: fn(Vec<AddressedMessage>) -> BankCommand,
+    ) {
         let mut batches: Vec<_> = self.bank_loops.iter().map(|_| Vec::new()).collect();
         for message in messages {
             batches[self.get_bank_loop_index(message.bank_id)].push(message);
         }
         for (bank_loop, batch) in self.bank_loops.iter().zip(batches) {
             if !batch.is_empty() {
-                bank_loop.send_command(BankCommand::Send(batch));
+                bank_loop.send_command(build_command(batch));
             }
         }
     }

@@ -168,12 +168,17 @@ pub(super) fn run_state_stage(
 pub(super) fn run_feed_stage(queue: &Receiver<WorkerMessage<FeedInput>>, router: &Router) {
     let mut stage = FeedStage::new(rand::random());
     for input in queue.iter().map_while(WorkerMessage::into_input) {
-        send_replies(router, stage.publish_block(input));
+        router.send_live_pages(stage.publish_block(input));
+        wait_for_bank_loops(router);
     }
 }
 
 fn send_replies(router: &Router, replies: Vec<AddressedMessage>) {
     router.send_to_banks(replies);
+    wait_for_bank_loops(router);
+}
+
+fn wait_for_bank_loops(router: &Router) {
     for bank_loop in &router.bank_loops {
         bank_loop.wait_for_capacity(MAX_REPLY_BATCH_COUNT);
     }

@@ -271,6 +271,7 @@ fn send_the_followers_one_request_during_a_stall_and_return_to_the_route() {
         harness.advance_time(10 * MILLISECOND);
         let sent = std::mem::take(&mut harness.sent);
         for copies in sent.chunk_by(|first, second| first.1.get_digest() == second.1.get_digest()) {
+            assert!(copies.iter().any(|(replica, _)| replica.0 == 1));
             receiver_counts.push(copies.len());
             harness.send_replies(&[2, 4, 5], &copies[0].1, b"ok");
         }

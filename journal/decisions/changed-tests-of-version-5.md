@@ -84,13 +84,13 @@ Each verdict is by a model that wrote none of the changes, from the diffs alone.
 
 ## Eased tests of leaders and timers
 
-These verdicts are by the author of the changes, and await another model's check. The ids are those of the list of tests that were eased between format 3 and release 0.4.
+These verdicts are by the author of the changes; the independent ones follow. The ids are those of the list of tests that were eased between format 3 and release 0.4.
 
 | Test | Now | Why |
 |---|---|---|
 | E2: `serve_banks_while_the_leader_and_a_follower_ignore_them` | Restored | 20,000 transfers/s, like its siblings. It passes |
 | E2: the view changes of `unreachable_leaders.rs`, `single_stalls.rs` and `IgnoreBanks`; four tests that counted banks | Not restored; the old tests were wrong | They required the mechanism, not a result. Followers cannot tell a leader that ignores banks from banks that avoid it, so over a third of the banks could replace any leader, which `keep_the_leader_while_all_banks_withhold_their_requests_from_it` forbids. The results are checked as before or more strictly: the p99 of 600 ms, a new limit of 700 ms per call, and a p99 of 70 ms under two leaders with `IgnoreBanks`, where the old test checked no latency |
-| E3: unit tests of `slowness.rs` | Restored, except two assertions | The loads and `keep_a_new_leader_that_stalls_just_after_it_has_recovered` are back. The old test kept the *first* slow leader under a risen load, which is how padding kept a faulty one. It also kept the second at a steady load with f = 1, which is the bug of the slow successor. The replica that is slow as a follower is now the fourth leader, and its 700 ms count from its own view |
+| E3: unit tests of `slowness.rs` | Restored, except three assertions | The loads and `keep_a_new_leader_that_stalls_just_after_it_has_recovered` are back. The old test kept the *first* slow leader under a risen load, which is how padding kept a faulty one. It also kept the second at a steady load with f = 1, which is the bug of the slow successor. The replica that is slow as a follower is now the fourth leader, and its 700 ms count from its own view |
 | E3: `end_the_back_off_under_a_slow_leader`, and two tests of the end of a complaint | Not lost | They are `end_the_back_off_under_a_leader_that_commits_once_a_second` and `end_the_complaint_with_*`, whose complaints end 100 ms sooner |
 | E4: `delay_each_bank_at_most_once_while_followers_reply_late` | Restored | Seeds 10 to 19. It [failed](../bugs/repeated-fetches-spend-the-uplink.md) until fetches had a quota. That also makes those followers less late, so a new test delays their replies by 30 to 400 ms |
 | E5: `keep_a_leader_that_has_just_restarted` | Kept, with two directed tests | A seed cannot be restored, because any change alters its trace. `keep_a_leader_that_was_slow_until_it_restarted` has the first seed's case, and was not seen to fail. `keep_a_leader_that_is_the_last_to_return_after_an_outage` has the second's |
@@ -99,3 +99,37 @@ These verdicts are by the author of the changes, and await another model's check
 | E16: `send_the_followers_one_request_during_a_stall_and_return_to_the_route` | Replaced | Keeping the route [raised the p99](relay-budget-and-one-timeout.md#wrong-guesses) on contended hosts by a third. The test now allows two broadcasts after the stall, and requires the route for all later requests |
 | E21: the goals in `docs/testing.md` | Restored | 5% ordered twice, one view change, and six syncs |
 | `commit_after_reported_chain_with_the_largest_timestamp_steps`, now `execute_no_reported_chain_from_the_future` | Replaced | It required the chain from the future to execute, which was the bug. Its limit of 250 ms stays, and a faulty new leader is added |
+
+## Independent checks of the changes for speed and limits
+
+Three models that wrote none of the code read the diffs, and ran none of the tests.
+
+**As strict or stricter:**
+
+- Ids and gateways (7bb3f2b2, 7f1ade13, 0c76c79e): both tests of diacritics, the HTTP/2 helpers, and the retired replica with a damaged segment.
+- Segments (8c2d963c): four former expected failures, and the mutations `accept-unverified-chunk` and `skip-details-sync`.
+- Old reads and the archive (a49aab85, c85375af; E17 to E19): the budgets' tests, whose bound in bytes is 8 times the original, the slow archive's, and `catch_up_from_any_distance`.
+- Leaders and timers (525d138b; E2 to E4, E13, E15, E21): all, except those below.
+- Credit (ee3ef206, 6a3e11e8, ccade741, 2c964549): four former expected failures, two further tests, and three mutations.
+
+| Test | Verdict | Since then |
+|---|---|---|
+| `send_the_followers_one_request_during_a_stall_and_return_to_the_route` | **Weaker**: two broadcasts by design, and a route to a wrong replica passed | Requires the leader again |
+| `pause_no_session_that_sends_what_a_backlog_is_granted_beside_small_demands` | **Weaker**: its banks now send demands, and the queue drains twice a second | The case without demands is back. **It fails**, and is a known issue |
+| `grant_a_bank_one_share_however_many_sessions_it_has` | Slightly weaker: the queue drains, and it did not assert that the replica is limiting | Asserts that |
+| `charge_the_state_volume_with_the_growth_while_the_archive_is_too_slow` | **Weaker**: no case has a real id index | Tried: the alarm then does not end with the slow archive, probably because the index alone grows by over 10 MB a day. Unchanged |
+| `refill_whatever_the_free_space_of_a_separate_state_volume` | **Weaker** for the alarm with a real index: an estimate that is 10 times off could pass | Unchanged |
+| `keep_following_the_feed_while_queries_are_throttled` | Slightly weaker without a cursor: it awaits no event | Unchanged |
+| `end_the_search_for_a_start_at_the_timeout` | **Weaker**: it accepts `StartUnknown`. Two other tests pin each error | Unchanged |
+| `keep_a_leader_that_has_just_restarted` | **Weaker**: its seed misses its case, and one of its two directed tests was never seen to fail | Unchanged |
+| `find_the_leader_slow_only_if_another_would_be_fast` | As strict as in 0.4. A third original assertion is not back: a replica that was slow as a follower got a complaint at once | Counted above |
+| `keep_reported_blocks_above_a_certified_one_after_the_clocks_have_stepped_back` | New. It shows that the wait ends, not that the blocks are kept | Unchanged |
+| `keep_limiting_a_flood_after_its_pause_has_ended_the_congestion`, now `read_a_flood_no_faster_than_the_link_drains` | **Weaker**, as the design intends. Nothing tests that a flood stays limited when the delay vanishes | Unchanged |
+| `repeat_the_demand_on_a_new_connection_and_not_wait_for_disconnected_replicas` | Stricter for safety, weaker for liveness, as the fix intends | Unchanged |
+| `ask_once_more_if_an_outage_has_delayed_the_grants` | **Weaker**: grants that are up to 1 s late are used, instead of 250 ms | Unchanged |
+| `grant_only_what_a_policed_link_delivers` | The same bound, with idealized signals | Unchanged |
+| Simulator, `try_count_unproven_voters` | Stricter in two cases, narrower in one that `approve` refuses. `approve --offline` is not simulated | Unchanged |
+| The simulated disk counts 64 overlapped syncs as one | Hides no loss, but time: two of the segments' tests hold only for such disks | It hid [a bug](../bugs/batched-syncs-stall-slow-archive.md) |
+| The simulator's delay reports and `Profile::Links` | Optimistic: reports arrive at once, and that profile skips the final checks | Unchanged |
+
+`let_a_small_reply_pass_unless_it_follows_a_page_of_its_request` became `let_small_replies_pass_a_large_one`, because live pages no longer enter that queue. Nobody but its author has checked that.

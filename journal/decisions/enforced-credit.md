@@ -15,7 +15,7 @@ Each session had its own share, and resends and replies had no credit.
 2. **Small receive buffers** while a bank has debts, so that reads and arrivals are the same thing.
 3. **Refusal.** Replicas read a paused bank at different times, and then send each other what only some have, up to six times each. So of what no demand has announced, they admit 16 kB/s.
 4. **On a thin link** a follower announces 21 kB of one bank at a time, and the leader's window stays at its minimum for 30 s instead of 0.2 s.
-5. **Replies of 16 KiB or more** wait for a second bucket. Its signal is the delay that the peers report of this replica's output.
+5. **Replies of 16 KiB or more**, [except live pages](../bugs/reply-queue-starves-live-feeds.md), wait for a second bucket. Its signal is the delay that the peers report of this replica's output.
 6. **The SDK** resends only with a grant after it was cut off or while links are full, and asks again if the network has delayed a grant by 1 s.
 
 ## Floods

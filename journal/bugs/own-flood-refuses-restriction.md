@@ -1,0 +1,12 @@
+# A flood with a bank's key refused the bank's other calls
+
+**Found by** an independent model, on real processes. A regression of 6a3e11e8.
+
+**How it showed.** Beside a flood of small requests on 20 Mbit/s, the bank's `account block` took 1.3 to 9.5 s, and once timed out as `busy`.
+
+**Cause.** The bank had one bucket for requests without a demand, which the flood emptied.
+
+**Fix.** Its sessions below 2 kB/s share a second one. A bucket per session would have let a flood multiply its rate by 16, or by reconnecting.
+The sessions still share the bank's pauses, which took up to 9 s before that commit too. A flood that keeps opening sessions can empty the second bucket.
+
+**Test.** `admit_a_single_call_while_other_sessions_of_the_bank_flood`.

@@ -26,7 +26,9 @@ use rangemap::RangeSet;
 use crate::access_check::AccessCheck;
 use crate::inventory::{ArchiveInventory, build_unit_range};
 use crate::refill::Refill;
-use crate::scrubber::{ArchiveScrubber, ScrubResult};
+use crate::scrubber::{
+    ArchiveScrubber, MIN_SCRUBBER_STEP_BYTES, MIN_VERIFIER_STEP_BYTES, ScrubResult,
+};
 use crate::{ArchiveConfig, ArchiveHost, ArchiveState};
 
 const ALARM_KIND: &str = "archive_incomplete";
@@ -77,7 +79,9 @@ impl ArchiveMaintenance {
         let archive = state.directory.clone()?;
         state.unobtainable_segments.write().clear();
         let expired_count = count_expired_segments(store, summary);
-        let create_scrubber = |rate| ArchiveScrubber::new(&config.random_seed, expired_count, rate);
+        let create_scrubber = |rate, min_step_bytes| {
+            ArchiveScrubber::new(&config.random_seed, expired_count, rate, min_step_bytes)
+        };
         Some(Self {
             store: Arc::clone(store),
             state: Arc::clone(state),
@@ -92,8 +96,8 @@ impl ArchiveMaintenance {
             published: None,
             is_expiry_lagging: false,
             access_check: AccessCheck::default(),
-            scrubber: create_scrubber(config.scrub_bytes_per_second),
-            verifier: create_scrubber(config.refill_bytes_per_second),
+            scrubber: create_scrubber(config.scrub_bytes_per_second, MIN_SCRUBBER_STEP_BYTES),
+            verifier: create_scrubber(config.refill_bytes_per_second, MIN_VERIFIER_STEP_BYTES),
             refill: Refill::new(config, Arc::clone(store), archive.clone()),
             archive,
         })

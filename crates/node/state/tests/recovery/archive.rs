@@ -598,3 +598,18 @@ fn replace_archived_segments_that_a_view_reset_has_dropped() {
         assert!(read_segments(&cluster, 1) == expected_segments);
     }
 }
+
+#[test]
+fn verify_small_archived_segments_at_the_rate_of_a_refill_after_a_restart() {
+    let mut cluster = start_archiving_cluster(4);
+    let segment_count = read_segments(&cluster, 1).len() as u32;
+    let config = &mut cluster.replicas[1].config;
+    // A full step of 256 KiB takes 160 ms at this rate.
+    config.archive_refill_bytes_per_second = 1_600_000;
+    config.scrub_bytes_per_second = 0;
+    restart_replica(&mut cluster, 1);
+    cluster.run_with_timeout(Duration::from_millis(20) * segment_count, |cluster| {
+        let status = cluster.replicas[1].archive.as_ref();
+        status.is_some_and(|status| status.verified_segments.first() == Some(&(0..u64::MAX)))
+    });
+}

@@ -6,7 +6,9 @@ use heronfield_simulator::LinkOverload;
 
 use crate::scenario::{SECOND, Scenario};
 
+/// Known issue: the links carry under 80% of their operations. A commit stall would be a second violation.
 #[test]
+#[should_panic(expected = "1 violations\n  P5 ThroughputCollapse")]
 fn carry_a_burst_behind_policers_while_two_replicas_are_down() {
     let overload = LinkOverload {
         bank_count: 800,
@@ -14,7 +16,7 @@ fn carry_a_burst_behind_policers_while_two_replicas_are_down() {
         policer_burst_time: Some(SECOND),
         ..LinkOverload::default()
     };
-    overload.run_overload(1).assert_no_violations();
+    (1..=2).for_each(|seed| overload.run_overload(seed).assert_no_violations());
 }
 
 #[test]

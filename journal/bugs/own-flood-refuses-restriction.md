@@ -9,4 +9,6 @@
 **Fix.** Its sessions below 2 kB/s share a second one. A bucket per session would have let a flood multiply its rate by 16, or by reconnecting.
 The sessions still share the bank's pauses, which took up to 9 s before that commit too. A flood that keeps opening sessions can empty the second bucket.
 
+In three runs of the script every block then took at most 1.5 s, against 10 s in one run before. The link was reported full in only some of the samples, on both sides.
+
 **Test.** `admit_a_single_call_while_other_sessions_of_the_bank_flood`.

@@ -171,7 +171,7 @@ impl DetailsFile<'_> {
         Ok(Some((copy, integrity)))
     }
 
-    /// Does [`share_details`] for this file.
+    /// Does `share_details` for this file.
     pub fn share_with(self, archive: &Directory) -> Result<Option<Integrity>, IoError> {
         Ok(share_details(self.directory, &[self.number], archive)?[0])
     }

@@ -5,19 +5,6 @@ use serde_json::Value;
 use super::network::{assert_balances, copy_network, get_list, repeat_commands};
 use crate::support::TestCluster;
 
-fn activate_rules(cluster: &TestCluster) {
-    let run_command = |command: &str| _ = cluster.run_command(command).expect_success();
-    run_command("governance propose rules.json activate-rules --rules-version 5");
-    for index in 0..3 {
-        run_command(&format!(
-            "governance approve rules.json --config replica-{index}/operator.toml --output rules-{index}.json"
-        ));
-    }
-    run_command(
-        "governance submit rules.json rules-0.json rules-1.json rules-2.json --config replica-0/operator.toml",
-    );
-}
-
 /// Returns the payment of `kind` of each period.
 fn return_payments(cluster: &TestCluster, expected: &Value, kind: &str) {
     for period in ["expired", "retained", "logged"] {
@@ -33,7 +20,7 @@ fn return_each_payment_of_format_4_once_across_the_activation() {
     let (mut cluster, mut expected) = copy_network("format-4-network");
     cluster.restart_replicas(0..4);
     return_payments(&cluster, &expected, "returned");
-    activate_rules(&cluster);
+    cluster.activate_rules(3);
     repeat_commands(&cluster, get_list(&expected, "reads"));
     return_payments(&cluster, &expected, "returned");
     assert_balances(&cluster, &expected);

@@ -116,6 +116,7 @@ fn give_a_document_of_an_earlier_release_its_first_results() {
 fn withhold_a_converted_id_that_an_earlier_release_has_settled() {
     let cluster = TestCluster::start_cluster("--rules-version 4");
     cluster.settle_as_earlier_release(&build_payment("Łódź-1").format_payment());
+    cluster.activate_rules(5);
     for id in ["Lodz-1", "£ódŸ-1"] {
         cluster.expect_status_report(
             &build_payment(id).format_payment(),

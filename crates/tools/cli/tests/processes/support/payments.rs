@@ -83,6 +83,20 @@ impl IsoPayment {
 }
 
 impl TestCluster {
+    /// Activates rules 5 with the approvals of the first `quorum_size` operators.
+    pub fn activate_rules(&self, quorum_size: usize) {
+        let run_command = |command: &str| _ = self.run_command(command).expect_success();
+        run_command("governance propose rules.json activate-rules --rules-version 5");
+        let mut command = "governance submit rules.json".to_owned();
+        for index in 0..quorum_size {
+            run_command(&format!(
+                "governance approve rules.json --config replica-{index}/operator.toml --output rules-{index}.json"
+            ));
+            command += &format!(" rules-{index}.json");
+        }
+        run_command(&format!("{command} --config replica-0/operator.toml"));
+    }
+
     /// Writes `content` to the file `name` and submits it as bank 1.
     pub fn submit_content(&self, name: &str, content: &str) -> CommandResult {
         fs::write(self.directory.get_root().join(name), content).unwrap();

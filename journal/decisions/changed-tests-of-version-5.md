@@ -102,7 +102,7 @@ These verdicts are by the author of the changes; the independent ones follow. Th
 
 ## Independent checks of the changes for speed and limits
 
-Three models that wrote none of the code read the diffs, and ran none of the tests.
+Models that wrote none of the code read the diffs, and ran only the seeds that are named.
 
 **As strict or stricter:**
 
@@ -131,5 +131,9 @@ Three models that wrote none of the code read the diffs, and ran none of the tes
 | Simulator, `try_count_unproven_voters` | Stricter in two cases, narrower in one that `approve` refuses. `approve --offline` is not simulated | Unchanged |
 | The simulated disk counts 64 overlapped syncs as one | Hides no loss, but time: two of the segments' tests hold only for such disks | It hid [a bug](../bugs/batched-syncs-stall-slow-archive.md) |
 | The simulator's delay reports and `Profile::Links` | Optimistic: reports arrive at once, and that profile skips the final checks | Unchanged |
+| Three ISO tests that 0a86b4fd moved to rules 4 | The same assertions, but **weaker**: none compared with earlier releases under rules 5 | `withhold_a_converted_id_that_an_earlier_release_has_settled` activates them |
+| `keep_sending_to_the_others_while_a_replica_never_reads` (add81752) | As strict for its purpose. **Weaker** in having two spare repliers and no refused keys | The old case, with four faults of seven, is an expected failure |
+| `carry_a_burst_behind_policers_while_two_replicas_are_down` (3c703695) | The same limits, as an expected failure; a commit stall at its first seed still fails it. Of seeds 1 to 8, two meet both goals, three miss the 80%, and three stall for 1.4 to 2.9 s | An open bug |
+| `answer_other_banks_within_5_s_beside_old_resends_and_on_other_disks` (1b731251) | Its case of 25 MB/s passed only by its seed, which a second model had found before. It is an expected failure with the same load and limit | An open bug |
 
 `let_a_small_reply_pass_unless_it_follows_a_page_of_its_request` became `let_small_replies_pass_a_large_one`, because live pages no longer enter that queue. Nobody but its author has checked that.

@@ -132,6 +132,7 @@ An entry describes the code of its time; [`docs/`](../docs) describes the presen
 - [Baseline](decisions/baseline.md)
 - [The bulk rate](decisions/bulk-rate.md)
 - [Latency near saturation](decisions/saturation.md)
+- [The limits on separate machines](decisions/limits-on-separate-machines.md)
 - [Credit, the relay budget and deferred certificates, measured together](decisions/first-measurement-of-version-4.md)
 - [The outliers of the p99 without a fault](decisions/generator-lag.md)
 - [Latency at 70,000 transfers/s](decisions/latency.md)

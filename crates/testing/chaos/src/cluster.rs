@@ -18,6 +18,7 @@ use rand::rngs::StdRng;
 use serde::Serialize;
 
 use super::changes::ChangeQueue;
+use super::flood::{Flood, FloodWrite};
 use super::monitor::Monitor;
 use super::operators::ProposalOutcome;
 use super::run::ChaosSetup;
@@ -87,6 +88,7 @@ pub(super) struct Observations {
     pub clock_advanced_at: Option<Instant>,
     /// The proposals that the ledger has answered, with the time of each submission.
     pub proposals: Vec<(Range<Instant>, ProposalOutcome)>,
+    pub flood_writes: Vec<FloodWrite>,
     pub violations: Violations,
 }
 
@@ -139,6 +141,11 @@ impl ChaosCluster {
     /// Returns the paths of the test network.
     pub fn get_directory(&self) -> &ClusterDirectory {
         &self.directory
+    }
+
+    /// Adds the writes of `flood` to the history, as calls without an answer.
+    pub fn record_flood_writes(&mut self, flood: &Flood) {
+        self.observations.flood_writes.extend(&flood.writes);
     }
 
     /// Returns the signed messages that the replicas have received so far.

@@ -18,6 +18,7 @@ use heronfield_setup::cluster::ClusterDirectory;
 use serde::Serialize;
 
 use super::cluster::{ChaosCluster, Observations, Recovery};
+use super::flood::FloodWrite;
 use super::operators::ProposalOutcome;
 
 /// Everything about a run except its faults.
@@ -116,6 +117,7 @@ pub fn run_scenario(
         view_change_count,
         clock_advanced_at,
         proposals,
+        flood_writes,
         mut violations,
         ..
     } = std::mem::take(&mut cluster.observations);
@@ -125,7 +127,7 @@ pub fn run_scenario(
     );
     drop(cluster);
 
-    append_proposals(&history_path, &proposals, start)?;
+    append_rows(&history_path, &proposals, &flood_writes, start)?;
     write_commits(&root.join("commits.csv"), &operation_counts, start)?;
     let outages_path = root.join("outages.csv");
     write_outages(&outages_path, &outages, start)?;
@@ -225,9 +227,11 @@ fn apply_load(
     Ok((report, load.get_start()))
 }
 
-fn append_proposals(
+/// Appends the writes that the load has not sent.
+fn append_rows(
     history_path: &Path,
     proposals: &[(Range<Instant>, ProposalOutcome)],
+    flood_writes: &[FloodWrite],
     start: Instant,
 ) -> Result<()> {
     let mut rows = String::new();
@@ -245,6 +249,17 @@ fn append_proposals(
         writeln!(
             rows,
             "{invoke_us},{complete_us},0,govern,{id},,,,{result},{sequence},"
+        )?;
+    }
+    for FloodWrite {
+        bank_id,
+        id,
+        account_id,
+    } in flood_writes
+    {
+        writeln!(
+            rows,
+            "0,,{bank_id},transfer,{id},{account_id},{account_id},0.01,,,"
         )?;
     }
     let mut file = fs::File::options().append(true).open(history_path)?;

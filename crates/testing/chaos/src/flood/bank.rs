@@ -16,7 +16,7 @@ use heronfield_protocol::{
 use heronfield_setup::cluster::ClusterDirectory;
 use heronfield_transport::{ConnectionKind, Hello, MAX_INJECTED_DELAY};
 
-use super::sender::{Flood, build_stream, send_frames};
+use super::sender::{Flood, FloodWrite, build_stream, send_frames};
 
 const REQUEST_LIFETIME: Duration = Duration::from_secs(30);
 const WRITE_REQUEST_COUNT: usize = 8;
@@ -113,11 +113,18 @@ impl FloodingBank {
             id: get_id(rand::random_range(0..write_count)),
             created_at,
         }));
-        self.send_requests(MAX_REQUEST_OPERATIONS, move || {
+        let (bank_id, account_id) = (self.config.bank_id, self.account_id);
+        let mut flood = self.send_requests(MAX_REQUEST_OPERATIONS, move || {
             encode_operations(&Vec::from_iter(
                 operations.by_ref().take(MAX_REQUEST_OPERATIONS),
             ))
-        })
+        })?;
+        flood.writes = Vec::from_iter((0..write_count).map(|index| FloodWrite {
+            bank_id,
+            id: get_id(index),
+            account_id,
+        }));
+        Ok(flood)
     }
 
     pub fn send_reads(self) -> Result<Flood> {

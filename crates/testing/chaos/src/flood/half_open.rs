@@ -23,6 +23,7 @@ pub(super) fn open_connections(addresses: Vec<String>) -> Result<Flood> {
     let (guard, stop_signal) = mpsc::channel::<()>();
     let counters = Arc::<Counters>::default();
     let flood = Flood {
+        writes: Vec::new(),
         counters: counters.clone(),
         _guard: Box::new(guard),
     };

@@ -19,6 +19,7 @@ use serde::Serialize;
 use self::bank::FloodingBank;
 use self::peer::FloodingPeer;
 pub use self::sender::Flood;
+pub(crate) use self::sender::FloodWrite;
 
 /// What is sent. Every flood runs as fast as the replicas accept it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]

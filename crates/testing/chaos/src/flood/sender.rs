@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use heronfield_protocol::{Genesis, SigningKey};
+use heronfield_protocol::{AccountId, BankId, Genesis, OperationId, SigningKey};
 use heronfield_replica::list_dial_options;
 use heronfield_transport::{
     CloseReason, ConnectionId, ConnectionLimits, Connections, DialOptions, Dialer, EventLoop,
@@ -27,9 +27,18 @@ pub(super) struct Counters {
     pub close_count: AtomicU64,
 }
 
+/// A transfer from an account to itself, which the ledger rejects and records.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct FloodWrite {
+    pub bank_id: BankId,
+    pub id: OperationId,
+    pub account_id: AccountId,
+}
+
 /// A running flood. Dropping it closes its connections.
 pub struct Flood {
     pub(super) counters: Arc<Counters>,
+    pub(crate) writes: Vec<FloodWrite>,
     pub(super) _guard: Box<dyn Any>,
 }
 
@@ -81,6 +90,7 @@ pub(super) fn send_frames(
     let thread = EventLoop::new(&Dialer::start_threads(1)?)?.spawn_thread("flood", sender)?;
     Ok(Flood {
         counters,
+        writes: Vec::new(),
         _guard: Box::new(thread),
     })
 }

@@ -48,6 +48,7 @@ fn check_flood(max_growth_mib: u64, scenario: impl FnOnce(&mut ChaosCluster) -> 
 fn run_floods(cluster: &mut ChaosCluster, kinds: &[FloodKind], source: u32) -> Result<()> {
     for kind in kinds {
         let flood = kind.start_flood(cluster.get_directory(), source)?;
+        cluster.record_flood_writes(&flood);
         cluster.wait_for_condition("flood traffic", |_| flood.get_sent_bytes() > 1 << 20)?;
         cluster.wait_for(Duration::from_secs(1))?;
         cluster.wait_for_checkpoints(3)?;
@@ -92,6 +93,14 @@ fn serve_other_banks_during_floods_of_a_bank_and_an_unauthenticated_host() {
         LargeRequests,
     ];
     check_flood(512, |cluster| run_floods(cluster, &kinds, FLOODING_BANK_ID));
+}
+
+/// Separate from the other floods, because its unanswered writes can explain gaps in the sequence numbers.
+#[test]
+fn serve_other_banks_during_a_flood_of_lookups() {
+    check_flood(512, |cluster| {
+        run_floods(cluster, &[FloodKind::Lookups], FLOODING_BANK_ID)
+    });
 }
 
 #[test]

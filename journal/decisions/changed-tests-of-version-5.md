@@ -137,3 +137,23 @@ Models that wrote none of the code read the diffs, and ran only the seeds that a
 | `answer_other_banks_within_5_s_beside_old_resends_and_on_other_disks` (1b731251) | Its case of 25 MB/s passed only by its seed, which a second model had found before. It is an expected failure with the same load and limit | An open bug |
 
 `let_a_small_reply_pass_unless_it_follows_a_page_of_its_request` became `let_small_replies_pass_a_large_one`, because live pages no longer enter that queue. Nobody but its author has checked that.
+
+## The remaining eased tests
+
+These verdicts are by the author of the changes.
+
+| Test | Now | Why |
+|---|---|---|
+| E7: the timeout of the settlement load's members | Not restored; the old test was wrong | A client that abandons every attempt after 700 ms gets no answer from a cluster that answers in 800 ms, which breaks no promise. The first two attempts of each call still use 700 ms, and the limit of 5 s is unchanged |
+| E8: the flood of look-ups | Restored as `serve_other_banks_during_a_flood_of_lookups` | Its writes are in the history as unanswered calls. They can explain gaps in the sequence numbers, so the other floods keep their own test |
+| E10: two adjacent damaged segments | Restored: one query | Since segments are fetched in batches, the original case passes. Of the pairs that start at 1 to 109, six straddle two batches and still need two queries, so one of them is an expected failure |
+| E10: a feed across segments that release 0.1 pruned | Not restored | The end of a page depends on the bank's rejections, which that index omits. A replica that skipped the segments would answer differently from one that holds them. `archive fetch` restores the feed |
+| E11: ISO 20022 ids without a digit; agents named by BIC and by `MmbId` | Expected failures, with rows | `confirm_a_repeat_whose_id_has_only_letters`, `separate_agents_named_by_bic_and_by_member_id` |
+| E12: malformed HTTP | Not restored | The HTTP library answers before any handler. Nothing is sent to the ledger, and the manual now states the exception |
+| E20: the final cursors of two feeds | Not restored; the old test was wrong | Each query adds a record, and the SDK resends one that executes before f+1 connections exist. The events are still compared exactly |
+| E22: `benchmarks/faults/national.csv` | The two gaps are 5 s shorter again | The first kill stays earlier, which places it before the image that is due. Not run since |
+| E23: `forget-redated-repeat` | Unchanged | With the id index, the mutant pays nothing twice within seven days, so the process test's `DuplicateExecution` cannot show it |
+| E24: unit tests of credit | Replaced with their mechanism | See the checks of credit above |
+| E31 to E33: models that changed with their fixes | Unchanged | The handshakes remain a known issue. No real run has measured the feed's window while the ledger is slow |
+| E34, E35, E37 | Deleted with their mechanisms | The word lists, the encodings of ids and the search by time no longer exist |
+| E36: `change_no_setting_of_the_host_process` | Restored for the whole SDK | It compares the caught and ignored signals instead of the handlers' addresses |

@@ -1,5 +1,6 @@
-//! The SDK's threads at the end of a client and of its process. Each test runs in a child process of its own.
+//! The SDK's effects on its host process, up to its exit. Each test runs in a child process of its own.
 
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::net::TcpListener;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -103,5 +104,37 @@ fn end_a_fetch_of_epochs_when_the_client_is_dropped() {
         wait_until(has_epochs_thread);
         drop(client);
         assert!(!has_epochs_thread());
+    });
+}
+
+/// Returns the signal handlers, the umask, the resource limits, the working directory and the environment.
+fn read_process_settings() -> Vec<String> {
+    let [status, limits] = ["status", "limits"]
+        .map(|name| std::fs::read_to_string(format!("/proc/self/{name}")).unwrap());
+    let mut settings = Vec::from_iter(["SigIgn:", "SigCgt:", "Umask:"].map(|field| {
+        let line = status.lines().find(|line| line.starts_with(field));
+        line.unwrap().to_owned()
+    }));
+    settings.push(limits);
+    settings.push(format!("{:?}", std::env::current_dir().unwrap()));
+    // A hash keeps the variables out of the message of a failure.
+    let mut hasher = DefaultHasher::new();
+    Vec::from_iter(std::env::vars_os()).hash(&mut hasher);
+    settings.push(format!("environment_hash={}", hasher.finish()));
+    settings
+}
+
+#[test]
+fn change_no_setting_of_the_host_process() {
+    run_in_child("change_no_setting_of_the_host_process", || {
+        // The C library installs a handler of its own with the first thread.
+        std::thread::spawn(|| {}).join().unwrap();
+        let expected = read_process_settings();
+        let cluster = MockCluster::start_replicas([Behavior::Honest; 7]);
+        let client = Client::connect_bank(&cluster.config).unwrap();
+        block_on(client.execute_operation(Operation::GetAccount(AccountId(1)))).unwrap();
+        assert_eq!(read_process_settings(), expected);
+        drop(client);
+        assert_eq!(read_process_settings(), expected);
     });
 }

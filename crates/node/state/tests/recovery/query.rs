@@ -188,6 +188,8 @@ fn answer_history_unavailable_for_a_gap_that_no_peer_can_refill() {
     }
 }
 
+const SEGMENTS_OF_TWO_BATCHES: std::ops::Range<usize> = 47..49;
+
 /// Damages the segments `numbers` of the only holder, and returns how many queries it takes until all
 /// replicas prove the first record.
 fn count_queries_for_receipt(numbers: std::ops::Range<usize>) -> usize {
@@ -220,8 +222,16 @@ fn answer_no_too_old_for_the_intact_segments_of_a_holder_with_a_damaged_one() {
     assert_eq!(count_queries_for_receipt(20..21), 1);
 }
 
-/// Two stalled downloads in a row exclude the holder and all its offers for 20 s.
 #[test]
 fn answer_no_too_old_for_the_intact_segments_of_a_holder_with_two_adjacent_damaged_ones() {
-    assert!(count_queries_for_receipt(20..22) <= 2);
+    assert_eq!(count_queries_for_receipt(20..22), 1);
+    assert!(count_queries_for_receipt(SEGMENTS_OF_TWO_BATCHES) <= 2);
+}
+
+/// Known issue: two stalled batches in a row exclude the holder and all its offers for 20 s.
+#[test]
+#[should_panic(expected = "the first query has failed")]
+fn answer_the_first_query_if_two_batches_in_a_row_have_a_damaged_segment() {
+    let query_count = count_queries_for_receipt(SEGMENTS_OF_TWO_BATCHES);
+    assert_eq!(query_count, 1, "the first query has failed");
 }

@@ -83,7 +83,7 @@ impl Client {
     pub async fn execute_batch(&self, operations: &[Operation<'_>]) -> Vec<CallResult> {
         let client = self.with_shared_timeout();
         let mut results = client.execute_batch_verbatim(operations).await;
-        if let Some(lookups) = client.resolve_unknown_targets(operations, &mut results) {
+        if let Some(lookups) = client.resolve_unknown_targets(operations, &mut results, true) {
             lookups.await;
         }
         results

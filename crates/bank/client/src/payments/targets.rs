@@ -4,12 +4,34 @@ use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 use heronfield_protocol::{
-    Command, Detail, LinkKind, Operation, OperationId, Outcome, PaymentEnd, PaymentKey,
+    Command, Detail, Digest, LinkKind, Operation, OperationId, Outcome, PaymentEnd, PaymentKey,
     PaymentLink, PaymentRef, PaymentState, ResultCode, Timestamp,
 };
 
 use super::{PaymentError, convert_read_error};
-use crate::{CallResult, Client, OutcomeUnknown, QueryError, get_result_code};
+use crate::{
+    CallResult, Client, ClientError, OutcomeUnknown, QueryError, WriteId, get_result_code,
+};
+
+const TOO_OLD: ClientError =
+    ClientError::OutcomeUnknown(OutcomeUnknown::Indeterminate(ResultCode::TooOld));
+
+/// A write whose record has the result `unknown_hold`.
+struct UnknownHold<'a> {
+    creation_lookup: Operation<'static>,
+    /// The marker which says that the hold did not exist before the write.
+    marker: WriteId,
+    sequence: u64,
+    answer: &'a mut CallResult,
+}
+
+/// Returns the id of [`UnknownHold::marker`] for the write `id` at `sequence`. It is part of the format.
+fn derive_marker_id(id: OperationId, sequence: u64) -> OperationId {
+    let digest = Digest::compute_encoded("heronfield/unknown-hold", &(id.0, sequence));
+    uuid::Builder::from_custom_bytes(digest.0.as_chunks().0[0])
+        .into_uuid()
+        .into()
+}
 
 /// Returns the result of cancelling a transfer in `state`.
 fn get_cancellation_result(state: PaymentState) -> ResultCode {
@@ -64,7 +86,7 @@ impl Client {
             write.command,
         )];
         let mut answers = [Ok(Outcome::new(outcome.result, stored.sequence))];
-        if let Some(resolution) = self.resolve_unknown_targets(&operations, &mut answers) {
+        if let Some(resolution) = self.resolve_unknown_targets(&operations, &mut answers, false) {
             resolution.await;
         }
         let [answer] = answers;
@@ -114,11 +136,13 @@ impl Client {
     }
 
     /// Replaces `unknown_payment` among `answers` with how the transfer has ended, and `unknown_hold` with `too_old` if
-    /// the hold may have ended before the retained history. The box keeps the look-ups out of the future of every call.
+    /// the hold may have ended before the retained history. With `writes_markers`, it records each `unknown_hold` that it
+    /// confirms. The box keeps the look-ups out of the future of every call.
     pub(crate) fn resolve_unknown_targets<'a>(
         &'a self,
         operations: &'a [Operation<'_>],
         answers: &'a mut [CallResult],
+        writes_markers: bool,
     ) -> Option<BoxFuture<'a, ()>> {
         let (mut transfers, mut holds) = (Vec::new(), Vec::new());
         for (operation, answer) in operations.iter().zip(answers) {
@@ -139,8 +163,19 @@ impl Client {
                     ));
                 }
                 (Some(ResultCode::UnknownHold), command) => {
-                    let hold_id = command.get_hold_id();
-                    holds.extend(hold_id.map(|id| (self.build_lookup(id, None), answer)));
+                    if let (Some(hold_id), Ok(Outcome { sequence, .. })) =
+                        (command.get_hold_id(), &*answer)
+                    {
+                        holds.push(UnknownHold {
+                            creation_lookup: self.build_lookup(hold_id, None),
+                            marker: WriteId {
+                                id: derive_marker_id(write.id, *sequence),
+                                created_at: write.created_at,
+                            },
+                            sequence: *sequence,
+                            answer,
+                        });
+                    }
                 }
                 _ => {}
             }
@@ -169,24 +204,46 @@ impl Client {
                     (Err(error), answer) => *answer = Err(convert_read_error(self, error)),
                 }
             }
-            let (lookups, answers): (Vec<_>, Vec<_>) = holds.into_iter().unzip();
-            let creations = self.execute_batch_verbatim(&lookups).await;
-            for ((lookup, mut creation), answer) in lookups.iter().zip(creations).zip(answers) {
-                if let (Some(ResultCode::TooOld), &Operation::GetTransfer { id, created_at }) =
-                    (get_result_code(&creation), lookup)
-                    && self.is_id_unused(id, created_at).await
-                {
-                    creation = Ok(Outcome::new(ResultCode::NotFound, 0));
-                }
-                match (creation, &answer) {
-                    (Ok(creation), Ok(outcome))
-                        if !is_earlier_hold(&creation, outcome.sequence) => {}
-                    (Ok(_), _) => {
-                        *answer = Err(OutcomeUnknown::Indeterminate(ResultCode::TooOld).into())
-                    }
-                    (Err(error), _) => *answer = Err(error.mark_as_sent()),
-                }
+            let markers = self.resolve_unknown_holds(holds).await;
+            if writes_markers && !markers.is_empty() {
+                // Without its marker, a later answer is at worst `too_old`.
+                self.execute_unresolved(&markers).await;
             }
         }))
+    }
+
+    /// Replaces each answer of `holds` with `too_old` if its hold may have existed. The evidence that one has not leaves the id
+    /// index before the write does, so this returns the markers that preserve it.
+    async fn resolve_unknown_holds(&self, holds: Vec<UnknownHold<'_>>) -> Vec<Operation<'static>> {
+        let lookups = Vec::from_iter(holds.iter().map(|hold| hold.creation_lookup.clone()));
+        let creations = self.execute_batch_verbatim(&lookups).await;
+        let mut markers = Vec::new();
+        for (hold, creation) in holds.into_iter().zip(creations) {
+            let verdict = match (creation, hold.creation_lookup) {
+                (Ok(creation), _) if is_earlier_hold(&creation, hold.sequence) => Err(TOO_OLD),
+                (Ok(_), _) => Ok(()),
+                (Err(TOO_OLD), _) if self.has_marker(hold.marker.id).await => continue,
+                (Err(TOO_OLD), Operation::GetTransfer { id, created_at })
+                    if self.is_id_unused(id, created_at).await =>
+                {
+                    Ok(())
+                }
+                (Err(error), _) => Err(error.mark_as_sent()),
+            };
+            match verdict {
+                Ok(()) => markers.push(hold.marker.build_write(Command::Marker)),
+                Err(error) => *hold.answer = Err(error),
+            }
+        }
+        markers
+    }
+
+    async fn has_marker(&self, id: OperationId) -> bool {
+        let lookup = self.build_lookup(id, Some(Timestamp(u64::MAX)));
+        let answers = self.execute_unresolved(&[lookup]).await;
+        matches!(
+            get_result_code(&answers[0]),
+            Some(ResultCode::Ok | ResultCode::IdUsed)
+        )
     }
 }

@@ -549,35 +549,78 @@ fn look_up_a_late_cancellation_or_void_with_the_result_of_its_write() {
     }
 }
 
-/// Voids `hold_ids`, which do not exist, and checks the results again after the records have left the state.
-fn expect_lasting_void_result(options: &str, hold_ids: &[OperationId]) {
-    let cluster = TestCluster::start_cluster(&format!("{SMALL_RETENTION} {options}"));
+/// Checks that the look-up and the repeat of each of `voids` are `unknown_hold`.
+fn expect_unknown_holds(cluster: &TestCluster, voids: &[(OperationId, Operation<'_>)]) {
     let payer = cluster.connect_bank(1);
-    let (ids, writes): (Vec<_>, Vec<_>) = (hold_ids.iter())
-        .map(|&id| build_write(Command::VoidHold(id)))
-        .unzip();
-    let expected = vec![ResultCode::UnknownHold; ids.len()];
-    assert_eq!(execute_writes(&payer, &writes), expected);
-    (0..2).for_each(|_| expire_all_records(&payer));
-    for id in ids {
+    for (id, write) in voids {
         let output = cluster.run_command(&format!("lookup {id} --config bank-1/bank.toml"));
         let result = &output.parse_json()["result"];
         assert_eq!(result, "unknown_hold", "the look-up has changed");
+        let results = execute_writes(&payer, std::slice::from_ref(write));
+        assert_eq!(results, [ResultCode::UnknownHold]);
     }
-    assert_eq!(execute_writes(&payer, &writes), expected);
+}
+
+/// Voids two holds that do not exist by `execute_writes`, and returns the ids and the writes.
+fn void_unknown_holds(
+    execute_writes: impl Fn(&[Operation<'_>]) -> Vec<CallResult>,
+) -> [(OperationId, Operation<'static>); 2] {
+    [OperationId([1; 16]), WriteId::generate_unique().id].map(|hold_id| {
+        let (id, write) = build_write(Command::VoidHold(hold_id));
+        let answers = execute_writes(std::slice::from_ref(&write));
+        assert_eq!(get_result_code(&answers[0]), Some(ResultCode::UnknownHold));
+        (id, write)
+    })
 }
 
 #[test]
 fn keep_the_result_of_the_void_of_an_unknown_hold_after_its_record_has_expired() {
-    let hold_ids = [OperationId([1; 16]), WriteId::generate_unique().id];
-    expect_lasting_void_result("", &hold_ids);
+    let cluster = TestCluster::start_cluster(SMALL_RETENTION);
+    let payer = cluster.connect_bank(1);
+    let voids = void_unknown_holds(|writes| block_on(payer.execute_batch_verbatim(writes)));
+    (0..2).for_each(|_| expire_all_records(&payer));
+    expect_unknown_holds(&cluster, &voids);
+}
+
+/// The voids are in the second span of the id index, and are checked again once the first is dropped.
+fn expect_void_results_after_a_dropped_span(
+    rules_version: u32,
+    execute_writes: impl Fn(&Client, &[Operation<'_>]) -> Vec<CallResult>,
+) {
+    const SPAN_RECORD_COUNT: u64 = 64 * 256;
+    let cluster = TestCluster::start_cluster(&format!(
+        "{SMALL_RETENTION} --rules-version {rules_version} --parameter id_retention_us=1 --parameter id_span_segment_count=64"
+    ));
+    let [payer, other_bank] = [1, 3].map(|bank_id| cluster.connect_bank(bank_id));
+    let write_markers = || execute_commands(&other_bank, &vec![Command::Marker; 512]).0;
+    let lookup = other_bank.build_lookup(write_markers()[0], Some(Timestamp(u64::MAX)));
+    while read_range(&payer).record_count < SPAN_RECORD_COUNT {
+        write_markers();
+    }
+    let voids = void_unknown_holds(|writes| execute_writes(&payer, writes));
+    wait_until("the first span has left the id index", || {
+        write_markers();
+        let answer = block_on(other_bank.execute_operation(lookup.clone()));
+        get_result_code(&answer) == Some(ResultCode::NotFound)
+    });
+    expect_unknown_holds(&cluster, &voids);
+}
+
+#[test]
+fn keep_the_result_of_the_void_of_an_unknown_hold_after_the_id_index_has_dropped_ids() {
+    for rules_version in [4, 5] {
+        expect_void_results_after_a_dropped_span(rules_version, |payer, writes| {
+            block_on(payer.execute_batch(writes))
+        });
+    }
 }
 
 #[test]
 #[should_panic(expected = "the look-up has changed")]
-fn keep_the_result_of_the_void_of_an_unknown_hold_after_the_id_index_has_dropped_ids() {
-    let options = "--parameter id_retention_us=1 --parameter id_span_segment_count=1";
-    expect_lasting_void_result(options, &[OperationId([1; 16])]);
+fn keep_the_result_of_a_void_that_has_left_no_marker() {
+    expect_void_results_after_a_dropped_span(5, |payer, writes| {
+        block_on(payer.execute_submission(writes, None))
+    });
 }
 
 #[test]

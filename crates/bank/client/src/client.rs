@@ -17,7 +17,7 @@ use crate::payments::{Encryption, Keyring, PaymentReads};
 use crate::query::{QueryCommand, QueryLimiter, RenewalTimer};
 use crate::session::{Batchable, REQUEST_LIFETIME};
 use crate::{
-    BankConfig, CallResult, ClientError, ClientPool, ConfigError, Limits, OutcomeUnknown,
+    BankConfig, CallResult, ClientError, ClientPool, ConfigError, Limits, NotSent, OutcomeUnknown,
     QueryError,
 };
 
@@ -225,10 +225,12 @@ impl Client {
             shared,
             ..
         } = &*self.state;
+        let validity_deadline = self.get_validity_deadline(operations);
+        if validity_deadline.is_some_and(|time| time <= Timestamp::read_clock()) {
+            return callback(&vec![Err(NotSent::Expired.into()); operations.len()]);
+        }
         let callback = Box::new(callback);
-        let deadlines = deadline
-            .into_iter()
-            .chain(self.get_validity_deadline(operations));
+        let deadlines = deadline.into_iter().chain(validity_deadline);
         let can_share_request = Operation::can_share_request(operations);
         let result = shared.queue.lock().push_submission(
             operations,

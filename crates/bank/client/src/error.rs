@@ -5,6 +5,8 @@ use std::time::Duration;
 use heronfield_protocol::request::{MAX_REQUEST_BYTES, MAX_REQUEST_OPERATIONS};
 use heronfield_protocol::{Outcome, RefusalReason, ResultCode};
 
+use crate::session::REQUEST_LIFETIME;
+
 /// The end of one operation. An [`Outcome`] is final, whether its result is `ok` or a rejection.
 pub type CallResult = Result<Outcome, ClientError>;
 
@@ -78,6 +80,12 @@ pub enum NotSent {
     /// The timeout passed while the call waited for the in-flight window.
     #[error("the in-flight window stayed full for {0:?}")]
     Timeout(Duration),
+    /// The [bounded validity](crate::Client::with_bounded_validity) of the call has ended.
+    #[error(
+        "the write has expired {REQUEST_LIFETIME:?} after its caller was last known to wait, as after a pause of \
+         this process; send it again"
+    )]
+    Expired,
     /// The call cannot execute one of its operations as specified, and so sent none.
     #[error("this call does not accept the operation at index={index}; use submit_operations")]
     UnsupportedOperation {
@@ -120,6 +128,8 @@ pub enum OutcomeUnknown {
     IdUsed {
         /// The index of that record.
         record_index: u64,
+        /// The sequence of the last write before this answer.
+        sequence: u64,
     },
     /// The ledger has no write with this id, but its time has not caught up with the bank's clock within the
     /// timeout. A request that has expired by that clock can still execute, so `not_found` would not be final.

@@ -16,26 +16,36 @@ const TOO_OLD: CallResult = Err(ClientError::OutcomeUnknown(OutcomeUnknown::Inde
     ResultCode::TooOld,
 )));
 
-/// Returns the record that has the outcome of `operation`, if `answer` names one.
-fn get_used_record(operation: &Operation<'_>, answer: &CallResult) -> Option<u64> {
+/// An operation, the sequence of its `id_used`, and the answer to replace.
+type UsedAnswer<'a> = (&'a Operation<'a>, u64, &'a mut CallResult);
+
+/// Returns the index of the record that has the outcome of `operation`, if `answer` names one, and the sequence of `answer`.
+fn get_used_record(operation: &Operation<'_>, answer: &CallResult) -> Option<(u64, u64)> {
     match (operation, answer) {
         (Operation::Write(write), _) if write.command == Command::Tombstone => None,
         (
             Operation::Write(_) | Operation::GetTransfer { .. },
-            &Err(ClientError::OutcomeUnknown(OutcomeUnknown::IdUsed { record_index })),
-        ) => Some(record_index),
+            &Err(ClientError::OutcomeUnknown(OutcomeUnknown::IdUsed {
+                record_index,
+                sequence,
+            })),
+        ) => Some((record_index, sequence)),
         _ => None,
     }
 }
 
-/// Answers `operation` as the ledger would if it still had `first`.
-fn answer_from_record(operation: &Operation<'_>, first: &RecordedWrite<'_>) -> CallResult {
+/// Answers `operation` as the ledger would have at `sequence` if it still had `first`.
+fn answer_from_record(
+    operation: &Operation<'_>,
+    sequence: u64,
+    first: &RecordedWrite<'_>,
+) -> CallResult {
     match operation {
         // The outcome left the id index before this record did.
         _ if first.write.command == Command::Tombstone => TOO_OLD,
         Operation::Write(write) if write.id == first.write.id => Ok(first.answer_repeat(write)),
         Operation::GetTransfer { id, .. } if *id == first.write.id => {
-            Ok(first.answer_lookup(first.sequence))
+            Ok(first.answer_lookup(sequence))
         }
         _ => Err(OutcomeUnknown::MalformedReply.into()),
     }
@@ -51,11 +61,11 @@ impl Client {
     ) {
         let mut used_answers = BTreeMap::<u64, Vec<_>>::new();
         for (operation, answer) in operations.iter().zip(answers) {
-            if let Some(record_index) = get_used_record(operation, answer) {
+            if let Some((record_index, sequence)) = get_used_record(operation, answer) {
                 used_answers
                     .entry(record_index)
                     .or_default()
-                    .push((operation, answer));
+                    .push((operation, sequence, answer));
             }
         }
         // A window lies in one segment, because the archives may have one segment and not the next.
@@ -81,10 +91,7 @@ impl Client {
     }
 
     /// `answers` are by the index of their record.
-    async fn resolve_window(
-        &self,
-        mut answers: BTreeMap<u64, Vec<(&Operation<'_>, &mut CallResult)>>,
-    ) {
+    async fn resolve_window(&self, mut answers: BTreeMap<u64, Vec<UsedAnswer<'_>>>) {
         while let Some((&start, &last)) = answers.keys().next().zip(answers.keys().next_back()) {
             let page = match self
                 .read_writes(start..last + 1, WINDOW_RECORD_COUNT as u32)
@@ -95,7 +102,7 @@ impl Client {
                     return answers
                         .into_values()
                         .flatten()
-                        .for_each(|(_, answer)| *answer = TOO_OLD);
+                        .for_each(|(.., answer)| *answer = TOO_OLD);
                 }
                 Ok(_) => return,
                 Err(error) => {
@@ -106,8 +113,8 @@ impl Client {
                 if let Some(answers) = answers.remove(&record_index)
                     && let Some(first) = record.into_recorded_write(record_index)
                 {
-                    for (operation, answer) in answers {
-                        *answer = answer_from_record(operation, &first);
+                    for (operation, sequence, answer) in answers {
+                        *answer = answer_from_record(operation, sequence, &first);
                     }
                 }
             }

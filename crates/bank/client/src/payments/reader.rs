@@ -328,7 +328,7 @@ fn get_known_switches(rules: RulesVersion) -> RuleSwitches {
 /// Returns the index that `answer` names if it is `id_used`.
 pub(super) fn get_expired_index(answer: &CallResult) -> Option<u64> {
     match *answer {
-        Err(ClientError::OutcomeUnknown(OutcomeUnknown::IdUsed { record_index })) => {
+        Err(ClientError::OutcomeUnknown(OutcomeUnknown::IdUsed { record_index, .. })) => {
             Some(record_index)
         }
         _ => None,

@@ -158,7 +158,12 @@ fn require_determinate(outcome: Outcome) -> CallResult {
     if let (ResultCode::IdUsed, &Detail::RecordIndex(record_index)) =
         (outcome.result, &outcome.detail)
     {
-        return Err(OutcomeUnknown::IdUsed { record_index }.into());
+        let sequence = outcome.sequence;
+        return Err(OutcomeUnknown::IdUsed {
+            record_index,
+            sequence,
+        }
+        .into());
     }
     if outcome.result.is_indeterminate() {
         return Err(OutcomeUnknown::Indeterminate(outcome.result).into());

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
-use heronfield_client::{CallResult, Client, OutcomeUnknown, WriteId};
+use heronfield_client::{CallResult, Client, ClientError, OutcomeUnknown, WriteId};
 use heronfield_protocol::request::MAX_REQUEST_OPERATIONS;
 use heronfield_protocol::{
     AccountId, Amount, Command, Detail, Operation, OperationId, Reference, ResultCode, Timestamp,
@@ -102,14 +102,13 @@ fn pay_no_expired_id_of_a_protocol_client_after_restarts_and_refills() {
                 .exists()
         };
         wait_for_segment_removal(&cluster, || !(0..7).any(has_segment));
-        let id_used = Err(OutcomeUnknown::IdUsed {
-            record_index: stored.record_index,
-        }
-        .into());
         let expect_id_used = || {
             for operation in build_operations() {
                 let answers = block_on(client.execute_submission(&[operation], None));
-                assert_eq!(answers, std::slice::from_ref(&id_used));
+                assert!(
+                    matches!(answers[..], [Err(ClientError::OutcomeUnknown(OutcomeUnknown::IdUsed { record_index, .. }))] if record_index == stored.record_index),
+                    "answers={answers:?}"
+                );
             }
         };
         cluster.kill_replicas(0..7);
@@ -128,13 +127,29 @@ fn pay_no_expired_id_of_a_protocol_client_after_restarts_and_refills() {
         expect_id_used();
         let answers = block_on(client.execute_batch(&build_operations()));
         assert_eq!(list_results(&answers), expected_results);
-        assert!(
-            answers
-                .iter()
-                .flatten()
-                .all(|outcome| outcome.sequence == first.sequence)
-        );
+        let mut outcomes = answers.iter().filter(|answer| answer.is_ok());
+        assert!(outcomes.all(|answer| get_sequence(answer) == Some(first.sequence)));
         assert_eq!(cluster.read_balance(2), "1000000000.01");
+    }
+}
+
+#[test]
+fn give_an_archived_lookup_the_sequence_of_the_last_write() {
+    let cluster = start_cluster("keep");
+    let client = cluster.connect_bank(1);
+    let write_id = WriteId::generate_unique();
+    let write = build_transfer(write_id.id, write_id.created_at, 1);
+    let first = block_on(client.execute_operation(write)).unwrap();
+    expire_records(&cluster);
+    let marker = WriteId::generate_unique().build_write(Command::Marker);
+    let last = block_on(client.execute_operation(marker)).unwrap();
+    let lookups = [write_id.build_lookup()];
+    for answers in [
+        block_on(client.execute_batch(&lookups)),
+        block_on(client.execute_in_order(&lookups, |_| {})),
+    ] {
+        assert_eq!(answers[0].as_ref().unwrap().sequence, last.sequence);
+        assert_eq!(get_sequence(&answers[0]), Some(first.sequence));
     }
 }
 

@@ -4,7 +4,8 @@ Each has an expected-failure test. No option below was built; the argument rejec
 
 ## The first encryption key derives from the signing key
 
-A bank's machines may share only the signing key, as release 0.4 documents, and each must read details. Whatever they can compute from it, its thief can.
+A bank's machines may share only the signing key, as release 0.4 documents, and each must read details. Whatever they can compute from it, its thief can:
+the thief has the same file, signs the same queries and gets the same answers, so no program can tell the two apart. A key that the ledger or the replicas hand out is no exception. Every fix therefore needs a second secret on each machine, and breaks the machines that lack it.
 
 | Option | Why not |
 |---|---|
@@ -17,6 +18,9 @@ A bank that can distribute a second secret gets the full gain from `payment key 
 
 Release 0.4 derives a notice's id from the payment, the kind and the reason. Its resend of `C-1` and its new `C-2` differ only in their ciphertext, so the ledger answers both alike.
 If the new gateway took that id, 0.4 would acknowledge `C-2` and never deliver it. A notice moves no money and both copies have one `CxlId`, so the duplicate is the smaller error.
+
+No change of this release avoids both errors. The replicas cannot read details, and the ciphertext is random, so the two requests of 0.4 are indistinguishable to them in any state that a new gateway can prepare: both are recorded, or neither.
+A new gateway without the secret sees as little in the other order. Only the receiver can compare, and it cannot look up another bank's ids, so its inbox would have to read its feed back to the payment for each notice of 0.4. Its feed would still have both.
 
 ## A camt.056 stays `PDNG AM05`
 

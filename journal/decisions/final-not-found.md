@@ -50,3 +50,19 @@ The checks for a cancellation stay, because they stop a running batch and the wr
 
 It cannot see an attempt end behind a proxy or a network that holds the request back, or after a caller's machine has vanished during a long batch. The held request has the same bytes as a retry after the 404,
 and that retry must be executed. Only a deadline from the caller tells them apart. `created_at` is none, because a retry repeats it. Sending the write again is safe in every case.
+
+So three properties exclude each other: a look-up has no effect, a write that follows a 404 is executed, and a caller's attempts are equal. One has to go.
+
+| Option | Result |
+|---|---|
+| The write expires 30 s after its `created_at` or the time of its UUIDv7 | Not built. It refuses every retry after an outage of 30 s |
+| The 404 only once the ledger's horizon has passed `created_at` | Not built. That takes an hour or more, never happens in a quiet ledger, and the look-up is then `too_old` |
+| Redirect a write with an old `created_at`, which only a waiting caller follows | Not built. `curl` and Python's `urllib`, which the manual shows, do not follow |
+| A deadline or a `Date` in each attempt | Not built. It depends on the caller's clock, and still needs the wait |
+| **A look-up with an effect, as an operation of its own** | `POST /v1/transfers/{id}/resolve` sends `CancelId` and then the look-up. It needs no clock and no wait |
+
+The 404 now says in its `detail` that a delayed attempt may still be applied, and names that operation. A caller that does not use it is as exposed as before, so the expected failure stays.
+The test is `pay_no_request_that_a_proxy_delivers_after_its_id_was_resolved`.
+
+**Pauses under 200 ms** are not summed, and by reading many of them can delay a request like a proxy. No threshold closes that: a process that runs for 1 ms in each 100 is on time for every heartbeat, and still reads a backlog a hundred times slower.
+

@@ -27,6 +27,7 @@ fn get_required_roles(path: &str) -> Roles {
         | (Some("receiving"), None) => Role::Answer.into(),
         (Some("payments"), None | Some("return" | "recall"))
         | (Some("transfers" | "transfer-batches" | "groups"), None)
+        | (Some("transfers"), Some("resolve"))
         | (Some("scheme"), Some("fundings"))
         | (Some("queue"), Some("cancel" | "priority"))
         | (Some("holds"), None | Some("post" | "void")) => Role::Pay.into(),

@@ -126,6 +126,7 @@ fn list_routes() -> OpenApiRouter<Arc<Gateway>> {
         .routes(routes!(transfers::create_transfer))
         .routes(routes!(transfers::create_transfer_batch))
         .routes(routes!(transfers::get_transfer))
+        .routes(routes!(transfers::resolve_transfer))
         .routes(routes!(payments::send_payment))
         .routes(routes!(payments::get_payment))
         .routes(routes!(payments::accept_payment))

@@ -208,7 +208,7 @@ pub(super) fn add_problem_responses(document: &mut OpenApi) {
         (502, "The replicas cannot decode the request."),
         (
             503,
-            "The gateway is overloaded or reaches too few replicas, the operators have yet to import the expired ids, or the history is unavailable. Repeat the request.",
+            "The gateway is overloaded, was paused or reaches too few replicas, the operators have yet to import the expired ids, or the history is unavailable. Repeat the request.",
         ),
         (
             504,

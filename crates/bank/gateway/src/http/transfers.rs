@@ -3,8 +3,8 @@
 use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
-use heronfield_client::WriteId;
-use heronfield_protocol::{Command, Detail, QueuedTransfer, Transfer};
+use heronfield_client::{Client, WriteId};
+use heronfield_protocol::{Command, Detail, OperationId, QueuedTransfer, Timestamp, Transfer};
 use heronfield_submission::execution::update_pending_answers;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -239,7 +239,8 @@ pub(super) struct RecordedWrite {
 
 /// Look up the outcome of an earlier write.
 ///
-/// `not_found` holds as of this read: an attempt that is still in flight may yet be applied.
+/// `not_found` holds as of this read: an attempt that is still in flight, as in a proxy, may yet be applied.
+/// `POST /v1/transfers/{id}/resolve` excludes that.
 #[utoipa::path(get, path = "/v1/transfers/{id}", tag = "transfers", params(("id" = Id, Path), LookupQuery),
     responses((status = OK, description = "The write is recorded, as applied or rejected.", body = RecordedWrite)))]
 pub(super) async fn get_transfer(
@@ -247,17 +248,52 @@ pub(super) async fn get_transfer(
     Path(Id(id)): Path<Id>,
     Query(query): Query<LookupQuery>,
 ) -> Result<Json<RecordedWrite>, Problem> {
-    let client = &gateway.client;
-    let lookup = client.build_lookup(id, query.created_at.map(|time| time.0));
+    let created_at = query.created_at.map(|time| time.0);
+    read_recorded_write(&gateway.client, id, created_at).await
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct ResolutionRequest {
+    /// The `created_at` of the write. Required unless its id is a UUIDv7.
+    created_at: Option<Time>,
+}
+
+/// Make the outcome of an earlier write final, and look it up.
+///
+/// If the ledger has no write with the id, the id is recorded as `rejected` with the result `cancelled`, so that
+/// no attempt is applied later, however long it is delayed. A write that the ledger has is not changed.
+#[utoipa::path(post, path = "/v1/transfers/{id}/resolve", tag = "transfers", params(("id" = Id, Path)),
+    responses((status = OK, description = "The id is recorded. `write.status` says whether a write was applied.", body = RecordedWrite)))]
+pub(super) async fn resolve_transfer(
+    State(gateway): SharedGateway,
+    Path(id): Path<Id>,
+    Json(request): Json<ResolutionRequest>,
+) -> Result<Json<RecordedWrite>, Problem> {
+    let client = gateway.client.with_shared_timeout();
+    let write_id = parse_write_id(&id, &request.created_at)?;
+    client
+        .execute_operation(write_id.build_write(Command::CancelId))
+        .await?;
+    read_recorded_write(&client, write_id.id, Some(write_id.created_at)).await
+}
+
+async fn read_recorded_write(
+    client: &Client,
+    id: OperationId,
+    created_at: Option<Timestamp>,
+) -> Result<Json<RecordedWrite>, Problem> {
+    let lookup = client.build_lookup(id, created_at);
     let mut outcome = client.execute_operation(lookup).await?;
     let end;
     (outcome.result, end) = read_write_end(client, id, &outcome).await?;
     let write = WriteResult::from_answer(id, &Ok(outcome.clone()));
     let Detail::StoredWrite(stored) = outcome.detail else {
-        return Err(Problem::from_failed_read(
-            outcome.result,
-            format_args!("write {id}"),
-        ));
+        let result = outcome.result;
+        let detail = format!(
+            "write {id}: {result}; a delayed attempt may still be applied, so POST /v1/transfers/{id}/resolve before paying under another id"
+        );
+        return Err(Problem::new(StatusCode::NOT_FOUND, result.as_str(), detail));
     };
     Ok(Json(RecordedWrite {
         write,

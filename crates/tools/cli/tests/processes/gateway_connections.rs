@@ -147,6 +147,33 @@ fn pay_no_request_that_may_have_waited_for_its_lifetime_and_pay_its_resend() {
 }
 
 #[test]
+fn name_the_pause_in_the_refusal_of_a_write_on_an_outdated_connection() {
+    let cluster = TestCluster::start_cluster("");
+    let gateway = RawGateway::start_gateway(&cluster);
+    let mut stream = open_connection(&gateway);
+    request_account(&gateway, &stream);
+    expect_account(&stream);
+    pause_gateway(&gateway);
+    std::thread::sleep(REQUEST_LIFETIME);
+    let id = WriteId::generate_unique().id;
+    let body = json!({ "id": id, "debit_account": "1", "credit_account": "2", "amount": "1.00", "currency": "EUR" }).to_string();
+    let request = format!(
+        "POST /v1/transfers HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer {}\r\n\
+         Content-Type: application/json\r\nContent-Length: {}\r\n\r\n{body}",
+        gateway.token,
+        body.len()
+    );
+    stream.write_all(request.as_bytes()).unwrap();
+    gateway.command.send_signal(Signal::CONT);
+    let response = std::io::read_to_string(stream).unwrap();
+    assert!(
+        response.starts_with("HTTP/1.1 503") && response.contains("pause"),
+        "response={response}"
+    );
+    assert_eq!(cluster.read_balance(2), "1000000000.00");
+}
+
+#[test]
 fn pay_only_the_http2_requests_that_were_not_cancelled_during_a_pause() {
     const CANCEL: [u8; 4] = [0, 0, 0, 8];
     const CONNECTION_COUNT: usize = 20;
@@ -198,6 +225,41 @@ fn pay_no_request_that_a_proxy_delivers_after_a_final_404() {
     );
     let is_paid = gateway.post_json("/v1/transfers", &body).0 == 200;
     assert!(!is_paid);
+}
+
+#[test]
+fn pay_no_request_that_a_proxy_delivers_after_its_id_was_resolved() {
+    let cluster = TestCluster::start_cluster("");
+    let gateway = Gateway::start_gateway(&cluster, 1, "");
+    let created_at = format_time(Timestamp::read_clock().saturating_sub(Duration::from_secs(60)));
+    for (id, is_delayed, expected_result, expected_status) in [
+        (
+            "7c9e6679-7425-40de-944b-e07fc1f90ae7",
+            true,
+            "cancelled",
+            409,
+        ),
+        ("8a562c67-ca16-48ba-b074-65581be6f011", false, "ok", 200),
+    ] {
+        let body = json!({ "id": id, "created_at": created_at.to_string(), "debit_account": "1", "credit_account": "2", "amount": "1.00", "currency": "EUR" });
+        if !is_delayed {
+            assert_eq!(gateway.post_json("/v1/transfers", &body).0, 200);
+        }
+        let path = format!("/v1/transfers/{id}/resolve");
+        assert_eq!(gateway.post_json(&path, &json!({})).0, 422);
+        let resolve_id =
+            || gateway.post_json(&path, &json!({ "created_at": created_at.to_string() }));
+        let (status, record) = resolve_id();
+        assert_eq!(status, 200, "record={record}");
+        assert_eq!(record["write"]["result"], expected_result);
+        assert_eq!(gateway.post_json("/v1/transfers", &body).0, expected_status);
+        assert_eq!(resolve_id(), (200, record.clone()));
+        assert_eq!(
+            gateway.get_json(&format!("/v1/transfers/{id}")),
+            (200, record)
+        );
+    }
+    assert_eq!(cluster.read_balance(2), "1000000001.00");
 }
 
 #[test]

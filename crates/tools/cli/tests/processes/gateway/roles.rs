@@ -246,6 +246,7 @@ fn enforce_log_and_reload_named_tokens() {
             "post",
             "priority",
             "recall",
+            "resolve",
             "return",
             "transfer-batches",
             "transfers",

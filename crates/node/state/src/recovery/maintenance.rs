@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use heronfield_archive::ArchiveMaintenance;
 use heronfield_pipeline::StateEvent;
-use heronfield_protocol::ReplicaIndex;
+use heronfield_protocol::{ImageRef, ReplicaIndex};
 use heronfield_state_files::certified::{CertifiedState, CheckpointWriter};
 use heronfield_state_files::directory::StateFile;
 use heronfield_state_files::image::{ImageWriter, NewImage};
@@ -349,14 +349,29 @@ impl Maintenance {
         states.find(|state| self.context.has_any_image(&state.summary.images))
     }
 
-    /// Writing is unpaced while it has fallen a whole image behind.
+    /// Returns whether writing is a whole image behind, so that another image or the storing of `matched` waits for it.
+    fn is_image_overdue(&self) -> bool {
+        self.next_image.is_some() || !self.context.has_any_image(&self.matched.summary.images)
+    }
+
+    /// Writing is unpaced while it is overdue.
     fn get_image_deadline(&self) -> Option<Duration> {
-        if self.next_image.is_some() {
-            return Some(Duration::ZERO);
+        if self.image_writer.is_none() && self.next_image.is_none() {
+            return None;
         }
-        self.image_writer
-            .as_ref()
-            .map(|_| self.image_pacer.get_next_start())
+        Some(match self.is_image_overdue() {
+            true => Duration::ZERO,
+            false => self.image_pacer.get_next_start(),
+        })
+    }
+
+    /// Returns whether `image` precedes those of `matched`, and only delays them. No unstored state lists it, as after
+    /// a restart with a long WAL, or the next epoch waits for `matched`.
+    fn is_image_obsolete(&self, image: ImageRef) -> bool {
+        let summary = &self.matched.summary;
+        let lists_image = |state: &Arc<CertifiedState>| state.summary.images.contains(&image);
+        image.record_count < summary.images[1].record_count
+            && (summary.seal.is_some() || !self.fallback_state.as_ref().is_some_and(lists_image))
     }
 
     fn write_image_chunks(
@@ -375,12 +390,19 @@ impl Maintenance {
             self.image_pacer = Pacer::default();
             return Ok(());
         };
-        let mut step_bytes = 0;
+        if self.is_image_obsolete(writer.get_image()) {
+            let file = StateFile::PartialImage(writer.get_image().record_count);
+            drop(writer);
+            (context.spare_images).remove_file(&context.store.directory, file)?;
+            self.review_skipped_images();
+            return Ok(());
+        }
+        let (mut step_bytes, is_overdue) = (0, self.is_image_overdue());
         while let Some(byte_count) = writer.write_next_chunk()? {
             self.image_pacer
                 .charge_work(byte_count, context.config.image_bytes_per_second, now);
             step_bytes += byte_count;
-            let is_due = self.next_image.is_some() || self.image_pacer.is_due(now);
+            let is_due = is_overdue || self.image_pacer.is_due(now);
             if !is_due || step_bytes >= IMAGE_STEP_BYTES {
                 self.image_writer = Some(writer);
                 return Ok(());

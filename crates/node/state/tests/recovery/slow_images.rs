@@ -1,11 +1,13 @@
 //! Images that are due faster than the recovery stage writes them.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use heronfield_protocol::Parameters;
+use heronfield_state::StateCounter;
 
 use crate::cluster::Cluster;
-use crate::workload::build_bounded_parameters;
+use crate::workload::{STATE_PATH, build_bounded_parameters};
 
 /// Returns a loaded cluster whose images have many small chunks, and in which each step of the recovery stage
 /// takes `step_duration`.
@@ -62,4 +64,57 @@ fn store_checkpoints_while_images_take_longer_than_two_intervals() {
     cluster.start_replica(1);
     cluster.run_until(|cluster| cluster.replicas[1].feed.is_some());
     assert_eq!(cluster.replicas[1].received_bytes, 0);
+}
+
+/// Returns a cluster without load, whose replica 1 has cut several images. Its rate limit allows one per 10 s or longer.
+fn start_cluster_with_paced_images(step_duration: Duration) -> Cluster {
+    let mut cluster = start_cluster_with_slow_steps(Duration::ZERO);
+    let replica = &mut cluster.replicas[1];
+    replica.config.image_bytes_per_second = 200;
+    replica.kill_process();
+    cluster.start_replica(1);
+    cluster.wait_until_caught_up(1);
+    cluster.replicas[1].recovery_step_duration = step_duration;
+    cluster.run_blocks(100);
+    cluster.has_load = false;
+    cluster
+}
+
+/// The next epoch waits for such a state, and no load can make another image due.
+#[test]
+fn write_the_first_image_of_the_last_certified_state_without_pacing() {
+    let mut cluster = start_cluster_with_paced_images(Duration::from_millis(250));
+    cluster.run_with_timeout(Duration::from_secs(3), |cluster| {
+        cluster.replicas[1].durable_number == Some(cluster.stable.statement.number)
+    });
+}
+
+#[test]
+fn abandon_the_image_of_the_stored_state_after_a_restart_with_a_long_log() {
+    let mut cluster = start_cluster_with_slow_steps(Duration::ZERO);
+    cluster.log_length = u32::MAX.into();
+    let replica = &mut cluster.replicas[1];
+    replica.config.image_bytes_per_second = 200;
+    replica.kill_process();
+    cluster.start_replica(1);
+    let count_partial_images = |cluster: &Cluster| {
+        let files = cluster.replicas[1].list_files(STATE_PATH, "image-");
+        let is_partial = |path: &PathBuf| path.extension().unwrap() == "partial";
+        files.iter().filter(|(path, _)| is_partial(path)).count()
+    };
+    cluster.run_until(|cluster| count_partial_images(cluster) > 0);
+    cluster.run_blocks(3);
+    cluster.replicas[1].kill_process();
+    cluster.run_blocks(100);
+    cluster.has_load = false;
+
+    // The log is executed during one step of the recovery stage, after the first chunk of the image.
+    cluster.start_replica(1);
+    cluster.run_until(|cluster| cluster.replicas[1].feed.is_some());
+    cluster.replicas[1].recovery_step_duration = Duration::from_millis(100);
+    cluster.run_until(|cluster| {
+        cluster.replicas[1].durable_number == Some(cluster.stable.statement.number)
+    });
+    assert_eq!(cluster.replicas[1].get_count(StateCounter::ImageWritten), 1);
+    assert_eq!(count_partial_images(&cluster), 0);
 }

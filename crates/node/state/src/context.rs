@@ -6,7 +6,7 @@
 //! | The id indexes in [`StateStore`] | Recovery during a load, then execution and ids | Server, recovery |
 //! | [`ArchiveState`] | Recovery | Server, query |
 //! | The verdicts in [`StateStore`] | Recovery, details, and any stage that finds details missing | Recovery, details |
-//! | `images` | Recovery | Server |
+//! | `images`, `stored_state` | Recovery | Server |
 //! | `committee`, `own_index` | Execution | Recovery, details, server, follower |
 //! | [`RecentBlocks`] | Execution | Server |
 //! | `has_queued_certificates` | History | Recovery |
@@ -23,6 +23,7 @@ use heronfield_protocol::{Checkpoint, Committee, Genesis, ImageRef, Parameters, 
 use heronfield_query::{Indexer, QueryContext, QueryScheduler};
 use heronfield_state_files::block_read_pool::BlockReadPool;
 use heronfield_state_files::bulk_io::IoSize;
+use heronfield_state_files::certified::CertifiedState;
 use heronfield_state_files::directory::Directory;
 use heronfield_state_files::history::{Geometry, HistoryStore};
 use heronfield_state_files::image::ImageLayout;
@@ -67,6 +68,7 @@ pub struct ServerContext {
     pub store: Arc<StateStore>,
     pub archive: Arc<ArchiveState>,
     images: Arc<StoredImages>,
+    pub stored_state: Arc<RwLock<Option<Arc<CertifiedState>>>>,
     pub committee: Arc<RwLock<Committee>>,
     pub recent_blocks: Arc<RecentBlocks>,
     pub serve_bytes_per_second: u64,
@@ -135,6 +137,7 @@ pub fn build_stages(
             store: Arc::clone(store),
             archive: Arc::clone(archive),
             images: Arc::clone(&recovery.images),
+            stored_state: Arc::clone(&recovery.stored_state),
             committee: Arc::clone(&recovery.committee),
             recent_blocks,
             serve_bytes_per_second: config.serve_bytes_per_second,
@@ -170,6 +173,8 @@ pub struct RecoveryContext {
     pub store: Arc<StateStore>,
     pub archive: Arc<ArchiveState>,
     pub images: Arc<StoredImages>,
+    /// The state that the checkpoint file names, while one is loaded.
+    pub stored_state: Arc<RwLock<Option<Arc<CertifiedState>>>>,
     /// The last expired image, which the next one overwrites.
     pub spare_images: SpareFiles,
     /// Whether certificates queue up during a load, which shows that the other replicas commit.
@@ -203,6 +208,7 @@ impl RecoveryContext {
             )),
             archive: Arc::new(ArchiveState::new(archive)),
             images: Arc::default(),
+            stored_state: Arc::default(),
             spare_images: SpareFiles::new(1),
             has_queued_certificates: Arc::default(),
             config,

@@ -35,6 +35,10 @@ pub const ID_CHUNK_PAGE_COUNT: usize = FULL_ANSWER_BYTES / PAGE_BYTES;
 /// 1,024 segment roots per answer.
 const MAX_ROOT_GROUP_HEIGHT: usize = 5;
 
+/// A [`TransferRequest::Checkpoint`] with this id asks for the peer's stored state. Release 0.4 answers with its newest
+/// one, whereas it would close the connection on an unknown request.
+pub const STORED_STATE_REQUEST_ID: u64 = u64::MAX - 1;
+
 /// Returns how many requests count as one of the full size, because segments, image chunks and partitions are small.
 pub fn get_request_factor(geometry: Geometry) -> usize {
     let factor = FULL_REQUEST_SEGMENT_SIZE / geometry.get_segment_size();
@@ -63,7 +67,7 @@ pub enum TransferMessage {
 /// A piece of the state. The order is the fetch priority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum TransferRequest {
-    /// The peer's newest stable certificate with its summary.
+    /// The peer's newest stable certificate with its summary, or with a reserved request id its stored one.
     Checkpoint,
     /// One subtree of sealed segment roots, with its path.
     SegmentRoots {

@@ -26,6 +26,7 @@ mod scrubber;
 mod segment_download;
 mod segment_task;
 mod stall_alarm;
+mod stored_state_poll;
 
 use std::sync::Arc;
 

@@ -161,6 +161,11 @@ impl StateBuilder {
         resources.downloads.cancel_image();
     }
 
+    /// Returns whether there are no tables yet, and peers have lacked at least two images.
+    pub fn lacks_both_images(&self) -> bool {
+        self.replay.is_none() && self.unavailable_image_count >= 2
+    }
+
     /// Does a bounded amount of work.
     pub fn advance_build(
         &mut self,

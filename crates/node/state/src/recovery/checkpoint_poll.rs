@@ -57,6 +57,7 @@ impl CheckpointPoll {
     pub fn send_poll(
         &mut self,
         context: &RecoveryContext,
+        request_id: u64,
         now: Duration,
         actions: &mut Vec<StateAction>,
     ) {
@@ -67,7 +68,7 @@ impl CheckpointPoll {
         self.awaited_peers = context.list_peers().into_iter().collect();
         actions.extend(self.awaited_peers.iter().map(|&receiver| {
             let message = TransferMessage::Request {
-                request_id: POLL_REQUEST_ID,
+                request_id,
                 request: TransferRequest::Checkpoint,
             };
             StateAction::Peer { receiver, message }

@@ -2,7 +2,8 @@
 //!
 //! Targets come only from certificates and never move behind the replica's own state. The loader
 //! stays on one until it is complete, peers no longer have a piece of it, or a view reset may have
-//! dropped it. Each complete target is verified and stored. The transfer then continues to the newest
+//! dropped it. If peers lack the images of their newest states, it takes a state that one of them has stored,
+//! but none before its first target. Each complete target is verified and stored. The transfer then continues to the newest
 //! checkpoint while that halves the lag and is faster than execution, whose one thread gains little on
 //! busy peers. Otherwise the load ends: only ordering knows whether it holds the next block, and it starts
 //! another transfer if it does not.
@@ -25,11 +26,12 @@ use heronfield_state_files::image::{NewImage, PartialImage};
 
 use super::Resources;
 use super::builder::{StateBuilder, Step};
-use super::checkpoint_poll::CheckpointPoll;
+use super::checkpoint_poll::{CheckpointPoll, POLL_REQUEST_ID};
 use super::fetched_marker::FetchedMarker;
 use super::progress::ProgressMeter;
 use super::replay::Replay;
 use super::stall_alarm::StallAlarm;
+use super::stored_state_poll::StoredStatePoll;
 use crate::context::RecoveryContext;
 use crate::internal::{LoadedState, Suspension};
 use crate::{StateAction, StateCounter, StateError};
@@ -55,10 +57,15 @@ pub struct Loader {
     min_timestamp: (Timestamp, Duration),
     /// When the first target was chosen.
     started_at: Duration,
+    /// The position of the first target. A faulty peer can supply no older one later.
+    min_position: (u64, u64),
     /// The state from execution, until there is a target.
     replay: Option<Replay>,
     builder: Option<StateBuilder>,
     poll: CheckpointPoll,
+    stored_state_poll: StoredStatePoll,
+    /// Whether a peer has stored the target, and so has one of its images.
+    is_target_stored: bool,
     progress: ProgressMeter,
     /// The size of the last image that was requested, which counts toward the progress.
     fetched_image_bytes: u64,
@@ -142,6 +149,17 @@ impl Loader {
             self.candidate = Some(Arc::new(state));
             self.is_blocked = false;
         }
+    }
+
+    /// Considers a peer's answer to a poll for its stored state.
+    pub fn handle_stored_state(
+        &mut self,
+        context: &RecoveryContext,
+        sender: ReplicaIndex,
+        payload: &[u8],
+    ) {
+        self.stored_state_poll
+            .handle_answer(context, sender, payload);
     }
 
     /// Forgets a peer's state that `anchor` proves dropped, as the candidate and as the target.
@@ -233,7 +251,11 @@ impl Loader {
         self.update_target(resources, now, actions)?;
         self.needs_peers |= self.builder.is_none() || resources.downloads.is_active();
         if self.needs_peers {
-            self.poll.send_poll(&resources.context, now, actions);
+            let context = &resources.context;
+            self.poll.send_poll(context, POLL_REQUEST_ID, now, actions);
+            if (self.builder.as_ref()).is_some_and(StateBuilder::lacks_both_images) {
+                self.stored_state_poll.send_poll(context, now, actions);
+            }
             let progress = self
                 .builder
                 .as_ref()
@@ -354,23 +376,45 @@ impl Loader {
         let Some(builder) = &mut self.builder else {
             if let Some(target) = self.choose_first_target(&resources.context, now) {
                 self.started_at = now;
+                self.min_position = target.checkpoint.get_position();
+                self.is_target_stored = false;
                 self.builder = Some(StateBuilder::new(resources, target, self.replay.take())?);
             }
             return Ok(());
         };
-        if let Some(request) = resources.downloads.take_unavailable_request() {
-            self.stall_alarm.record_retarget();
-            if request.is_for_image() {
-                builder.switch_image(resources);
+        let Some(request) = resources.downloads.take_unavailable_request() else {
+            return Ok(());
+        };
+        self.stall_alarm.record_retarget();
+        self.is_blocked = false;
+        if request.is_for_image() {
+            builder.switch_image(resources);
+            if self.is_target_stored && builder.replay.is_none() && !builder.lacks_both_images() {
+                return Ok(());
             }
-            if let Some(candidate) = &self.candidate
-                && candidate.checkpoint.get_position() > builder.target.checkpoint.get_position()
-            {
-                builder.set_target(resources, Arc::clone(candidate))?;
-                actions.push(StateAction::Count(StateCounter::Retargeted));
-            }
-            self.is_blocked = false;
         }
+        let Some(candidate) = self.candidate.clone() else {
+            return Ok(());
+        };
+        let position = builder.target.checkpoint.get_position();
+        let stored_state = (builder.lacks_both_images())
+            .then(|| (self.stored_state_poll).take_state(self.min_position, &candidate))
+            .flatten()
+            .filter(|state| state.checkpoint.get_position() != position);
+        self.is_target_stored = stored_state.is_some();
+        if let Some(state) = stored_state {
+            resources.downloads.cancel_all();
+            if state.checkpoint.get_position() < position {
+                let store = &resources.context.store;
+                store.restore_certified(self.own_state.clone());
+            }
+            *builder = StateBuilder::new(resources, state, None)?;
+        } else if candidate.checkpoint.get_position() > position {
+            builder.set_target(resources, candidate)?;
+        } else {
+            return Ok(());
+        }
+        actions.push(StateAction::Count(StateCounter::Retargeted));
         Ok(())
     }
 

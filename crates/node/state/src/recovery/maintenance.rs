@@ -67,6 +67,7 @@ impl Maintenance {
         actions: &mut Vec<StateAction>,
     ) -> Result<Self, IoError> {
         let context = Arc::clone(&resources.context);
+        *context.stored_state.write() = Some(Arc::clone(&stored));
         let mut expiry = Expiry::default();
         expiry.schedule_removal(&context, stored.summary, now);
         let mut ids = IdMaintenance::default();
@@ -270,6 +271,7 @@ impl Maintenance {
         {
             let summary = state.summary;
             resources.store_state(&state)?;
+            *self.context.stored_state.write() = Some(Arc::clone(&state));
             self.is_stored = Arc::ptr_eq(&state, &self.matched);
             self.fallback_state = None;
             self.scrubber.stored_summary = summary;

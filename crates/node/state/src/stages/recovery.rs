@@ -10,6 +10,7 @@ use heronfield_protocol::{BlockRef, Height, Now, ReplicaIndex};
 
 use crate::context::RecoveryContext;
 use crate::internal::Message;
+use crate::message::STORED_STATE_REQUEST_ID;
 use crate::recovery::{Loader, Maintenance, POLL_REQUEST_ID, Resources};
 use crate::{StageId, StateAction, StateError, StateInput, StateStage, TransferMessage};
 
@@ -119,6 +120,7 @@ impl RecoveryStage {
             Message::Suspend(suspension) => {
                 // The load may pass the retention, which leaves gaps that the listing does not have.
                 actions.push(StateAction::Archive(None));
+                *self.resources.context.stored_state.write() = None;
                 self.resources.damaged_files = maintenance.list_damaged_files();
                 self.resources.downloads.cancel_all();
                 self.resources.archive_downloads.cancel_all();
@@ -174,6 +176,8 @@ impl RecoveryStage {
                     payload.as_deref(),
                     self.reset_anchor,
                 );
+            } else if let (STORED_STATE_REQUEST_ID, Some(payload)) = (request_id, &payload) {
+                loader.handle_stored_state(&self.resources.context, sender, payload);
             }
         }
         if let (Mode::Maintaining(maintenance), Some(payload)) = (&mut self.mode, &payload) {

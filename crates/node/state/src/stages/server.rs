@@ -22,7 +22,7 @@ use crate::context::ServerContext;
 use crate::internal::Message;
 use crate::message::{
     FULL_ANSWER_BYTES, ID_CHUNK_PAGE_COUNT, IdRequest, MAX_REQUEST_PAGES, MAX_REQUESTS_IN_FLIGHT,
-    RootGroup, get_request_factor,
+    RootGroup, STORED_STATE_REQUEST_ID, get_request_factor,
 };
 use crate::{
     StageId, StateAction, StateError, StateInput, StateStage, TransferMessage, TransferRequest,
@@ -100,7 +100,7 @@ impl ServerStage {
         else {
             return;
         };
-        let payload = self.look_up(request).unwrap_or_else(|file| {
+        let payload = self.look_up(request_id, request).unwrap_or_else(|file| {
             actions.push(Message::Damaged(file).address_to(StageId::Recovery));
             None
         });
@@ -136,11 +136,14 @@ impl ServerStage {
         configured_rate.max(2 * self.commit_bytes_per_second)
     }
 
-    fn look_up(&self, request: TransferRequest) -> Lookup {
+    fn look_up(&self, request_id: u64, request: TransferRequest) -> Lookup {
         let context = &self.context;
         let history_result = match request {
             TransferRequest::Checkpoint => {
-                let certified = context.store.get_certified();
+                let certified = match request_id {
+                    STORED_STATE_REQUEST_ID => context.stored_state.read().clone(),
+                    _ => context.store.get_certified(),
+                };
                 return Ok(certified.map(|state| encode_value(&state.to_claim()).into()));
             }
             TransferRequest::StoredSegments => {

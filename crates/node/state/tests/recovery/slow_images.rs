@@ -7,6 +7,7 @@ use heronfield_protocol::Parameters;
 use heronfield_state::StateCounter;
 
 use crate::cluster::Cluster;
+use crate::replica::Behavior;
 use crate::workload::{STATE_PATH, build_bounded_parameters};
 
 /// Returns a loaded cluster whose images have many small chunks, and in which each step of the recovery stage
@@ -42,7 +43,6 @@ fn transfer_from_peers_whose_images_have_many_small_chunks() {
 }
 
 #[test]
-#[should_panic(expected = "timeout")]
 fn transfer_from_peers_whose_images_take_longer_than_two_intervals() {
     transfer_to_an_empty_disk(Duration::from_millis(250));
 }
@@ -117,4 +117,19 @@ fn abandon_the_image_of_the_stored_state_after_a_restart_with_a_long_log() {
     });
     assert_eq!(cluster.replicas[1].get_count(StateCounter::ImageWritten), 1);
     assert_eq!(count_partial_images(&cluster), 0);
+}
+
+#[test]
+fn catch_up_from_stored_states_beside_a_faulty_peer() {
+    for behavior in [Behavior::Silent, Behavior::Replaying, Behavior::Corrupting] {
+        let mut cluster = start_cluster_with_slow_steps(Duration::from_millis(250));
+        cluster.log_length = 300;
+        cluster.replicas[2].behavior = behavior;
+        cluster.replicas[1].replace_disk();
+        cluster.replicas[1].recovery_step_duration = Duration::ZERO;
+        cluster.start_replica(1);
+        cluster.run_until(|cluster| cluster.replicas[1].feed.is_some());
+        let number = Some(cluster.stable.statement.number);
+        cluster.run_until(|cluster| cluster.replicas[1].durable_number > number);
+    }
 }

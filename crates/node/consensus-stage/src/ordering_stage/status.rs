@@ -1,10 +1,15 @@
 //! The stage's phase, progress and alarms, as operators see them.
 
+use std::time::Duration;
+
 use heronfield_protocol::status::{Phase, RecoveryProgress};
 use heronfield_protocol::{Now, ReplicaStatus};
 
 use super::OrderingStage;
 use crate::execution_feed::ExecutionFeed;
+
+/// The most block time between execution and the stable checkpoint in the phase `ready`.
+const MAX_READY_BACKLOG: Duration = Duration::from_secs(2);
 
 impl OrderingStage {
     /// Returns a snapshot for `status` and metrics.
@@ -72,9 +77,13 @@ impl OrderingStage {
         let Some(feed) = &self.feed else {
             return self.state_progress;
         };
-        let stall_phase = self
-            .sync_stall
-            .is_stalled(now.monotonic)
+        // The commits that a pause has held back arrive at once, so only their block times show that lag.
+        let backlog = self
+            .consensus
+            .find_skippable_backlog(feed.get_executed_height(), 0);
+        let has_old_backlog =
+            backlog.is_some_and(|times| times.end.duration_since(times.start) > MAX_READY_BACKLOG);
+        let stall_phase = (has_old_backlog || self.sync_stall.is_stalled(now.monotonic))
             .then_some(Phase::NotExecuting);
         let impairment = self.consensus.find_impairment(now).or(stall_phase);
         let ready_phase = self.is_ready.then_some(impairment.unwrap_or(Phase::Ready));

@@ -95,3 +95,25 @@ fn keep_voting_while_the_execution_of_all_replicas_lags() {
     assert_eq!(get_phase(&cluster), Phase::NotExecuting);
     assert_eq!(transfer_count.get(), 0);
 }
+
+/// The replica receives the missed commits at once, so their arrival times do not show the lag.
+#[test]
+fn report_not_executing_as_soon_as_a_resumed_replica_has_the_missed_blocks() {
+    let (mut cluster, _) = start_cluster();
+    cluster.execution_delays[SLOW_INDEX] = BARELY_SUFFICIENT_DELAY;
+    cluster.simulation.pause_replica(SLOW_INDEX, 6 * SECOND);
+    run_load(&mut cluster, 3 * SECOND);
+    let min_height = cluster.get_status(0).executed_height;
+    run_load(&mut cluster, 3 * SECOND);
+    cluster.simulation.resume_replica(SLOW_INDEX);
+    for _ in 0..100 {
+        run_load(&mut cluster, REQUEST_INTERVAL);
+        let status = cluster.get_status(SLOW_INDEX);
+        assert!(
+            status.progress.phase != Phase::Ready || status.executed_height >= min_height,
+            "ready at executed_height={}, below min_height={min_height}",
+            status.executed_height
+        );
+    }
+    assert_eq!(get_phase(&cluster), Phase::Ready);
+}

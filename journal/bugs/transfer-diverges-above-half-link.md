@@ -26,5 +26,17 @@ A usable one needs a signal of readiness and a bound of f skipped replicas, and 
 
 **The alarm.** A peer's clock is compared with the time at which its heartbeat arrives, so a queue of over 5 s looks like an offset. Hiding the alarm during a transfer would also hide a wrong clock. A later change [fixed the alarm](late-heartbeats-raise-clock-alarm.md).
 
+**With the default archive, on a full link.** Four replicas behind `tbf` at 20 Mbit/s each way, `month-end` for 100 s, and one state directory deleted after 10 s. One run each; every balance was right.
+
+| Offered, transfers/s | Prefilled history | State verified after | Ready after | Longest commit gap |
+|---|---|---|---|---|
+| 2,000 | 60 MB | 51 s | 54 s | 0.11 s |
+| 12,000 | 20 MB | 38 s | 81 s, then two relapses to `not_voting` and three view changes in 12 s | 0.14 s |
+| 40,000, of which the link carries 26,000 to 30,000 | 20 MB | 101 s | Not measured | 2.1 s |
+| The same | 60 MB | Not in 110 s | | 3.9 s |
+| The same for 40 s, and the replica stays down | | | | 2.1 s |
+
+In the third run the replica received 134 MB from the banks, 54 MB on one connection per peer and 35 MB on the other. So commits go on, and an overload leaves a transfer about a seventh of the link.
+
 **Tests.** An expected failure: `refill_without_archives_while_broadcasts_take_half_of_the_link`, which models the broadcasts as a slower link.
 The control is `refill_without_archives_over_a_link_without_broadcasts`.

@@ -51,9 +51,7 @@ fn keep_sending_to_the_others_while_a_replica_never_reads() {
     ]));
 }
 
-/// The session cannot tell the first two from honest replicas on thin links, whose grants it must await.
 #[test]
-#[should_panic(expected = "a write of a large batch has failed")]
 fn send_large_batches_with_the_grants_of_three_replicas() {
     assert_large_batches_succeed(&MockCluster::start_replicas([
         NeverReads, NeverReads, Honest, Honest, Honest, RefusesKey, RefusesKey,

@@ -51,6 +51,8 @@ pub struct Grant {
 }
 
 /// What a replica lets a session send without a [`Grant`]. A lower variant allows less.
+///
+/// Unless it has reported congestion, a replica also sends this when a [`Demand`] has waited for 250 ms.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Allowance {
     /// The replica's link is full, so only a nearly idle session needs no grant.

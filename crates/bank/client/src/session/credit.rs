@@ -9,10 +9,10 @@
 
 use std::time::Duration;
 
-use heronfield_protocol::ReplicaIndex;
 use heronfield_protocol::credit::{Allowance, Demand, Grant, MAX_GRANT_BYTES};
+use heronfield_protocol::{ReplicaIndex, ReplicaMask};
 
-use super::grants::{Grants, Release};
+use super::grants::{Grants, Release, SilentReplicas};
 use super::leaders::LeaderTracker;
 
 /// What a new or idle session may send at once.
@@ -39,6 +39,8 @@ struct PendingDemand {
     /// The [`CreditTracker::sent_offset`] that its grants acknowledge.
     offset: usize,
     grants: Grants,
+    /// The replicas that have granted it, or have since reported their allowance.
+    responders: ReplicaMask,
 }
 
 /// Returns what a backlog would count against the allowance if each submission took its own request.
@@ -71,6 +73,8 @@ pub(super) struct CreditTracker {
     pub was_delayed: bool,
     /// Whether the last grant was not used because of [`MAX_GRANT_DELAY`]. The next is, so a slower path still carries requests.
     was_stale: bool,
+    /// The replicas that have ignored a demand, and have sent no message about credit since.
+    timed_out_replicas: ReplicaMask,
     /// Random, from 0 to 1.
     phase: f64,
     /// By replica index.
@@ -102,6 +106,7 @@ impl CreditTracker {
             demand_count: 0,
             was_delayed: false,
             was_stale: false,
+            timed_out_replicas: ReplicaMask::default(),
             phase,
             allowances: vec![Allowance::default(); replica_count],
             allowance: Allowance::default(),
@@ -288,12 +293,14 @@ impl CreditTracker {
             preceding_bytes,
             offset: self.sent_offset,
             grants: Grants::default(),
+            responders: ReplicaMask::default(),
         });
         demand
     }
 
     /// Returns the first frame for a new connection. A replica reports its allowance only after a demand.
-    pub(super) fn record_connection(&mut self, now: Duration) -> Demand {
+    pub(super) fn record_connection(&mut self, replica: ReplicaIndex, now: Duration) -> Demand {
+        self.timed_out_replicas.remove_replica(replica);
         self.pending
             .as_mut()
             .map_or_else(Demand::default, |pending| {
@@ -324,10 +331,20 @@ impl CreditTracker {
         }
     }
 
+    /// Records that `replica` has shown that it reads the session's demands.
+    pub(super) fn record_response(&mut self, replica: ReplicaIndex) {
+        self.timed_out_replicas.remove_replica(replica);
+        if let Some(pending) = &mut self.pending {
+            pending.responders.insert_replica(replica);
+        }
+    }
+
     pub(super) fn record_grant(&mut self, replica: ReplicaIndex, grant: Grant, now: Duration) {
+        self.timed_out_replicas.remove_replica(replica);
         if let Some(pending) = &mut self.pending
             && pending.demand.number == grant.demand_number
         {
+            pending.responders.insert_replica(replica);
             pending.grants.record_grant(replica, grant, now);
         }
     }
@@ -335,13 +352,30 @@ impl CreditTracker {
     /// Returns what the grants of the pending demand allow, and when.
     pub(super) fn find_release(&self, leaders: &LeaderTracker) -> Option<Release> {
         let pending = self.pending.as_ref()?;
-        (pending.grants).find_release(pending.demand, leaders, self.phase)
+        // A congested replica does not repeat its report, and may have paused the bank.
+        let is_idle = |&replica: &ReplicaIndex| {
+            matches!(self.allowances[usize::from(replica)], Allowance::Burst(_))
+        };
+        let candidates = (leaders.get_connected() - pending.responders).list_replicas();
+        let replicas: ReplicaMask = candidates.filter(is_idle).collect();
+        let silent = SilentReplicas {
+            replicas,
+            have_timed_out: (replicas - self.timed_out_replicas).is_empty(),
+        };
+        (pending.grants).find_release(pending.demand, leaders, silent, self.phase)
     }
 
     /// Returns the bytes that may be sent now, once the pending demand has its grants.
     pub(super) fn take_grant(&mut self, leaders: &LeaderTracker, now: Duration) -> Option<usize> {
-        let Release { due_at, byte_count } = self.find_release(leaders)?;
+        let Release {
+            due_at,
+            byte_count,
+            timed_out_replicas,
+        } = self.find_release(leaders)?;
         let pending = self.pending.take_if(|_| due_at <= now)?;
+        if !timed_out_replicas.is_empty() {
+            self.timed_out_replicas = timed_out_replicas;
+        }
         let (answered_at, wait) = pending.grants.find_answer_time(leaders)?;
         self.was_delayed = !wait.is_zero();
         let link_share = pending.preceding_bytes as f64 / self.link_bytes as f64;

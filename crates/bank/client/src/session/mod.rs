@@ -213,6 +213,7 @@ impl<Token> Session<Token> {
                 self.credit.record_grant(replica, grant, now.monotonic)
             }
             Input::Message(replica, BankMessage::Allowance(allowance)) => {
+                self.credit.record_response(replica);
                 self.record_allowance(replica, allowance)
             }
             Input::Message(replica, BankMessage::SlowSyncs { sync_time_ms }) => {
@@ -349,7 +350,10 @@ impl<Token> Session<Token> {
     ) {
         self.leaders.record_connection(replica, now);
         self.record_allowance(replica, Allowance::default());
-        actions.push(Action::Demand(replica, self.credit.record_connection(now)));
+        actions.push(Action::Demand(
+            replica,
+            self.credit.record_connection(replica, now),
+        ));
         if replica == self.leaders.get_confirmed_leader() {
             // It may have lost its view while this session was idle.
             self.router.forget_route();

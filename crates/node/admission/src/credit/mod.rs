@@ -61,6 +61,8 @@ const MIN_RECEIVE_BUFFER_BYTES: usize = 8 << 10;
 const RECEIVE_BUFFER_DURATION: Duration = Duration::from_millis(2);
 /// A flood that only the link itself slows has no debt for seconds.
 const METERING_DURATION: Duration = Duration::from_secs(10);
+/// A session is told its allowance when its demand has waited for this long, so that it keeps awaiting this replica.
+const WAIT_NOTICE_DELAY: Duration = Duration::from_millis(250);
 /// The shortest time between two wake-ups for grants.
 pub(crate) const MIN_TIMER_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -148,6 +150,8 @@ struct SessionCredit {
     /// What has not arrived of the last grant.
     granted_bytes: usize,
     queue_key: Option<QueueKey>,
+    /// When its waiting demand has arrived.
+    demanded_at: Option<Instant>,
     /// What the session was last told, or `None` if it has never sent a demand.
     allowance: Option<Allowance>,
     active_at: Option<Instant>,
@@ -188,9 +192,13 @@ pub struct CreditScheduler {
     queue: BTreeMap<QueueKey, (Principal, Claim)>,
     /// The number of those that are not small demands.
     backlog_count: usize,
+    /// The arrival times of the demands within [`WAIT_NOTICE_DELAY`], oldest first.
+    recent_demands: VecDeque<(Instant, SessionKey)>,
     /// The bytes that a bank would have been granted if it had always waited.
     virtual_time: u64,
     claim_count: u64,
+    /// The size of the last grant for a backlog, and until when it counts.
+    backlog_grant: (usize, Instant),
     excesses: Excesses,
     pub(crate) reply_bucket: ReplyBucket,
 }
@@ -212,8 +220,10 @@ impl CreditScheduler {
             banks: HashMap::new(),
             queue: BTreeMap::new(),
             backlog_count: 0,
+            recent_demands: VecDeque::new(),
             virtual_time: 0,
             claim_count: 0,
+            backlog_grant: (0, now),
             excesses: Excesses::default(),
             reply_bucket: ReplyBucket::new(now),
         }))
@@ -290,6 +300,7 @@ impl CreditScheduler {
             && self.rate.window.is_open()
             && self.serve_next_claim(output)
         {}
+        self.send_wait_notices(output);
         let debt_time = (-self.balance_bytes).max(0.0) / self.rate.get_rate();
         let interval = Duration::from_secs_f64(debt_time);
         (!self.queue.is_empty())
@@ -367,7 +378,11 @@ impl CreditScheduler {
     fn compute_max_excess_bytes(&self, principal: Principal) -> usize {
         let bank = self.banks.get(&principal);
         let burst_bytes = self.count_bytes_in(BURST_DURATIONS[1]) as usize;
-        MAX_EXCESS_BYTES + burst_bytes + 2 * bank.map_or(0, |bank| bank.demanded_bytes)
+        // A bank without a demand may send in units as large as those of the other banks.
+        let (grant_bytes, expires_at) = self.backlog_grant;
+        let grant_bytes = usize::from(self.refilled_at < expires_at) * grant_bytes;
+        let demanded_bytes = bank.map_or(0, |bank| bank.demanded_bytes);
+        MAX_EXCESS_BYTES + burst_bytes + 2 * demanded_bytes.max(grant_bytes)
     }
 
     /// Returns how many of `byte_count` bytes without a grant have become a debt.
@@ -432,6 +447,7 @@ impl CreditScheduler {
     fn cancel_credit(&mut self, key: SessionKey) {
         let session = self.sessions.entry(key).or_default();
         let unused_bytes = std::mem::take(&mut session.granted_bytes);
+        session.demanded_at = None;
         if let Some(queue_key) = session.queue_key.take() {
             self.remove_claim(queue_key);
         } else if let Some(bank) = self.banks.get_mut(&key.0) {
@@ -448,6 +464,8 @@ impl CreditScheduler {
         if demand.max_bytes == 0 {
             return push_message(key, BankMessage::Grant(demand.build_full_grant()), output);
         }
+        session.demanded_at = Some(self.refilled_at);
+        self.recent_demands.push_back((self.refilled_at, key));
         let expected_bytes =
             compute_grant_bytes(demand, self.compute_share_bytes(self.backlog_count));
         let bank = self.banks.entry(key.0).or_default();
@@ -480,6 +498,10 @@ impl CreditScheduler {
                 queued_at,
             }) => {
                 let byte_count = compute_grant_bytes(demand, share_bytes);
+                if byte_count >= MIN_GRANT_BYTES {
+                    let expires_at = self.refilled_at + MAX_ROUND_DURATION;
+                    self.backlog_grant = (byte_count.min(share_bytes), expires_at);
+                }
                 let wait_us = (self.refilled_at - queued_at).as_micros();
                 let grant = Grant {
                     demand_number: demand.number,
@@ -508,6 +530,7 @@ impl CreditScheduler {
     fn send_grant(&mut self, key: SessionKey, grant: Grant, output: &mut CreditOutput) {
         let session = self.sessions.entry(key).or_default();
         (session.granted_bytes, session.queue_key) = (grant.byte_count as usize, None);
+        session.demanded_at = None;
         (self.rate.window).record_grant(key.0, session.granted_bytes, self.refilled_at);
         self.update_allowance(key, output);
         push_message(key, BankMessage::Grant(grant), output);
@@ -522,17 +545,37 @@ impl CreditScheduler {
         rate >> shift << shift
     }
 
-    /// Tells an active session its allowance, if that has changed. An idle one costs no message.
-    fn update_allowance(&mut self, key: SessionKey, output: &mut CreditOutput) {
+    fn compute_allowance(&self) -> Allowance {
         let total_bytes = self.rate.get_capacity() * ALLOWANCE_DURATION.as_secs_f64();
         let share_bytes = MAX_GRANT_BYTES.min(total_bytes as usize / self.sessions.len().max(1));
-        let allowance = match share_bytes {
+        match share_bytes {
             _ if self.is_limiting(self.refilled_at) => Allowance::Congested {
                 small_requests_per_minute: self.compute_small_request_rate(),
             },
             ..MIN_GRANT_BYTES => Allowance::default(),
             _ => Allowance::Burst(1 << share_bytes.ilog2()),
-        };
+        }
+    }
+
+    /// Tells each session whose demand has just waited for [`WAIT_NOTICE_DELAY`] its allowance, unless it knows of the congestion.
+    fn send_wait_notices(&mut self, output: &mut CreditOutput) {
+        let now = self.refilled_at;
+        let is_due = |(time, _): &mut (Instant, SessionKey)| *time + WAIT_NOTICE_DELAY <= now;
+        while let Some((demanded_at, key)) = self.recent_demands.pop_front_if(is_due) {
+            let allowance = self.compute_allowance();
+            if let Some(session) = self.sessions.get_mut(&key)
+                && session.demanded_at == Some(demanded_at)
+                && matches!(session.allowance, Some(Allowance::Burst(_)))
+            {
+                session.allowance = Some(allowance);
+                push_message(key, BankMessage::Allowance(allowance), output);
+            }
+        }
+    }
+
+    /// Tells an active session its allowance, if that has changed. An idle one costs no message.
+    fn update_allowance(&mut self, key: SessionKey, output: &mut CreditOutput) {
+        let allowance = self.compute_allowance();
         if let Some(session) = self.sessions.get_mut(&key)
             && session.allowance.is_some_and(|told| told != allowance)
         {

@@ -157,9 +157,8 @@ fn send_nothing_to_a_session_without_a_demand_and_pause_its_flood_only_while_lim
     }
 }
 
-/// Banks 0 to 9 have small demands, and bank 10 a backlog. Bank 11 sends as much as bank 10 on the grants of faster
-/// replicas, and bank 12 four times as much.
-/// Returns the paused banks. For each grant of a backlog, bank 11 sends as much without a grant, and bank 12 four times that.
+/// Returns the paused banks. Banks 0 to 9 have small demands, and bank 10 a backlog. For each of its grants, bank 11
+/// sends as much without a grant, and bank 12 four times that.
 fn list_paused_banks(has_demands: bool) -> BTreeSet<u32> {
     let mut harness = Harness::new();
     let build_demand = |id| {
@@ -200,9 +199,7 @@ fn pause_no_session_that_sends_what_a_backlog_is_granted_beside_small_demands() 
     assert_eq!(list_paused_banks(true), BTreeSet::from([12]));
 }
 
-/// Known issue: only a demand raises the tolerated excess to the size of a grant.
 #[test]
-#[should_panic(expected = "paused_ids={11, 12}")]
 fn pause_no_bank_that_sends_its_share_without_demands() {
     let paused_ids = list_paused_banks(false);
     assert!(
@@ -422,4 +419,22 @@ fn keep_granting_beside_banks_that_never_use_their_grants() {
         granted_bytes = harness.run_backlog(100);
     }
     assert!(granted_bytes > 10_000_000, "granted_bytes={granted_bytes}");
+}
+
+/// The window holds these demands, while the replica is not limiting.
+#[test]
+fn respond_to_every_waiting_demand_within_300_ms() {
+    let mut harness = Harness::new();
+    let demand = CreditEvent::Demand(Demand {
+        number: 2,
+        min_bytes: 32_000,
+        max_bytes: 32_000,
+    });
+    let empty_demand = CreditEvent::Demand(Demand::default());
+    harness.run_step(Vec::from_iter((0..1_500).map(|id| (id, empty_demand))));
+    let mut events = Vec::from_iter((0..1_500).map(|id| (id, demand)));
+    let messages = (0..300).flat_map(|_| harness.run_step(std::mem::take(&mut events)).messages);
+    let bank_ids = BTreeSet::from_iter(messages.map(|addressed| addressed.bank_id));
+    assert!(harness.scheduler.lock().queue.len() > 1_000);
+    assert_eq!(bank_ids.len(), 1_500);
 }

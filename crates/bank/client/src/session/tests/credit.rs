@@ -389,12 +389,40 @@ fn replace_the_small_grants_of_f_replicas_with_later_ones() {
 
 #[test]
 fn send_slowly_if_a_quorum_lacks_the_grant_of_a_connected_replica() {
+    for allowance in [CONGESTED, Allowance::default()] {
+        let mut bank = submit_backlog_without_replicas(2);
+        send_allowances(&mut bank, 3..4, allowance);
+        assert_eq!(deliver_grants(&mut bank, &[50_000; 3]), 0);
+        let deadline = bank.session.get_next_deadline().unwrap();
+        assert!(deadline <= bank.time + 12 * SECOND, "deadline={deadline:?}");
+        bank.advance_time(deadline - bank.time);
+        assert!((3_000..=4_096).contains(&deliver_grants(&mut bank, &[])));
+    }
+}
+
+#[test]
+fn await_replicas_that_ignore_demands_once_and_again_after_a_response() {
     let mut bank = submit_backlog_without_replicas(2);
-    assert_eq!(deliver_grants(&mut bank, &[50_000; 3]), 0);
-    let deadline = bank.session.get_next_deadline().unwrap();
-    assert!(deadline <= bank.time + 12 * SECOND, "deadline={deadline:?}");
-    bank.advance_time(deadline - bank.time);
-    assert!((3_000..=4_096).contains(&deliver_grants(&mut bank, &[])));
+    assert_eq!(deliver_grants(&mut bank, &[20_000; 3]), 0);
+    bank.grants.clear();
+    bank.advance_time(1_500 * MILLISECOND);
+    assert!((19_000..=20_000).contains(&deliver_grants(&mut bank, &[])));
+    assert!((19_000..=20_000).contains(&deliver_grants(&mut bank, &[20_000; 3])));
+    bank.grants.drain(..2);
+    send_allowances(&mut bank, 3..4, Allowance::default());
+    assert_eq!(deliver_grants(&mut bank, &[20_000; 3]), 0);
+    assert!((7_000..=8_000).contains(&deliver_grants(&mut bank, &[8_000])));
+}
+
+/// Known issue: the session cannot tell them from honest replicas on thin links, which the quorum would need.
+#[test]
+#[should_panic(expected = "the backlog waits")]
+fn send_a_backlog_while_two_replicas_are_unreachable_and_two_claim_a_full_link() {
+    let mut bank = submit_backlog_without_replicas(2);
+    send_allowances(&mut bank, 3..5, CONGESTED);
+    deliver_grants(&mut bank, &[50_000; 3]);
+    bank.advance_time(3 * SECOND);
+    assert!(!bank.sent.is_empty(), "the backlog waits");
 }
 
 #[test]

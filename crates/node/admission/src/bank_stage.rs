@@ -12,6 +12,7 @@ use heronfield_protocol::request::MAX_BANK_SESSION_COUNT;
 use heronfield_protocol::{
     BankId, BankMessage, ClusterId, Principal, PublicKey, RefusalReason, SessionId,
 };
+use heronfield_transport::MAX_CLIENT_READ_SIZE;
 
 use crate::budget::{ByteBudget, Charge};
 use crate::credit::{
@@ -27,6 +28,8 @@ const ORDERING_BUDGET_SIZE: usize = 32 << 20;
 const BUSY_PAUSE: Duration = Duration::from_millis(20);
 /// An invalid signature fails the batch for every bank in it, so it causes a long pause.
 const UNAUTHORIZED_PAUSE: Duration = Duration::from_secs(1);
+/// For this long after a debt, a bank's demand announces only what this replica grants.
+const GRANT_REQUIRED_DURATION: Duration = Duration::from_secs(1);
 /// A smaller read is not checked for a loss, which saves a system call for each single call.
 const MIN_SAMPLED_READ_BYTES: usize = 1 << 10;
 
@@ -58,6 +61,10 @@ struct OpenSession<Id> {
     has_sent_request: bool,
     /// What has not arrived of its last demand.
     demanded_bytes: usize,
+    /// What has not arrived of this replica's last grant.
+    granted_bytes: usize,
+    /// The [`Sender::read_offset`] at which its last read ended.
+    read_offset: u64,
     usage: SessionUsage,
 }
 
@@ -70,8 +77,11 @@ struct Sender<Id> {
     read_state: ReadState,
     /// `None` while it is [`ReadState::Unlimited`].
     receive_buffer_bytes: Option<usize>,
-    /// The connection that was last read while it was [`ReadState::Metered`].
-    last_read_id: Option<Id>,
+    /// The virtual time of a fair queue of its sessions: the bytes that each could have been read while it was
+    /// [`ReadState::Metered`].
+    read_offset: u64,
+    /// [`GRANT_REQUIRED_DURATION`] after its last debt.
+    grant_required_until: Instant,
 }
 
 impl<Id: Copy + Ord> Sender<Id> {
@@ -91,7 +101,16 @@ impl<Id: Copy + Ord> Sender<Id> {
         }
     }
 
-    /// The loop reads connections in the order in which they resume, so they take turns at being first.
+    /// A session that has been idle is at most one read behind the others.
+    fn record_metered_read(&mut self, id: Id, byte_count: usize) {
+        if let Some(open) = self.sessions.iter_mut().find(|open| open.id == id) {
+            let min_offset = self.read_offset.saturating_sub(MAX_CLIENT_READ_SIZE as u64);
+            self.read_offset = self.read_offset.max(open.read_offset);
+            open.read_offset = open.read_offset.max(min_offset) + byte_count as u64;
+        }
+    }
+
+    /// The loop reads connections in the order in which they resume, so the one that was read least is first.
     fn set_read_state(
         &mut self,
         connections: &mut impl ConnectionTable<Id = Id>,
@@ -101,10 +120,10 @@ impl<Id: Copy + Ord> Sender<Id> {
         if std::mem::replace(&mut self.read_state, state) == state {
             return;
         }
-        let mut ids = Vec::from_iter(self.sessions.iter().map(|open| open.id));
-        let last_index = ids.iter().position(|&id| Some(id) == self.last_read_id);
-        ids.rotate_left(last_index.map_or(0, |index| index + 1));
-        for id in ids {
+        let mut turns =
+            Vec::from_iter(self.sessions.iter().map(|open| (open.read_offset, open.id)));
+        turns.sort_unstable();
+        for (_, id) in turns {
             pauses.set_suspended(connections, id, state == ReadState::Paused);
         }
     }
@@ -180,7 +199,8 @@ impl<Id: Copy + Ord> BankStage<Id> {
                 limiter: RequestLimiter::new(now),
                 read_state: ReadState::Unlimited,
                 receive_buffer_bytes: None,
-                last_read_id: None,
+                read_offset: 0,
+                grant_required_until: now,
             });
             senders.len() - 1
         });
@@ -216,6 +236,8 @@ impl<Id: Copy + Ord> BankStage<Id> {
             id,
             has_sent_request: false,
             demanded_bytes: 0,
+            granted_bytes: 0,
+            read_offset: 0,
             usage: SessionUsage::default(),
         });
         // The key may have been revoked since the handshake.
@@ -296,7 +318,7 @@ impl<Id: Copy + Ord> BankStage<Id> {
         if self.metered_principals.contains(&key.0)
             && let Some(sender) = self.senders.find_sender(key.0)
         {
-            sender.last_read_id = Some(id);
+            sender.record_metered_read(id, byte_count);
             sender.set_read_state(connections, &mut self.pauses, ReadState::Paused);
         }
     }
@@ -330,12 +352,12 @@ impl<Id: Copy + Ord> BankStage<Id> {
         };
         self.credit_events
             .push((key, CreditEvent::Request { byte_count }));
-        let is_admitted = open.demanded_bytes > 0
-            || sender.limiter.admit_undemanded_request(
-                &mut open.usage,
-                frame.len(),
-                connections.get_time(),
-            );
+        let now = connections.get_time();
+        // A session that follows the grants of faster replicas has no debt, unless this replica cannot keep up.
+        let is_admitted = open.granted_bytes > 0
+            || open.demanded_bytes > 0 && now >= sender.grant_required_until
+            || (sender.limiter).admit_undemanded_request(&mut open.usage, frame.len(), now);
+        open.granted_bytes = open.granted_bytes.saturating_sub(frame.len());
         open.demanded_bytes = open.demanded_bytes.saturating_sub(frame.len());
         open.has_sent_request = true;
         let result = match is_admitted {
@@ -393,6 +415,9 @@ impl<Id: Copy + Ord> BankStage<Id> {
                 }
                 if buffer_bytes.is_some() {
                     sender.limiter.limit_undemanded_requests(now);
+                }
+                if state == ReadState::Paused {
+                    sender.grant_required_until = now + GRANT_REQUIRED_DURATION;
                 }
                 sender.set_read_state(connections, &mut self.pauses, state);
             }
@@ -452,6 +477,9 @@ impl<Id: Copy + Ord> BankStage<Id> {
             {
                 self.pauses.pause_connection(connections, open.id, duration);
             }
+            if let BankMessage::Grant(grant) = addressed.message {
+                open.granted_bytes = grant.byte_count as usize;
+            }
             send_frame(connections, open.id);
             self.reply_backlog.record_send(connections, open.id);
             self.reply_queue.record_send(open.id, addressed);
@@ -507,7 +535,8 @@ mod tests {
     use super::*;
     use crate::CreditScheduler;
 
-    struct PausedConnections(Instant, BTreeSet<u32>);
+    /// The time, the paused connections, and the resumed ones in that order.
+    struct PausedConnections(Instant, BTreeSet<u32>, Vec<u32>);
 
     impl ConnectionTable for PausedConnections {
         type Id = u32;
@@ -525,6 +554,7 @@ mod tests {
         }
 
         fn set_paused(&mut self, id: u32, is_paused: bool) {
+            self.2.extend((!is_paused).then_some(id));
             match is_paused {
                 true => self.1.insert(id),
                 false => self.1.remove(&id),
@@ -539,7 +569,7 @@ mod tests {
     #[test]
     fn pause_only_the_bank_whose_lookups_were_throttled_for_its_operations() {
         let (cluster_id, key) = (ClusterId(Digest([7; 32])), SigningKey::from_seed([1; 32]));
-        let mut connections = PausedConnections(Instant::now(), BTreeSet::new());
+        let mut connections = PausedConnections(Instant::now(), BTreeSet::new(), Vec::new());
         let mut stage = BankStage::new(cluster_id, CreditScheduler::new_shared(connections.0));
         let headers = [1, 2].map(|bank_id| RequestHeader {
             bank_id: BankId(bank_id),
@@ -576,7 +606,7 @@ mod tests {
 
     #[test]
     fn serve_an_operator_while_another_floods_and_copies_its_session_id() {
-        let mut connections = PausedConnections(Instant::now(), BTreeSet::new());
+        let mut connections = PausedConnections(Instant::now(), BTreeSet::new(), Vec::new());
         let scheduler = CreditScheduler::new_shared(connections.0);
         let mut stage = BankStage::new(ClusterId::default(), scheduler);
         let build_session = |key_byte, session_id| BankSession {
@@ -605,63 +635,143 @@ mod tests {
         assert!(!connections.1.contains(&0) && connections.1.contains(&100));
     }
 
-    /// Each of the 16 sessions stays below one request, and completes no frame.
-    #[test]
-    fn pause_every_session_of_a_bank_whose_reads_together_exceed_its_credit() {
-        let public_key = SigningKey::from_seed([1; 32]).get_public_key();
-        let mut connections = PausedConnections(Instant::now(), BTreeSet::new());
-        let scheduler = CreditScheduler::new_shared(connections.0);
-        let mut stage = BankStage::new(ClusterId::default(), scheduler.clone());
-        let build_session = |id: u32| BankSession {
+    /// A stage on a full link. The connections 100 to 199 are sessions of bank 1.
+    struct FullLink {
+        connections: PausedConnections,
+        stage: BankStage<u32>,
+    }
+
+    fn build_session(id: u32) -> BankSession {
+        BankSession {
             bank_id: BankId(id / 100),
             session_id: SessionId(id.into()),
-            public_key,
-        };
-        let add_session = |stage: &mut BankStage<u32>, connections: &mut PausedConnections, id| {
-            let session = build_session(id);
-            stage.add_session(connections, id, session, &KeyDirectory::default());
-        };
-        for id in (100..116).chain([200]) {
-            add_session(&mut stage, &mut connections, id);
+            public_key: SigningKey::from_seed([1; 32]).get_public_key(),
         }
-        for id in (100..116).cycle().take(16 * 15) {
-            if connections.1.contains(&id) {
-                break;
-            }
-            connections.0 += Duration::from_millis(5);
-            let delay = Duration::from_millis(50);
-            scheduler
-                .lock()
-                .record_peer_delay(ReplicaIndex(1), delay, connections.0);
-            stage.record_read(&mut connections, id, &build_session(id), 32 << 10);
-            stage.schedule_credit(&mut connections);
-        }
-        add_session(&mut stage, &mut connections, 116);
-        assert_eq!(connections.1, BTreeSet::from_iter(100..117));
+    }
 
-        // Of 16 requests of 8 kB, the bank is admitted few unless a demand has announced them.
-        let header = RequestHeader {
-            bank_id: BankId(1),
-            public_key,
-            session_id: SessionId(116),
-            route: Route::BROADCAST,
-            nonce: 0,
-            expires_at: Timestamp(1),
-            operation_count: 1,
-        };
-        let key = SigningKey::from_seed([1; 32]);
-        let request = Request::build_signed(header, &[0; 8_000], ClusterId::default(), &key);
-        let admitted_counts = [0, 200_000].map(|max_bytes| {
+    impl FullLink {
+        /// Reads the sessions 100 to 115 until they are paused. Each stays below one request, and completes no frame.
+        fn start_flood() -> Self {
+            let connections = PausedConnections(Instant::now(), BTreeSet::new(), Vec::new());
+            let scheduler = CreditScheduler::new_shared(connections.0);
+            let stage = BankStage::new(ClusterId::default(), scheduler);
+            let mut link = Self { connections, stage };
+            (100..116).chain([200]).for_each(|id| link.add_session(id));
+            for id in (100..116).cycle().take(16 * 15) {
+                if link.connections.1.contains(&id) {
+                    break;
+                }
+                link.read_bytes(id, 32 << 10);
+                link.advance_time(50);
+            }
+            link
+        }
+
+        fn add_session(&mut self, id: u32) {
+            let (session, directory) = (build_session(id), KeyDirectory::default());
+            (self.stage).add_session(&mut self.connections, id, session, &directory);
+        }
+
+        fn read_bytes(&mut self, id: u32, byte_count: usize) {
+            (self.stage).record_read(&mut self.connections, id, &build_session(id), byte_count);
+        }
+
+        /// Advances the time by 5 ms, in which the peers' input has waited for `delay_ms`.
+        fn advance_time(&mut self, delay_ms: u64) {
+            self.connections.0 += Duration::from_millis(5);
+            let (delay, now) = (Duration::from_millis(delay_ms), self.connections.0);
+            (self.stage.credit_scheduler.lock()).record_peer_delay(ReplicaIndex(1), delay, now);
+            for addressed in self.stage.schedule_credit(&mut self.connections) {
+                (self.stage).send_message(&mut self.connections, &addressed, |_, _| {});
+            }
+        }
+
+        fn send_demand(&mut self, id: u32, max_bytes: u32) {
             let demand = heronfield_protocol::encode_value(&Demand {
+                min_bytes: 128_000,
                 max_bytes,
                 ..Demand::default()
             });
-            let requests = std::iter::repeat_n(request.as_ref().unwrap().as_bytes(), 16);
-            for frame in std::iter::once(&demand[..]).chain(requests) {
-                stage.handle_frame(&mut connections, 116, &build_session(116), frame);
+            (self.stage).handle_frame(&mut self.connections, id, &build_session(id), &demand);
+        }
+
+        /// Returns how many of 16 requests of 8 kB are admitted.
+        fn count_admitted_requests(&mut self, id: u32) -> usize {
+            let session = build_session(id);
+            let header = RequestHeader {
+                bank_id: session.bank_id,
+                public_key: session.public_key,
+                session_id: session.session_id,
+                route: Route::BROADCAST,
+                nonce: 0,
+                expires_at: Timestamp(1),
+                operation_count: 1,
+            };
+            let key = SigningKey::from_seed([1; 32]);
+            let request = Request::build_signed(header, &[0; 8_000], ClusterId::default(), &key);
+            for _ in 0..16 {
+                let frame = request.as_ref().unwrap().as_bytes();
+                (self.stage).handle_frame(&mut self.connections, id, &session, frame);
             }
-            stage.flush_batch().0.requests.len()
-        });
-        assert_eq!(admitted_counts, [2, 16]);
+            self.stage.flush_batch().0.requests.len()
+        }
+    }
+
+    #[test]
+    fn pause_every_session_of_a_bank_whose_reads_together_exceed_its_credit() {
+        let mut link = FullLink::start_flood();
+        link.add_session(116);
+        assert_eq!(link.connections.1, BTreeSet::from_iter(100..117));
+    }
+
+    #[test]
+    fn admit_few_requests_of_a_bank_with_a_debt_until_its_demand_is_granted() {
+        let mut link = FullLink::start_flood();
+        assert_eq!(link.count_admitted_requests(100), 2);
+        link.send_demand(100, u32::MAX);
+        assert_eq!(link.count_admitted_requests(100), 0);
+        (0..190).for_each(|_| link.advance_time(50));
+        assert_eq!(link.count_admitted_requests(100), 16);
+    }
+
+    /// The bank follows the grants of the faster replicas.
+    #[test]
+    fn admit_the_demanded_requests_of_a_bank_a_second_after_its_debt() {
+        let mut link = FullLink::start_flood();
+        for _ in 0..400 {
+            // The backlog of another bank keeps the replica limiting.
+            link.send_demand(200, u32::MAX);
+            link.read_bytes(200, 20_000);
+            link.advance_time(50);
+        }
+        assert!(link.count_admitted_requests(100) < 8);
+        link.send_demand(100, 200_000);
+        assert_eq!(link.count_admitted_requests(100), 16);
+    }
+
+    #[test]
+    fn resume_a_nearly_idle_session_before_those_of_a_flood() {
+        let mut link = FullLink::start_flood();
+        link.add_session(116);
+        let (mut turn_count, mut flooding_ids) = (0, BTreeSet::new());
+        for _ in 0..1_000 {
+            link.connections.2.clear();
+            link.advance_time(10);
+            let ids = std::mem::take(&mut link.connections.2);
+            let Some(&flooding_id) = ids.iter().find(|&&id| id != 116) else {
+                continue;
+            };
+            turn_count += 1;
+            // The session 116 has a call at every other turn, once each session has been read.
+            if turn_count > 16 && turn_count % 2 == 0 {
+                assert_eq!(ids[0], 116, "turn_count={turn_count}");
+                link.read_bytes(116, 300);
+            } else {
+                link.read_bytes(flooding_id, 32 << 10);
+                flooding_ids.insert(flooding_id);
+            }
+        }
+        assert!(turn_count > 40, "turn_count={turn_count}");
+        assert_eq!(flooding_ids, BTreeSet::from_iter(101..116));
     }
 }

@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use heronfield_protocol::credit::{Allowance, Demand, Grant, MAX_GRANT_BYTES};
+use heronfield_protocol::credit::{Allowance, Demand, Grant, MAX_GRANT_BYTES, MIN_GRANT_BYTES};
 use heronfield_protocol::{ReplicaIndex, ReplicaMask};
 
 use super::grants::{Grants, Release, SilentReplicas};
@@ -246,6 +246,12 @@ impl CreditTracker {
     pub(super) fn is_waiting(&self) -> bool {
         let pending = self.pending.as_ref();
         pending.is_some_and(|pending| pending.demand.max_bytes > 0)
+    }
+
+    /// Returns whether the pending demand serves a next request of `min_bytes`. A demand waits in proportion to its own
+    /// `min_bytes`, so one for a much larger submission, which has timed out, does not.
+    pub(super) fn has_demand_for(&self, min_bytes: usize) -> bool {
+        self.is_waiting() && !self.is_waiting_for(2 * min_bytes.max(MIN_GRANT_BYTES))
     }
 
     /// Returns whether the pending demand asks for a request of at least `min_bytes`.

@@ -122,6 +122,12 @@ impl Attempt {
         }
     }
 
+    /// Returns whether a quorum of connected replicas was sent the request, apart from those that have refused it.
+    pub(super) fn has_reached_quorum(&self, leaders: &LeaderTracker) -> bool {
+        let refusers = self.refusals.iter().map(|refusal| refusal.0).collect();
+        (self.receivers - refusers).count_replicas() >= leaders.get_committee().get_quorum_size()
+    }
+
     pub(super) fn find_lacking_replicas(&self, leaders: &LeaderTracker) -> ReplicaMask {
         let targets = match self.path.receiver {
             Receiver::Leader if self.is_relayed => leaders.find_direct_receivers(),

@@ -295,7 +295,8 @@ impl<Token> Session<Token> {
         let queue = self.queue.lock();
         let expires_at = queue.get_oldest()?.opened_at + self.timeout;
         let next = self.find_next_batch(&queue);
-        let next = next.filter(|next| !(next.needs_grant() && self.credit.is_waiting()));
+        let next =
+            next.filter(|next| !(next.needs_grant() && self.credit.has_demand_for(next.min_bytes)));
         Some(next.map_or(expires_at, |next| next.due_at.min(expires_at)))
     }
 

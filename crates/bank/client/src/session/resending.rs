@@ -1,7 +1,8 @@
 //! Sends batches in flight again, within the credit.
 //!
 //! Banks that have lost their connections together resend together, and a full link makes requests overdue at all
-//! banks at once. In those two cases a resend waits for a grant, ahead of the queue.
+//! banks at once. In those two cases a resend waits for a grant, ahead of the queue. No grant is spent
+//! on the copies of a request that a quorum has, because the other replicas fetch it.
 
 use heronfield_protocol::Now;
 
@@ -36,11 +37,8 @@ impl<Token> Session<Token> {
         let batch = &mut self.in_flight[index];
         if !needs_grant {
             batch.attempt.send_copies(&self.leaders, actions);
-        } else if batch
-            .attempt
-            .find_lacking_replicas(&self.leaders)
-            .count_replicas()
-            > 0
+        } else if !batch.attempt.has_reached_quorum(&self.leaders)
+            && !(batch.attempt.find_lacking_replicas(&self.leaders)).is_empty()
         {
             batch.waiting_resend.get_or_insert(Resend::Copies);
         }

@@ -26,7 +26,7 @@ pub(super) struct NextBatch {
     index: usize,
     request_bytes: usize,
     /// About the size of a request with only its first submission.
-    min_bytes: usize,
+    pub min_bytes: usize,
     backlog_bytes: usize,
     pub due_at: Duration,
     allowed_bytes: usize,
@@ -173,7 +173,8 @@ impl<Token> Session<Token> {
         self.lacks_credit_since =
             is_grant_due.then(|| self.lacks_credit_since.unwrap_or(now.monotonic));
         let resend_bytes = self.count_waiting_resend_bytes();
-        if is_grant_due && !self.credit.is_waiting()
+        let lacks_demand = |next: &NextBatch| !self.credit.has_demand_for(next.min_bytes);
+        if is_grant_due && waiting_batch.as_ref().is_some_and(lacks_demand)
             || resend_bytes.is_some_and(|(min_bytes, _)| !self.credit.is_waiting_for(min_bytes))
             // A demand returns the rest of a grant to the replicas.
             || unused_bytes.is_some_and(|byte_count| byte_count > MIN_GRANT_BYTES)

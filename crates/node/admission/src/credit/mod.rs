@@ -39,6 +39,10 @@ const BURST_DURATIONS: [Duration; 2] = [Duration::from_millis(20), Duration::fro
 const ROUND_DURATIONS: [Duration; 2] = [Duration::from_millis(500), Duration::from_millis(100)];
 /// Requests without a grant put the bucket into debt by at most the rate of this time.
 const MAX_DEBT_DURATION: Duration = Duration::from_millis(100);
+/// Grants put it into debt by at most the present rate of this time, although the rate may have been far higher.
+const MAX_GRANT_DEBT_DURATION: Duration = ROUND_DURATIONS[0];
+/// Requests without a grant leave at least this fraction of the rate to the claims that wait.
+const RESERVED_SHARE: f64 = 0.25;
 /// The headers of a frame's first packet, and the acknowledgement of its answer.
 const FRAME_COST_BYTES: usize = 150;
 /// What a request costs the link apart from its operations: its header, signature, digest, demand and packets.
@@ -182,6 +186,8 @@ pub struct CreditScheduler {
     rate: RateController,
     /// The tokens at `refilled_at`. A grant needs only a positive balance.
     balance_bytes: f64,
+    /// The tokens of [`RESERVED_SHARE`], which pay only for claims. A positive balance of them also suffices.
+    reserved_bytes: f64,
     refilled_at: Instant,
     exhausted_since: Option<Instant>,
     limiting_until: Instant,
@@ -209,6 +215,7 @@ impl CreditScheduler {
         Arc::new(Mutex::new(Self {
             rate: RateController::new(now),
             balance_bytes: 0.0,
+            reserved_bytes: 0.0,
             refilled_at: now,
             exhausted_since: None,
             limiting_until: now,
@@ -296,7 +303,7 @@ impl CreditScheduler {
             self.update_allowance(key, output);
         }
         self.rate.update_estimates(self.is_limiting(now), now);
-        while self.balance_bytes > 0.0
+        while self.balance_bytes.max(self.reserved_bytes) > 0.0
             && self.rate.window.is_open()
             && self.serve_next_claim(output)
         {}
@@ -324,7 +331,15 @@ impl CreditScheduler {
         self.rate.probe_suspended_until = self.reply_bucket.busy_until;
         let elapsed = now - std::mem::replace(&mut self.refilled_at, now);
         let byte_count = self.count_bytes_in(elapsed);
+        let min_balance = -self.count_bytes_in(MAX_GRANT_DEBT_DURATION);
+        self.balance_bytes = self.balance_bytes.max(min_balance);
         self.add_tokens(byte_count);
+        // A first claim waits as long as the bucket may need after a burst of requests without a grant.
+        let initial_bytes = -RESERVED_SHARE * self.count_bytes_in(MAX_DEBT_DURATION);
+        self.reserved_bytes = match self.queue.is_empty() {
+            true => self.reserved_bytes.min(initial_bytes),
+            false => self.reserved_bytes.clamp(min_balance, 0.0) + RESERVED_SHARE * byte_count,
+        };
         self.excesses.share_bytes(byte_count, self.backlog_count);
         if self.balance_bytes > 0.0 && self.queue.is_empty() {
             self.exhausted_since = None;
@@ -513,6 +528,7 @@ impl CreditScheduler {
             }
         };
         self.balance_bytes -= byte_count as f64;
+        self.reserved_bytes = -(byte_count as f64);
         self.virtual_time += byte_count.div_ceil(waiting_count) as u64;
         true
     }

@@ -438,3 +438,50 @@ fn respond_to_every_waiting_demand_within_300_ms() {
     assert!(harness.scheduler.lock().queue.len() > 1_000);
     assert_eq!(bank_ids.len(), 1_500);
 }
+
+/// The live pages of the granted writes fill the uplinks, so the estimate of the link falls to its minimum.
+#[test]
+fn grant_within_1500_ms_when_the_rate_falls_after_a_large_grant() {
+    let (mut harness, demand) = (Harness::new(), CreditEvent::Demand(LARGE_DEMAND));
+    let [(_, byte_count)] = list_grants(harness.run_step(vec![(1, demand)]))[..] else {
+        panic!("expected one grant");
+    };
+    assert!(byte_count > 2_000_000, "byte_count={byte_count}");
+    harness.peer_delays_ms.fill(50);
+    let mut events = vec![(2, demand)];
+    let wait_ms = (0..60_000).position(|time_ms| {
+        (harness.scheduler.lock().reply_bucket).refill_tokens(2_000, harness.now);
+        match time_ms {
+            50..150 => events.push((
+                1,
+                CreditEvent::Request {
+                    byte_count: byte_count / 100,
+                },
+            )),
+            2_000 => harness.peer_delays_ms.fill(0),
+            _ => {}
+        }
+        !list_grants(harness.run_step(std::mem::take(&mut events))).is_empty()
+    });
+    assert!(wait_ms.unwrap() < 1_500, "wait_ms={wait_ms:?}");
+}
+
+/// The single calls of 1,800 banks need no grant, and large replies keep a queue on the peers' connections.
+#[test]
+fn grant_a_backlog_while_requests_without_a_grant_exceed_the_rate() {
+    let (mut harness, demand) = (Harness::new(), CreditEvent::Demand(LARGE_DEMAND));
+    harness.peer_delays_ms.fill(30);
+    let (mut events, mut granted_at_ms) = (vec![(1_800, demand)], 0);
+    for time_ms in 0..10_000 {
+        events.push((time_ms % 1_800, CreditEvent::Request { byte_count: 400 }));
+        for (id, byte_count) in list_grants(harness.run_step(std::mem::take(&mut events))) {
+            events.extend([(id, CreditEvent::Request { byte_count }), (id, demand)]);
+            granted_at_ms = time_ms;
+        }
+        (harness.scheduler.lock().reply_bucket).refill_tokens(2_000, harness.now);
+        assert!(
+            time_ms < granted_at_ms + 2_500,
+            "no grant since granted_at_ms={granted_at_ms}"
+        );
+    }
+}

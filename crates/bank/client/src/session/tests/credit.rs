@@ -436,3 +436,39 @@ fn ask_once_more_if_an_outage_has_delayed_the_grants() {
         assert_eq!(!bank.take_requests().is_empty(), is_sent);
     }
 }
+
+/// On a full link a demand waits in proportion to its `min_bytes`, which may take minutes.
+#[test]
+fn replace_the_demand_of_a_large_submission_that_has_timed_out() {
+    let mut bank = Harness::connect_session(Limits::default());
+    send_allowances(&mut bank, 0..7, CONGESTED);
+    bank.defers_grants = true;
+    let result = (bank.session).submit_operations(&[[0_u8; 100]; 4_000], 0, bank.time);
+    result.unwrap();
+    bank.advance_time(Limits::default().timeout);
+    assert_eq!((bank.completions.len(), bank.grants.len()), (1, 7));
+    bank.grants.clear();
+    let mut bank = submit_backlog(bank, 100);
+    while bank.deliver_grant() {}
+    assert_ne!(bank.take_requests(), []);
+}
+
+/// A recovering replica refuses every request, and fetches it from its peers later.
+#[test]
+fn spend_grants_on_copies_only_if_no_quorum_has_the_request() {
+    for (refusing_count, expected_grant_count) in [(2, 0), (3, 7)] {
+        let mut bank = Harness::connect_session(Limits::default());
+        send_allowances(&mut bank, 0..7, CONGESTED);
+        let mut bank = submit_backlog(bank, 25);
+        while bank.deliver_grant() {}
+        let refusal = BankMessage::Refusal {
+            request_digest: bank.take_requests()[0].get_digest(),
+            reason: RefusalReason::NotReady,
+        };
+        for replica in (0..refusing_count).map(ReplicaIndex) {
+            bank.apply_input(Input::Message(replica, refusal.clone()));
+        }
+        bank.advance_time(SECOND);
+        assert_eq!(bank.grants.len(), expected_grant_count);
+    }
+}

@@ -397,6 +397,13 @@ impl<Id: Copy + Ord> BankStage<Id> {
         let mut output = CreditOutput::default();
         self.next_grant_at =
             scheduler.schedule_grants(self.credit_events.drain(..), now, &mut output);
+        for &principal in &output.debtors {
+            let sender = self.senders.find_sender(principal);
+            // Otherwise one demand would announce a whole flood, and each grant admit a request of any size.
+            for open in sender.into_iter().flat_map(|sender| &mut sender.sessions) {
+                (open.demanded_bytes, open.granted_bytes) = (0, 0);
+            }
+        }
         self.metered_principals.extend(output.debtors);
         let get_state = |&principal| {
             let buffer_bytes = scheduler.get_receive_buffer_bytes(principal);
@@ -732,6 +739,18 @@ mod tests {
         assert_eq!(link.count_admitted_requests(100), 0);
         (0..190).for_each(|_| link.advance_time(50));
         assert_eq!(link.count_admitted_requests(100), 16);
+    }
+
+    #[test]
+    fn end_the_demands_and_grants_of_a_bank_with_its_next_debt() {
+        let mut link = FullLink::start_flood();
+        link.send_demand(100, u32::MAX);
+        (0..190).for_each(|_| link.advance_time(50));
+        for _ in 0..16 {
+            link.read_bytes(101, 32 << 10);
+        }
+        link.advance_time(50);
+        assert!(link.count_admitted_requests(100) < 8);
     }
 
     /// The bank follows the grants of the faster replicas.

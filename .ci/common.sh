@@ -75,9 +75,13 @@ create_certificate() {
         -addext subjectAltName=IP:127.0.0.1 -addext basicConstraints=CA:FALSE -keyout "$1" -out "$2" 2>/dev/null
 }
 
-lint_python_files() {
+check_python_style() {
     ruff check --no-cache --select E,F,I,B,UP --config 'lint.isort.known-third-party=["gateway_client"]' "$@"
     ruff format --no-cache --check "$@"
+}
+
+lint_python_files() {
+    check_python_style "$@"
     mypy --strict --scripts-are-modules --follow-imports=silent "$@"
 }
 

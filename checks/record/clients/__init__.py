@@ -1,0 +1,1 @@
+"""The load of banks, delegates and operators."""

@@ -10,6 +10,7 @@ The same holds for a marker that is still in the state, if the new file is dated
 **Fix.** `renew_markers` dates the week's and the rows' markers just above the horizon, plus a microsecond per hour of the week, so that the date grows whatever the rows' dates are. A look-up after the writes shows whether the horizon has passed that date meanwhile.
 At first that look-up was in the writes' request, and failed as reordered when a file of 20,000 rows was repeated. It now follows each chunk, and the chunks double.
 It costs a file with convertible ids about seven round trips, and two per doubling. Its markers raise the horizon by under 0.2 ms each time that they expire, or by the margin of a retry.
+[Markers by the hour](marker-with-margin-not-renewed.md) have replaced that.
 
 The other callers of `write_markers` need no renewal, by reading. A file's lock only has to outlast its submission, and a lost search marker only causes a longer search. The ISO markers qualify the record of a plain id, which each later payment renews under its own date.
 

@@ -63,7 +63,7 @@ An id is exact text. The promise covers a file that is unchanged or has another 
 | Case | Broken | Why it stays |
 |---|---|---|
 | `inv_1` to `INV-1`, `OCT1` to `1-Okt`, an integer that is rounded up, a return as ISO 20022, a row from before format 3, a rewritten reference | No | Each would be one more guess at what a program did |
-| A row of 0.4 that is over 16.8 million records old | Yes | Without the bound, every file on an upgraded network reads all of the bank's writes since its last file, for ever, and the next row applies to every bank |
+| A row of 0.4 that is over 16.8 million records old | Yes | [Fixed](../bugs/old-rows-of-release-0-4-not-searched.md), unless its record is pruned |
 | Honest rows that equal one of 0.4 are refused for a week | Compatibility; the changelog has the step | 0.4 stored two hashes of an id, so `Kraków-1` and `rent-alice-01` look alike, and `Krakow-1` must be refused after the first. With money, ambiguous means refused |
 | An unrelated id is refused on a pruned history | Compatibility | [Fixed](../bugs/pruned-history-refuses-unrelated-plain-id.md) for plain ids |
 | `acme-27` is refused after `2027/1` | Compatibility | It has the shape of `janv-27`. Only a list of months separates them, and a missing month would pay twice |
@@ -78,3 +78,13 @@ Only the last of these options was built; the counts are from the first table.
 | Refuse only if all rows of the file, or its first rows in order, match paid ones | Pays twice when a partly paid file is sorted and exported again, which is when files are resent. It still refuses one row, or an unchanged payroll |
 | A marker per row for its id without case and punctuation | Finds `INV-1`, but is another entry in the list, and doubles the records of every text id. Such markers made a file 19 to 64% slower |
 | **Such a marker only for convertible ids** | Finds nothing more, and refuses less on a pruned history |
+
+## Time
+
+Seconds for `submit` on four replicas with round trips of 20 ms, three alternating runs each on a loaded machine.
+
+| File | 0.4 | Markers by the week, renewed | By the hour |
+|---|---|---|---|
+| 100 plain ids | 0.43, 0.43, 0.44 | 0.49, 0.47, 0.47 | 0.53, 0.52, 0.53 |
+| 100 convertible ids | 0.44, 0.46, 0.45 | 0.94, 0.95, 0.95 | 0.67, 0.66, 0.66 |
+| 20,000 convertible ids | 0.79, 0.79, 0.80 | 1.86, 1.88, 1.92 | 1.13, 1.14, 1.14 |

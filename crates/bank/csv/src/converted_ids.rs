@@ -1,18 +1,19 @@
 //! Finds the rows that were paid under another id and another date, as after a second export of one file.
 //!
 //! Without its time, the content of a row also equals that of many other payments. So rows are compared only if one of
-//! their ids has a [form](id_form::IdForm) that programs convert. A file with such ids leaves a marker for its week, without which
-//! a file with plain ids needs no read of that week.
+//! their ids has a [form](id_form::IdForm) that programs convert. A file with such ids leaves a marker for its hour. Without one in
+//! the last week, a file with plain ids needs no read of that week.
 
 mod finder;
 mod id_form;
 mod markers;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
-use heronfield_client::Client;
-use heronfield_protocol::Timestamp;
+use heronfield_client::{Client, QueryError};
 use heronfield_protocol::record::RecordedWrite;
+use heronfield_protocol::{ResultCode, Timestamp};
 use heronfield_submission::Progress;
 use heronfield_submission::duplicates::{NewPayment, is_row_digest, read_paid_range};
 use heronfield_submission::spelling_markers::has_earlier_releases;
@@ -21,38 +22,37 @@ use self::finder::ConversionFinder;
 pub(super) use self::id_form::hash_text_id;
 pub(super) use self::markers::record_convertible_ids;
 use self::markers::{
-    IdKind, WINDOW, find_unsearched_index, may_repeat_marked_id, read_marked_kinds, record_search,
+    IdKind, WINDOW, find_unsearched_index, may_repeat_unread_row, read_marked_hours, record_search,
 };
 use super::duplicate_check::RowIndex;
 use super::{SubmissionError, TransferRow};
 
+const TOO_OLD: QueryError = QueryError::Refused(ResultCode::TooOld);
+
 /// Maps the index of each of `new_rows` that may repeat a payment of the last seven days to its sequence number.
-/// Fails with `too_old` if an id that programs convert may be among records that the replicas no longer have.
+/// Fails with `too_old` or `history_unavailable` if the original of a row may be among records that cannot be read.
 pub(super) async fn find_converted_rows(
     client: &Client,
     new_rows: &[&TransferRow],
     row_index: &RowIndex<'_>,
     report_progress: impl Fn(Progress),
 ) -> Result<BTreeMap<usize, u64>, SubmissionError> {
-    let marked_kinds = read_marked_kinds(client).await?;
-    let needs_window = !marked_kinds.is_empty()
+    let marked_hours = read_marked_hours(client).await?;
+    let needs_window = !marked_hours.is_empty()
         || new_rows
             .iter()
             .any(|row| IdKind::classify_row(row).is_some());
     if !needs_window && !has_earlier_releases(client) {
         return Ok(BTreeMap::new());
     }
-    let (min_index, end_index) = match needs_window {
-        true => (0, 0),
-        false => {
-            let end_index = client.find_range(None, None, None).await?.end_index;
-            (find_unsearched_index(client, end_index).await?, end_index)
-        }
+    let unsearched_index = match has_earlier_releases(client) {
+        true => Some(find_unsearched_index(client).await?),
+        false => None,
     };
+    let min_index = unsearched_index.filter(|_| !needs_window).unwrap_or(0);
     let (mut finder, mut has_earlier_row) = (ConversionFinder::new(new_rows), false);
-    let mut read_records = async |from: Option<Timestamp>| {
-        let range = client.find_range(None, from, None).await?;
-        let indexes = range.start_index.max(min_index).min(range.end_index)..range.end_index;
+    let mut read_records = async |indexes: Range<u64>| {
+        let indexes = indexes.start.max(min_index).min(indexes.end)..indexes.end;
         let compare_transfer = |recorded: &RecordedWrite<'_>, paid: &NewPayment| {
             let (write, movement) = (
                 &recorded.write,
@@ -69,25 +69,69 @@ pub(super) async fn find_converted_rows(
         };
         read_paid_range(client, indexes, compare_transfer, &report_progress).await
     };
-    match read_records(Some(Timestamp::read_clock().saturating_sub(WINDOW))).await {
-        Err(error)
-            if error.is_history_lacking()
-                && !may_repeat_marked_id(client, &marked_kinds, new_rows).await? =>
+    let from = Timestamp::read_clock().saturating_sub(WINDOW);
+    let end_index = match read_since(client, Some(from), &mut read_records).await {
+        Err(cause)
+            if cause.is_history_lacking()
+                && !may_repeat_unread_row(client, &marked_hours, new_rows).await? =>
         {
-            match read_records(None).await {
+            // Without a recorded search, the rows of earlier releases may be anywhere in a gap.
+            let is_pruned = cause == TOO_OLD;
+            if unsearched_index == Some(0) && !is_pruned {
+                return Err(cause.into());
+            }
+            let retained = match read_since(client, None, &mut read_records).await {
                 // The oldest records have expired during the read, like those before them.
-                Err(error) if error.is_history_lacking() => read_records(None).await?,
+                Err(error) if error.is_history_lacking() => {
+                    read_since(client, None, &mut read_records).await?
+                }
                 result => result?,
-            }
+            };
+            // Those rows have no markers, so only their records show them.
+            let archived = unsearched_index.unwrap_or(retained.start)..retained.start;
+            read_unpruned_records(client, archived, is_pruned, &mut read_records).await?;
+            retained.end
         }
-        result => {
-            result?;
-            if !needs_window && !has_earlier_row {
-                record_search(client, min_index..end_index, new_rows).await;
-            }
-        }
+        result => result?.end,
+    };
+    if let Some(start_index) = unsearched_index.filter(|_| !has_earlier_row) {
+        record_search(client, start_index..end_index, new_rows).await;
     }
     Ok(finder.list_duplicates())
+}
+
+/// Passes the records since the block time `from`, or else the retained ones, to `read_records`, and returns their indexes.
+async fn read_since(
+    client: &Client,
+    from: Option<Timestamp>,
+    read_records: &mut impl AsyncFnMut(Range<u64>) -> Result<(), QueryError>,
+) -> Result<Range<u64>, QueryError> {
+    let range = client.find_range(None, from, None).await?;
+    let indexes = range.start_index..range.end_index;
+    read_records(indexes.clone()).await.map(|()| indexes)
+}
+
+/// Passes `indexes` to `read_records` from their end, which is that of a segment, back to the newest pruned segment.
+/// Unless the history `is_pruned`, a segment that is unavailable is an error.
+async fn read_unpruned_records(
+    client: &Client,
+    mut indexes: Range<u64>,
+    is_pruned: bool,
+    read_records: &mut impl AsyncFnMut(Range<u64>) -> Result<(), QueryError>,
+) -> Result<(), QueryError> {
+    let segment_size = client.get_genesis().parameters.segment_record_count;
+    let mut length = segment_size;
+    while !indexes.is_empty() && length >= segment_size {
+        let start = indexes.end.saturating_sub(length).max(indexes.start);
+        match read_records(start..indexes.end).await {
+            Ok(()) => (indexes.end, length) = (start, 2 * length),
+            Err(TOO_OLD) => length /= 2,
+            // A pruned segment is reported so until the index of its span is complete.
+            Err(QueryError::Refused(ResultCode::HistoryUnavailable)) if is_pruned => length /= 2,
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(())
 }
 
 #[cfg(test)]

@@ -19,7 +19,8 @@ pub struct FileLock {
     /// A marker with this id frees the slot.
     release_id: OperationId,
     min_created_at: Timestamp,
-    row_indexes: Vec<usize>,
+    /// The indexes of the new rows.
+    pub(super) row_indexes: Vec<usize>,
 }
 
 impl FileLock {

@@ -76,7 +76,14 @@ impl TransferFile {
         };
         let lock = match lock {
             Ok(lock) if self.get_errors().is_none() => {
-                let result = record_convertible_ids(client, &self.rows).await;
+                let new_rows = match &lock {
+                    Some(lock) => {
+                        Vec::from_iter(lock.row_indexes.iter().map(|&index| &self.rows[index]))
+                    }
+                    None if has_only_new_payments => Vec::from_iter(&self.rows),
+                    None => Vec::new(),
+                };
+                let result = record_convertible_ids(client, &new_rows).await;
                 result.map(|()| lock).map_err(SubmissionError::from)
             }
             lock => lock,

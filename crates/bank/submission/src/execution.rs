@@ -10,7 +10,7 @@ use heronfield_protocol::{
 };
 use serde::Serialize;
 
-pub use self::markers::{Marker, renew_markers, write_markers};
+pub use self::markers::{Marker, write_markers};
 
 /// What the bank knows about a write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, utoipa::ToSchema)]

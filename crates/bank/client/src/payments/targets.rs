@@ -93,11 +93,15 @@ impl Client {
         Ok(answer?.result)
     }
 
-    /// Returns whether the id index proves that the bank has never used `id`, whatever its present horizon. `id_time` is the
-    /// date of [`Self::build_lookup`].
-    async fn is_id_unused(&self, id: OperationId, id_time: Timestamp) -> bool {
+    /// Fails with `too_old` unless the id index proves that the bank has never used `id`, whatever its present horizon.
+    /// `id_time` is the date of [`Self::build_lookup`].
+    async fn check_id_unused(
+        &self,
+        id: OperationId,
+        id_time: Timestamp,
+    ) -> Result<(), ClientError> {
         if self.build_reader().get_first_link_index().is_none() {
-            return false;
+            return Err(TOO_OLD);
         }
         // The first record that may have `id`.
         let record_index = match id_time {
@@ -105,13 +109,12 @@ impl Client {
             _ => {
                 let margin =
                     Duration::from_micros(self.get_genesis().parameters.id_retention_us / 2);
-                match self
+                let range = self
                     .find_range(None, Some(id_time.saturating_sub(margin)), None)
-                    .await
-                {
-                    Ok(range) => range.start_index,
-                    Err(_) => return false,
-                }
+                    .await;
+                range
+                    .map_err(|error| convert_read_error(self, error.into()))?
+                    .start_index
             }
         };
         let bank_id = self.get_bank_id();
@@ -131,8 +134,11 @@ impl Client {
         ];
         let answers = self.execute_batch_verbatim(&lookups).await;
         answers
-            .iter()
-            .all(|answer| get_result_code(answer) == Some(ResultCode::NotFound))
+            .into_iter()
+            .try_for_each(|answer| match answer?.result {
+                ResultCode::NotFound => Ok(()),
+                _ => Err(TOO_OLD),
+            })
     }
 
     /// Replaces `unknown_payment` among `answers` with how the transfer has ended, and `unknown_hold` with `too_old` if
@@ -222,28 +228,28 @@ impl Client {
             let verdict = match (creation, hold.creation_lookup) {
                 (Ok(creation), _) if is_earlier_hold(&creation, hold.sequence) => Err(TOO_OLD),
                 (Ok(_), _) => Ok(()),
-                (Err(TOO_OLD), _) if self.has_marker(hold.marker.id).await => continue,
-                (Err(TOO_OLD), Operation::GetTransfer { id, created_at })
-                    if self.is_id_unused(id, created_at).await =>
-                {
-                    Ok(())
+                (Err(TOO_OLD), Operation::GetTransfer { id, created_at }) => {
+                    match self.has_marker(hold.marker.id).await {
+                        Ok(true) => continue,
+                        Ok(false) => self.check_id_unused(id, created_at).await,
+                        Err(error) => Err(error),
+                    }
                 }
-                (Err(error), _) => Err(error.mark_as_sent()),
+                (Err(error), _) => Err(error),
             };
             match verdict {
                 Ok(()) => markers.push(hold.marker.build_write(Command::Marker)),
-                Err(error) => *hold.answer = Err(error),
+                Err(error) => *hold.answer = Err(error.mark_as_sent()),
             }
         }
         markers
     }
 
-    async fn has_marker(&self, id: OperationId) -> bool {
+    async fn has_marker(&self, id: OperationId) -> Result<bool, ClientError> {
         let lookup = self.build_lookup(id, Some(Timestamp(u64::MAX)));
-        let answers = self.execute_unresolved(&[lookup]).await;
-        matches!(
-            get_result_code(&answers[0]),
-            Some(ResultCode::Ok | ResultCode::IdUsed)
-        )
+        match self.execute_unresolved(&[lookup]).await.remove(0) {
+            Err(error) if error.get_result_code() == Some(ResultCode::IdUsed) => Ok(true),
+            answer => Ok(answer?.result == ResultCode::Ok),
+        }
     }
 }

@@ -75,6 +75,12 @@ fn hash_reference(reference: &str) -> Option<u64> {
     })
 }
 
+/// Returns whether `text` has a letter and more than one run of digits, as `5-Jan-27` and `9:30 AM` do.
+fn may_spell_time(text: &str) -> bool {
+    let parts = text.split(|next: char| !next.is_ascii_digit());
+    text.contains(char::is_alphabetic) && parts.filter(|part| !part.is_empty()).nth(1).is_some()
+}
+
 /// Lists the groups of the paid transfers that `row` may repeat.
 fn list_groups(row: &TransferRow, form: IdForm) -> Vec<Group> {
     let text = &*row.source_id;
@@ -97,7 +103,7 @@ fn list_groups(row: &TransferRow, form: IdForm) -> Vec<Group> {
     if form == IdForm::Unstable
         || !text.is_ascii()
         || IdLetters::from_id(text).has_month()
-        || may_name_day(text)
+        || may_spell_time(text)
         || may_be_day_number(text)
         || (may_be_rounded(text) && text.len() > MAX_LISTED_DIGIT_COUNT)
     {

@@ -5,8 +5,6 @@ use heronfield_protocol::operation::Fingerprint;
 use heronfield_protocol::{Digest, TermsDigest};
 use heronfield_submission::duplicates::{MAX_EXACT_DIGIT_COUNT, build_row_digest, hash_digit_mask};
 
-/// The digits of a date with a four-digit year.
-const MAX_DATE_DIGIT_COUNT: usize = 8;
 /// The numbers by which a spreadsheet stores the days from 2000 to 2099.
 const SERIAL_DAYS: std::ops::RangeInclusive<u32> = 36_526..=73_050;
 /// The same days as `YYYYMMDD`.
@@ -19,9 +17,9 @@ type DigitHash = [u8; 3];
 pub(super) enum IdForm {
     /// ASCII text with a letter, or an integer without leading zeros.
     Plain(DigitHash),
-    /// Text outside ASCII, another number, or a number beside what may be a month. A conversion preserves its digits.
+    /// Text outside ASCII, another integer, [two numbers](lacks_month), or a number beside what may be a month. A conversion preserves its digits.
     Convertible(DigitHash),
-    /// Possibly a date, or text with digits outside ASCII. A conversion preserves nothing.
+    /// Any other id without a letter, as a date, a time or a fraction is, and text with digits outside ASCII. A conversion preserves nothing.
     Unstable,
 }
 
@@ -29,11 +27,7 @@ impl IdForm {
     pub(super) fn classify_id(text: &str) -> Self {
         let digits = String::from_iter(text.chars().filter(|next| next.is_numeric()));
         let has_letter = text.contains(char::is_alphabetic);
-        let may_be_date = !has_letter
-            && !is_digits(text)
-            && digits.len() <= MAX_DATE_DIGIT_COUNT
-            && !lacks_month(text);
-        if may_be_date || !digits.is_ascii() {
+        if !digits.is_ascii() || !(has_letter || is_digits(text) || lacks_month(text)) {
             return Self::Unstable;
         }
         let number = digits.trim_start_matches('0');
@@ -108,7 +102,7 @@ fn lacks_month(text: &str) -> bool {
     text.split_once(['-', '/']).is_some_and(|(first, second)| {
         [first, second]
             .iter()
-            .all(|part| part.parse::<u32>().is_ok_and(|number| number > 12))
+            .all(|part| is_digits(part) && part.parse::<u128>().is_ok_and(|number| number > 12))
     })
 }
 

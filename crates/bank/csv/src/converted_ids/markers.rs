@@ -1,6 +1,9 @@
 //! The markers that say which records a search for converted ids needs. Their ids are part of the format.
+//!
+//! A repeated write of a used id may leave no record, and so does not prolong its time in the id index. So the id of a marker
+//! contains the hour of its submission. The index counts its seven days from a record that is at least an hour old.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
@@ -8,25 +11,23 @@ use heronfield_client::{Client, ClientError};
 use heronfield_formats::identity::{convert_to_id, derive_id};
 use heronfield_formats::table::is_digits;
 use heronfield_protocol::{Digest, OperationId, ResultCode, Timestamp};
-use heronfield_submission::execution::{
-    get_result_code, look_up_ids, renew_markers, write_markers,
-};
+use heronfield_submission::execution::{get_result_code, look_up_ids, write_markers};
 
 use super::id_form::{IdForm, may_be_day_number, may_be_rounded};
-use crate::TransferRow;
+use crate::{SubmissionError, TransferRow};
 
 /// How long after its payment a row is compared.
 pub(super) const WINDOW: Duration = Duration::from_secs(7 * 24 * 3600);
 const HOUR_US: u64 = 3_600_000_000;
-/// Earlier releases left no marker for a week. Their rows are searched among this many of the ledger's newest records.
-const MAX_UNMARKED_RECORD_COUNT: u64 = 1 << 24;
-/// A search for those rows is recorded up to a multiple of this record index.
-const SEARCH_STEP: u64 = 1 << 16;
+/// How many past hours may have a marker of a row within [`WINDOW`]. A submission may outlast its hour by up to a day.
+const MARKED_HOUR_COUNT: u64 = 8 * 24;
+/// A search for rows of earlier releases is recorded up to the last multiple of each of these record counts.
+const SEARCH_STEPS: [u64; 5] = [1 << 16, 1 << 20, 1 << 24, 1 << 28, 1 << 32];
+/// How many multiples of each step are looked up. So a search repeats at most a third of the records since the last one.
+pub(super) const SEARCH_LOOKUP_COUNT: u64 = 64;
 const PADDED_WIDTHS: RangeInclusive<u64> = 2..=20;
 
-type MarkedKinds = BTreeMap<IdKind, Vec<u64>>;
-
-/// A kind of ids that programs convert. Each has its own marker for a week.
+/// A kind of ids that programs convert. Each has its own marker for an hour.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum IdKind {
     /// An integer with leading zeros, of this width. A copy shows the original, which the id index then finds.
@@ -48,24 +49,29 @@ impl IdKind {
         }
     }
 
-    fn derive_week_id(self, week: u64) -> OperationId {
+    fn derive_marker_id(self, hour: u64) -> OperationId {
         convert_to_id(match self {
-            Self::Padded(width) => Digest::compute_encoded("heronfield/padded-ids", &(week, width)),
-            Self::Other => Digest::compute_encoded("heronfield/convertible-ids", &week),
+            Self::Padded(width) => Digest::compute_encoded("heronfield/padded-ids", &(hour, width)),
+            Self::Other => Digest::compute_encoded("heronfield/convertible-ids", &hour),
         })
     }
 }
 
-fn get_week(time: Timestamp) -> u64 {
-    time.0 / WINDOW.as_micros() as u64
+fn get_hour(time: Timestamp) -> u64 {
+    time.0 / HOUR_US
 }
 
-/// Returns the id of the marker which says that the accounts and the amount of `row` were submitted in `week` under an id
+/// Returns the id of the marker which says that an id of any [`IdKind`] was submitted in `hour`.
+fn derive_hour_id(hour: u64) -> OperationId {
+    convert_to_id(Digest::compute_encoded("heronfield/marked-hour", &hour))
+}
+
+/// Returns the id of the marker which says that the accounts and the amount of `row` were submitted in `hour` under an id
 /// of `form`.
-fn derive_row_id(week: u64, form: IdForm, row: &TransferRow) -> OperationId {
+fn derive_row_id(hour: u64, form: IdForm, row: &TransferRow) -> OperationId {
     let (debit_account, credit_account, amount) = row.get_movement();
     let fields = (
-        week,
+        hour,
         form.to_fingerprint(),
         debit_account.0,
         credit_account.0,
@@ -87,125 +93,176 @@ async fn check_used_ids(client: &Client, ids: Vec<OperationId>) -> Result<Vec<bo
         .collect())
 }
 
-/// Writes or renews the markers of the present week for those of `rows` whose ids programs convert.
-pub(crate) async fn record_convertible_ids(
+/// Returns those of `keys` whose id, by `derive_id`, the bank has used.
+async fn filter_used_keys<Key: Copy>(
     client: &Client,
-    rows: &[TransferRow],
-) -> Result<(), ClientError> {
-    let now = Timestamp::read_clock();
-    let (week, mut kinds, mut row_ids) = (get_week(now), BTreeSet::new(), BTreeSet::new());
+    keys: impl IntoIterator<Item = Key>,
+    derive_id: impl Fn(Key) -> OperationId,
+) -> Result<Vec<Key>, ClientError> {
+    let keys = Vec::from_iter(keys);
+    let flags = check_used_ids(client, keys.iter().copied().map(derive_id).collect()).await?;
+    let entries = keys.into_iter().zip(flags);
+    Ok(entries
+        .filter_map(|(key, is_used)| is_used.then_some(key))
+        .collect())
+}
+
+/// Returns the ids of the markers for those of `rows` whose ids programs convert, if they are submitted at `now`.
+pub(super) fn list_marker_ids(rows: &[&TransferRow], now: Timestamp) -> BTreeSet<OperationId> {
+    let (hour, mut kinds, mut ids) = (get_hour(now), BTreeSet::new(), BTreeSet::new());
     for row in rows {
         let kind = IdKind::classify_row(row);
         if kind == Some(IdKind::Other) {
-            row_ids.insert(derive_row_id(
-                week,
+            ids.insert(derive_row_id(
+                hour,
                 IdForm::classify_id(&row.source_id),
                 row,
             ));
         }
         kinds.extend(kind);
     }
-    let week_ids = kinds.into_iter().map(|kind| kind.derive_week_id(week));
-    // One microsecond per hour of the week. The id index counts its window from a record that is at least an hour old, so
-    // one renewal per hour suffices.
-    let hour = now.0 % WINDOW.as_micros() as u64 / HOUR_US;
-    let ids = Vec::from_iter(week_ids.chain(row_ids));
-    renew_markers(client, &ids, Duration::from_micros(hour)).await
+    ids.extend(kinds.first().map(|_| derive_hour_id(hour)));
+    ids.extend(kinds.into_iter().map(|kind| kind.derive_marker_id(hour)));
+    ids
 }
 
-/// Returns the kinds of ids that the bank may have paid within [`WINDOW`], each with the weeks of its markers.
-pub(super) async fn read_marked_kinds(client: &Client) -> Result<MarkedKinds, ClientError> {
-    let week = get_week(Timestamp::read_clock());
-    let kinds = PADDED_WIDTHS.map(IdKind::Padded).chain([IdKind::Other]);
-    // A submission may outlast the week of its marker, and the clock of another machine may be ahead.
-    let (kinds, ids): (Vec<_>, Vec<_>) = kinds
-        .flat_map(|kind| {
-            (week.saturating_sub(2)..=week + 1)
-                .map(move |week| ((kind, week), kind.derive_week_id(week)))
-        })
-        .unzip();
-    let flags = check_used_ids(client, ids).await?;
-    let mut marked_kinds = MarkedKinds::new();
-    for ((kind, week), _) in kinds.into_iter().zip(flags).filter(|entry| entry.1) {
-        marked_kinds.entry(kind).or_default().push(week);
-    }
-    Ok(marked_kinds)
-}
-
-/// Returns whether one of `rows` may repeat an id of `kinds`, without reading any record.
-pub(super) async fn may_repeat_marked_id(
+/// Writes the markers of the present hour for `new_rows`, which are about to be paid.
+pub(crate) async fn record_convertible_ids(
     client: &Client,
-    kinds: &MarkedKinds,
+    new_rows: &[&TransferRow],
+) -> Result<(), ClientError> {
+    let ids = list_marker_ids(new_rows, Timestamp::read_clock());
+    let markers = Vec::from_iter(ids.iter().map(|&id| (id, None)));
+    let answers = write_markers(client, &markers, get_min_created_at(new_rows)).await;
+    // The repeat of a marker fails if its record has expired and no archive has it.
+    let failures = ids
+        .into_iter()
+        .zip(answers)
+        .filter_map(|(id, answer)| Some((id, answer.err()?)));
+    let (ids, errors): (Vec<_>, Vec<_>) = failures.unzip();
+    let flags = check_used_ids(client, ids).await?;
+    let mut entries = errors.into_iter().zip(flags);
+    entries.try_for_each(|(error, is_used)| is_used.then_some(()).ok_or(error))
+}
+
+fn get_min_created_at(rows: &[&TransferRow]) -> Timestamp {
+    let times = rows.iter().map(|row| row.created_at);
+    times.min().unwrap_or_default()
+}
+
+/// Returns the hours in which the bank may have paid an id of an [`IdKind`] that is still within [`WINDOW`].
+pub(super) async fn read_marked_hours(client: &Client) -> Result<Vec<u64>, ClientError> {
+    let hour = get_hour(Timestamp::read_clock());
+    // The clock of another machine may be ahead.
+    let hours = hour.saturating_sub(MARKED_HOUR_COUNT)..=hour + 1;
+    filter_used_keys(client, hours, derive_hour_id).await
+}
+
+/// Returns `false` only if the id index shows that none of `rows` repeats a row of this release. `hours` are the marked ones.
+pub(super) async fn may_repeat_unread_row(
+    client: &Client,
+    hours: &[u64],
     rows: &[&TransferRow],
 ) -> Result<bool, ClientError> {
-    let mut ids = Vec::new();
-    for (kind, weeks) in kinds {
-        let &IdKind::Padded(width) = kind else {
-            for row in rows {
-                let hash = match IdForm::classify_id(&row.source_id) {
-                    IdForm::Plain(hash) if !may_be_day_number(&row.source_id) => hash,
-                    // The original may be a plain id, which has no marker, or have other digits.
-                    _ => return Ok(true),
-                };
-                for form in [IdForm::Convertible(hash), IdForm::Unstable] {
-                    ids.extend(weeks.iter().map(|&week| derive_row_id(week, form, row)));
-                }
+    // A plain id leaves no marker, so it must be known from its conversion.
+    let mut plain_ids = Vec::new();
+    for row in rows {
+        let number = row.source_id.trim_start_matches('0');
+        match IdKind::classify_row(row) {
+            None => {}
+            Some(IdKind::Padded(_)) if !may_be_rounded(number) => {
+                plain_ids.push(derive_id(&format!("{number:0>1}")))
             }
-            continue;
-        };
-        for text in rows
-            .iter()
-            .map(|row| &*row.source_id)
-            .filter(|text| !text.contains(char::is_alphabetic))
-        {
-            if may_be_rounded(text) && text.len() < width as usize {
-                return Ok(true);
-            }
-            let digits = text.replace(|next: char| !next.is_ascii_digit(), "");
-            let original = format!("{:0>1$}", digits.trim_start_matches('0'), width as usize);
-            ids.extend(
-                (original != text && original.starts_with('0')).then(|| derive_id(&original)),
-            );
+            Some(_) => return Ok(true),
         }
     }
-    Ok(check_used_ids(client, ids).await?.contains(&true))
+    if check_used_ids(client, plain_ids).await?.contains(&true) {
+        return Ok(true);
+    }
+    let kinds = PADDED_WIDTHS.map(IdKind::Padded).chain([IdKind::Other]);
+    let keys = kinds.flat_map(|kind| hours.iter().map(move |&hour| (kind, hour)));
+    let mut keys =
+        filter_used_keys(client, keys, |(kind, hour)| kind.derive_marker_id(hour)).await?;
+    // The originals of a padded id do not depend on the hour.
+    keys.dedup_by(|first, second| first.0 == second.0 && first.0 != IdKind::Other);
+    for (kind, hour) in keys {
+        let ids = match kind {
+            IdKind::Padded(width) => list_padded_originals(rows, width as usize),
+            IdKind::Other => list_original_markers(rows, hour),
+        };
+        let Some(ids) = ids else {
+            return Ok(true);
+        };
+        if check_used_ids(client, ids).await?.contains(&true) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
-/// Returns the id of the marker which says that no row of an earlier release is to be found before `step` times
-/// [`SEARCH_STEP`].
-fn derive_search_id(step: u64) -> OperationId {
+/// Returns the ids of the markers that an original of `rows` has left in `hour`, or `None` if one may have left none.
+fn list_original_markers(rows: &[&TransferRow], hour: u64) -> Option<Vec<OperationId>> {
+    let mut ids = Vec::new();
+    for row in rows {
+        let hash = match IdForm::classify_id(&row.source_id) {
+            IdForm::Plain(hash) if !may_be_day_number(&row.source_id) => hash,
+            // The original may have other digits.
+            _ => return None,
+        };
+        let forms = [IdForm::Convertible(hash), IdForm::Unstable];
+        ids.extend(forms.map(|form| derive_row_id(hour, form, row)));
+    }
+    Some(ids)
+}
+
+/// Returns the ids of `rows` with leading zeros up to `width`, or `None` if one may have lost digits.
+fn list_padded_originals(rows: &[&TransferRow], width: usize) -> Option<Vec<OperationId>> {
+    let mut ids = Vec::new();
+    let texts = rows.iter().map(|row| &*row.source_id);
+    for text in texts.filter(|text| !text.contains(char::is_alphabetic)) {
+        if may_be_rounded(text) && text.len() < width {
+            return None;
+        }
+        let digits = text.replace(|next: char| !next.is_ascii_digit(), "");
+        let original = format!("{:0>width$}", digits.trim_start_matches('0'));
+        ids.extend((original != text && original.starts_with('0')).then(|| derive_id(&original)));
+    }
+    Some(ids)
+}
+
+/// Returns the id of the marker which says that no row of an earlier release is to be found before `record_index`.
+fn derive_search_id(record_index: u64) -> OperationId {
     convert_to_id(Digest::compute_encoded(
         "heronfield/searched-records",
-        &step,
+        &record_index,
     ))
 }
 
-pub(super) fn get_min_searched_index(end_index: u64) -> u64 {
-    end_index.saturating_sub(MAX_UNMARKED_RECORD_COUNT)
+/// Returns the `count` highest positive multiples of each of [`SEARCH_STEPS`] up to `end_index`.
+pub(super) fn list_search_indexes(end_index: u64, count: u64) -> BTreeSet<u64> {
+    let list_multiples = |step: u64| {
+        let factors = (1..=end_index / step).rev().take(count as usize);
+        factors.map(move |factor| factor * step)
+    };
+    SEARCH_STEPS.into_iter().flat_map(list_multiples).collect()
 }
 
-/// Returns the index from which the records before `end_index` must be searched for rows of earlier releases.
-pub(super) async fn find_unsearched_index(
-    client: &Client,
-    end_index: u64,
-) -> Result<u64, ClientError> {
-    let min_index = get_min_searched_index(end_index);
-    let steps = min_index / SEARCH_STEP + 1..=end_index / SEARCH_STEP;
-    let flags = check_used_ids(client, steps.clone().map(derive_search_id).collect()).await?;
-    let last_step = steps.zip(flags).filter(|&(_, is_used)| is_used).last();
-    Ok(last_step.map_or(min_index, |(step, _)| step * SEARCH_STEP))
+/// Returns the index from which the records must be searched for rows of earlier releases.
+pub(super) async fn find_unsearched_index(client: &Client) -> Result<u64, SubmissionError> {
+    let end_index = client.find_range(None, None, None).await?.end_index;
+    let indexes = list_search_indexes(end_index, SEARCH_LOOKUP_COUNT);
+    let searched_indexes = filter_used_keys(client, indexes, derive_search_id).await?;
+    Ok(searched_indexes.last().copied().unwrap_or(0))
 }
 
 /// Records that the search of `indexes` for `rows` has found no row of an earlier release. After a failure, the next search
 /// only reads more.
 pub(super) async fn record_search(client: &Client, indexes: Range<u64>, rows: &[&TransferRow]) {
-    let step = indexes.end / SEARCH_STEP;
-    if step * SEARCH_STEP > indexes.start {
-        let min_created_at = rows
-            .iter()
-            .map(|row| row.created_at)
-            .min()
-            .unwrap_or_default();
-        write_markers(client, &[(derive_search_id(step), None)], min_created_at).await;
-    }
+    let new_indexes = list_search_indexes(indexes.end, 1).split_off(&(indexes.start + 1));
+    let markers = Vec::from_iter(
+        new_indexes
+            .into_iter()
+            .map(|index| (derive_search_id(index), None)),
+    );
+    write_markers(client, &markers, get_min_created_at(rows)).await;
 }

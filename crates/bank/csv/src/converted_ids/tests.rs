@@ -71,6 +71,11 @@ fn find_a_conversion_in_either_direction() {
         ("1-3", "01.03.2027"),
         ("2027-01-05", "5-Jan-27"),
         ("01.03.2027", "46447"),
+        ("20270109.10", "20270109.1"),
+        ("2027-01-09 09:30:00", "1/9/2027 9:30"),
+        ("2027-01-09 09:30:00", "1/9/2027 9:30 AM"),
+        ("2027-01-09 10:45", "09.01.2027 10:45"),
+        ("1234567.891", "1,234,567.89"),
         ("2027-0017", "20270017"),
         ("0001234567890123456", "1234567890123456"),
     ] {
@@ -142,11 +147,38 @@ fn find_a_row_of_release_0_4_whose_reference_was_rewritten_too() {
     assert!(is_duplicate);
 }
 
+/// The id index keeps a marker for seven days and an hour from its first record, which a repeat may not renew.
 #[test]
-#[should_panic(expected = "min_index=")]
-fn search_an_hour_at_70000_records_per_second_for_rows_of_release_0_4() {
-    let min_index = markers::get_min_searched_index(70_000 * 3600);
-    assert!(min_index == 0, "min_index={min_index}");
+fn share_no_marker_with_a_submission_of_an_hour_before() {
+    let rows = read_rows(["Łódź-1", "007", "2027-01"].map(|id| (id.into(), 2, 100)));
+    let rows = Vec::from_iter(&rows);
+    for minute in (0..2 * 7 * 24 * 60).step_by(7) {
+        let [earlier_ids, ids] = [minute, minute + 60]
+            .map(|minute| markers::list_marker_ids(&rows, Timestamp(minute * 60_000_000)));
+        assert!(
+            ids.len() == 5 && ids.is_disjoint(&earlier_ids),
+            "minute={minute}"
+        );
+    }
+}
+
+#[test]
+fn continue_a_search_for_rows_of_release_0_4_after_a_week_at_70000_records_per_second() {
+    for searched_index in [1 << 16, 123_456_789, (1 << 40) - 1] {
+        let recorded_indexes = markers::list_search_indexes(searched_index, 1);
+        for duration_s in [0, 1, 60, 240, 3600, 24 * 3600, 7 * 24 * 3600] {
+            let new_count = 70_000 * duration_s;
+            let lookups = markers::list_search_indexes(
+                searched_index + new_count,
+                markers::SEARCH_LOOKUP_COUNT,
+            );
+            let start_index = *lookups.intersection(&recorded_indexes).last().unwrap_or(&0);
+            assert!(
+                searched_index - start_index <= (new_count / 2).max(1 << 16),
+                "searched_index={searched_index} duration_s={duration_s} start_index={start_index}"
+            );
+        }
+    }
 }
 
 #[test]

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use heronfield_client::{CallResult, Client, ClientError, OutcomeUnknown};
+use heronfield_client::{CallResult, Client, ClientError};
 use heronfield_protocol::{Command, Operation, OperationId, ResultCode, TermsDigest, Timestamp};
 
 use super::{generate_undated_id, get_result_code};
@@ -17,8 +17,6 @@ const DATE_OFFSET: Duration = Duration::from_millis(1);
 const RETRY_MARGINS_S: [u64; 5] = [0, 1, 16, 256, u32::MAX as u64];
 /// How many dates one request of that search tests.
 const PROBE_COUNT: u64 = 1024;
-/// How many renewed markers the first test of their date follows.
-const MIN_CHUNK_LENGTH: usize = 256;
 
 /// The id and the digest of a marker.
 pub type Marker = (OperationId, Option<TermsDigest>);
@@ -98,66 +96,6 @@ pub async fn write_markers(
     answers
 }
 
-/// Writes a marker for each of `ids`, or renews it, so that the id index keeps it for a full window from now.
-///
-/// A used id gets a new record only under a date above the horizon and above its retained dates, and its answer does not
-/// show that. So the date is the earliest accepted one plus `date_offset`, and a look-up after the writes tests it again.
-/// While the record of an id is in the state, it is renewed only if `date_offset` has grown.
-pub async fn renew_markers(
-    client: &Client,
-    mut ids: &[OperationId],
-    date_offset: Duration,
-) -> Result<(), ClientError> {
-    let (mut min_date, mut margins) = (Timestamp(1), RetryMargins::default());
-    let mut is_retry = false;
-    while !ids.is_empty() {
-        let margin =
-            (margins.get_margin()).ok_or(OutcomeUnknown::Indeterminate(ResultCode::TooOld))?;
-        min_date = find_accepted_date(client, min_date).await?;
-        let created_at =
-            (min_date.saturating_add(date_offset + margin)).min(Timestamp::read_clock());
-        // The horizon may pass the date during a long chunk, so the chunks grow only while it does not.
-        let mut chunk_length = MIN_CHUNK_LENGTH;
-        while !ids.is_empty() {
-            let (chunk, remaining_ids) = ids.split_at(chunk_length.min(ids.len()));
-            let lookup = write_and_test_date(client, chunk, created_at).await?;
-            let is_renewed = !is_too_old(&lookup);
-            if is_retry || is_renewed {
-                margins.record_retry(&[lookup]);
-            }
-            is_retry = !is_renewed;
-            if is_retry {
-                break;
-            }
-            (ids, chunk_length) = (remaining_ids, 2 * chunk_length);
-        }
-    }
-    Ok(())
-}
-
-/// Writes a marker for each of `ids`, and then returns the look-up of a new id under the same `created_at`.
-async fn write_and_test_date(
-    client: &Client,
-    ids: &[OperationId],
-    created_at: Timestamp,
-) -> Result<CallResult, ClientError> {
-    let check_answer = |answer: CallResult| match get_result_code(&answer) {
-        Some(ResultCode::IdUsed | ResultCode::TooOld) => Ok(answer),
-        _ => answer.map(Ok),
-    };
-    let build_write = |&id| Operation::build_write(id, created_at, Command::Marker);
-    let writes = Vec::from_iter(ids.iter().map(build_write));
-    for answer in client.execute_in_order(&writes, |_| {}).await {
-        check_answer(answer).map(drop)?;
-    }
-    // Beside repeated writes, a read may fail as reordered.
-    let lookup = [Operation::GetTransfer {
-        id: generate_undated_id(),
-        created_at,
-    }];
-    check_answer(client.execute_in_order(&lookup, |_| {}).await.remove(0))
-}
-
 /// Returns the first date from `min_date` on under which a new id is not `too_old`, at most the present.
 async fn find_accepted_date(
     client: &Client,
@@ -185,6 +123,7 @@ async fn find_accepted_date(
 
 #[cfg(test)]
 mod tests {
+    use heronfield_client::OutcomeUnknown;
     use heronfield_protocol::Outcome;
 
     use super::*;

@@ -3,16 +3,18 @@
 use std::fmt::Write;
 use std::fs;
 
-use heronfield_client::{WriteId, get_result_code};
+use heronfield_client::{QueryError, WriteId, get_result_code};
 use heronfield_csv::TransferFile;
 use heronfield_formats::identity::{convert_to_id, derive_id};
 use heronfield_formats::time::{format_time, parse_time};
 use heronfield_protocol::{
     AccountId, Command, Digest, Operation, ResultCode, TermsDigest, Timestamp,
 };
+use heronfield_submission::duplicates::hash_digit_mask;
 use pollster::block_on;
 use serde_json::json;
 
+use super::redated_writes::build_transfer;
 use crate::gateway::Gateway;
 use crate::support::{
     BackgroundCommand, CSV_HEADER, IsoPayment, TestCluster, list_entries, wait_until,
@@ -53,8 +55,8 @@ pub fn wait_for_segment_removal(cluster: &TestCluster, is_removed: impl Fn() -> 
     });
 }
 
-/// Lets every present record expire, and removes the expired ones from all replicas and their archives.
-pub fn delete_records(cluster: &mut TestCluster) {
+/// Lets every present record expire and leave the state directories, and stops the replicas.
+fn archive_records(cluster: &mut TestCluster) {
     (0..3).for_each(|_| expire_records(cluster));
     let client = cluster.connect_bank(3);
     let range = block_on(client.find_range(None, None, None)).unwrap();
@@ -68,10 +70,13 @@ pub fn delete_records(cluster: &mut TestCluster) {
             .all(|directory| !directory.join(&name).exists())
     });
     (0..7).for_each(|index| cluster.stop_replica(index));
-    for archive in directories
-        .iter()
-        .map(|directory| directory.join("archive"))
-    {
+}
+
+/// Lets every present record expire, and removes the expired ones from all replicas and their archives.
+pub fn delete_records(cluster: &mut TestCluster) {
+    archive_records(cluster);
+    for index in 0..7 {
+        let archive = cluster.directory.get_data_directory(index).join("archive");
         if archive.exists() {
             fs::remove_dir_all(archive).unwrap();
         }
@@ -693,6 +698,119 @@ fn pay_another_id_after_the_record_of_one_with_diacritics_is_deleted() {
         submit_row(&cluster, id, LATER_DATE, amount).expect_success();
     }
     assert_eq!(cluster.read_balance(2), "1000000031.00");
+}
+
+#[test]
+fn refuse_a_conversion_of_a_plain_id_whose_record_is_deleted() {
+    let mut cluster = start_cluster("keep");
+    let conversions = [
+        ("12345678901234521", "12345678901234500", 1),
+        ("SEPT2", "2-Sep", 2),
+        ("1001", "1,001", 3),
+        ("18", "000018", 4),
+    ];
+    let rows = conversions.map(|(id, _, amount)| format!("{id},{FIRST_DATE},1,2,{amount},\n"));
+    cluster
+        .submit_csv(format!("{CSV_HEADER}{}", rows.concat()), "")
+        .expect_success();
+    delete_records(&mut cluster);
+    for (_, copy, amount) in conversions {
+        let content = format!("{CSV_HEADER}\"{copy}\",{LATER_DATE},1,2,{amount},\n");
+        cluster
+            .submit_csv(content, "")
+            .expect_failure("history_unavailable");
+    }
+    assert_eq!(cluster.read_balance(2), "1000000010.00");
+}
+
+const UPGRADED_NETWORK: &str =
+    "--retention 50KB --rules-version 4 --replica-setting archive=\"keep\"";
+
+/// Pays `Kraków-1` as `submit` 0.4 does, and returns a file with its conversion.
+fn pay_row_of_release_0_4(cluster: &TestCluster) -> String {
+    let mask = vec![hash_digit_mask("Kraków-1")].try_into().unwrap();
+    let digest = TermsDigest::hash_fields(&["csv"]).with_fingerprints(mask);
+    let created_at = parse_time(FIRST_DATE, None).unwrap();
+    let write =
+        build_transfer(derive_id("Kraków-1"), created_at, 100).with_terms_digest(Some(digest));
+    block_on(cluster.connect_bank(1).execute_operation(write)).unwrap();
+    format!("{CSV_HEADER}Krakow-1,{LATER_DATE},1,2,1,\n")
+}
+
+#[test]
+fn refuse_a_conversion_of_a_row_of_release_0_4_in_a_gap_of_the_archives() {
+    let mut cluster = TestCluster::start_cluster(UPGRADED_NETWORK);
+    let content = pay_row_of_release_0_4(&cluster);
+    delete_records(&mut cluster);
+    cluster
+        .submit_csv(content, "")
+        .expect_failure("history_unavailable");
+    assert_eq!(cluster.read_balance(2), "1000000001.00");
+}
+
+/// Lets every present record expire, and prunes the archives of all replicas.
+fn prune_records(cluster: &mut TestCluster) {
+    archive_records(cluster);
+    for index in 0..7 {
+        let export = format!("archive export store-{index} --config replica-{index}/replica.toml");
+        for options in ["", "--prune-above 0"] {
+            cluster
+                .run_command(&format!("{export} {options}"))
+                .expect_success();
+        }
+    }
+    cluster.restart_replicas(0..7);
+    let client = cluster.connect_bank(1);
+    wait_until("the replicas report the segments as pruned", || {
+        let range = block_on(client.find_range(None, Some(Timestamp(1)), None));
+        let page = range.and_then(|_| block_on(client.read_writes(0..u64::MAX, 1)));
+        page.err() == Some(QueryError::Refused(ResultCode::TooOld))
+    });
+}
+
+#[test]
+fn refuse_a_conversion_of_a_row_of_release_0_4_after_the_pruned_segments() {
+    let mut cluster = TestCluster::start_cluster(UPGRADED_NETWORK);
+    prune_records(&mut cluster);
+    expire_records(&cluster);
+    let content = pay_row_of_release_0_4(&cluster);
+    expire_records(&cluster);
+    cluster
+        .submit_csv(&content, "")
+        .expect_failure("already paid under another id");
+    cluster
+        .submit_csv(content.replace(",1,2,1,", ",1,2,2,"), "")
+        .expect_success();
+    assert_eq!(cluster.read_balance(2), "1000000003.00");
+}
+
+/// A refusal would hit every file with text ids on such a network, for good.
+#[test]
+#[should_panic(expected = "is_paid_twice")]
+fn find_a_row_of_release_0_4_in_a_pruned_segment() {
+    let mut cluster = TestCluster::start_cluster(UPGRADED_NETWORK);
+    let content = pay_row_of_release_0_4(&cluster);
+    prune_records(&mut cluster);
+    cluster.submit_csv(content, "");
+    let is_paid_twice = cluster.read_balance(2) == "1000000002.00";
+    assert!(!is_paid_twice);
+}
+
+/// `too_old` would tell the caller that no repeat can give the result.
+#[test]
+fn report_the_failure_of_the_search_for_an_unknown_hold() {
+    let mut cluster = start_cluster("keep");
+    let hold_id = WriteId::generate_unique().id;
+    let execute_command = |cluster: &TestCluster, command| {
+        let write = WriteId::generate_unique().build_write(command);
+        get_result_code(&block_on(cluster.connect_bank(1).execute_operation(write)))
+    };
+    execute_command(&cluster, Command::Marker);
+    delete_records(&mut cluster);
+    assert_eq!(
+        execute_command(&cluster, Command::VoidHold(hold_id)),
+        Some(ResultCode::HistoryUnavailable)
+    );
 }
 
 #[test]

@@ -16,6 +16,8 @@ and either no unstored state lists it or the matched state is sealed. Dropping e
 **Result.** On a faster disk the first settings no longer showed the bug. With 1.5 million accounts and `checkpoint_operation_count=256`, the longest commit gap
 in alternating runs was twice 30.5 s without the fix, which is when the runs ended, and 195 and 357 ms with it.
 
+With restarts every 1.2 or 2 s on that disk, the stored checkpoint advanced equally with and without the fix (five runs each). So only the test shows a gain for restarts.
+
 **Cost.** The image that a stored checkpoint waits for takes the whole disk. The unpaced write of one image still stops commits at such a change.
 
 **Tests.** `write_the_first_image_of_the_last_certified_state_without_pacing` and `abandon_the_image_of_the_stored_state_after_a_restart_with_a_long_log` failed without the fix.

@@ -36,7 +36,21 @@ A usable one needs a signal of readiness and a bound of f skipped replicas, and 
 | The same | 60 MB | Not in 110 s | | 3.9 s |
 | The same for 40 s, and the replica stays down | | | | 2.1 s |
 
-In the third run the replica received 134 MB from the banks, 54 MB on one connection per peer and 35 MB on the other. So commits go on, and an overload leaves a transfer about a seventh of the link.
+In the third run the replica received 134 MB from the banks, 54 MB on one connection per peer and 35 MB on the other. So an overload leaves a transfer about a seventh of the link.
+
+In two runs of 150 s the transfer finished too, but the blocks after it did not: overloaded, the replica stayed about 700 blocks behind and was never ready, and commits once paused for 7.9 s.
+At 12,000 transfers/s it was ready after 77 s, and 4 s later fell back to `catching_up` and `not_voting` for the rest. Without any fault, that load changed the view ten times in 100 s.
+
+The pauses do not need a transfer. The longest one in the 18 s after each fault, under the same overload:
+
+| Replica 3 | Pauses, s |
+|---|---|
+| Keeps running | 0.2 in five runs |
+| Restarts at once | 0.2, 0.2, 0.2, 0.4, 0.8 |
+| Stays down | 0.2, 1.4, 2.9, 3.7, 4.3 |
+| Restarts without its state | 0.2, 0.2, 0.8, 1.7, 2.7, 3.1, 3.5, 3.5, 3.8, 4.6 |
+
+In the one log that was read, another follower was about 47 blocks behind when the quorum began to need it, and commits resumed when it had caught up.
 
 **Tests.** An expected failure: `refill_without_archives_while_broadcasts_take_half_of_the_link`, which models the broadcasts as a slower link.
 The control is `refill_without_archives_over_a_link_without_broadcasts`.

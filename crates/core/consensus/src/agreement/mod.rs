@@ -66,8 +66,8 @@ pub(crate) struct AgreementConfig {
 
 impl AgreementConfig {
     pub(crate) fn new(config: &ConsensusConfig, parameters: &Parameters) -> Self {
-        // Half of `run_ahead_bytes` must hold a checkpoint interval of empty blocks, or ordering could
-        // stop before the checkpoint that would let it continue.
+        // Half of `run_ahead_bytes` must hold a checkpoint interval of empty blocks, or an idle cluster's
+        // checkpoint votes would count as late.
         let block_count = parameters.checkpoint_block_count + 3 * config.window_block_count;
         let min_run_ahead_bytes = 2 * WAL_BYTES_PER_BLOCK * block_count as usize;
         Self {

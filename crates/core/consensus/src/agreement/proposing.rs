@@ -46,7 +46,8 @@ impl Agreement {
         let is_within_windows = |window_count: u64| {
             parent.block.height.count_since(tip.block.height)
                 < window_count * self.config.window_block_count
-                && run_ahead < self.get_idle_run_ahead_limit()
+                && (run_ahead < self.get_idle_run_ahead_limit()
+                    || !self.has_ended_checkpoint_interval(&parent))
         };
         let is_within_window = is_within_windows(1);
         // Followers vote for stale proposals only as ancestors of a fresh one, and accept two windows.

@@ -1,7 +1,8 @@
 //! The run-ahead: the WAL bytes of the blocks above the stable checkpoint.
 //!
 //! A leader stops proposing at a limit on it. That excuses the leader only while an honest replica's
-//! checkpoint vote is late.
+//! checkpoint vote is late. Only a block ends a checkpoint interval, so no limit applies to the empty
+//! blocks of the interval that follows the stable checkpoint.
 
 use heronfield_protocol::{Height, ReplicaIndex};
 
@@ -26,9 +27,16 @@ impl Agreement {
     /// Returns whether no leader could propose until an honest replica signs a checkpoint.
     pub(crate) fn is_run_ahead_exhausted(&self, context: &Context<'_>) -> bool {
         let slack = self.config.window_block_count as usize * WAL_BYTES_PER_BLOCK;
-        self.compute_run_ahead(&context.store.get_tip_position(), context) + slack
-            >= self.get_idle_run_ahead_limit()
+        let tip = context.store.get_tip_position();
+        self.compute_run_ahead(&tip, context) + slack >= self.get_idle_run_ahead_limit()
+            && self.has_ended_checkpoint_interval(&tip)
             && self.is_honest_checkpoint_late(context)
+    }
+
+    /// Returns whether the blocks from the stable checkpoint up to `position` must contain the next checkpoint.
+    pub(super) fn has_ended_checkpoint_interval(&self, position: &ChainPosition) -> bool {
+        position.block.height.count_since(self.get_stable_height())
+            >= self.epoch.parameters.checkpoint_block_count
     }
 
     /// Returns the WAL bytes from the stable checkpoint up to `position`.

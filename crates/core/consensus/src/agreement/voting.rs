@@ -341,8 +341,10 @@ impl Agreement {
                 full.requests.is_empty(),
                 full.block.view > parent.block.view,
             ) {
-                (true, true) => usize::MAX,
-                (true, false) => 2 * self.config.run_ahead_bytes,
+                (true, false) if self.has_ended_checkpoint_interval(parent) => {
+                    2 * self.config.run_ahead_bytes
+                }
+                (true, _) => usize::MAX,
                 (false, _) => 3 * self.config.run_ahead_bytes / 2,
             };
             if run_ahead >= limit || is_conflicting {

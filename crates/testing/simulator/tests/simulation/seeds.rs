@@ -23,14 +23,6 @@ fn keep_promises_and_reach_every_recovery_path() {
     );
 }
 
-/// Known issue. A change that only alters this seed's trace does not fix it.
-#[test]
-#[should_panic(expected = "P5 CommitStall: calls are pending")]
-fn answer_every_call_after_two_replicas_have_diverged_in_turn() {
-    let summary = Summary::run_seeds(Profile::SmallLimits, 20_003_125, 1, || {});
-    assert!(summary.failed_seeds.is_empty(), "{summary}");
-}
-
 #[test]
 fn keep_promises_across_view_resets() {
     let summary = Summary::run_seeds(Profile::ViewReset, 0, VIEW_RESET_SEED_COUNT, || {});

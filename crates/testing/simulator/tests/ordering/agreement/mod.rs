@@ -11,6 +11,7 @@ pub mod false_reports;
 mod fast_commit;
 mod invalid_signatures;
 mod long_reported_chains;
+mod run_ahead;
 mod selective_votes;
 mod storage_lag;
 mod uncertified_commits;

@@ -17,6 +17,8 @@ A larger least bound would also have worked, but the simulator's small limits wo
 
 **Tests.** `finish_a_checkpoint_interval_that_exceeds_the_run_ahead_bound` and `replace_a_leader_that_stops_in_a_checkpoint_interval_that_exceeds_the_run_ahead_bound` fail without the fix.
 They replace the expected failure with that seed, which passes.
+Four real replicas with `checkpoint_block_count=8`, `window_block_count=2` and `run_ahead_bytes=1`, offered 20,000 payments/s, stopped at height 13 for the rest of a 64 s run.
+With the fix they saved 75,688, with a longest gap of 803 ms (one run each, on a loaded host).
 
 **Cost.** At most one interval of empty blocks in the WAL. With the defaults the new condition is never reached.
 

@@ -157,3 +157,19 @@ These verdicts are by the author of the changes.
 | E31 to E33: models that changed with their fixes | Unchanged | The handshakes remain a known issue. No real run has measured the feed's window while the ledger is slow |
 | E34, E35, E37 | Deleted with their mechanisms | The word lists, the encodings of ids and the search by time no longer exist |
 | E36: `change_no_setting_of_the_host_process` | Restored for the whole SDK | It compares the caught and ignored signals instead of the handlers' addresses |
+
+## The exemptions of the simulator and the checker
+
+Their author wrote these rows, and nobody else has checked them.
+
+| Exemption | Now | What remains, and why |
+|---|---|---|
+| E25: P3 only within an epoch, and forgotten with a new operator | Both checks compare by key, on any machine and under any operator. Votes for slots and checkpoints are compared across epochs | Suspects, timeouts and reports are compared within their epoch. An epoch starts in the view of its seal, while the old voters may have passed any number of later views before the seal was stable. So equal numbers are different views, with other voters, and each signature covers its epoch. Unique numbers would change the released proofs |
+| E26: `history_unavailable` and `too_old` were never compared | Either is accepted only for a query whose faultless execution reads an expired record, and with that execution's sequence. It must be `too_old` without an archive, and `history_unavailable` with one | The check does not know whether the replica lacked the segment at that moment |
+| E27: a lossless reset forgot later epochs | It is a violation if a later epoch has committed a block. Only the next epoch's start checkpoint is dropped, and no answer may come from it | That epoch begins again with another fingerprint, so its start must be dropped |
+| E28: the operators' sequence numbers counted as explained | Each is a write of the history: it must respect real time, share its sequence with no other, and execute once | It changes no account in the model |
+| E29: no twins in `membership`; an observer need only be ready | It draws twins like the other profiles, in place of some equivocators. An observer must match a stable checkpoint above the height at the end of the faults | CI still runs 24 of its seeds and 100 of `view-reset` |
+| E14: no wait for evidence | The wait and the check of the liar's own conflicts are back. If its view ends without evidence, the other leaders restart until it leads again. The self-signed conflicts stay, and one slot in two epochs is now one | |
+
+`answer_every_call_after_two_replicas_have_diverged_in_turn` passes, and [two directed tests](../bugs/calls-pending-after-two-divergences.md) replace it.
+`read-banks-that-ignore-credit` keeps its test, but now expects the new check of shares, which fails before the test's own assertion.

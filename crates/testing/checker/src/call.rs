@@ -121,6 +121,8 @@ pub(super) enum RowKind {
     Transfer,
     GetTransfer,
     GetAccount,
+    /// A write of the operators that changes no account.
+    Govern,
 }
 
 /// A call packed into one cache line, with accounts as indexes into the model.
@@ -144,19 +146,24 @@ pub(super) struct Row {
 const _: () = assert!(size_of::<Row>() == 64);
 
 impl Row {
-    pub fn pack_call(call: &Call, mut intern_account: impl FnMut(u64) -> u32) -> Self {
-        let mut row = Self {
+    /// Creates a row without an id or accounts.
+    pub fn new(kind: RowKind, bank_id: u32, invoke_us: u64, answer: Option<Answer>) -> Self {
+        Self {
             id: 0,
-            invoke_us: call.invoke_us,
-            complete_us: call.answer.map_or(u64::MAX, |answer| answer.complete_us),
-            sequence: call.answer.map_or(0, |answer| answer.sequence),
-            amount: call.answer.map_or(0, |answer| answer.balance),
-            bank_id: call.bank_id,
+            invoke_us,
+            complete_us: answer.map_or(u64::MAX, |answer| answer.complete_us),
+            sequence: answer.map_or(0, |answer| answer.sequence),
+            amount: answer.map_or(0, |answer| answer.balance),
+            bank_id,
             debit_index: 0,
             credit_index: 0,
-            kind: RowKind::Transfer,
-            result: call.answer.map(|answer| answer.result),
-        };
+            kind,
+            result: answer.map(|answer| answer.result),
+        }
+    }
+
+    pub fn pack_call(call: &Call, mut intern_account: impl FnMut(u64) -> u32) -> Self {
+        let mut row = Self::new(RowKind::Transfer, call.bank_id, call.invoke_us, call.answer);
         match call.operation {
             CallOperation::Transfer {
                 id,
@@ -179,6 +186,10 @@ impl Row {
     /// Returns whether the row claims a position in the total order.
     pub fn has_position(&self) -> bool {
         self.result.is_some_and(CallResult::is_recorded)
+    }
+
+    pub fn is_write(&self) -> bool {
+        matches!(self.kind, RowKind::Transfer | RowKind::Govern)
     }
 
     pub fn has_same_parameters(&self, other: &Self) -> bool {

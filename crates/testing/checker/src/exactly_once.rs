@@ -53,6 +53,19 @@ pub(super) fn merge_attempts(
     counts
 }
 
+/// Returns one row for each saved write among the operators' submissions `rows`.
+pub(super) fn merge_operator_writes(mut rows: Vec<Row>, violations: &mut Violations) -> Vec<Row> {
+    rows.sort_unstable_by_key(|row| (row.id, row.complete_us));
+    for attempts in rows.chunk_by_mut(|a, b| a.id == b.id) {
+        if let Some(saved) = attempts.iter().copied().find(Row::has_position) {
+            check_attempts(&saved, attempts, violations);
+            replace_attempts(saved, attempts, violations);
+        }
+    }
+    rows.retain(Row::has_position);
+    rows
+}
+
 fn check_attempts(saved: &Row, attempts: &[Row], violations: &mut Violations) {
     for attempt in attempts {
         let Some(result) = attempt.result.filter(|result| !result.is_inconclusive()) else {

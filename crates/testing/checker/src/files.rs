@@ -32,7 +32,7 @@ enum OperationName {
     Transfer,
     GetAccount,
     GetTransfer,
-    /// An operators' write that changes no account. Only its `sequence` is used.
+    /// An operators' write that changes no account.
     Govern,
 }
 
@@ -53,8 +53,11 @@ struct HistoryRecord<'a> {
 
 enum HistoryRow {
     Call(Call),
-    /// With its sequence, if it was answered.
-    OperatorWrite(Option<u64>),
+    OperatorWrite {
+        id: u128,
+        invoke_us: u64,
+        answer: Option<Answer>,
+    },
 }
 
 /// Returns a checker that holds the accounts and the calls of the two files.
@@ -80,7 +83,11 @@ pub fn read_history(accounts_path: &Path, history_path: &Path) -> Result<History
         for call in calls {
             match call? {
                 HistoryRow::Call(call) => checker.add_call(&call),
-                HistoryRow::OperatorWrite(sequence) => checker.operator_sequences.extend(sequence),
+                HistoryRow::OperatorWrite {
+                    id,
+                    invoke_us,
+                    answer,
+                } => checker.add_operator_write(id, invoke_us, answer),
             }
         }
         Ok(())
@@ -183,7 +190,13 @@ fn parse_call(record: &HistoryRecord, exponents: &HashMap<u64, u32>) -> Result<H
             account_id: get_debit_account()?,
         },
         OperationName::GetTransfer => CallOperation::GetTransfer { id: parse_id()? },
-        OperationName::Govern => return Ok(HistoryRow::OperatorWrite(record.sequence)),
+        OperationName::Govern => {
+            return Ok(HistoryRow::OperatorWrite {
+                id: parse_id()?,
+                invoke_us: record.invoke_us,
+                answer: parse_answer(record, exponent)?,
+            });
+        }
     };
     let answer = parse_answer(record, exponent)?;
     Ok(HistoryRow::Call(Call {

@@ -32,26 +32,24 @@ mod tests;
 mod throughput;
 mod violation;
 
-use std::collections::BTreeSet;
-
 use serde::Serialize;
 
-use self::call::Row;
 pub use self::call::{Answer, Call, CallOperation, CallResult};
+use self::call::{Row, RowKind};
 pub use self::command::{CheckOptions, CheckReport, check_records, run_check};
 pub use self::liveness::LivenessOptions;
 pub use self::message_log::{MessageLog, MessageWriter, ReceivedStatement, SignatureReport};
 use self::model::Model;
 pub use self::model::OpeningAccount;
-pub use self::signatures::encode_content;
+pub use self::signatures::{SigningScope, encode_content};
 pub use self::violation::{Violation, ViolationKind, Violations};
 
 /// Collects client calls, in any order, and checks P1, P2, P5 and P8.
 pub struct HistoryChecker {
     model: Model,
     rows: Vec<Row>,
-    /// The positions of the operators' writes, which must change no account.
-    pub operator_sequences: BTreeSet<u64>,
+    /// The operators' writes, which count towards no bank's liveness.
+    operator_rows: Vec<Row>,
     /// Whether the load is within the capacity, so that the cluster must keep up with it.
     pub requires_throughput: bool,
     /// No record of the history can have expired before this time, so `too_old` is wrong until then.
@@ -82,7 +80,7 @@ impl HistoryChecker {
         Self {
             model: Model::new(accounts),
             rows: Vec::new(),
-            operator_sequences: BTreeSet::new(),
+            operator_rows: Vec::new(),
             requires_throughput: false,
             retained_until_us: 0,
         }
@@ -94,12 +92,20 @@ impl HistoryChecker {
         self.rows.push(row);
     }
 
+    /// Adds one submission of the operators' write `id`, which must change no account.
+    pub fn add_operator_write(&mut self, id: u128, invoke_us: u64, answer: Option<Answer>) {
+        self.operator_rows.push(Row {
+            id,
+            ..Row::new(RowKind::Govern, 0, invoke_us, answer)
+        });
+    }
+
     /// Checks the calls added so far.
     pub fn check_calls(self, liveness: &LivenessOptions) -> HistoryReport {
         let Self {
             mut model,
             mut rows,
-            operator_sequences,
+            operator_rows,
             requires_throughput,
             retained_until_us,
         } = self;
@@ -112,11 +118,14 @@ impl HistoryChecker {
         }
         exactly_once::check_retention(&rows, retained_until_us, &mut violations);
         let transfers = exactly_once::merge_attempts(&mut rows, &mut model, &mut violations);
+        rows.extend(exactly_once::merge_operator_writes(
+            operator_rows,
+            &mut violations,
+        ));
         order::check_order(
             &mut rows,
             &mut model,
             transfers.unresolved_count,
-            &operator_sequences,
             &mut violations,
         );
         HistoryReport {

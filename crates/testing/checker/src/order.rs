@@ -1,7 +1,5 @@
 //! Checks that the claimed total order respects real time and replays on the model (P1, P2, P8).
 
-use std::collections::BTreeSet;
-
 use rayon::slice::ParallelSliceMut;
 
 use super::call::{Row, RowKind};
@@ -10,26 +8,19 @@ use super::violation::{ViolationKind, Violations};
 
 /// A write sorts before the reads that name its sequence number. Those reads are unordered.
 fn get_position(row: &Row) -> (u64, bool) {
-    (row.sequence, row.kind != RowKind::Transfer)
+    (row.sequence, !row.is_write())
 }
 
-/// Checks `rows`, which hold the answered reads and one row per saved transfer.
+/// Checks `rows`, which hold the answered reads and one row per saved write.
 pub(super) fn check_order(
     rows: &mut [Row],
     model: &mut Model,
     unresolved_count: u64,
-    operator_sequences: &BTreeSet<u64>,
     violations: &mut Violations,
 ) {
     rows.par_sort_unstable_by_key(|row| (get_position(row), row.invoke_us, row.id));
     check_real_time(rows, violations);
-    replay_rows(
-        rows,
-        model,
-        unresolved_count,
-        operator_sequences,
-        violations,
-    );
+    replay_rows(rows, model, unresolved_count, violations);
 }
 
 fn check_real_time(rows: &[Row], violations: &mut Violations) {
@@ -55,20 +46,14 @@ fn replay_rows(
     rows: &[Row],
     model: &mut Model,
     unresolved_count: u64,
-    operator_sequences: &BTreeSet<u64>,
     violations: &mut Violations,
 ) {
     // The history may start at any sequence number, so unresolved transfers may precede it.
     model.skip_unclaimed_positions();
     let mut unclaimed_count = 0_u64;
     for (index, row) in rows.iter().enumerate() {
-        let is_write = row.kind == RowKind::Transfer;
         if let Some(previous) = index.checked_sub(1).map(|index| &rows[index]) {
-            let operator_count = operator_sequences
-                .range(previous.sequence + 1..row.sequence + 1)
-                .count();
-            let claimed_count = operator_count as u64 + u64::from(is_write);
-            match (row.sequence - previous.sequence).checked_sub(claimed_count) {
+            match (row.sequence - previous.sequence).checked_sub(row.is_write().into()) {
                 None => violations.add_violation(
                     ViolationKind::SequenceReused,
                     format_args!("{previous} and {row}"),
@@ -89,7 +74,7 @@ fn replay_rows(
         match row.kind {
             RowKind::Transfer => model.apply_transfer(row, violations),
             RowKind::GetAccount => model.check_read(row, violations),
-            RowKind::GetTransfer => {}
+            RowKind::GetTransfer | RowKind::Govern => {}
         }
     }
 }

@@ -12,16 +12,37 @@ use super::violation::{ViolationKind, Violations};
 /// The signer, the kind, and the slot, view or checkpoint number of a statement.
 pub(super) type StatementKey = (ReplicaIndex, (&'static str, (u64, u64)));
 
-/// Remembers the first valid statement that it sees for each epoch, signer, kind and position.
+/// What P3 allows one statement for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct SigningScope {
+    public_key: PublicKey,
+    kind_and_position: (&'static str, (u64, u64)),
+    /// Each epoch numbers its own views. Heights and checkpoint numbers are unique across epochs.
+    epoch: Option<Epoch>,
+}
+
+impl SigningScope {
+    /// Returns the scope of `statement`, which `public_key` has signed in `epoch`.
+    pub fn new(statement: &SignedStatement, public_key: PublicKey, epoch: Epoch) -> Self {
+        use SignedStatement::{Suspect, Timeout, ViewReport};
+        let names_only_view = matches!(statement, Suspect(_) | Timeout(_) | ViewReport(_));
+        Self {
+            public_key,
+            kind_and_position: statement.get_kind_and_position(),
+            epoch: names_only_view.then_some(epoch),
+        }
+    }
+}
+
+/// Remembers the first valid statement that it sees for each [`SigningScope`].
 ///
-/// A view can span epochs, and a statement's epoch is the one in which its signature verifies. A forged one has none,
-/// and blames nobody.
+/// A statement's epoch is the one in which its signature verifies. A forged one has none, and blames nobody.
 pub(super) struct SignatureChecker {
     newest: Committee,
     byzantine_keys: BTreeSet<PublicKey>,
     /// Each statement is verified once, however many copies arrive.
     seen_statements: HashSet<Vec<u8>>,
-    first_statements: HashMap<(Epoch, StatementKey), SignedStatement>,
+    first_statements: HashMap<SigningScope, SignedStatement>,
     violations: Violations,
 }
 
@@ -59,11 +80,12 @@ impl SignatureChecker {
         let committee = self
             .list_honest_committees(statement.get_signer())
             .find(is_valid);
-        let Some(epoch) = committee.map(Committee::get_epoch) else {
+        let public_key = committee.and_then(|committee| committee.get_key(statement.get_signer()));
+        let Some((public_key, epoch)) = public_key.zip(committee.map(Committee::get_epoch)) else {
             return;
         };
-        let key = (epoch, get_statement_key(&statement));
-        let first = self.first_statements.entry(key).or_insert(statement);
+        let scope = SigningScope::new(&statement, public_key, epoch);
+        let first = self.first_statements.entry(scope).or_insert(statement);
         if encode_content(first) != encode_content(&statement) {
             let message = format_args!("{first:?} and {statement:?} in epoch {epoch}");
             self.violations

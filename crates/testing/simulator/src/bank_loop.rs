@@ -13,6 +13,7 @@ use heronfield_protocol::{BankId, BankMessage, ClusterId};
 use heronfield_transport::MAX_CLIENT_READ_SIZE;
 
 use super::hardware::Work;
+use super::invariants::ReadShareChecker;
 use super::network::{Frame, NodeConnections, NodeId};
 use super::process::StageOutput;
 
@@ -28,6 +29,8 @@ pub enum BankLoopInput {
 
 pub struct BankLoop {
     stage: BankStage<NodeId>,
+    credit_scheduler: SharedCreditScheduler,
+    share_checker: ReadShareChecker,
     sessions: BTreeMap<NodeId, BankSession>,
     inputs: Vec<BankLoopInput>,
     /// The banks whose connection has unread frames.
@@ -44,7 +47,9 @@ impl BankLoop {
         now: Instant,
     ) -> Self {
         Self {
-            stage: BankStage::new(cluster_id, credit_scheduler),
+            stage: BankStage::new(cluster_id, credit_scheduler.clone()),
+            credit_scheduler,
+            share_checker: ReadShareChecker::default(),
             sessions: BTreeMap::new(),
             inputs: Vec::new(),
             readable_nodes: BTreeSet::new(),
@@ -116,6 +121,10 @@ impl BankLoop {
         }
         let credits = self.stage.schedule_credit(connections);
         outputs.extend((!credits.is_empty()).then_some(StageOutput::Credits(credits)));
+        let now = connections.get_time();
+        let is_limiting = self.credit_scheduler.lock().is_limiting(now);
+        self.share_checker
+            .check_shares(is_limiting, connections.convert_time(now));
         let resume_at = self.stage.resume_connections(connections);
         self.next_resume_time =
             resume_at.map_or(Duration::MAX, |time| connections.convert_time(time));
@@ -147,6 +156,7 @@ impl BankLoop {
     }
 
     fn close_session(&mut self, node: NodeId) {
+        self.share_checker.end_wait(node);
         if let Some(session) = self.sessions.remove(&node) {
             self.stage.remove_session(node, session.bank_id);
         }
@@ -160,6 +170,9 @@ impl BankLoop {
         let mut receiver = None;
         self.stage
             .send_message(connections, &addressed, |_, node| receiver = Some(node));
+        if let BankMessage::Grant(_) = addressed.message {
+            self.share_checker.end_wait(receiver?);
+        }
         Some(StageOutput::BankMessage(receiver?, addressed.message))
     }
 
@@ -181,6 +194,7 @@ impl BankLoop {
                 };
                 read_bytes += frame.len();
                 work.add_request_frame(frame.len());
+                self.share_checker.record_frame(node, &frame);
                 if let Some(session) = self.sessions.get(&node) {
                     self.stage
                         .record_read(connections, node, session, frame.len());

@@ -111,8 +111,8 @@ fn draw_byzantine_replicas(
     let mut byzantine_replicas = Vec::new();
     for replica in replicas {
         match random.draw_index(8) {
-            0 if settings.spare_count == 0 => settings.twins.push(replica),
-            0 | 1 => byzantine_replicas.push((replica, ByzantineBehavior::Equivocate)),
+            0 => settings.twins.push(replica),
+            1 => byzantine_replicas.push((replica, ByzantineBehavior::Equivocate)),
             2 => byzantine_replicas.push((replica, ByzantineBehavior::BadState)),
             3 => byzantine_replicas.push((
                 replica,

@@ -344,9 +344,8 @@ impl Simulation {
     /// Returns the machines that run `replica`: one, or two if it has a twin.
     fn list_machines_of(&self, replica: ReplicaIndex) -> impl Iterator<Item = NodeId> + use<> {
         let twin_index = self.settings.twins.iter().position(|&twin| twin == replica);
-        let twin = twin_index.map(|index| self.settings.replica_count + index);
-        let original = Some(usize::from(replica))
-            .filter(|&id| id < self.settings.replica_count + self.settings.spare_count);
+        let twin = twin_index.map(|index| self.list_spares().end + index);
+        let original = Some(usize::from(replica)).filter(|&id| id < self.list_spares().end);
         original.into_iter().chain(twin)
     }
 

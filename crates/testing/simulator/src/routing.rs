@@ -143,6 +143,7 @@ impl Simulation {
                 process.wal_commands.push(*command);
             }),
             OrderingAction::State(mut command) => {
+                self.invariants.check_skipped_blocks(machine, &command);
                 match &mut command {
                     StateCommand::Execute { block, .. } => {
                         self.invariants
@@ -270,9 +271,11 @@ impl Simulation {
     }
 
     fn release_signatures(&mut self, machine: NodeId, persisted: Persisted) {
+        let public_key = self.machines[machine].consensus_key.get_public_key();
         let suspects = persisted.get_suspects().iter();
         for statement in suspects.filter_map(PeerMessage::get_statement) {
-            self.invariants.check_release(machine, statement, self.now);
+            self.invariants
+                .check_release(machine, public_key, statement, self.now);
         }
         for message in persisted.get_messages() {
             let Some(statement) = message.get_statement() else {
@@ -282,7 +285,9 @@ impl Simulation {
             tracing::debug!(?statement, "signed");
             encode_value(&statement).hash(&mut self.trace);
             self.last_signer = machine;
-            let release = self.invariants.check_release(machine, statement, self.now);
+            let release = self
+                .invariants
+                .check_release(machine, public_key, statement, self.now);
             self.coverage
                 .count_release(release, message, &self.machines[machine].committee);
             self.broadcast_message(machine, message);

@@ -100,7 +100,8 @@ impl Simulation {
 
     /// Checks that every honest running replica becomes ready, executes a block above the height that
     /// is committed now, and signs a new commit vote. The vote is not required under a Byzantine
-    /// leader, which can make a quorum without the replica, nor of an observer.
+    /// leader, which can make a quorum without the replica. An observer must instead match a stable
+    /// checkpoint above that height.
     pub fn check_replicas_recover(&mut self) {
         let committed_height = self.invariants.get_committed_height();
         let start_time = self.now;
@@ -114,7 +115,9 @@ impl Simulation {
                 match cluster.machines[machine].index.is_observer() {
                     true => cluster
                         .get_status(machine)
-                        .is_some_and(|status| status.is_ready),
+                        .filter(|status| status.is_ready)
+                        .and_then(|status| status.stable_checkpoint)
+                        .is_some_and(|checkpoint| checkpoint.block.height > committed_height),
                     false => cluster.is_ready(machine) && (has_voted || is_leader_byzantine),
                 }
             }) && honest_machines.all(|machine| {

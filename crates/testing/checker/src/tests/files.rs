@@ -43,6 +43,8 @@ fn explain_only_its_own_position_by_an_operators_write() {
         (2, 3, None),
         (2, 4, Some(ViolationKind::UnexplainedWrites)),
         (2, 2, Some(ViolationKind::SequenceReused)),
+        (3, 3, Some(ViolationKind::SequenceReused)),
+        (3, 2, Some(ViolationKind::RealTimeOrder)),
     ] {
         let rows = format!(
             "1,2,1,transfer,{first_id},1,2,1,ok,1,\n3,4,0,govern,{proposal_id},,,,ok,{proposal_sequence},\n\
@@ -52,6 +54,21 @@ fn explain_only_its_own_position_by_an_operators_write() {
         let is_expected =
             expected_kind.map_or(violations.is_empty(), |kind| violations.contains_kind(kind));
         assert!(is_expected, "expected {expected_kind:?}, got {violations}");
+    }
+}
+
+#[test]
+fn detect_an_operators_write_that_executes_twice() {
+    let id = uuid::Uuid::from_u128(1);
+    for (second_sequence, is_duplicate) in [(1, false), (2, true)] {
+        let rows =
+            format!("1,2,0,govern,{id},,,,ok,1,\n3,4,0,govern,{id},,,,ok,{second_sequence},\n");
+        let violations = read_rows(&rows).unwrap().violations;
+        assert_eq!(violations.is_empty(), !is_duplicate, "{violations}");
+        assert_eq!(
+            violations.contains_kind(ViolationKind::DuplicateExecution),
+            is_duplicate
+        );
     }
 }
 

@@ -3,11 +3,9 @@
 use heronfield_checker::ViolationKind;
 use heronfield_pipeline::{CommittedBlock, StateEvent};
 use heronfield_protocol::outcome::decode_outcomes;
-use heronfield_protocol::{
-    Checkpoint, Compact, Height, Operation, ReplicaStatus, Reply, ResultCode,
-};
+use heronfield_protocol::{Checkpoint, Compact, Height, Operation, Outcome, ReplicaStatus, Reply};
 
-use super::{Invariants, NodeId, QueryCancellation};
+use super::{ExpectedReply, Invariants, NodeId, QueryCancellation};
 use crate::coverage::Coverage;
 
 impl Invariants {
@@ -40,17 +38,20 @@ impl Invariants {
             return self.add_violation(ViolationKind::AnswerBeforeReady, machine, message);
         }
         // Replicas differ in how much of the archive they keep.
-        let is_archive_missing = request.is_query
-            && decode_outcomes(&reply.payload, 1).is_ok_and(|outcomes| {
-                matches!(
-                    outcomes[0].result,
-                    ResultCode::TooOld | ResultCode::HistoryUnavailable
-                )
-            });
-        if !facts.has_diverged
-            && !is_archive_missing
-            && !request.expected_payloads.contains(&reply.payload)
-        {
+        let reports_absence = |expected: &ExpectedReply| {
+            let [actual, expected] =
+                [&reply.payload, &expected.payload].map(|payload| decode_outcomes(payload, 1));
+            actual.is_ok_and(|actual| {
+                expected.is_ok_and(|expected| {
+                    actual[0] == Outcome::new(self.absence_result, expected[0].sequence)
+                })
+            })
+        };
+        let is_expected = |expected: &ExpectedReply| {
+            expected.payload == reply.payload
+                || expected.reads_expired_record && reports_absence(expected)
+        };
+        if !facts.has_diverged && !request.expected_replies.iter().any(is_expected) {
             let message =
                 format!("sent {reply:?}, which differs from the committed order's: {request:?}");
             self.add_violation(ViolationKind::Disagreement, machine, message);
@@ -133,22 +134,22 @@ impl Invariants {
         committed: &CommittedBlock,
         coverage: &mut Coverage,
     ) {
-        let payloads =
+        let replies =
             match self
                 .outcome_checker
                 .check_block(committed, &self.newest_committee, coverage)
             {
-                Ok(payloads) => payloads,
+                Ok(replies) => replies,
                 Err(mismatch) => {
                     return self.add_violation(ViolationKind::WrongResult, machine, mismatch);
                 }
             };
-        for (request, payload) in committed.requests.iter().zip(payloads) {
+        for (request, reply) in committed.requests.iter().zip(replies) {
             let facts = self
                 .executed_requests
                 .entry(request.get_digest())
                 .or_default();
-            facts.expected_payloads.push(payload);
+            facts.expected_replies.push(reply);
             facts.is_query = matches!(
                 Operation::decode_from(&mut request.get_payload()),
                 Ok(Operation::Query(_))
@@ -158,6 +159,7 @@ impl Invariants {
 
     /// Checks that machines compute equal checkpoints, and rely only on stable ones.
     pub fn check_state_event(&mut self, machine: NodeId, event: &StateEvent) {
+        self.check_skipped_roots(machine, event);
         let facts = &mut self.machines[machine];
         let certified_checkpoint = match event {
             StateEvent::CheckpointReady(checkpoint) if !facts.has_diverged => {

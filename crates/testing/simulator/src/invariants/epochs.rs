@@ -7,7 +7,7 @@ use heronfield_safety::VotingRecord;
 use super::{Invariants, MachineFacts, NodeId};
 
 impl MachineFacts {
-    /// Views start again in each epoch, so signatures are compared only within one. Only an erasure returns to an epoch.
+    /// Views start again in each epoch, so the voting rules apply within one. Only an erasure returns to an epoch.
     pub(super) fn switch_epoch(&mut self, epoch: Epoch) {
         if epoch == self.epoch {
             return;
@@ -67,14 +67,21 @@ impl Invariants {
     }
 
     /// Notes a lossless view reset among `committee`. A later epoch that only lost disks had entered begins again, with
-    /// another fingerprint.
+    /// another fingerprint. So nothing but its start may be lost.
     pub fn abandon_later_epochs(&mut self, committee: Committee) {
-        self.stable_checkpoints
-            .split_off(&committee.get_epoch().get_next().get_start_height().0);
+        let start_height = committee.get_epoch().get_next().get_start_height();
+        let height = self.get_committed_height();
+        if height > start_height {
+            let message = format!("a lossless view reset drops the committed height {height}");
+            self.violations
+                .add_violation(ViolationKind::LostTransfer, message);
+        }
+        self.dropped_checkpoints
+            .extend(self.stable_checkpoints.remove(&start_height.0));
         self.newest_committee = committee;
     }
 
-    /// Forgets the signatures and faults of the previous operator of `machine`.
+    /// Forgets the votes and faults of the previous operator of `machine`. P3 still covers what its key has signed.
     pub fn record_new_operator(&mut self, machine: NodeId) {
         let index = self.machines[machine].index;
         self.machines[machine] = MachineFacts {

@@ -4,29 +4,31 @@
 //! block is committed, and a checkpoint stable, only if enough votes were really released.
 
 mod agreement;
+mod catch_up;
 mod credit;
 mod epochs;
 mod expiry;
 mod outcomes;
+mod read_shares;
 mod signatures;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::time::Duration;
 
-use bytes::Bytes;
 use hashbrown::HashMap;
-use heronfield_checker::{ViolationKind, Violations};
+use heronfield_checker::{SigningScope, ViolationKind, Violations};
 use heronfield_pipeline::CommittedBlock;
 use heronfield_protocol::{
-    Block, BlockRef, Checkpoint, Committee, Digest, Epoch, Height, ReplicaIndex, SignedStatement,
-    Slot, Statement, View,
+    Block, BlockRef, Checkpoint, Committee, Digest, Epoch, Height, ReplicaIndex, ResultCode,
+    SignedStatement, Slot, Statement, View,
 };
 use heronfield_safety::VotingRecord;
 
 use self::credit::CreditChecker;
 use self::expiry::ExpiryChecker;
-use self::outcomes::OutcomeChecker;
+use self::outcomes::{ExpectedReply, OutcomeChecker};
+pub use self::read_shares::ReadShareChecker;
 use super::cluster_keys::{ClusterKeys, build_opening_tables};
 use super::machine::Machine;
 use super::settings::Settings;
@@ -70,6 +72,10 @@ struct ProcessFacts {
     earlier_position: Option<Position>,
     /// Set if a peer showed a forgotten signature before the process became ready.
     fence: Option<View>,
+    /// By generation of the state: the height of the last block that was loaded or sent to execution.
+    fed_heights: BTreeMap<u64, Height>,
+    /// The number of the last checkpoint that was loaded or computed, while the state is available.
+    last_root_number: Option<u64>,
 }
 
 /// The latest votes since the last disk fault.
@@ -116,7 +122,7 @@ struct MachineFacts {
 struct RequestFacts {
     is_query: bool,
     /// One for each time that the request was ordered.
-    expected_payloads: Vec<Bytes>,
+    expected_replies: Vec<ExpectedReply>,
 }
 
 /// The voters for each block or checkpoint, and how many it needs in its epoch.
@@ -149,6 +155,8 @@ impl VoteCounts {
 pub struct Invariants {
     pub violations: Violations,
     machines: Vec<MachineFacts>,
+    /// What each honest key has signed last, on any machine and under any operator.
+    signed_statements: HashMap<SigningScope, SignedStatement>,
     highest_view: View,
     genesis_block: BlockRef,
     newest_committee: Committee,
@@ -167,6 +175,8 @@ pub struct Invariants {
     executed_chain: Option<Vec<CommittedBlock>>,
     executed_requests: HashMap<Digest, RequestFacts>,
     outcome_checker: OutcomeChecker,
+    /// The result of a query whose expired records a replica lacks. The simulator prunes no archive.
+    absence_result: ResultCode,
     pub expiry_checker: ExpiryChecker,
     pub credit_checker: CreditChecker,
     computed_checkpoints: BTreeMap<u64, Checkpoint>,
@@ -200,6 +210,7 @@ impl Invariants {
         Self {
             violations: Violations::default(),
             machines: machines.iter().map(create_facts).collect(),
+            signed_statements: HashMap::new(),
             highest_view: View(0),
             genesis_block: committee.get_start_block(),
             newest_committee: committee.clone(),
@@ -214,6 +225,10 @@ impl Invariants {
             executed_chain: settings.has_exhaustive_checks.then(Vec::new),
             executed_requests: HashMap::new(),
             outcome_checker: create_outcome_checker(keys, settings),
+            absence_result: match settings.has_archive {
+                true => ResultCode::HistoryUnavailable,
+                false => ResultCode::TooOld,
+            },
             credit_checker: CreditChecker::default(),
             expiry_checker: ExpiryChecker::default(),
             computed_checkpoints: BTreeMap::new(),

@@ -5,6 +5,7 @@
 
 use std::convert::Infallible;
 use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use hashbrown::HashMap;
@@ -28,6 +29,16 @@ use crate::coverage::Coverage;
 struct History {
     records: Vec<Vec<u8>>,
     id_window: IdWindow,
+    /// The lowest index that the current query has read.
+    min_read_index: AtomicU64,
+}
+
+/// The reply to one execution of a request, by a replica that has every record.
+#[derive(Debug, Default)]
+pub struct ExpectedReply {
+    pub payload: Bytes,
+    /// Whether it is that of a query which reads a record that has left the state.
+    pub reads_expired_record: bool,
 }
 
 impl HistoryReader for History {
@@ -59,6 +70,7 @@ impl PageSource for History {
     type Error = Infallible;
 
     fn read_records(&self, Range { start, end }: Range<u64>) -> Result<Option<Bytes>, Infallible> {
+        self.min_read_index.fetch_min(start, Ordering::Relaxed);
         Ok(Some(
             self.records[start as usize..end as usize].concat().into(),
         ))
@@ -95,6 +107,7 @@ impl OutcomeChecker {
             history: History {
                 records: Vec::new(),
                 id_window: IdWindow::new(parameters),
+                min_read_index: AtomicU64::default(),
             },
             model: has_model.then_some(model),
             seal: None,
@@ -125,13 +138,13 @@ impl OutcomeChecker {
         }
     }
 
-    /// Checks the next block, and returns the payload of the reply to each of its requests.
+    /// Checks the next block, and returns the reply to each of its requests.
     pub fn check_block(
         &mut self,
         committed: &CommittedBlock,
         newest: &Committee,
         coverage: &mut Coverage,
-    ) -> Result<Vec<Bytes>, Mismatch> {
+    ) -> Result<Vec<ExpectedReply>, Mismatch> {
         let committee = newest
             .find_committee(committed.block.epoch)
             .unwrap_or(newest);
@@ -139,9 +152,9 @@ impl OutcomeChecker {
         let context = self
             .find_context(&committed.block)
             .expect("the block is executed");
-        let payloads = self.execute_block(committed, context, coverage);
+        let replies = self.execute_block(committed, context, coverage);
         let Some(model) = &mut self.model else {
-            return Ok(payloads);
+            return Ok(replies);
         };
         let mut requests = &committed.requests[..];
         match context.reset_number {
@@ -154,9 +167,9 @@ impl OutcomeChecker {
             }
             None => model.start_block(context),
         }
-        for (request, payload) in requests.iter().zip(&payloads) {
+        for (request, reply) in requests.iter().zip(&replies) {
             let outcomes =
-                decode_outcomes(payload, request.get_operation_count()).unwrap_or_default();
+                decode_outcomes(&reply.payload, request.get_operation_count()).unwrap_or_default();
             outcomes
                 .iter()
                 .for_each(|outcome| coverage.count_path(outcome.result.as_str()));
@@ -165,7 +178,7 @@ impl OutcomeChecker {
         model.finish_block();
         let expired_count = self.executor.get_tables().get_first_retained_index() as usize;
         model.expire_records(&self.history.records[..expired_count]);
-        Ok(payloads)
+        Ok(replies)
     }
 
     fn execute_block(
@@ -173,7 +186,7 @@ impl OutcomeChecker {
         committed: &CommittedBlock,
         context: BlockContext,
         coverage: &mut Coverage,
-    ) -> Vec<Bytes> {
+    ) -> Vec<ExpectedReply> {
         // The end of a digest only addresses the reply, so it can name the position in the block.
         let contents =
             Vec::from_iter((0_u64..).zip(&committed.requests).map(|(index, request)| {
@@ -191,7 +204,7 @@ impl OutcomeChecker {
             .execute_requests(context, &contents, &self.history);
         let BlockOutput {
             records,
-            mut replies,
+            replies,
             page_jobs,
             replica_change,
             ..
@@ -210,21 +223,31 @@ impl OutcomeChecker {
             self.history.records.push(encoded.to_vec());
         }
         let expired_count = self.executor.get_tables().get_first_retained_index() as usize;
-        let History { records, id_window } = &mut self.history;
+        let History {
+            records, id_window, ..
+        } = &mut self.history;
         id_window.expire_records(&records[..expired_count], committed.block.rules);
+        let mut replies = Vec::from_iter(replies.into_iter().map(|reply| (reply, false)));
         for mut job in page_jobs {
+            *self.history.min_read_index.get_mut() = u64::MAX;
             let mut steps = std::iter::repeat_with(|| job.run_step(&self.history));
-            replies.extend(steps.find_map(Result::transpose).and_then(Result::ok));
+            let reply = steps.find_map(Result::transpose).and_then(Result::ok);
+            let is_expired = job.is_expired_record(*self.history.min_read_index.get_mut());
+            replies.extend(reply.map(|reply| (reply, is_expired)));
         }
-        let mut payloads = HashMap::new();
-        for reply in replies {
-            payloads
+        let mut expected_replies = HashMap::new();
+        for (reply, reads_expired_record) in replies {
+            expected_replies
                 .entry(reply.request_digest)
-                .or_insert(reply.payload);
+                .or_insert(ExpectedReply {
+                    payload: reply.payload,
+                    reads_expired_record,
+                });
         }
-        let take_payload =
-            |content: &RequestContent<'_>| payloads.remove(&content.digest).unwrap_or_default();
-        contents.iter().map(take_payload).collect()
+        let take_reply = |content: &RequestContent<'_>| {
+            expected_replies.remove(&content.digest).unwrap_or_default()
+        };
+        contents.iter().map(take_reply).collect()
     }
 }
 

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use heronfield_checker::ViolationKind;
+use heronfield_checker::{SigningScope, ViolationKind};
 use heronfield_protocol::peer_message::WitnessedVotes;
 use heronfield_protocol::{
-    BlockRef, Commit, FastVote, SignedStatement, Slot, Statement, Timeout, View, ViewReport,
+    BlockRef, Commit, FastVote, PublicKey, SignedStatement, Slot, Statement, Timeout, View,
+    ViewReport,
 };
 use heronfield_safety::VotingRecord;
 
@@ -76,6 +77,7 @@ impl Invariants {
     pub fn check_release(
         &mut self,
         machine: NodeId,
+        public_key: PublicKey,
         statement: SignedStatement,
         now: Duration,
     ) -> Release {
@@ -90,7 +92,11 @@ impl Invariants {
         if facts.is_byzantine {
             return Release::First;
         }
-        if let Some(earlier) = earlier.filter(|_| !facts.is_unaware_of_erasure()) {
+        let scope = SigningScope::new(&statement, public_key, facts.epoch);
+        if let Some(earlier) = self.signed_statements.insert(scope, statement)
+            && earlier != statement
+            && !facts.is_unaware_of_erasure()
+        {
             let message = format!("signed {earlier:?} and later {statement:?}");
             self.add_violation(ViolationKind::ConflictingSignatures, machine, message);
         }

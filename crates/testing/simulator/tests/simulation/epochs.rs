@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use heronfield_byzantine::ByzantineBehavior;
-use heronfield_consensus_stage::OrderingInput;
+use heronfield_consensus_stage::{ConsensusConfig, OrderingInput};
 use heronfield_protocol::{Epoch, PeerMessage, ReplicaIndex, SigningKey};
 use heronfield_simulator::command::Summary;
 use heronfield_simulator::{Crash, NodeId, Profile, Settings, Simulation};
@@ -238,6 +238,22 @@ fn follow_without_a_state_transfer_while_each_checkpoint_interval_exceeds_the_re
             .all(|machine| cluster.get_status(machine).unwrap().is_ready)
     );
     cluster.verify_promises();
+}
+
+/// Observers can use only the intervals that end at a computed root, which may be every eighth.
+#[test]
+fn follow_without_a_state_transfer_while_the_voters_skip_roots() {
+    let mut settings = Settings::new(4);
+    settings.parameters.checkpoint_operation_count = 1;
+    settings.consensus.tail_bytes = ConsensusConfig::default().tail_bytes / 8;
+    let mut cluster = start_observers_with(settings, None);
+    let paths = ["state_synchronization", "checkpoint_skipped"];
+    let [transfer_count, skipped_count] = paths.map(|path| cluster.count_path(path));
+    cluster.set_total_rate(1_000.0, 0.0);
+    cluster.run_for(2 * SECOND);
+    assert!(cluster.count_path("checkpoint_skipped") > skipped_count + 1_000);
+    cluster.verify_promises();
+    assert_eq!(cluster.count_path("state_synchronization"), transfer_count);
 }
 
 /// The restarted voters have no recent blocks.

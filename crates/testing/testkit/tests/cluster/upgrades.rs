@@ -12,8 +12,8 @@ use heronfield_chaos::{ChaosCluster, Target};
 use heronfield_checker::ViolationKind;
 use heronfield_client::{BankConfig, Client};
 use heronfield_protocol::{
-    AccountId, BankName, BlockRef, Currency, Digest, Epoch, Height, Operation, PeerMessage,
-    Prepare, ReplicaIndex, ResultCode, RulesVersion, Signed, SigningKey, View,
+    AccountId, BankName, BlockRef, Currency, Digest, Epoch, Operation, PeerMessage, Prepare,
+    ReplicaIndex, ResultCode, RulesVersion, Signed, SigningKey, View,
 };
 use walkdir::WalkDir;
 
@@ -214,12 +214,12 @@ fn upgrade_a_loaded_cluster_roll_one_replica_back_and_activate_the_new_rules() {
     );
 }
 
-/// Adds votes for one slot to the run's record, and removes them again. Their signer has joined in epoch 2, as the
+/// Adds conflicting votes to the run's record, and removes them again. Their signer has joined in epoch 2, as the
 /// successor of a liar, or is an honest replica of epochs 1 and 2.
-fn expect_conflicts_within_epochs(cluster: &ChaosCluster, successor: usize) -> Result<()> {
+fn expect_conflicts_in_later_epochs(cluster: &ChaosCluster, successor: usize) -> Result<()> {
     let (log, directory) = (cluster.get_message_log(), cluster.get_directory());
     let writer = log.create_writer(ReplicaIndex(99))?;
-    let has_conflict_after = |index: usize, epoch, digest_byte| -> Result<bool> {
+    let count_conflicts_after = |index: usize, epoch, height_epoch, digest_byte| -> Result<usize> {
         let key =
             SigningKey::read_file(&directory.get_replica_directory(index).join("consensus.key"))?;
         let committee = cluster
@@ -228,20 +228,28 @@ fn expect_conflicts_within_epochs(cluster: &ChaosCluster, successor: usize) -> R
             .context("the epoch is unknown")?;
         let block = BlockRef {
             view: View(1 << 20),
-            height: Height(1),
+            height: Epoch(height_epoch).get_start_height().get_next(),
             digest: Digest([digest_byte; 32]),
         };
         let signer = ReplicaIndex(index as u16);
         let vote = Signed::sign_statement(Prepare(block), signer, &key, committee);
         writer.record_message(signer, &PeerMessage::Prepare(vote))?;
-        Ok(log
-            .check_signatures()?
-            .violations
-            .contains_kind(ViolationKind::ConflictingSignatures))
+        Ok(log.check_signatures()?.violations.iter().count())
     };
     let other = (successor + 1) % 7;
-    assert!(!has_conflict_after(other, 1, 1)? && !has_conflict_after(other, 2, 2)?);
-    assert!(!has_conflict_after(successor, 2, 1)? && has_conflict_after(successor, 2, 2)?);
+    for (index, epoch, height_epoch, digest_byte, expected_count) in [
+        (other, 1, 1, 1, 0),
+        (other, 2, 2, 2, 0),
+        (successor, 2, 2, 1, 0),
+        (successor, 2, 2, 2, 1),
+        // A slot is the same in whichever epoch it is signed.
+        (other, 2, 1, 2, 2),
+    ] {
+        assert_eq!(
+            count_conflicts_after(index, epoch, height_epoch, digest_byte)?,
+            expected_count
+        );
+    }
     for entry in fs::read_dir(directory.get_root().join("messages"))? {
         let entry = entry?;
         if entry
@@ -253,6 +261,28 @@ fn expect_conflicts_within_epochs(cluster: &ChaosCluster, successor: usize) -> R
         }
     }
     Ok(())
+}
+
+/// Waits until a status has evidence against `liar`. Its view may end before any follower has seen two of its votes, so
+/// the other leaders restart until it leads again.
+fn wait_for_evidence(cluster: &mut ChaosCluster, liar: usize) -> Result<()> {
+    const MAX_VIEW_COUNT: usize = 140;
+    let has_evidence = |cluster: &ChaosCluster| {
+        let statuses = (0..7).filter_map(|index| cluster.get_status(index));
+        let mut evidence = statuses.flat_map(|status| status.equivocations);
+        evidence.any(|pair| usize::from(pair.0.get_signer()) == liar)
+    };
+    for _ in 0..MAX_VIEW_COUNT {
+        cluster.wait_for_condition("evidence or another leader", |cluster| {
+            has_evidence(cluster) || cluster.get_view() as usize % 7 != liar
+        })?;
+        if has_evidence(cluster) {
+            return Ok(());
+        }
+        let leader = cluster.get_view() as usize % 7;
+        cluster.inject_steps(&["stop", "start", "wait_ready"], &[leader])?;
+    }
+    bail!("no replica has evidence against liar={liar} after {MAX_VIEW_COUNT} views")
 }
 
 #[test]
@@ -269,9 +299,15 @@ fn replace_a_liar_and_rotate_keys_through_power_losses() {
         }
 
         let liar = cluster.inject_at("lie equivocate", Target::Leader)?[0];
-        cluster.wait_for_checkpoints(2)?;
+        wait_for_evidence(cluster, liar)?;
         cluster.inject_steps(&["replace", "wait_ready"], &[liar])?;
-        expect_conflicts_within_epochs(cluster, liar)
+        // The check of P3 finds the conflicts of epoch 1, once their key is not exempt.
+        let log = cluster.get_message_log();
+        log.write_byzantine_keys(&Default::default())?;
+        let violations = log.check_signatures()?.violations;
+        assert!(violations.contains_kind(ViolationKind::ConflictingSignatures));
+        log.write_byzantine_keys(cluster.get_byzantine_keys())?;
+        expect_conflicts_in_later_epochs(cluster, liar)
     });
     assert_eq!(report.epoch, Epoch(2));
 }

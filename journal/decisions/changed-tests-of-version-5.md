@@ -173,3 +173,14 @@ Their author wrote these rows, and nobody else has checked them.
 
 `answer_every_call_after_two_replicas_have_diverged_in_turn` passes, and [two directed tests](../bugs/calls-pending-after-two-divergences.md) replace it.
 `read-banks-that-ignore-credit` keeps its test, but now expects the new check of shares, which fails before the test's own assertion.
+
+A model that wrote none of them checked those verdicts. It found E7, E8, E10's segments and E20 as strict or stricter, accepted E23, E34, E35 and E37, and did not judge E24. Four were **weaker**:
+
+| Test | Why | Since then |
+|---|---|---|
+| E36 | Rust's runtime already catches SIGBUS, so the list of caught signals cannot show the replaced handler for which the test was written | It compares handlers and flags again |
+| E11 | The expected failures asserted private predicates, and had no upper-case id | They run on real processes and assert the status, beside a control with a digit |
+| E10's feed, E12 | A reason, but no expected failure | Both have one, and a row |
+
+It also checked the seven places in which the [record check](../../checks/record/README.md) had been loosened after a violation. The documents permit each, but the rewriting of a cancellation's result had a bug.
+The check does not require the order of an urgent transfer and its successor within one offsetting, nor that the deadline of an altered copy with `TM01` has passed.

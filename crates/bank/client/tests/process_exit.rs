@@ -111,10 +111,17 @@ fn end_a_fetch_of_epochs_when_the_client_is_dropped() {
 fn read_process_settings() -> Vec<String> {
     let [status, limits] = ["status", "limits"]
         .map(|name| std::fs::read_to_string(format!("/proc/self/{name}")).unwrap());
-    let mut settings = Vec::from_iter(["SigIgn:", "SigCgt:", "Umask:"].map(|field| {
-        let line = status.lines().find(|line| line.starts_with(field));
-        line.unwrap().to_owned()
+    let mut settings = Vec::from_iter((1..32).map(|signal| {
+        // SAFETY: all zeros are a valid `sigaction`, and without a new action the call only writes to it.
+        let action = unsafe {
+            let mut action: libc::sigaction = std::mem::zeroed();
+            libc::sigaction(signal, std::ptr::null(), &mut action);
+            action
+        };
+        format!("{signal}: {:x} {:x}", action.sa_sigaction, action.sa_flags)
     }));
+    let umask = status.lines().find(|line| line.starts_with("Umask:"));
+    settings.push(umask.unwrap().to_owned());
     settings.push(limits);
     settings.push(format!("{:?}", std::env::current_dir().unwrap()));
     // A hash keeps the variables out of the message of a failure.
@@ -127,8 +134,6 @@ fn read_process_settings() -> Vec<String> {
 #[test]
 fn change_no_setting_of_the_host_process() {
     run_in_child("change_no_setting_of_the_host_process", || {
-        // The C library installs a handler of its own with the first thread.
-        std::thread::spawn(|| {}).join().unwrap();
         let expected = read_process_settings();
         let cluster = MockCluster::start_replicas([Behavior::Honest; 7]);
         let client = Client::connect_bank(&cluster.config).unwrap();

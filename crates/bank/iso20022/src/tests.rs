@@ -324,21 +324,3 @@ fn read_equal_ids_of_two_customers() {
 fn read_an_order_without_end_to_end_ids() {
     read_order(&[("E-1", "NOTPROVIDED"), ("E-2", "NOTPROVIDED")]).unwrap();
 }
-
-#[test]
-#[should_panic(expected = "may_be_placeholder")]
-fn confirm_a_repeat_whose_id_has_only_letters() {
-    let document = read_order(&[("ORDER-1", "kQzXbTrW"), ("E-1", "mPaLcVnD")]).unwrap();
-    assert!(!document.transactions[0].references.may_be_placeholder());
-}
-
-#[test]
-#[should_panic(expected = "is_other_agent")]
-fn separate_agents_named_by_bic_and_by_member_id() {
-    let by_bic = origin::AgentKey::hash_bic("AAAADEFF".parse().unwrap());
-    let by_member_id = origin::AgentKey::hash_identifier(false, "5001");
-    assert!(origin::AgentKey::is_other_agent(
-        Some(by_bic),
-        Some(by_member_id)
-    ));
-}

@@ -274,6 +274,17 @@ fn report_unavailable_history_across_pruned_segments_of_format_1() {
     pruned_feed.expect_failure("history_unavailable");
 }
 
+/// Known issue, for the reason above.
+#[test]
+#[should_panic(expected = "history_unavailable")]
+fn skip_pruned_segments_with_span_index_of_format_1() {
+    let (mut cluster, _) = copy_network("format-1-network");
+    run_on_replicas(&cluster, "archive export store-INDEX --prune-above 0");
+    cluster.restart_replicas(0..4);
+    let feed = cluster.run_command("feed --cursor 0 --config bank-3/bank.toml");
+    assert_eq!(feed.exit_code, Some(0), "{}", feed.stderr);
+}
+
 #[test]
 fn advise_the_oldest_available_start_of_a_statement() {
     const STATEMENT: &str = "statement 1 --config bank-1/bank.toml";

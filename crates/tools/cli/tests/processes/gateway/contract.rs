@@ -31,6 +31,24 @@ fn refuse_an_array_in_place_of_an_object() {
     }
 }
 
+/// Known issue: the HTTP library answers before any handler.
+#[test]
+#[should_panic(expected = "no problem document")]
+fn answer_malformed_http_with_a_problem_document() {
+    let cluster = TestCluster::start_cluster("");
+    let gateway = Gateway::start_gateway(&cluster, 1, "");
+    let mut stream = TcpStream::connect(gateway.url.trim_start_matches("http://")).unwrap();
+    let request = b"POST /v1/transfers HTTP/1.1\r\nContent-Length: x\r\n\r\n";
+    stream.write_all(request).unwrap();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).unwrap();
+    assert!(response.starts_with("HTTP/1.1 400"), "{response}");
+    assert!(
+        response.contains("content-type: application/problem+json"),
+        "no problem document: {response}"
+    );
+}
+
 #[test]
 fn answer_excessive_headers_with_a_problem_document() {
     let cluster = TestCluster::start_cluster("");

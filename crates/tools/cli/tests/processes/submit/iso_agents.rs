@@ -596,3 +596,16 @@ fn withhold_an_own_payment_under_an_id_that_release_0_4_has_shared() {
     }
     assert_eq!(cluster.read_balance(2), format_balance(300));
 }
+
+/// Known issue: the two names may be those of one agent.
+#[test]
+#[should_panic(expected = "the second payment is PDNG AM05")]
+fn separate_agents_named_by_bic_and_by_member_id() {
+    let cluster = TestCluster::start_cluster("");
+    let [first, second] = [("AAAADEFF", "1.00"), ("5001", "2.00")].map(|(agent, amount)| {
+        submit_document(&cluster, 1, &format_sponsored_payment(agent, amount))
+    });
+    assert!(first.starts_with("ACSC"), "the first payment is {first}");
+    assert!(second.starts_with("ACSC"), "the second payment is {second}");
+    assert_eq!(cluster.read_balance(2), format_balance(300));
+}

@@ -5,6 +5,7 @@ use std::time::Duration;
 use heronfield_formats::time::format_time;
 use heronfield_protocol::Timestamp;
 
+use super::iso_agents::submit_with_key;
 use super::{format_balance, list_values, write_file};
 use crate::membership::enact_action;
 use crate::support::{CSV_HEADER, IsoPayment, TestCluster};
@@ -326,4 +327,38 @@ fn confirm_no_other_payment_under_a_placeholder_and_a_reused_message_id() {
         cluster.expect_status_report(&format_payment(dates[0], "I-1"), 0, &["ACSC"]);
     }
     assert_eq!(cluster.read_balance(2), format_balance(850));
+}
+
+/// Sends a payment with `transaction_id`, and repeats it in another message under a later date.
+fn assert_repeat_is_confirmed(transaction_id: &'static str) {
+    let cluster = TestCluster::start_cluster("");
+    let [first, second] = [IsoPayment::FIRST, IsoPayment::REGENERATED].map(|payment| {
+        let payment = IsoPayment {
+            identifier: ("TxId", transaction_id),
+            end_to_end_id: "NOTPROVIDED",
+            ..payment
+        };
+        submit_with_key(&cluster, "bank-1", &payment.format_payment())
+    });
+    assert!(first.starts_with("ACSC"), "the payment is {first}");
+    assert_eq!(cluster.read_balance(2), format_balance(850));
+    assert_eq!(second, first, "the repeat is {second}");
+}
+
+#[test]
+fn confirm_a_repeat_whose_id_has_a_digit() {
+    assert_repeat_is_confirmed("QZXBTRW7");
+}
+
+/// Known issue: such an id may be a placeholder.
+#[test]
+#[should_panic(expected = "the repeat is PDNG")]
+fn confirm_a_repeat_whose_id_has_only_letters() {
+    assert_repeat_is_confirmed("kQzXbTrWmPaLcVnD");
+}
+
+#[test]
+#[should_panic(expected = "the repeat is PDNG")]
+fn confirm_a_repeat_whose_id_has_only_upper_case_letters() {
+    assert_repeat_is_confirmed("QZXBTRWM");
 }

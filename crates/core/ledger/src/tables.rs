@@ -46,14 +46,14 @@ pub use mirror::{Mirror, RowChanges};
 pub use opening::{OpeningAccount, OpeningError};
 pub(crate) use queue::QueuedRows;
 use rows::{
-    AccountRow, BankRow, ConfirmedTimeRow, DelegateRow, DetailsPositionRow, HoldRow, IssuanceRow,
-    KeyRow, OffsettingRow, QueueRow, ReceiverRow, ResetRow, RestrictionRow,
+    AccountRow, BankRow, CarriedProposalRow, ConfirmedTimeRow, DelegateRow, DetailsPositionRow,
+    HoldRow, IssuanceRow, KeyRow, OffsettingRow, QueueRow, ReceiverRow, ResetRow, RestrictionRow,
 };
 use table::{RawTable, Table};
 
 use crate::tag_table::{KeyHash, SparseTable};
 
-const TABLE_COUNT: usize = 13;
+const TABLE_COUNT: usize = 14;
 /// The tables of rules before version 4.
 const BASE_TABLE_COUNT: usize = 5;
 
@@ -95,6 +95,7 @@ pub struct Tables {
     delegates: Table<DelegateRow>,
     queue: Table<QueueRow>,
     offsetting: Table<OffsettingRow>,
+    carried_proposals: Table<CarriedProposalRow>,
     lookups: Lookups,
     /// Whether [`Self::replay_records`] is applying changes of balances out of order.
     is_reordering: bool,
@@ -120,6 +121,7 @@ impl Tables {
             delegates,
             queue,
             offsetting,
+            carried_proposals,
         ] = raw_tables;
         Self {
             counters,
@@ -136,6 +138,7 @@ impl Tables {
             delegates: delegates.into(),
             queue: queue.into(),
             offsetting: offsetting.into(),
+            carried_proposals: carried_proposals.into(),
             lookups,
             is_reordering: false,
         }
@@ -157,6 +160,7 @@ impl Tables {
             &mut self.delegates.raw,
             &mut self.queue.raw,
             &mut self.offsetting.raw,
+            &mut self.carried_proposals.raw,
         ]
     }
 

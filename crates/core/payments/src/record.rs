@@ -113,6 +113,8 @@ pub enum Event<'a> {
     UnknownKeyRevoked(PublicKey),
     /// That reset has dropped the change of replicas that added this operator's key.
     OperatorKeyAdded(PublicKey),
+    /// That reset has carried the proposal with this id, which decides it: no later reset or write enacts it.
+    ProposalCarried(OperationId),
     /// An offer is no longer pending, or a transfer no longer queued.
     PaymentEnded(Box<PaymentEndEvent>),
     /// A controller's restriction of these directions has lapsed.
@@ -147,6 +149,7 @@ implement_compact_enum!(<'a> Event<'a> {
     23 => HoldsExpired(bank_id),
     24 => UnknownKeyRevoked(public_key),
     25 => OperatorKeyAdded(public_key),
+    26 => ProposalCarried(proposal_id),
     40 => PaymentEnded(ended),
     41 => Link(link_id),
     80 => RestrictionLapsed(restriction),

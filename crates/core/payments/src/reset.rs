@@ -248,7 +248,8 @@ pub struct CarriedRestriction {
     /// The restriction.
     #[serde(flatten)]
     pub restriction: Restriction,
-    /// The proposal that it comes from. If the kept history has an outcome for that, it is not imposed.
+    /// The proposal that it comes from. If the kept history has an outcome for that, or a reset in it has
+    /// carried that, it is not imposed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub proposal_id: Option<OperationId>,
     /// The key of a logged request whose outcome no report has. It must have had the role for the write.

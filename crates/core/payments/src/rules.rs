@@ -96,6 +96,8 @@ pub struct RuleSwitches {
     pub records_resets: bool,
     /// A lossy view reset ends every standing authorization, repeats a release of holds, and revokes unknown keys too.
     pub ends_dropped_authorizations: bool,
+    /// A proposal that a view reset has carried takes no further effect, by a later reset or by its submission.
+    pub decides_carried_proposals: bool,
     /// An operation on a hold that has ended says how it ended, instead of `unknown_hold`.
     pub reports_hold_ends: bool,
     /// `FindBank` does not resolve another bank's account.
@@ -207,6 +209,7 @@ impl RulesVersion {
             charges_old_pages_by_size: self >= Self::V3,
             records_resets: self >= Self::V4,
             ends_dropped_authorizations: self >= Self::V5,
+            decides_carried_proposals: self >= Self::V5,
             reports_hold_ends: self >= Self::V4,
             hides_account_owners: self >= Self::V4,
             records_confirmed_time: self >= Self::V4,

@@ -28,6 +28,10 @@ impl LedgerState {
             is_current || !governance.action.may_grant_permission(),
             ProposalExpired,
         )?;
+        require_condition(
+            !self.carried_proposal_ids.contains(&write.id),
+            ProposalExpired,
+        )?;
         self.execute_action(governance.action)
     }
 

@@ -64,6 +64,8 @@ pub struct LedgerState {
     pub revoked_keys: BTreeSet<PublicKey>,
     /// A proposal from before this time, that of the last lossy view reset, grants no permission.
     pub min_grant_time: Timestamp,
+    /// From rules version 5, the proposals that a view reset has carried take no further effect.
+    pub carried_proposal_ids: BTreeSet<OperationId>,
     pub currencies: BTreeSet<Currency>,
     pub replicas: Replicas,
     /// Those of the current request's key.

@@ -18,10 +18,19 @@ impl Model {
             self.reset_numbers.push(reset_number);
             (self.state.rules, self.state.now) = (context.rules, context.timestamp);
             for carried in restrictions {
-                let has_outcome = |id| self.writes.contains_key(&(BankId::OPERATORS, id));
+                let has_outcome = |id| {
+                    self.writes.contains_key(&(BankId::OPERATORS, id))
+                        || self.state.carried_proposal_ids.contains(&id)
+                };
                 if !carried.proposal_id.is_some_and(has_outcome) {
                     self.state.impose_restriction(carried.restriction);
                 }
+            }
+            if context.rules >= RulesVersion::V5 {
+                let proposal_ids = restrictions
+                    .iter()
+                    .filter_map(|carried| carried.proposal_id);
+                self.state.carried_proposal_ids.extend(proposal_ids);
             }
         }
         self.start_block(context);

@@ -31,7 +31,8 @@ pub(super) fn record_reset(
         .get_operator_records()
         .values();
     let headers = proposals.filter_map(|encoded| RecordHeader::decode_prefix(encoded).ok()?.write);
-    let decided_ids = BTreeSet::from_iter(headers.map(|(_, id, _)| id));
+    let mut decided_ids = BTreeSet::from_iter(headers.map(|(_, id, _)| id));
+    decided_ids.extend(recorder.get_tables().iterate_carried_proposals());
     recorder.record_event(Event::ViewReset(reset_number))?;
     let payloads = requests.iter().map(|request| request.payload);
     if payloads
@@ -43,15 +44,25 @@ pub(super) fn record_reset(
             recorder.record_event(event)?;
         }
     }
+    let mut carried_ids = BTreeSet::new();
     for payload in payloads.flat_map(ResetPayload::decode_exact) {
         for carried in payload.iter() {
             if carried
                 .proposal_id
-                .is_none_or(|id| !decided_ids.contains(&id))
-                && let Some(event) = recorder.get_tables().build_reset_event(*carried, rules)
+                .is_some_and(|id| decided_ids.contains(&id))
             {
+                continue;
+            }
+            // A restriction that applies to nothing is decided too, or it could apply to a bank that is admitted later.
+            carried_ids.extend(carried.proposal_id);
+            if let Some(event) = recorder.get_tables().build_reset_event(*carried, rules) {
                 recorder.record_event(event)?;
             }
+        }
+    }
+    if rules.decides_carried_proposals {
+        for proposal_id in carried_ids {
+            recorder.record_event(Event::ProposalCarried(proposal_id))?;
         }
     }
     Ok(())

@@ -189,6 +189,10 @@ impl Tables {
             Event::OperatorKeyAdded(public_key) => {
                 self.insert_key(self.locate_bank(BankId::OPERATORS)?, public_key)
             }
+            Event::ProposalCarried(proposal_id) => {
+                self.insert_carried_proposal(proposal_id);
+                Ok(())
+            }
             Event::UnknownKeyRevoked(public_key) => self.revoke_unknown_key(public_key),
             Event::HorizonAdvanced { bank_id, horizon } => {
                 let bank = self.get_bank_mut(bank_id)?;

@@ -77,6 +77,7 @@ impl Tables {
             &self.delegates.raw,
             &self.queue.raw,
             &self.offsetting.raw,
+            &self.carried_proposals.raw,
         ];
         fold_samples(tables, sample_number)
     }

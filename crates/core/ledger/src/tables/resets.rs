@@ -2,11 +2,11 @@
 
 use heronfield_protocol::reset::{ImposedRestriction, KeyPrefix};
 use heronfield_protocol::{
-    BankId, BankName, CarriedRestriction, Committee, DelegateRole, Event, PublicKey, RecordedReset,
-    ResetList, Restriction, Role, RuleSwitches, Timestamp,
+    BankId, BankName, CarriedRestriction, Committee, DelegateRole, Event, OperationId, PublicKey,
+    RecordedReset, ResetList, Restriction, Role, RuleSwitches, Timestamp,
 };
 
-use super::rows::{KeyRow, ResetRow};
+use super::rows::{CarriedProposalRow, KeyRow, ResetRow};
 use super::{ApplyError, Tables};
 
 impl Tables {
@@ -35,6 +35,20 @@ impl Tables {
     pub(crate) fn precedes_lossy_reset(&self, created_at: Timestamp) -> bool {
         let mut rows = self.resets.iterate_rows();
         rows.any(|(_, row)| created_at.0 < row.reported_at)
+    }
+
+    /// Returns the ids of the proposals that resets have carried.
+    pub(crate) fn iterate_carried_proposals(&self) -> impl Iterator<Item = OperationId> {
+        let rows = self.carried_proposals.iterate_rows();
+        rows.map(|(_, row)| OperationId(row.proposal_id))
+    }
+
+    /// Applies [`Event::ProposalCarried`].
+    pub(super) fn insert_carried_proposal(&mut self, proposal_id: OperationId) {
+        self.carried_proposals.push_row(CarriedProposalRow {
+            proposal_id: proposal_id.0,
+            ..CarriedProposalRow::default()
+        });
     }
 
     /// Applies [`Event::AuthorizationsEnded`], which follows the record of its reset.

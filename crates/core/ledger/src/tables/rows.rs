@@ -190,6 +190,14 @@ pub(crate) struct ResetRow {
     pub reserved: [u8; 8],
 }
 
+/// A proposal that a view reset has carried. Rows are never removed.
+#[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable, KnownLayout)]
+#[repr(C)]
+pub(crate) struct CarriedProposalRow {
+    pub proposal_id: [u8; 16],
+    pub reserved: [u8; 16],
+}
+
 /// The fields of [`ConfirmedTime`](heronfield_protocol::ConfirmedTime).
 #[derive(Clone, Copy, Default, FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C)]

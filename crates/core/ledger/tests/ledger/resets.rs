@@ -143,6 +143,50 @@ fn impose_no_proposal_that_the_kept_history_has_decided() {
     }
 }
 
+/// Bank 60 is admitted only after the first reset. Rules 4 are released, so their answers must not change.
+#[test]
+fn enact_no_proposal_that_an_earlier_reset_has_carried() {
+    for (rules, expected_transfer_result, expected_proposal_result) in [
+        (RulesVersion::V4, ResultCode::BankSuspended, ResultCode::Ok),
+        (
+            RulesVersion::V5,
+            ResultCode::Ok,
+            ResultCode::ProposalExpired,
+        ),
+    ] {
+        let mut ledger = TestLedger::default();
+        ledger.rules = rules;
+        let build_action = |bank_id, is_suspended| GovernanceAction::SetSuspended {
+            bank_id: BankId(bank_id),
+            is_suspended,
+        };
+        let proposals = [1, 60].map(|bank_id| ledger.build_proposal(build_action(bank_id, true)));
+        let carried = proposals.map(|proposal| CarriedRestriction {
+            restriction: Restriction::from_action(proposal.action).unwrap(),
+            proposal_id: Some(proposal.id),
+            signer: None,
+        });
+        let send_transfer =
+            |ledger: &mut TestLedger| ledger.submit_command(1, build_transfer_command(1, 2, 1));
+        execute_reset(&mut ledger, 1, &carried);
+        assert_eq!(send_transfer(&mut ledger), ResultCode::BankSuspended);
+        let admission = GovernanceAction::AdmitBank {
+            bank_id: BankId(60),
+            public_key: get_bank_key(60),
+        };
+        ledger.expect_governance([
+            (build_action(1, false), ResultCode::Ok),
+            (admission, ResultCode::Ok),
+        ]);
+        ledger.restart_executor(1);
+        execute_reset(&mut ledger, 2, &carried);
+        assert_eq!(send_transfer(&mut ledger), expected_transfer_result);
+        let results =
+            proposals.map(|proposal| ledger.submit_write(0, &approve_proposal(&proposal)).result);
+        assert_eq!(results, [expected_proposal_result; 2], "rules={rules}");
+    }
+}
+
 #[test]
 fn record_no_reset_under_rules_version_3() {
     let mut ledger = TestLedger::new(Parameters::default());

@@ -28,8 +28,10 @@ impl<'a> Decider<'a> {
         // A dropped history may have enacted it, and then withdrawn the permission.
         let is_outdated = proposal.action.may_grant_permission()
             && self.tables.precedes_lossy_reset(proposal.created_at);
+        // No later reset would repeat it, so it must not take effect again.
+        let is_carried = (self.tables.iterate_carried_proposals()).any(|id| id == proposal.id);
         require_condition(
-            self.calendar_time <= proposal.expires_at && !is_outdated,
+            self.calendar_time <= proposal.expires_at && !is_outdated && !is_carried,
             ResultCode::ProposalExpired,
         )?;
         let bank_id = match proposal.action {

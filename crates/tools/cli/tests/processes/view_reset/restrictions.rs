@@ -92,6 +92,28 @@ fn keep_revocations_and_suspensions_that_no_disk_has() {
     wait_until_stored(&mut cluster);
 }
 
+#[test]
+fn repeat_no_restriction_that_was_lifted_after_an_earlier_reset() {
+    let mut cluster = TestCluster::start_cluster("");
+    create_backup(&mut cluster);
+    let suspension = "set-suspended --bank-id 1 --suspended";
+    enact_action(&cluster, "suspension", &format!("{suspension} true"));
+    enact_action(&cluster, "release", "release-holds --bank-id 1");
+    restore_backup(&mut cluster, false);
+    reset_stopped_cluster(&mut cluster);
+    assert_transfer_fails(&cluster, 1, "bank_suspended");
+    enact_action(&cluster, "lifting", &format!("{suspension} false"));
+    let config = "--config bank-1/bank.toml";
+    let hold = format!("hold create --from 1 --to 2 --amount 4 --expires-in 600 {config}");
+    let hold = cluster.run_command(&hold).expect_success();
+    create_backup(&mut cluster);
+    remove_reset_files(&cluster);
+    restore_backup(&mut cluster, false);
+    reset_stopped_cluster(&mut cluster);
+    let posting = format!("hold post {} {config}", hold["id"].as_str().unwrap());
+    cluster.run_command(&posting).expect_success();
+}
+
 /// Only replica 0 has the banks' writes, in a state that cannot be loaded.
 #[test]
 fn keep_retired_keys_and_blocked_accounts_of_a_damaged_state() {

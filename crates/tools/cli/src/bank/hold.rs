@@ -11,12 +11,12 @@ use heronfield_formats::time::format_time;
 use heronfield_protocol::time::convert_to_microseconds;
 use heronfield_protocol::{
     Amount, Command, Currency, Detail, Hold, HoldPosting, HoldState, Operation, OperationId,
-    Reference, Timestamp,
+    Reference, ResultCode, Timestamp,
 };
 use serde_json::json;
 
 use super::group::read_group;
-use super::write::{FailedRead, ReferenceOption, WriteOptions};
+use super::write::{FailedRead, MissingCurrency, ReferenceOption, WriteOptions};
 use super::{BankConnection, ConnectionOptions, TransferArguments};
 
 /// The subcommands of `hold`.
@@ -64,6 +64,9 @@ pub enum HoldCommand {
         /// The amount in major units [default: the whole hold]
         #[arg(long)]
         amount: Option<String>,
+        /// The ISO 4217 code of the amount [default: that of the hold]
+        #[arg(long, value_name = "CODE", requires = "amount")]
+        currency: Option<Currency>,
         /// The text for the receiver.
         #[command(flatten)]
         reference: ReferenceOption,
@@ -118,6 +121,7 @@ impl HoldCommand {
             Self::Post {
                 hold_id,
                 amount,
+                currency,
                 reference,
                 options,
             } => {
@@ -130,8 +134,15 @@ impl HoldCommand {
                             reference,
                         });
                     };
-                    let currency = read_hold_currency(connection, hold_id, options.id)
-                        .context(FailedRead(None))?;
+                    let currency = match currency {
+                        Some(currency) => currency,
+                        None => read_hold_currency(connection, hold_id, options.id)
+                            .context(FailedRead(None))?
+                            .ok_or_else(|| MissingCurrency {
+                                result: ResultCode::UnknownHold,
+                                subject_id: hold_id.to_string(),
+                            })?,
+                    };
                     Ok(Command::PostHoldInCurrency(Box::new(HoldPosting {
                         hold_id,
                         amount: Some(Amount::parse_decimal(&text, currency)?),
@@ -180,15 +191,15 @@ fn print_hold(connection: &BankConnection, hold_id: OperationId, output: &Output
 }
 
 /// Reads the hold or, if its end has left the state, the write that created it or the
-/// movement of the posting `posting_id`.
+/// movement of the posting `posting_id`. Returns `None` if the ledger has none of them.
 fn read_hold_currency(
     connection: &BankConnection,
     hold_id: OperationId,
     posting_id: Option<OperationId>,
-) -> Result<Currency> {
+) -> Result<Option<Currency>> {
     match connection.execute_read(Operation::GetHold(hold_id))?.detail {
-        Detail::Hold(hold) => return Ok(hold.currency),
-        Detail::EndedHold(end) => return Ok(end.hold.currency),
+        Detail::Hold(hold) => return Ok(Some(hold.currency)),
+        Detail::EndedHold(end) => return Ok(Some(end.hold.currency)),
         _ => {}
     }
     let find_write = |id| {
@@ -204,12 +215,11 @@ fn read_hold_currency(
         )
     };
     if let Some(currency) = find_write(hold_id)?.and_then(|write| write.held_transfer?.currency) {
-        return Ok(currency);
+        return Ok(Some(currency));
     }
     let posting = posting_id.map(find_write).transpose()?.flatten();
     let Some(posting) = posting.filter(|write| write.has_moved_money) else {
-        // Any currency will do: the posting is sent so that its rejection is recorded and final.
-        return Ok(Currency::EUR);
+        return Ok(None);
     };
     // The write is followed by the release of the hold and by the movement.
     let record_indexes = posting.record_index..posting.record_index + 3;
@@ -218,4 +228,5 @@ fn read_hold_currency(
     records
         .find_map(|(_, record)| Some(record.get_movement()?.currency))
         .with_context(|| format!("no movement follows record_index {}", posting.record_index))
+        .map(Some)
 }

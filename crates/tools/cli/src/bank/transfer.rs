@@ -8,7 +8,7 @@ use heronfield_protocol::{AccountId, Amount, Command, Currency, Reference, Resul
 use super::BankConnection;
 use super::details::PaymentOptions;
 use super::queue::QueueOptions;
-use super::write::{FailedRead, ReferenceOption, WriteOptions};
+use super::write::{FailedRead, MissingCurrency, ReferenceOption, WriteOptions};
 
 /// What `transfer` and `hold create` share.
 #[derive(Debug, Args)]
@@ -115,8 +115,10 @@ fn read_currency(connection: &BankConnection, account_id: AccountId) -> Result<C
         .context(FailedRead(None))?
     {
         Ok(account) => Ok(account.currency),
-        // Any currency will do: the transfer is sent so that its rejection is recorded and final.
-        Err(ResultCode::UnknownAccount) => Ok(Currency::EUR),
+        Err(result @ ResultCode::UnknownAccount) => {
+            let subject_id = account_id.to_string();
+            Err(MissingCurrency { result, subject_id }.into())
+        }
         Err(result) => Err(connection
             .describe_refused_read(account_id, result)
             .context(FailedRead(Some(result)))),

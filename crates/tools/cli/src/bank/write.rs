@@ -65,13 +65,14 @@ impl WriteOptions {
                         WriteReport::from_unresolved(write_id, result).print_report(output);
                     printed.err().unwrap_or(error)
                 }
+                None if error.is::<MissingCurrency>() => self.explain_refusal(error),
                 _ => error,
             })?;
         run_write(&connection, write_id, write, self.id.is_some(), output)
     }
 
-    /// Adds to the refusal of an input file what the ledger knows about `--id`. An earlier release may
-    /// have accepted the file.
+    /// Adds to the refusal of an input what the ledger knows about `--id`. An earlier release may
+    /// have accepted that input.
     pub(super) fn explain_refusal(&self, error: anyhow::Error) -> anyhow::Error {
         let Some(Ok(write_id)) = self.id.map(|id| WriteId::from_parts(id, self.created_at)) else {
             return error;
@@ -104,6 +105,28 @@ impl fmt::Display for FailedRead {
         formatter.write_str("this attempt was not sent")
     }
 }
+
+/// The refusal of an amount without `--currency`, if the account or hold that would give one is unknown. A guess would
+/// record other minor units than the same write has through another interface.
+#[derive(Debug)]
+pub(super) struct MissingCurrency {
+    pub result: ResultCode,
+    /// The id of the account or the hold.
+    pub subject_id: String,
+}
+
+impl fmt::Display for MissingCurrency {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { result, subject_id } = self;
+        write!(
+            formatter,
+            "{subject_id} is an {result}, so --amount has no currency and this attempt was not sent; \
+             pass --currency for a final result"
+        )
+    }
+}
+
+impl std::error::Error for MissingCurrency {}
 
 /// The `--reference` of a write that moves money.
 #[derive(Debug, Args)]

@@ -84,7 +84,10 @@ fn keep_rejection_final() {
     for (options, expected_result) in [
         ("--from 1 --to 1 --amount 1", "same_account"),
         ("--from 1 --to 9999 --amount 1", "unknown_account"),
-        ("--from 9999 --to 1 --amount 1", "unknown_account"),
+        (
+            "--from 9999 --to 1 --amount 1 --currency EUR",
+            "unknown_account",
+        ),
         (
             "--from 1 --to 2 --amount 1 --currency USD",
             "currency_mismatch",

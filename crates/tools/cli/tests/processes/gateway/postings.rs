@@ -38,7 +38,7 @@ fn reject_a_partial_posting_of_an_unknown_hold_for_good() {
     let config = "--config bank-1/bank.toml";
     let expect_rejection = || {
         let result = cluster.run_command(&format!(
-            "hold post {hold_id} --amount 1 --id {id} {config}"
+            "hold post {hold_id} --amount 1 --currency EUR --id {id} {config}"
         ));
         assert_eq!(result.expect_failure("unknown_hold").exit_code, Some(1));
     };
@@ -48,6 +48,39 @@ fn reject_a_partial_posting_of_an_unknown_hold_for_good() {
         format!("hold create --from 1 --to 2 --amount 4 --expires-in 600 --id {hold_id} {config}");
     cluster.run_command(&creation).expect_success();
     expect_rejection();
+}
+
+#[test]
+fn guess_no_currency_of_an_unknown_hold_or_account() {
+    let cluster = TestCluster::start_cluster("");
+    let gateway = Gateway::start_gateway(&cluster, 1, "");
+    let hold_id = generate_id().as_str().unwrap().to_owned();
+    for (command, path, mut body, expected_result) in [
+        (
+            format!("hold post {hold_id}"),
+            format!("/v1/holds/{hold_id}/post"),
+            json!({}),
+            "unknown_hold",
+        ),
+        (
+            "transfer --from 9999 --to 1".to_owned(),
+            "/v1/transfers".to_owned(),
+            json!({ "debit_account": "9999", "credit_account": "1" }),
+            "unknown_account",
+        ),
+    ] {
+        let id = heronfield_client::WriteId::generate_unique().id;
+        let command = format!("{command} --amount 10 --id {id} --config bank-1/bank.toml");
+        let refusal = cluster.run_command(&command);
+        (body["id"], body["amount"], body["currency"]) = (json!(id), json!("10"), json!("JPY"));
+        assert_eq!(gateway.post_write(&path, body), expected_result);
+        assert_eq!(refusal.expect_failure("pass --currency").exit_code, Some(1));
+        cluster.run_command(&command).expect_failure(&format!(
+            "an earlier write with this id has the result {expected_result}"
+        ));
+        let repeat = cluster.run_command(&format!("{command} --currency JPY"));
+        assert_eq!(repeat.parse_json()["result"], expected_result);
+    }
 }
 
 #[test]

@@ -12,6 +12,7 @@
 //! The next `archive export --prune-above` records as pruned each gap beyond that size that it has verified in its store.
 
 use std::collections::BTreeSet;
+use std::io::ErrorKind;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -56,6 +57,8 @@ pub struct ArchiveMaintenance {
     next_listing: Duration,
     /// Set while the directory is unavailable.
     next_probe: Option<Duration>,
+    /// Whether the next listing must create or correct the list of pruned segments.
+    is_list_update_due: bool,
     /// Whether a segment was fetched since the last listing.
     has_refilled: bool,
     /// The last status and the text of its alarm, or `None` before the first.
@@ -92,6 +95,7 @@ impl ArchiveMaintenance {
             absent_segments: BTreeSet::new(),
             next_listing: Duration::ZERO,
             next_probe: None,
+            is_list_update_due: false,
             has_refilled: false,
             published: None,
             is_expiry_lagging: false,
@@ -285,28 +289,41 @@ impl ArchiveMaintenance {
         }
     }
 
+    /// Lists the directories. The first time, and after the loss of the list of pruned segments, it also updates that.
+    fn read_inventory(&mut self, summary: &StateSummary) -> Result<ArchiveInventory, IoError> {
+        let (directory, archive) = (&self.store.directory, &self.archive);
+        let is_due = self.is_list_update_due || self.published.is_none();
+        // An export or a fetch holds this lock while it may write the list. Only contention postpones the update,
+        // because some file systems cannot lock a directory.
+        let lock = is_due
+            .then(|| directory.file_system.lock_directory(&directory.path))
+            .filter(
+                |lock| !matches!(lock, Err(error) if error.cause.kind() == ErrorKind::WouldBlock),
+            );
+        let mut inventory = ArchiveInventory::read_directories(
+            &archive.file_system,
+            &directory.path,
+            &archive.path,
+            count_expired_segments(&self.store, summary),
+        )?;
+        self.is_list_update_due = lock.is_none() && (is_due || !inventory.has_pruned_list);
+        if lock.is_some() && (inventory.forget_present_segments() || !inventory.has_pruned_list) {
+            match inventory.record_pruned_segments(&[]) {
+                // The directory was removed, or cannot be locked and an export has renamed the temporary file.
+                Err(error) if error.is_not_found() => {}
+                result => result?,
+            }
+        }
+        Ok(inventory)
+    }
+
     fn list_segments(
         &mut self,
         summary: &StateSummary,
         now: Duration,
     ) -> Result<ArchiveInventory, IoError> {
+        let inventory = self.read_inventory(summary)?;
         let (store, archive) = (&self.store, &self.archive);
-        let mut inventory = ArchiveInventory::read_directories(
-            &archive.file_system,
-            &store.directory.path,
-            &archive.path,
-            count_expired_segments(store, summary),
-        )?;
-        // Later listings leave that to the export, which records a segment before it removes it.
-        let has_changed = self.published.is_none() && inventory.forget_present_segments();
-        if has_changed || !inventory.has_pruned_list {
-            match inventory.record_pruned_segments(&[]) {
-                // An export has renamed the temporary file meanwhile.
-                Err(error) if error.is_not_found() => {}
-                result => result?,
-            }
-        }
-
         self.access_check.start_pass(&inventory.archived);
         let is_archived = |number: &u64| inventory.archived.contains(number);
         for number in inventory.partial.iter().copied().filter(is_archived) {

@@ -82,6 +82,9 @@ pub trait FileSystem: Debug + Send + Sync {
     /// Fails with [`ErrorKind::WouldBlock`] if the lock is held.
     fn lock_file(&self, path: &Path) -> Result<Box<dyn FileLock>, IoError>;
 
+    /// Like [`Self::lock_file`], for the existing directory `path`. It needs no free space.
+    fn lock_directory(&self, path: &Path) -> Result<Box<dyn FileLock>, IoError>;
+
     /// Returns the number of bytes available on the device that holds `path`.
     fn get_free_space(&self, path: &Path) -> Result<u64, IoError>;
 }

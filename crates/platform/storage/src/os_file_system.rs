@@ -51,6 +51,10 @@ fn open_and_lock(path: &Path) -> io::Result<fs::File> {
         }
         result => result?,
     };
+    acquire_lock(file)
+}
+
+fn acquire_lock(file: fs::File) -> io::Result<fs::File> {
     match file.try_lock() {
         Ok(()) => Ok(file),
         Err(TryLockError::WouldBlock) => Err(ErrorKind::WouldBlock.into()),
@@ -100,6 +104,15 @@ impl FileSystem for OsFileSystem {
 
     fn lock_file(&self, path: &Path) -> Result<Box<dyn FileLock>, IoError> {
         let file = add_context(IoOperation::Lock, path, open_and_lock(path))?;
+        Ok(Box::new(OsFileLock { _file: file }))
+    }
+
+    fn lock_directory(&self, path: &Path) -> Result<Box<dyn FileLock>, IoError> {
+        let file = add_context(
+            IoOperation::Lock,
+            path,
+            fs::File::open(path).and_then(acquire_lock),
+        )?;
         Ok(Box::new(OsFileLock { _file: file }))
     }
 

@@ -103,6 +103,10 @@ impl FileSystem for RetryingFileSystem {
         self.inner.lock_file(path)
     }
 
+    fn lock_directory(&self, path: &Path) -> Result<Box<dyn FileLock>, IoError> {
+        self.inner.lock_directory(path)
+    }
+
     fn get_free_space(&self, path: &Path) -> Result<u64, IoError> {
         self.retry_call(|| self.inner.get_free_space(path))
     }

@@ -131,6 +131,12 @@ impl FileSystem for TimeoutFileSystem {
         self.run_call(IoOperation::Lock, path, |inner, path| inner.lock_file(path))
     }
 
+    fn lock_directory(&self, path: &Path) -> Result<Box<dyn FileLock>, IoError> {
+        self.run_call(IoOperation::Lock, path, |inner, path| {
+            inner.lock_directory(path)
+        })
+    }
+
     fn get_free_space(&self, path: &Path) -> Result<u64, IoError> {
         self.run_call(IoOperation::GetFreeSpace, path, |inner, path| {
             inner.get_free_space(path)

@@ -113,6 +113,25 @@ impl Mount {
         })
     }
 
+    /// Locks `path` once `open_path` has succeeded.
+    fn acquire_lock(
+        &self,
+        path: &Path,
+        open_path: impl FnOnce(&mut DiskState) -> io::Result<()>,
+    ) -> Result<Box<dyn FileLock>, IoError> {
+        self.access_disk(IoOperation::Lock, path, |state| {
+            open_path(state)?;
+            match state.locked_paths.insert(path.to_owned()) {
+                true => Ok(()),
+                false => Err(ErrorKind::WouldBlock.into()),
+            }
+        })?;
+        Ok(Box::new(HeldLock {
+            mount: self.clone(),
+            path: path.to_owned(),
+        }))
+    }
+
     /// Runs `release` unless the end of the process has already released its resources.
     fn release_resource(&self, release: impl FnOnce(&mut DiskState)) {
         let mut state = self.state.lock();
@@ -208,19 +227,14 @@ impl FileSystem for Mount {
     }
 
     fn lock_file(&self, path: &Path) -> Result<Box<dyn FileLock>, IoError> {
-        self.access_disk(IoOperation::Lock, path, |state| {
-            if state.tree.find_file(path).is_err() {
-                state.tree.create_file(path)?;
-            }
-            match state.locked_paths.insert(path.to_owned()) {
-                true => Ok(()),
-                false => Err(ErrorKind::WouldBlock.into()),
-            }
-        })?;
-        Ok(Box::new(HeldLock {
-            mount: self.clone(),
-            path: path.to_owned(),
-        }))
+        self.acquire_lock(path, |state| match state.tree.find_file(path) {
+            Ok(_) => Ok(()),
+            Err(_) => state.tree.create_file(path).map(drop),
+        })
+    }
+
+    fn lock_directory(&self, path: &Path) -> Result<Box<dyn FileLock>, IoError> {
+        self.acquire_lock(path, |state| state.tree.check_exists(path))
     }
 
     fn get_free_space(&self, path: &Path) -> Result<u64, IoError> {

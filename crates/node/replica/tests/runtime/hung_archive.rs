@@ -62,6 +62,10 @@ impl FileSystem for HungArchive {
         self.wait_for_mount(path).lock_file(path)
     }
 
+    fn lock_directory(&self, path: &Path) -> Result<Box<dyn FileLock>, IoError> {
+        self.wait_for_mount(path).lock_directory(path)
+    }
+
     fn get_free_space(&self, path: &Path) -> Result<u64, IoError> {
         self.wait_for_mount(path).get_free_space(path)
     }

@@ -158,6 +158,10 @@ impl FileSystem for FaultyFileSystem {
         OsFileSystem.lock_file(path)
     }
 
+    fn lock_directory(&self, path: &Path) -> Result<Box<dyn FileLock>, IoError> {
+        OsFileSystem.lock_directory(path)
+    }
+
     fn get_free_space(&self, path: &Path) -> Result<u64, IoError> {
         let free_size = OsFileSystem.get_free_space(path)?;
         Ok(if self.injector.is_disk_full() {

@@ -311,3 +311,20 @@ fn index_new_segments_while_the_archive_hangs() {
     drop(load);
     cluster.stop_replica(0);
 }
+
+/// The test holds the lock of an export, whose next entry the replica's empty list would replace.
+#[test]
+fn write_no_pruned_list_during_an_export() {
+    let (mut cluster, _) = start_idle_cluster();
+    cluster.stop_replica(0);
+    let data_directory = cluster.directory.get_data_directory(0);
+    let list_path = data_directory.join("state/pruned-segments");
+    fs::remove_file(&list_path).unwrap();
+    let export_lock = fs::File::open(data_directory.join("state")).unwrap();
+    export_lock.lock().unwrap();
+    cluster.restart_replicas([0]);
+    run_on_replica(&cluster, 0, "archive status --wait 50");
+    assert!(!list_path.exists());
+    drop(export_lock);
+    wait_until("the replica writes the list", || list_path.exists());
+}

@@ -4,6 +4,7 @@
 //! If their state is damaged, it comes with a copy of their files, with which `approve` completes a split state.
 //! So does that of a voter whose damaged state is of an earlier epoch.
 
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -12,7 +13,7 @@ use clap::Args;
 use heronfield_admin::view_reset::{Plan, Report, RestrictingWrite};
 use heronfield_admin::{OfflineError, ReplicaFiles, StateInventory, copy_unverified_files};
 use heronfield_console::progress::start_spinner;
-use heronfield_files::{Access, create_file, create_private_directories};
+use heronfield_files::{Access, create_file, create_private_directories, create_private_file};
 use heronfield_protocol::{Checkpoint, Timestamp};
 use heronfield_replica::{ReplicaConfig, open_data_directory};
 use heronfield_storage::{FileSystem, OsFileSystem};
@@ -22,6 +23,8 @@ use super::{LockedReplica, last_reset, saved_approvals};
 use crate::backup::create_backup;
 use crate::replica::locate_replica_files;
 
+/// Marks an unverified copy of the state until its report exists.
+const UNFINISHED_NAME: &str = "unfinished";
 /// The most stored records with a restriction that a report includes.
 const MAX_REPORTED_WRITE_COUNT: usize = 100_000;
 
@@ -82,6 +85,7 @@ pub(super) fn write_report(arguments: ReportArguments) -> Result<Value> {
             .is_some_and(|stored| stored.statement.get_epoch() < files.committee.get_epoch());
     let backup = (!is_voter && files.get_state_path().exists() || is_earlier_state_damaged)
         .then(|| locate_source_backup(report_path, &files));
+    backup.iter().try_for_each(remove_unfinished_copy)?;
     match &backup {
         Some(backup) if stored.is_some() => write_source_backup(&files, backup, config_path)?,
         Some(backup) => write_unverified_copy(&files, backup)?,
@@ -115,6 +119,7 @@ pub(super) fn write_report(arguments: ReportArguments) -> Result<Value> {
         "block_count": report.blocks.len(),
     });
     if let Some(backup) = backup {
+        remove_unfinished_marker(&backup)?;
         fields["state_directory"] = json!(backup.directory.display().to_string());
     }
     Ok(fields)
@@ -142,11 +147,34 @@ fn write_source_backup(
     }
 }
 
+/// Empties the directory of `copy` if a failed or killed `report` has left it. The marker is removed last.
+fn remove_unfinished_copy(copy: &ReplicaFiles) -> Result<()> {
+    let state_path = copy.get_state_path();
+    if copy.directory.join(UNFINISHED_NAME).exists() && state_path.exists() {
+        fs::remove_dir_all(&state_path)
+            .with_context(|| format!("cannot remove {}", state_path.display()))?;
+    }
+    remove_unfinished_marker(copy)
+}
+
+fn remove_unfinished_marker(copy: &ReplicaFiles) -> Result<()> {
+    match OsFileSystem.remove_file(&copy.directory.join(UNFINISHED_NAME)) {
+        Err(error) if error.is_not_found() => Ok(()),
+        result => Ok(result.and_then(|()| OsFileSystem.sync_directory(&copy.directory))?),
+    }
+}
+
 fn write_unverified_copy(files: &ReplicaFiles, copy: &ReplicaFiles) -> Result<()> {
     let _spinner = start_spinner("Copying the state");
     let (file_system, path): (Arc<dyn FileSystem>, _) = (Arc::new(OsFileSystem), &copy.directory);
-    ensure!(!path.exists(), "{} exists", path.display());
+    // A finished copy or a backup may have files that this replica has lost since.
+    ensure!(
+        !path.exists() || file_system.list_directory(path)?.is_empty(),
+        "{} has the files of an earlier report; keep them, and choose another --output",
+        path.display()
+    );
     create_private_directories(path)
+        .and_then(|()| create_private_file(&path.join(UNFINISHED_NAME))?.sync_all())
         .with_context(|| format!("cannot create {}", path.display()))?;
     Ok(copy_unverified_files(
         &file_system,

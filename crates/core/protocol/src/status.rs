@@ -131,6 +131,15 @@ impl ArchiveStatus {
             .any(|range| range.contains(&number))
     }
 
+    /// Returns whether a truncated list may omit segment `number`, so that it may be stored, missing or pruned.
+    pub fn is_unlisted(&self, number: u64) -> bool {
+        let may_omit = |ranges: &[Range<u64>]| {
+            ranges.len() >= Self::MAX_RANGE_COUNT && number < ranges[0].start
+        };
+        (may_omit(&self.stored_segments) || may_omit(&self.missing_segments))
+            && !self.has_verified_segment(number)
+    }
+
     /// Returns whether segment `number` is stored and not known to be damaged.
     pub fn has_segment(&self, number: u64) -> bool {
         number < self.segment_count

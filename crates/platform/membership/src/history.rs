@@ -1,16 +1,18 @@
-//! Whether the voters of the next epoch hold the history. A retired replica serves no refill, so what only the
-//! leaving voters have would be stranded on their disks.
+//! Whether the voters of the next epoch hold the history. A retired replica or an observer serves no refill, so
+//! what only the leaving ones have would be stranded on their disks.
 
 use heronfield_protocol::status::{Departure, Holdings, find_endangered_segment};
-use heronfield_protocol::{Committee, Member, ReplicaStatus, decode_value};
+use heronfield_protocol::{Committee, Member, ReplicaIndex, ReplicaStatus, decode_value};
 use heronfield_signer::TlsKey;
 
 use crate::{ChangeRefusal, Location, STATUS_TAG, resolve_member_locations, send_question};
 
-/// Checks that f+1 voters of `next` hold each segment, with its payment details, that a leaving voter of `committee` may have.
+/// Checks that f+1 voters of `next` hold each segment, with its payment details, that a leaving voter of `committee`
+/// or `removed_observer` may have.
 pub(crate) fn check_history(
     committee: &Committee,
     next: &Committee,
+    removed_observer: Option<ReplicaIndex>,
     configured: &[Location],
     key: &impl TlsKey,
 ) -> Result<(), ChangeRefusal> {
@@ -20,9 +22,6 @@ pub(crate) fn check_history(
             .iter()
             .any(|other| has_same_keys(member, other))
     };
-    if !committee.get_members().iter().any(is_leaving) {
-        return Ok(());
-    }
     let list_voters = |voters: &Committee| {
         let locations = resolve_member_locations(voters.get_members(), configured);
         Vec::from_iter(voters.get_members().iter().cloned().zip(locations))
@@ -33,7 +32,14 @@ pub(crate) fn check_history(
             .any(|(_, other)| has_same_keys(member, other))
     };
     let (mut leaving, mut staying) = (list_voters(committee), list_voters(next));
+    let observer = removed_observer.and_then(|index| committee.get_observers().get(&index));
+    let observers = Vec::from_iter(observer.cloned());
+    let observer_locations = resolve_member_locations(&observers, &[]);
+    leaving.extend(observers.into_iter().zip(observer_locations));
     leaving.retain(|(member, _)| is_leaving(member));
+    if leaving.is_empty() {
+        return Ok(());
+    }
     staying.retain(|(member, _)| is_participant(member));
     let voters = leaving.iter().chain(&staying);
     let targets = voters.map(|(member, location)| (location.address.clone(), member.tls_key.0));

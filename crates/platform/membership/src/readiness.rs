@@ -24,7 +24,7 @@ pub struct OutageAllowance {
     pub max_stopped_count: usize,
     /// Whether commits may stop until enough of the next voters are ready.
     pub accepts_outage: bool,
-    /// Whether voters may leave with history that fewer than f+1 of the next voters hold.
+    /// Whether voters or an observer may leave with history that fewer than f+1 of the next voters hold.
     pub accepts_stranded_history: bool,
 }
 
@@ -63,7 +63,8 @@ pub enum ChangeRefusal {
     /// History would remain only on retired replicas.
     #[error(
         "a leaving replica may have segment {segment_number}, which fewer than {required_count} voters of the next epoch \
-         have verified with its payment details. Wait until their `archive status` succeeds, or pass --accept-stranded-history"
+         have verified with its payment details. Wait until their `archive status` succeeds, or pass --accept-stranded-history. \
+         They refill nothing from an observer: pass its `archive export` to their `archive fetch`"
     )]
     StrandedHistory {
         /// The oldest such segment.
@@ -170,7 +171,7 @@ pub fn check_next_voters(
         };
         let result = result.and_then(|()| match allowance.accepts_stranded_history {
             true => Ok(()),
-            false => check_history(&committee, &next, configured, key),
+            false => check_history(&committee, &next, change.removed_observer, configured, key),
         });
         match result {
             Err(_) if next.is_quorum(running.count()) && Instant::now() < deadline => {}

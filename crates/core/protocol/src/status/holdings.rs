@@ -24,7 +24,7 @@ enum Verdict {
     Pruned,
     /// It neither has nor needs them.
     Absent,
-    /// It has no current status, so it may have them and may lack them.
+    /// It has no current status, or the lists of that omit the segment, so it may have them and may lack them.
     Unknown,
 }
 
@@ -124,6 +124,7 @@ impl Holdings {
         let has_verified_records = match &self.archive {
             Some(archive) if archive.is_missing(number) => return Verdict::Missing,
             _ if number >= expired_count => true,
+            Some(archive) if archive.is_unlisted(number) => return Verdict::Unknown,
             Some(archive) if archive.has_segment(number) => archive.has_verified_segment(number),
             Some(archive) if number < archive.expired_count => return Verdict::Pruned,
             Some(_) => return Verdict::Absent,
@@ -172,6 +173,9 @@ pub enum Departure {
     /// They stop, so only a refill that is in progress suffers. What the others have pruned is in their stores,
     /// and waiting would not bring it back.
     Stop,
+    /// An observer stops. It serves no refill, so a gap depends on it only if too few voters hold the segment or
+    /// have left it to their stores.
+    ObserverStop,
     /// They retire and serve no refill again, so whatever the others have neither verified nor pruned is at risk.
     Retirement,
 }
@@ -205,7 +209,7 @@ pub fn find_endangered_segment(
                 Verdict::LacksDetails {
                     has_verified_records,
                 } => has_verified_records && !has_details,
-                Verdict::Pruned => departure == Departure::Retirement,
+                Verdict::Pruned => departure != Departure::Stop,
                 _ => false,
             };
             let needs_refill = |verdict: &Verdict| match verdict {
@@ -298,6 +302,58 @@ mod tests {
         (archive.missing_segments, archive.missing_count) = (list_ranges(0..2), 2);
         assert!(holdings.is_complete_except(|numbers| numbers.contains(&2)));
         assert!(!holdings.is_complete_except(|numbers| numbers.contains(&1)));
+    }
+
+    /// Each list has only its newest ranges, which start after segment 0.
+    #[test]
+    fn count_no_segment_before_a_truncated_list_as_pruned() {
+        let range_count = ArchiveStatus::MAX_RANGE_COUNT as u64;
+        let expired_count = 2 * range_count + 10;
+        let list_every_second = |first_number: u64| {
+            let numbers = (first_number..).step_by(2).take(range_count as usize);
+            Vec::from_iter(numbers.map(|number| number..number + 1))
+        };
+        let build_expired_holdings = |stored: Vec<Range<u64>>, missing: Vec<Range<u64>>| {
+            let mut holdings = build_holdings(0, 0..0);
+            holdings.archive = Some(ArchiveStatus {
+                verified_segments: stored.clone(),
+                stored_segments: stored,
+                missing_segments: missing,
+                expired_count,
+                segment_count: expired_count + 1,
+                ..ArchiveStatus::default()
+            });
+            holdings
+        };
+        let state = list_ranges(expired_count..u64::MAX);
+        let first_only =
+            build_expired_holdings([list_ranges(0..1), state.clone()].concat(), vec![]);
+        let many_gaps = build_expired_holdings(state.clone(), list_every_second(10));
+        let many_files = build_expired_holdings(list_every_second(10), vec![]);
+        let first_gap = build_expired_holdings(state, list_ranges(0..1));
+        for (leaving, staying) in [(first_only, many_gaps), (many_files, first_gap)] {
+            let pair = ([leaving], [staying]);
+            for departure in [Departure::Stop, Departure::Retirement] {
+                let number = find_endangered_segment(&pair.0, &pair.1, departure, 1);
+                assert_eq!(number, Some(0), "departure={departure:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn stop_an_observer_unless_a_gap_of_the_voters_depends_on_it() {
+        let (complete, pruned) = (build_holdings(0, 0..0), build_holdings(5, 0..0));
+        let (refilling, unknown) = (build_holdings(0, 1..7), Holdings::default());
+        for (voters, expected_number) in [
+            ([&complete, &complete, &refilling], None),
+            ([&pruned, &pruned, &unknown], None),
+            ([&complete, &refilling, &refilling], Some(1)),
+            ([&unknown, &unknown, &unknown], Some(0)),
+        ] {
+            let (observer, voters) = ([complete.clone()], voters.map(Holdings::clone));
+            let number = find_endangered_segment(&observer, &voters, Departure::ObserverStop, 2);
+            assert_eq!(number, expected_number, "voters={voters:?}");
+        }
     }
 
     #[test]

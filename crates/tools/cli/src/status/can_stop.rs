@@ -54,17 +54,23 @@ pub fn run_can_stop(arguments: &CanStopArguments, output: &Output) -> Result<()>
             arguments.spare.into(),
         )
     };
+    let evaluate_observer = |report: &StatusReport| {
+        find_observer_segment(&monitor.get_committee(), report, arguments.spare.into())
+    };
     let deadline = Instant::now() + arguments.wait;
     let report = monitor.poll_until(arguments.wait, |report| {
-        monitor.is_key_retired() || get_index().is_observer() || evaluate_report(report).can_stop
+        monitor.is_key_retired()
+            || match get_index().is_observer() {
+                true => evaluate_observer(report).is_none(),
+                false => evaluate_report(report).can_stop,
+            }
     })?;
     if monitor.is_key_retired() {
         return wait_for_handover(&config, &monitor, arguments.spare.into(), deadline, output);
     }
     let index = get_index();
     if index.is_observer() {
-        let verdict = serde_json::json!({ "can_stop": true, "role": "observer" });
-        return output.print_result(&verdict, "yes: no replica depends on an observer");
+        return print_observer_verdict(evaluate_observer(&report), &report, output);
     }
     let verdict = evaluate_report(&report);
     let Verdict {
@@ -94,6 +100,46 @@ pub fn run_can_stop(arguments: &CanStopArguments, output: &Output) -> Result<()>
         report.summarize_readiness()
     );
     Ok(())
+}
+
+/// Returns the oldest segment that the observer of `report` may have, and too few voters hold. After a view reset
+/// from its state, that is all of its archive.
+fn find_observer_segment(
+    committee: &Committee,
+    report: &StatusReport,
+    spare_count: usize,
+) -> Option<u64> {
+    let own_holdings = report.observers.first().map(ReplicaReport::get_holdings);
+    find_endangered_segment(
+        &[own_holdings.unwrap_or_default()],
+        &Vec::from_iter(report.replicas.iter().map(ReplicaReport::get_holdings)),
+        Departure::ObserverStop,
+        committee.get_weak_quorum_size() + spare_count,
+    )
+}
+
+fn print_observer_verdict(
+    endangered_segment: Option<u64>,
+    report: &StatusReport,
+    output: &Output,
+) -> Result<()> {
+    let verdict = serde_json::json!({
+        "can_stop": endangered_segment.is_none(),
+        "role": "observer",
+        "endangered_segment": endangered_segment,
+    });
+    let Some(number) = endangered_segment else {
+        return output.print_result(&verdict, "yes: no gap of a voter depends on this observer");
+    };
+    output.print_result(
+        &verdict,
+        format!("no: too few voters hold segment {number}"),
+    )?;
+    bail!(
+        "keep the data directory of this observer: too few voters are known to hold segment {number} with its payment \
+         details. They refill nothing from an observer: pass its `archive export` to their `archive fetch`; {}",
+        report.summarize_readiness()
+    )
 }
 
 fn compute_verdict(

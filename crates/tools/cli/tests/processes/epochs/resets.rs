@@ -188,6 +188,90 @@ fn keep_a_suspension_that_the_operators_of_an_earlier_epoch_approved() {
 }
 
 #[test]
+fn repeat_a_report_that_was_killed_while_it_copied_a_damaged_state() {
+    let mut network = start_saved_network_with_sealed_segment();
+    store_transfer_on_observer(&mut network);
+    let cluster = &mut network.cluster;
+    let root = cluster.directory.get_root().to_owned();
+    damage_state_files(&root.join("standby/data"), FIRST_SEGMENT);
+    let report = "view-reset report --output standby.bin --config standby/replica.toml";
+    let mut command = Command::new("strace");
+    let injection = "inject=rename,renameat,renameat2:signal=KILL:when=1";
+    command.args(["-f", "-qq", "-o", "/dev/null", "-e", injection, PROGRAM]);
+    command
+        .args(report.split(' '))
+        .current_dir(&root)
+        .output()
+        .unwrap();
+    assert!(root.join("standby.bin.state").exists() && !root.join("standby.bin").exists());
+    reset_from_backup(cluster, &["standby"]);
+    assert_eq!(cluster.read_balance(2), "1000000002.00");
+
+    fs::remove_file(root.join("standby.bin")).unwrap();
+    cluster
+        .run_command(report)
+        .expect_failure("has the files of an earlier report");
+}
+
+#[test]
+fn keep_an_observer_until_the_voters_have_its_archive() {
+    let mut cluster = TestCluster::init_cluster(
+        "--replicas 4 --parameter segment_record_count=256 --parameter retention_bytes=50000 --parameter min_retention_us=0",
+    );
+    cluster.restart_replicas(0..4);
+    let mut network = save_network(Network {
+        cluster,
+        sequences: Vec::new(),
+    });
+    let variables = format!(
+        "NEW=standby INDEX=100 ADDRESS={}",
+        network.format_address(57)
+    );
+    network.enact_section("Admit an observer", "0 1 2", &variables);
+    let observer = network.start_joined_replica("standby");
+    let cluster = &mut network.cluster;
+    let first_segment = cluster
+        .directory
+        .get_root()
+        .join("standby/data/archive")
+        .join(format!("{FIRST_SEGMENT}.v1"));
+    wait_until("the observer has archived the first segment", || {
+        send_transfers(&cluster.connect_bank(1), 3, 500);
+        first_segment.exists()
+    });
+    wait_until_stored(cluster, "standby");
+    let config = "--config standby/replica.toml";
+    cluster
+        .run_command(&format!("archive status {config} --wait 50"))
+        .expect_success();
+    drop(observer);
+    reset_from_backup(cluster, &["standby"]);
+    let _observer = network.start_joined_replica("standby");
+    let cluster = &network.cluster;
+    cluster
+        .run_command(&format!("archive status {config} --wait 50"))
+        .expect_success();
+    let can_stop = format!("replica can-stop {config}");
+    cluster
+        .run_command(&can_stop)
+        .expect_failure("keep the data directory of this observer");
+    network.expect_section_failure("Remove an observer", "INDEX=100", &["may have segment 0"]);
+
+    cluster
+        .run_command(&format!("archive export store {config}"))
+        .expect_success();
+    cluster
+        .run_command("archive fetch store --config replica-0/replica.toml")
+        .expect_success();
+    cluster
+        .run_command(&format!("{can_stop} --wait 50"))
+        .expect_success();
+    network.enact_section("Remove an observer", "0 1 2", "INDEX=100");
+    let receipt = "receipt get --record-index 0 --config bank-1/bank.toml";
+    network.cluster.run_command(receipt).expect_success();
+}
+
+#[test]
 fn keep_the_transfers_that_only_an_observer_holds() {
     let mut network = start_saved_network();
     let transfer = store_transfer_on_observer(&mut network);

@@ -224,9 +224,11 @@ impl Encryption {
             ))
             .or_else(|| decrypt_with(mask_key(export(SENDER_COPY_INFO)?, own_copy)))
         };
+        // The unreadable file may have the key, so its error is no property of these details.
         let (cipher, plaintext) = self
             .keyring
-            .find_key(try_key)?
+            .find_key(try_key)
+            .map_err(|error| crate::QueryError::UnreadableKeyFile(error.kind()))?
             .ok_or(PaymentError::Undecryptable)?;
         let mut sessions = self.opened_sessions.lock();
         if sessions.len() >= MAX_OPENED_SESSION_COUNT {

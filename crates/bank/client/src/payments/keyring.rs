@@ -41,6 +41,8 @@ pub struct Keyring {
     first_seed: [u8; 32],
     /// Empty until the first use.
     key_pairs: Mutex<Vec<Arc<KeyPair>>>,
+    /// The error of the last read of the files. It is logged only when it changes.
+    last_error: Mutex<Option<String>>,
 }
 
 impl Keyring {
@@ -55,6 +57,7 @@ impl Keyring {
             )
             .0,
             key_pairs: Mutex::default(),
+            last_error: Mutex::default(),
         }
     }
 
@@ -110,8 +113,17 @@ impl Keyring {
         }
         let mut key_pairs = vec![self.derive_first_key()];
         let mut result = Ok(());
-        for directory in list_state_directories(&self.key_file) {
-            result = result.and(self.read_files(&directory, &mut key_pairs));
+        for (index, directory) in list_state_directories(&self.key_file).iter().enumerate() {
+            // A `$STATE_DIRECTORY` that was never created has no keys.
+            if index == 0 || !matches!(directory.try_exists(), Ok(false)) {
+                result = result.and(self.read_files(directory, &mut key_pairs));
+            }
+        }
+        let message = result.as_ref().err().map(io::Error::to_string);
+        if std::mem::replace(&mut *self.last_error.lock(), message.clone()) != message
+            && let Some(error) = message
+        {
+            tracing::warn!(error, "an encryption key is unavailable");
         }
         let value = key_pairs.iter().find_map(try_key);
         *self.key_pairs.lock() = key_pairs;
@@ -119,12 +131,10 @@ impl Keyring {
     }
 
     fn read_files(&self, directory: &Path, key_pairs: &mut Vec<Arc<KeyPair>>) -> io::Result<()> {
-        let entries = directory.read_dir();
+        let describe_list_error = |error| describe_error("list", directory, error);
         let mut result = Ok(());
-        for entry in entries
-            .map_err(|error| describe_error("list", directory, error))?
-            .flatten()
-        {
+        for entry in directory.read_dir().map_err(describe_list_error)? {
+            let entry = entry.map_err(describe_list_error)?;
             let name = entry.file_name().to_string_lossy().into_owned();
             if name.starts_with(&self.name_prefix) && name.ends_with(".key") {
                 // The file has the format of a signing key's.

@@ -105,6 +105,9 @@ pub enum QueryError {
         /// The block time until `to`, or until `from` if there is no `to`.
         remaining: Duration,
     },
+    /// No readable key decrypts the details, and a key file or its directory has this error. The log has the path.
+    #[error("an encryption-*.key file cannot be read ({0}); repair the path in the log, and repeat the read")]
+    UnreadableKeyFile(std::io::ErrorKind),
 }
 
 impl QueryError {
@@ -117,6 +120,7 @@ impl QueryError {
             self,
             Self::Timeout(_)
                 | Self::UnknownKey
+                | Self::UnreadableKeyFile(_)
                 | Self::HistoryUnavailable { .. }
                 | Self::Refused(ResultCode::Throttled | ResultCode::HistoryUnavailable)
         )
@@ -134,7 +138,7 @@ impl QueryError {
     /// Returns how long to wait before repeating the query. Other transient errors have already taken a timeout.
     pub fn get_retry_delay(self) -> Duration {
         match self {
-            Self::Refused(ResultCode::HistoryUnavailable) => Duration::from_secs(1),
+            Self::Refused(ResultCode::HistoryUnavailable) | Self::UnreadableKeyFile(_) => Duration::from_secs(1),
             _ => Duration::ZERO,
         }
     }

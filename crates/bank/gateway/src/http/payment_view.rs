@@ -1,7 +1,7 @@
 //! The JSON form of a payment, in the feed and in look-ups.
 
-use heronfield_client::Client;
 use heronfield_client::payments::PaymentError;
+use heronfield_client::{Client, QueryError};
 use heronfield_iso20022::{DetailsSummary, PaymentDetails, decode_details};
 use heronfield_protocol::{Payment, PaymentKey, PaymentState};
 use serde::Serialize;
@@ -147,11 +147,13 @@ impl PaymentView {
             client.find_return(payment)
         );
         // Unlike a feed, a look-up can be repeated for the details, and its state is of use without them.
-        let details =
-            decode_details(details).or_else(|error| match error.is_history_lacking() {
-                true => Ok(Some(Err(format!("{error}; read the payment again later")))),
-                false => Err(error),
-            })?;
+        let details = decode_details(details).or_else(|error| match error {
+            QueryError::UnreadableKeyFile(_) => Ok(Some(Err(error.to_string()))),
+            _ if error.is_history_lacking() => {
+                Ok(Some(Err(format!("{error}; read the payment again later"))))
+            }
+            _ => Err(error),
+        })?;
         let (return_id, return_error) = match payment_return {
             Err(PaymentError::Rejected(result)) => (None, Some(result.as_str())),
             result => (result?.map(|payment| Id(payment.key.id)), None),

@@ -132,6 +132,9 @@ impl From<QueryError> for Problem {
             QueryError::OpenPeriod { .. } => {
                 Self::new(StatusCode::UNPROCESSABLE_ENTITY, "invalid_request", error)
             }
+            QueryError::UnreadableKeyFile(_) => {
+                Self::new(StatusCode::SERVICE_UNAVAILABLE, "missing_key_file", error)
+            }
             QueryError::MalformedReply => Self::new(StatusCode::BAD_GATEWAY, "no_reply", error),
         }
     }

@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use futures_util::future::join_all;
 use heronfield_client::payments::{NewNotice, PaymentError, ReturnOptions};
 use heronfield_client::{Client, ClientError};
-use heronfield_protocol::{NoticeKind, Outcome, Payment, PaymentState};
+use heronfield_protocol::{NoticeKind, Outcome, Payment, PaymentKey, PaymentState};
 use heronfield_submission::execution::WriteStatus;
 
 use super::repeats::{find_repeated_notice, find_repeated_return};
-use super::resolution::{Failure, resolve_actions};
+use super::resolution::{Failure, find_stated_key, resolve_actions};
 use super::{Action, ActionKind};
 use crate::TransactionStatus;
 use crate::clocks::{ClockReadings, read_clocks};
@@ -24,6 +24,34 @@ const CHUNK_LENGTH: usize = 512;
 
 type ActionResult = Result<TransactionStatus, Failure>;
 
+/// The payments of which an action has no outcome, each with that failure. Their later actions share it.
+struct DeferredPayments<'a> {
+    directory: &'a BankDirectory,
+    failures: BTreeMap<PaymentKey, Failure>,
+}
+
+impl DeferredPayments<'_> {
+    /// Returns `result` of `action`, unless an earlier action of its payment has no outcome.
+    fn record_result<T>(
+        &mut self,
+        action: &Action,
+        result: Result<T, Failure>,
+    ) -> Result<T, Failure> {
+        let Some(key) = find_stated_key(action, self.directory) else {
+            return result;
+        };
+        if let Some(failure) = self.failures.get(&key) {
+            return Err(failure.clone());
+        }
+        if let Err(failure) = &result
+            && failure.is_outcome_unknown()
+        {
+            self.failures.insert(key, failure.clone());
+        }
+        result
+    }
+}
+
 /// If a payment of the document may still execute, each return fails with `skip_error`, so that it cannot take its funds.
 pub(crate) async fn execute_actions(
     client: &Client,
@@ -33,8 +61,17 @@ pub(crate) async fn execute_actions(
     report_progress: impl Fn(usize),
 ) -> Vec<TransactionStatus> {
     let mut statuses = Vec::with_capacity(actions.len());
+    let mut deferred = DeferredPayments {
+        directory,
+        failures: BTreeMap::new(),
+    };
     for chunk in actions.chunks(CHUNK_LENGTH) {
-        let results = execute_chunk(client, directory, chunk, skip_error).await;
+        let results = execute_chunk(client, directory, chunk, skip_error, &mut deferred).await;
+        for (action, result) in chunk.iter().zip(&results) {
+            if let Err(failure) = result {
+                _ = deferred.record_result::<()>(action, Err(failure.clone()));
+            }
+        }
         let has_failed = results
             .iter()
             .all(|result| matches!(result, Err(Failure::Error(PaymentError::Call(_)))));
@@ -58,6 +95,7 @@ async fn execute_chunk(
     directory: &BankDirectory,
     actions: &[Action],
     skip_error: Option<ClientError>,
+    deferred: &mut DeferredPayments<'_>,
 ) -> Vec<ActionResult> {
     let mut conditions = Vec::new();
     for action in actions {
@@ -85,7 +123,7 @@ async fn execute_chunk(
     let resolutions = resolve_actions(client, directory, &checked_actions).await;
     let mut groups = BTreeMap::<_, (Payment, Vec<usize>)>::new();
     for (index, resolution) in indexes.into_iter().zip(resolutions) {
-        match resolution {
+        match deferred.record_result(&actions[index], resolution) {
             Ok(payment) => groups
                 .entry(payment.key)
                 .or_insert((payment, Vec::new()))
@@ -120,7 +158,7 @@ async fn execute_group(
     for index in indexes {
         let result = match results.last() {
             // That action may still take effect, and each further one would take another timeout.
-            Some((_, failure @ Err(Failure::Error(PaymentError::Call(_))))) => failure.clone(),
+            Some((_, Err(failure))) if failure.is_outcome_unknown() => Err(failure.clone()),
             _ => execute_action(client, &actions[index], &payment)
                 .await
                 .map_err(Into::into),

@@ -26,6 +26,11 @@ pub(super) enum Failure {
 }
 
 impl Failure {
+    /// Returns whether the action has no outcome yet, so that it or its repetition may still take effect.
+    pub(super) fn is_outcome_unknown(&self) -> bool {
+        matches!(self, Self::Error(error) if error.is_outcome_unknown())
+    }
+
     pub(super) fn refuse_action(reason_code: &'static str, reason: &str) -> Self {
         Self::Refused(refuse_payment(reason_code, reason).into())
     }
@@ -108,6 +113,18 @@ async fn list_keys(
         .into_iter()
         .map(|id| PaymentKey { debit_bank_id, id })
         .collect())
+}
+
+/// Returns the payment that `action` states. Its key in the ledger may be an agent id that derives from this one.
+pub(super) fn find_stated_key(action: &Action, directory: &BankDirectory) -> Option<PaymentKey> {
+    let debit_bank_id = match action.kind {
+        ActionKind::Recall => directory.own_bank_id,
+        _ => find_payer(action, directory).ok()?,
+    };
+    Some(PaymentKey {
+        debit_bank_id,
+        id: action.id,
+    })
 }
 
 fn find_payer(action: &Action, directory: &BankDirectory) -> Result<BankId, Failure> {

@@ -13,8 +13,10 @@ use std::str::FromStr;
 use heronfield_client::payments::PaymentError;
 use heronfield_client::{Client, StatementEntry};
 use heronfield_protocol::activity::PageEntries;
+use heronfield_protocol::payment::OFFER_TIMEOUTS_US;
 use heronfield_protocol::{
-    Amount, BankId, Command, Event, NoticeKind, PaymentKey, PaymentState, Record, Timestamp,
+    Amount, BankId, Command, Event, NoticeKind, PaymentEnd, PaymentEndEvent, PaymentKey,
+    PaymentState, Record, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -197,15 +199,26 @@ struct Source<'a> {
 }
 
 impl Source<'_> {
+    /// Returns whether the record writes or ends a queued transfer, or `None` if only its unread write would tell.
+    fn is_queued_transfer(self) -> Option<bool> {
+        match (&self.content.payment, &self.record.event) {
+            (Some(recorded), _) => Some(matches!(
+                recorded.payment.state,
+                PaymentState::Queued { .. }
+            )),
+            (None, Event::PaymentEnded(ended)) => {
+                is_end_of_queued_transfer(ended, self.record.timestamp)
+            }
+            (None, _) => Some(false),
+        }
+    }
+
     fn select_message(self) -> Option<(MessageType, PaymentKey)> {
         let write = match &self.record.event {
+            // A supervisor's feed has the records of other banks.
+            _ if !self.record.is_visible_to(self.own_bank_id) => return None,
             // A queued transfer is a plain one, whose only message is the notification of its movement.
-            _ if self.content.payment.as_ref().is_some_and(|recorded| {
-                matches!(recorded.payment.state, PaymentState::Queued { .. })
-            }) =>
-            {
-                return None;
-            }
+            _ if self.is_queued_transfer() == Some(true) => return None,
             Event::PaymentEnded(ended) => {
                 return Some((MessageType::Status, ended.get_payment_ref().key));
             }
@@ -245,6 +258,8 @@ impl Source<'_> {
         let (mut answer_by, follow_up) = (None, FollowUp { source: self, key });
         let xml = match (message_type, &self.content.payment) {
             (MessageType::Notification, _) => self.write_notification(),
+            // A receiver credits its customer after an `ACSC`, so no document rests on a guess.
+            (MessageType::Status, _) if self.is_queued_transfer().is_none() => None,
             (MessageType::CustomerPayment | MessageType::InstitutionPayment, Some(recorded)) => {
                 if let PaymentState::Pending { expires_at } = recorded.payment.state {
                     answer_by = Some(expires_at);
@@ -258,16 +273,23 @@ impl Source<'_> {
                 .build_message()
                 .and_then(|root| write_message(message_type, &root)),
         };
-        let error = match xml {
-            Some(_) => self.content.describe_error(),
-            None => Some("the amount has more than the 18 digits that ISO 20022 allows"),
+        let content_error = self.content.describe_error();
+        let error = match (&xml, message_type, self.is_queued_transfer()) {
+            (Some(_), ..) => content_error.map(str::to_owned),
+            (None, MessageType::Status, None) => Some(format!(
+                "{}; this record ends either a payment or a queued transfer, which has no pacs.002",
+                content_error.unwrap_or_default()
+            )),
+            (None, ..) => {
+                Some("the amount has more than the 18 digits that ISO 20022 allows".into())
+            }
         };
         InboxMessage {
             record_index: self.record_index,
             message_type,
             key,
             answer_by,
-            error: error.map(str::to_owned),
+            error,
             xml,
         }
     }
@@ -292,6 +314,18 @@ impl Source<'_> {
         )
         .ok()?;
         String::from_utf8(bytes).ok()
+    }
+}
+
+/// Tells from `ended` alone, whose block time is `timestamp`, whether it ends a queued transfer and not an offer.
+/// Returns `None` if either can end so.
+fn is_end_of_queued_transfer(ended: &PaymentEndEvent, timestamp: Timestamp) -> Option<bool> {
+    let remaining_us = ended.offer.expires_at.0.saturating_sub(timestamp.0);
+    match ended.end {
+        PaymentEnd::Refused(_) => Some(false),
+        PaymentEnd::Cancelled => Some(true),
+        _ if ended.details.is_some() || ended.terms_digest.is_some() => Some(false),
+        _ => (remaining_us > *OFFER_TIMEOUTS_US.end()).then_some(true),
     }
 }
 

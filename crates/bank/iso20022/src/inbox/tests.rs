@@ -286,3 +286,63 @@ fn deliver_the_blocks_before_the_transaction_of_an_action() {
         assert_eq!(read_text(&message).actions.len(), 1);
     }
 }
+
+#[test]
+fn write_a_status_without_the_original_only_if_the_end_proves_an_offer() {
+    let members = Members(BankDirectory::new(Entries::default(), BankId(2)));
+    let content = RecordContent {
+        offer_error: Some("throttled".into()),
+        ..RecordContent::default()
+    };
+    let digest = Some(heronfield_protocol::TermsDigest::from_bytes([1; _]));
+    let refusal = PaymentEnd::Refused(heronfield_protocol::ReasonCode::NOT_SPECIFIED);
+    // `None` is no message, and `Some` whether the message has a document.
+    for (own_bank_id, end, terms_digest, remaining_us, expected) in [
+        (2, PaymentEnd::Settled, digest.clone(), 1, Some(true)),
+        (2, refusal, None, 1, Some(true)),
+        (2, PaymentEnd::Settled, None, 60_000_000, Some(false)),
+        (2, PaymentEnd::Expired, None, 0, Some(false)),
+        (2, PaymentEnd::Settled, None, 60_000_001, None),
+        (2, PaymentEnd::Cancelled, None, 1, None),
+        (4, PaymentEnd::Settled, digest, 1, None),
+    ] {
+        let offer = heronfield_protocol::HoldState {
+            bank_id: BankId(3),
+            hold_id: derive_id("payment"),
+            debit_account: AccountId(3),
+            credit_account: AccountId(2),
+            credit_bank_id: BankId(2),
+            amount: Amount(7),
+            currency: Currency::EUR,
+            expires_at: Timestamp(1 + remaining_us),
+            group_digest: None,
+        };
+        let record = Record {
+            sequence: 1,
+            timestamp: Timestamp(1),
+            event: Event::PaymentEnded(Box::new(PaymentEndEvent {
+                offer,
+                offer_record_index: 9,
+                end,
+                details: None,
+                terms_digest,
+            })),
+        };
+        let source = Source {
+            own_bank_id: BankId(own_bank_id),
+            record_index: 10,
+            record: &record,
+            content: &content,
+            members: &members,
+        };
+        let has_document = source.select_message().map(|(message_type, key)| {
+            let message = source.build_message(message_type, key);
+            assert!(message.error.unwrap().starts_with("throttled"));
+            message.xml.is_some()
+        });
+        assert_eq!(
+            has_document, expected,
+            "own_bank_id={own_bank_id} {record:?}"
+        );
+    }
+}

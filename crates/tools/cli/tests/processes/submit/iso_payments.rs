@@ -1,15 +1,21 @@
 //! The life of a customer's payment in ISO 20022 messages, through `submit` and `inbox`.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use heronfield_protocol::ReceivingMode;
+use heronfield_client::WriteId;
+use heronfield_protocol::{
+    AccountId, Amount, Command, QueuedTransfer, ReceivingMode, Reference, ResultCode, Timestamp,
+    Transfer,
+};
 use pollster::block_on;
 use serde_json::Value;
 
 use super::{format_balance, list_values, write_file};
+use crate::exactly_once::expired_ids;
+use crate::gateway::Gateway;
 use crate::membership::enact_action;
-use crate::support::{IsoPayment, TestCluster};
+use crate::support::{IsoPayment, OPENING_BALANCE, TestCluster};
 
 const IBAN: &str = "DE89370400440532013000";
 const REMITTANCE: &str = "Rent of Erika Mustermann";
@@ -427,4 +433,137 @@ fn return_nothing_ahead_of_a_deferred_payment() {
     );
     assert_eq!(cluster.read_balance(1), format_balance(850));
     assert_eq!(submit_document(&cluster, 1, &document), "0 ACSC ACSC");
+}
+
+/// Rotates the encryption key of bank 2, and returns the path of the new file.
+fn rotate_encryption_key(cluster: &TestCluster) -> PathBuf {
+    let payee = cluster.connect_bank(2);
+    let key = payee.get_keyring().generate_key().unwrap();
+    block_on(payee.publish_encryption_key(key)).unwrap();
+    payee.get_keyring().get_key_path(key)
+}
+
+/// Replaces the file at `path` with a directory, which root cannot read either. The result restores the file.
+fn inject_read_error(path: &Path) -> impl FnOnce() {
+    let moved_path = path.with_extension("moved");
+    fs::rename(path, &moved_path).unwrap();
+    fs::create_dir(path).unwrap();
+    move || {
+        fs::remove_dir(path).unwrap();
+        fs::rename(moved_path, path).unwrap();
+    }
+}
+
+#[test]
+fn advance_no_cursor_while_an_encryption_key_file_is_unreadable() {
+    let cluster = TestCluster::start_cluster("");
+    let key_path = rotate_encryption_key(&cluster);
+    assert_eq!(
+        submit_document(&cluster, 1, &format_payment("T-1")),
+        "0 ACSC"
+    );
+    let payment_id = read_inbox(&cluster, 2, "pacs.008")[0]["id"].clone();
+
+    let restore_file = inject_read_error(&key_path);
+    for command in ["inbox", "feed"] {
+        let result = cluster.run_command(&format!("{command} --config bank-2/bank.toml"));
+        result.expect_failure(key_path.file_name().unwrap().to_str().unwrap());
+        assert!(!result.stdout.contains(r#""cursor""#), "{result:#?}");
+    }
+    let gateway = Gateway::start_gateway(&cluster, 2, "");
+    for path in ["/v1/inbox?cursor=0", "/v1/feed-pages?cursor=0"] {
+        let (status, problem) = gateway.get_json(path);
+        assert_eq!(
+            (status, &problem["code"]),
+            (503, &"missing_key_file".into())
+        );
+    }
+    let payment_path = format!("/v1/payments/1/{}", payment_id.as_str().unwrap());
+    assert_eq!(gateway.get_json(&payment_path).1["state"], "settled");
+    let mut events = gateway.follow_feed("?cursor=0");
+
+    restore_file();
+    let (_, event) = events
+        .find(|(_, event)| event["type"] == "transfer")
+        .unwrap();
+    assert!(event.to_string().contains(REMITTANCE), "{event}");
+    let page = gateway.get_json("/v1/inbox?cursor=0&types=pacs.008").1;
+    assert!(page.to_string().contains(REMITTANCE), "{page}");
+}
+
+#[test]
+fn send_no_action_before_an_earlier_one_of_its_payment_has_an_outcome() {
+    let cluster = TestCluster::start_cluster("");
+    let key_path = rotate_encryption_key(&cluster);
+    for transaction_id in ["T-1", "T-2"] {
+        let payment = format_payment(transaction_id);
+        assert_eq!(submit_document(&cluster, 1, &payment), "0 ACSC");
+    }
+    // Only the first return states something that is compared with the details of its payment.
+    let terms = "<OrgnlTxRef><Cdtr><Pty><Nm>SHOP TWO</Nm></Pty></Cdtr></OrgnlTxRef>";
+    let returns = [
+        ("T-1", "8.50", terms),
+        ("T-1", "1.00", ""),
+        ("T-2", "2.00", ""),
+    ];
+    let transactions = (1..).zip(returns).map(|(number, (id, amount, terms))| {
+        format!(
+            "<TxInf><RtrId>R-{number}</RtrId><OrgnlTxId>{id}</OrgnlTxId>\
+             <RtrdIntrBkSttlmAmt Ccy='EUR'>{amount}</RtrdIntrBkSttlmAmt>{}{terms}</TxInf>",
+            format_agent("InstdAgt", 1)
+        )
+    });
+    let document = format!(
+        "<PmtRtr><GrpHdr><MsgId>R</MsgId></GrpHdr>{}</PmtRtr>",
+        String::from_iter(transactions)
+    );
+    let list_returned_amounts =
+        || list_inbox_values(&cluster, 1, "pacs.004", &["RtrdIntrBkSttlmAmt"]);
+    let restore_file = inject_read_error(&key_path);
+    let report = submit_document(&cluster, 2, &document);
+    assert!(report.contains("PDNG PDNG ACSC"), "{report}");
+    restore_file();
+    let report = submit_document(&cluster, 2, &document);
+    assert!(report.contains("ACSC PDNG ACSC ARDT"), "{report}");
+    assert_eq!(list_returned_amounts().len(), 2);
+}
+
+#[test]
+fn deliver_no_status_for_a_queued_transfer_whose_record_is_deleted() {
+    let mut cluster = expired_ids::start_cluster("keep");
+    let [payer, payee, funder] = [1, 2, 3].map(|bank_id| cluster.connect_bank(bank_id));
+    let build_transfer = |debit_account, credit_account, amount| Transfer {
+        debit_account: AccountId(debit_account),
+        credit_account: AccountId(credit_account),
+        amount: Amount(amount),
+        currency: None,
+        reference: Reference::default(),
+    };
+    let [cancelled_id, _] = [0, 1].map(|_| {
+        let write_id = WriteId::generate_unique();
+        let write = write_id.build_write(Command::QueueTransfer(Box::new(QueuedTransfer {
+            transfer: build_transfer(1, 2, OPENING_BALANCE + 1),
+            is_urgent: false,
+            not_before: None,
+            expires_at: Timestamp(Timestamp::read_clock().0 + 3_600_000_000),
+        })));
+        let outcome = block_on(payer.execute_operation(write)).unwrap();
+        assert_eq!(outcome.result, ResultCode::Queued);
+        write_id.id
+    });
+    expired_ids::delete_records(&mut cluster);
+    let cursor = block_on(payee.find_range(None, None, None))
+        .unwrap()
+        .record_count;
+    for (client, command) in [
+        (&payer, Command::CancelQueued(cancelled_id)),
+        (&funder, Command::Transfer(build_transfer(3, 1, 1))),
+    ] {
+        let write = WriteId::generate_unique().build_write(command);
+        let outcome = block_on(client.execute_operation(write)).unwrap();
+        assert_eq!(outcome.result, ResultCode::Ok);
+    }
+    let messages = read_inbox(&cluster, 2, &format!("pacs.002,camt.054 --cursor {cursor}"));
+    let message_types = Vec::from_iter(messages.iter().map(|message| &message["message_type"]));
+    assert_eq!(message_types, ["camt.054"], "{messages:#?}");
 }

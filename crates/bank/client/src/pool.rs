@@ -87,7 +87,13 @@ impl ClientPool {
     /// Creates a client and starts to dial every replica. It accepts calls at once.
     /// `config.genesis_file` is not read: the pool's genesis applies.
     pub fn connect_bank(&self, config: &BankConfig, limits: Limits) -> Result<Client, ConfigError> {
-        self.connect_with_signer(config, limits, Signer::open_file(&config.key_file)?)
+        // A service may give its calls less time than an HSM needs for its one login.
+        let timeout = limits.clamp_timeout().timeout.max(Signer::OPEN_TIMEOUT);
+        self.connect_with_signer(
+            config,
+            limits,
+            Signer::open_with_timeout(&config.key_file, timeout)?,
+        )
     }
 
     /// Like [`Self::connect_bank`], with a key from any source. `config.key_file` is not read, but the

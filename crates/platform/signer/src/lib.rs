@@ -48,9 +48,17 @@ impl From<SigningKey> for Signer {
 }
 
 impl Signer {
+    /// The default time for an HSM to initialize its module, log in, and find or generate a key.
+    pub const OPEN_TIMEOUT: Duration = Duration::from_secs(10);
+
     /// Reads a key file. If it names an HSM, this logs in and checks its signatures.
     pub fn open_file(path: &Path) -> io::Result<Self> {
-        let open_key = |settings: io::Result<_>| Self::open_pkcs11(&settings?);
+        Self::open_with_timeout(path, Self::OPEN_TIMEOUT)
+    }
+
+    /// Like [`Self::open_file`], with `timeout` instead of [`Self::OPEN_TIMEOUT`].
+    pub fn open_with_timeout(path: &Path, timeout: Duration) -> io::Result<Self> {
+        let open_key = |settings: io::Result<_>| Self::open_token_key(&settings?, timeout);
         match Pkcs11Settings::read_file(path).map(open_key) {
             None => SigningKey::read_file(path).map(Self::from),
             Some(result) => result.map_err(|error| {
@@ -59,8 +67,12 @@ impl Signer {
         }
     }
 
-    /// Opens the key that `settings` name. It fails after a few seconds if the HSM does not respond.
+    /// Opens the key that `settings` name. It fails after [`Self::OPEN_TIMEOUT`] if the HSM does not respond.
     pub fn open_pkcs11(settings: &Pkcs11Settings) -> io::Result<Self> {
+        Self::open_token_key(settings, Self::OPEN_TIMEOUT)
+    }
+
+    fn open_token_key(settings: &Pkcs11Settings, timeout: Duration) -> io::Result<Self> {
         let find_signer = |open_keys: &OpenKeys| {
             let (local_key, device_key) = open_keys.get(settings)?;
             Some(Self {
@@ -71,9 +83,9 @@ impl Signer {
         if let Some(signer) = find_signer(&OPEN_KEYS.lock()) {
             return Ok(signer);
         }
-        let device = Pkcs11Device::open_key(settings)?;
+        let device = Pkcs11Device::open_key(settings, timeout)?;
         let signer = Self::from_device(device, settings.get_min_interval())?
-            .share_local_key(|public_key, seed| settings.share_seed(public_key, seed))?;
+            .share_local_key(|public_key, seed| settings.share_seed(public_key, seed, timeout))?;
         let mut open_keys = OPEN_KEYS.lock();
         if let Some(earlier_signer) = find_signer(&open_keys) {
             return Ok(earlier_signer);

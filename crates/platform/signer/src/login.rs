@@ -9,10 +9,10 @@ use std::{fmt, io};
 use cryptoki::context::Pkcs11;
 use cryptoki::error::{Error, RvError};
 use cryptoki::session::{Session, SessionState, UserType};
-use cryptoki::slot::Slot;
+use cryptoki::slot::{Slot, TokenInfo};
 use cryptoki::types::AuthPin;
 use heronfield_primitives::Digest;
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 
 use crate::Pkcs11Settings;
 use crate::pkcs11::describe_error;
@@ -20,12 +20,17 @@ use crate::pkcs11::describe_error;
 /// The time before the only repetition of a login that has failed with an ambiguous code.
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 
-/// By module and token label. An entry is locked during a login, so that no PIN is presented again while
-/// its result is unknown.
+/// Other logins wait this long for the result of one in progress, which may reject their PIN.
+const LOGIN_TIMEOUT: Duration = Duration::from_secs(10);
+/// The token may count each unanswered login as a wrong PIN, and commonly locks at the third.
+const MAX_UNANSWERED_LOGINS: usize = 2;
+
+/// By module and token label. No lock is held during a call of the module, which may never return.
 static PIN_HISTORIES: Mutex<BTreeMap<(PathBuf, String), SharedHistory>> =
     Mutex::new(BTreeMap::new());
 
-type SharedHistory = Arc<Mutex<PinHistory>>;
+/// The condition variable signals the end of a login.
+type SharedHistory = Arc<(Mutex<PinHistory>, Condvar)>;
 
 /// The [source](std::error::Error::source) of an error after which a supervisor must not restart the process.
 #[derive(Debug)]
@@ -77,6 +82,8 @@ struct PinHistory {
     /// The PIN of the last successful login, until it fails with an ambiguous code.
     accepted_pin: Option<Digest>,
     retry_at: Option<Instant>,
+    /// When each login started that has not returned, in ascending order.
+    login_start_times: Vec<Instant>,
 }
 
 impl PinHistory {
@@ -122,12 +129,8 @@ pub(crate) fn log_in(
     let pin = read_pin(pin_file)?;
     let digest = Digest::hash_bytes("heronfield/pin", pin.as_bytes());
     let token_key = (settings.module.clone(), settings.token_label.clone());
-    let history = PIN_HISTORIES.lock().entry(token_key).or_default().clone();
-    let mut history = history.lock();
-    let state = session.get_session_info().map(|info| info.session_state());
-    if let Ok(SessionState::RoUser | SessionState::RwUser) = state {
-        return Ok(());
-    }
+    let shared = PIN_HISTORIES.lock().entry(token_key).or_default().clone();
+    let (history, login_ended) = &*shared;
     let build_rejection = |detail: &str| {
         let message = format!(
             "the token rejects the PIN in {}{detail}",
@@ -135,31 +138,55 @@ pub(crate) fn log_in(
         );
         io::Error::other(RejectionError(message))
     };
-    if history.rejected_pins.contains(&digest) {
-        return Err(build_rejection(""));
-    }
-    if history.retry_at.is_some_and(|time| Instant::now() < time) {
-        return Err(io::Error::other(format!(
-            "a failed login is repeated after {RETRY_DELAY:?}"
-        )));
-    }
-    let read_token = || context.get_token_info(slot);
-    if read_token().is_ok_and(|token| token.user_pin_final_try()) {
-        return Err(io::Error::other(
-            "one more wrong PIN would lock the token; log in with the vendor's tool to reset its counter",
-        ));
-    }
-    match session.login(UserType::User, Some(&AuthPin::from(pin))) {
+    let read_token = || context.get_token_info(slot).ok();
+    let started_at = loop {
+        let state = session.get_session_info().map(|info| info.session_state());
+        if let Ok(SessionState::RoUser | SessionState::RwUser) = state {
+            return Ok(());
+        }
+        let token = read_token();
+        let (mut history, now) = (history.lock(), Instant::now());
+        if let Some(&time) = history.login_start_times.last()
+            && now < time + LOGIN_TIMEOUT
+        {
+            login_ended.wait_until(&mut history, time + LOGIN_TIMEOUT);
+            continue;
+        }
+        if history.rejected_pins.contains(&digest) {
+            return Err(build_rejection(""));
+        }
+        if history.retry_at.is_some_and(|time| now < time) {
+            return Err(io::Error::other(format!(
+                "a failed login is repeated after {RETRY_DELAY:?}"
+            )));
+        }
+        if token.as_ref().is_some_and(TokenInfo::user_pin_final_try) {
+            return Err(io::Error::other(
+                "one more wrong PIN would lock the token; log in with the vendor's tool to reset its counter",
+            ));
+        }
+        let unanswered_count = history.login_start_times.len();
+        if unanswered_count >= MAX_UNANSWERED_LOGINS
+            || unanswered_count > 0 && token.is_some_and(has_counted_failure)
+        {
+            return Err(io::Error::other(format!(
+                "another login may lock the token while earlier ones have not returned (unanswered_count={unanswered_count}); check the PIN, and restart the process"
+            )));
+        }
+        history.login_start_times.push(now);
+        break now;
+    };
+    let result = session.login(UserType::User, Some(&AuthPin::from(pin)));
+    let is_counted = result.is_err() && read_token().is_some_and(has_counted_failure);
+    let mut history = history.lock();
+    history.login_start_times.retain(|&time| time != started_at);
+    login_ended.notify_all();
+    match result {
         Ok(()) => history.accepted_pin = Some(digest),
         Err(Error::Pkcs11(RvError::UserAlreadyLoggedIn, _)) => {}
         Err(error) => {
             if let Error::Pkcs11(code, _) = error {
-                let has_counted_failure = read_token().is_ok_and(|token| {
-                    token.user_pin_count_low()
-                        || token.user_pin_final_try()
-                        || token.user_pin_locked()
-                });
-                history.record_failure(digest, code, has_counted_failure);
+                history.record_failure(digest, code, is_counted);
                 if history.rejected_pins.contains(&digest) {
                     return Err(build_rejection(&format!(" ({code:?})")));
                 }
@@ -168,6 +195,10 @@ pub(crate) fn log_in(
         }
     }
     Ok(())
+}
+
+fn has_counted_failure(token: TokenInfo) -> bool {
+    token.user_pin_count_low() || token.user_pin_final_try() || token.user_pin_locked()
 }
 
 fn read_pin(pin_file: &Path) -> io::Result<String> {

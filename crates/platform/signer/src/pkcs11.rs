@@ -16,13 +16,10 @@ use parking_lot::Mutex;
 use crate::call_thread::run_with_timeout;
 use crate::login::{is_rejection, log_in};
 use crate::module::{ModuleGuard, finalize_unused_module, load_module};
-use crate::{Pkcs11Settings, SigningDevice};
+use crate::{Pkcs11Settings, Signer, SigningDevice};
 
 /// The DER encoding of the object identifier of Ed25519 (RFC 8410, section 3).
 const CURVE_IDENTIFIER: &[u8] = b"\x06\x03\x2b\x65\x70";
-
-/// The longest time to initialize the module, log in, and find or generate a key.
-const OPEN_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The sessions of this process's devices. Each is locked during a call.
 static SESSIONS: Mutex<Vec<Weak<Mutex<Option<OpenKey>>>>> = Mutex::new(Vec::new());
@@ -47,7 +44,7 @@ impl Pkcs11Settings {
     /// Generates the key in the token, which never reveals it, unless the token has one with that label.
     pub fn generate_missing_key(&self) -> io::Result<()> {
         let settings = self.clone();
-        run_with_timeout(OPEN_TIMEOUT, move || settings.generate_key_pair())
+        run_with_timeout(Signer::OPEN_TIMEOUT, move || settings.generate_key_pair())
     }
 
     fn generate_key_pair(&self) -> io::Result<()> {
@@ -80,9 +77,14 @@ impl Pkcs11Settings {
     }
 
     /// Returns the seed that the token stores for `public_key` in a private data object, which is `seed` if it had none.
-    pub(crate) fn share_seed(&self, public_key: PublicKey, seed: [u8; 32]) -> io::Result<[u8; 32]> {
+    pub(crate) fn share_seed(
+        &self,
+        public_key: PublicKey,
+        seed: [u8; 32],
+        timeout: Duration,
+    ) -> io::Result<[u8; 32]> {
         let settings = self.clone();
-        run_with_timeout(OPEN_TIMEOUT, move || {
+        run_with_timeout(timeout, move || {
             let module = settings.load_module()?;
             let template = [
                 Attribute::Class(ObjectClass::DATA),
@@ -181,9 +183,9 @@ impl Pkcs11Device {
         }
     }
 
-    pub fn open_key(settings: &Pkcs11Settings) -> io::Result<Self> {
+    pub fn open_key(settings: &Pkcs11Settings, timeout: Duration) -> io::Result<Self> {
         let settings = settings.clone();
-        run_with_timeout(OPEN_TIMEOUT, move || Self::read_key(settings))
+        run_with_timeout(timeout, move || Self::read_key(settings))
     }
 
     fn read_key(settings: Pkcs11Settings) -> io::Result<Self> {
@@ -340,7 +342,11 @@ mod tests {
             max_signatures_per_second: None,
         };
         for (key_byte, seed_byte, expected_byte) in [(1, 5, 5), (1, 4, 5), (2, 6, 6)] {
-            let seed = settings.share_seed(PublicKey([key_byte; 32]), [seed_byte; 32]);
+            let seed = settings.share_seed(
+                PublicKey([key_byte; 32]),
+                [seed_byte; 32],
+                Signer::OPEN_TIMEOUT,
+            );
             assert_eq!(seed.unwrap(), [expected_byte; 32]);
         }
     }

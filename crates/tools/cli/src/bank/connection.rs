@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use clap::Args;
-use heronfield_client::{BankConfig, Client, ClientError, Limits};
+use heronfield_client::{BankConfig, Client, ClientError, ClientPool, ConfigError, Limits, Signer};
 use heronfield_console::parsers::parse_seconds;
 use heronfield_console::progress::start_spinner;
 use heronfield_protocol::{
-    AccountId, AccountState, Detail, Operation, OperationId, Outcome, ResultCode,
+    AccountId, AccountState, Detail, Genesis, Operation, OperationId, Outcome, ResultCode,
 };
 
 /// How a command reaches the ledger.
@@ -30,7 +30,12 @@ impl ConnectionOptions {
             timeout: self.timeout,
             ..Limits::default()
         };
-        let client = Client::connect_with_limits(&BankConfig::load_file(&self.config)?, limits)?;
+        let connect_bank = |config: &BankConfig| -> Result<Client, ConfigError> {
+            let pool = ClientPool::start_threads(Genesis::read_file(&config.genesis_file)?, 1)?;
+            let key = Signer::open_with_timeout(&config.key_file, self.timeout)?;
+            pool.connect_with_signer(config, limits, key)
+        };
+        let client = connect_bank(&BankConfig::load_file(&self.config)?)?;
         Ok(BankConnection { client })
     }
 }

@@ -35,6 +35,8 @@ pub struct Client {
     started_at: Option<Arc<Mutex<Duration>>>,
     /// See [`Self::with_bounded_validity`].
     get_caller_time: Option<fn() -> Timestamp>,
+    /// See [`Self::with_fair_queries`].
+    get_caller_id: fn() -> Option<u64>,
 }
 
 struct ClientState {
@@ -90,6 +92,7 @@ impl Client {
             state,
             started_at: None,
             get_caller_time: None,
+            get_caller_id: || None,
         }
     }
 
@@ -125,6 +128,22 @@ impl Client {
             get_caller_time: Some(get_caller_time),
             ..self.clone()
         }
+    }
+
+    /// Returns a handle for callers that must not delay each other. They get equal shares of the queries that the client
+    /// has in flight, and of the bank's read budget for queries, however many each has waiting.
+    ///
+    /// `get_caller_id` runs in the future of each query, and returns its caller. Queries without one, like those of other
+    /// handles, share one queue and are not paced.
+    pub fn with_fair_queries(&self, get_caller_id: fn() -> Option<u64>) -> Self {
+        Self {
+            get_caller_id,
+            ..self.clone()
+        }
+    }
+
+    pub(crate) fn get_caller_id(&self) -> Option<u64> {
+        (self.get_caller_id)()
     }
 
     /// Returns the deadline that [`Self::with_bounded_validity`] gives `operations`. Only submissions with equal

@@ -8,12 +8,13 @@ use futures_util::{StreamExt, stream};
 use heronfield_protocol::activity::MAX_PAGE_ENTRIES;
 use heronfield_protocol::{
     ActivityQuery, BankId, Event, Operation, Page, Payment, PaymentEndEvent, Record, ResultCode,
-    RuleSwitches, RulesVersion, TermsDigest, Timestamp,
+    TermsDigest, Timestamp,
 };
 
 use super::PaymentError;
 use super::ends::EndScans;
 use super::sender_budget::SenderBudgets;
+use crate::query::get_known_switches;
 use crate::{CallResult, Client, ClientError, OutcomeUnknown, QueryError};
 
 /// The error of a read that its sender's budget does not allow.
@@ -29,8 +30,6 @@ const DETAILS_QUERY_COUNT: usize = 12;
 pub(super) const LONG_WINDOW_RECORD_COUNT: u64 = 1 << 16;
 /// A long query for fewer records would transfer more than it saves.
 pub(super) const MIN_DENSE_RECORD_COUNT: usize = 16;
-/// A long query costs the bank's read budget as much as this many short ones.
-const LONG_QUERY_COST_FACTOR: u32 = 25;
 /// A query that takes longer has waited for the ledger, and not because of its sender.
 const MAX_CHARGED_LATENCY: Duration = Duration::from_secs(1);
 
@@ -197,9 +196,7 @@ impl Reader<'_> {
         }
         let is_short = self.has_short_reads()
             && record_indexes.end - record_indexes.start <= ActivityQuery::SHORT_READ_RECORD_COUNT;
-        let read_cost_us = self.client.get_genesis().parameters.old_read_cost_us;
-        let ledger_cost =
-            Duration::from_micros(read_cost_us) * if is_short { 1 } else { LONG_QUERY_COST_FACTOR };
+        let ledger_cost = self.client.get_query_cost(is_short);
         budgets.add_cost(sender_id, ledger_cost, started_at);
         let output = query.await;
         let latency = started_at.elapsed();
@@ -318,11 +315,6 @@ impl Reader<'_> {
             .concat()
             .await
     }
-}
-
-/// The operators may have activated rules that this SDK lacks, which have at least the switches of its newest.
-fn get_known_switches(rules: RulesVersion) -> RuleSwitches {
-    rules.min(RulesVersion::CURRENT).get_switches()
 }
 
 /// Returns the index that `answer` names if it is `id_used`.

@@ -2,11 +2,14 @@
 
 use std::time::{Duration, Instant};
 
+use futures_timer::Delay;
 use heronfield_protocol::{ActivityQuery, Detail, ReplicaMask, ResultCode};
 use rand::seq::SliceRandom;
 
 use super::channel::{QueryEvent, QueryReceiver};
-use super::{INITIAL_RETRY_TIMEOUT, QUERY_RESEND_DELAY, QueryError, decode_detail};
+use super::{
+    INITIAL_RETRY_TIMEOUT, QUERY_RESEND_DELAY, QueryError, decode_detail, get_known_switches,
+};
 use crate::Client;
 use crate::timeout::run_with_timeout;
 
@@ -37,7 +40,7 @@ impl Client {
     ) -> QueryResult {
         let (client, limiter) = (&self.with_shared_timeout(), self.get_query_limiter());
         let (started_at, verify) = (Instant::now(), &verify);
-        let permit = limiter.acquire_permit(query);
+        let permit = limiter.acquire_permit(query, self.get_caller_id().unwrap_or_default());
         // A query that is abandoned just after it is sent frees its permit, but still occupies its replica.
         let max_wait = match query {
             ActivityQuery::ReadDetails { .. } => client.get_remaining_time() / 2,
@@ -67,6 +70,7 @@ impl Client {
         mut error: QueryError,
     ) -> QueryResult {
         let deadline = Instant::now() + self.get_remaining_time();
+        self.wait_for_budget_share(query).await?;
         let mut receiver = QueryReceiver::register_query(self, false);
         let (mut send_at, mut retry_timeout) = (Instant::now(), INITIAL_RETRY_TIMEOUT);
         let mut single_queries = self.list_single_replica_queries(query);
@@ -133,6 +137,26 @@ impl Client {
             }
         }
         Err(self.explain_timeout(error))
+    }
+
+    /// Waits until `query` is within its caller's share of the read budget, if the client has several callers.
+    async fn wait_for_budget_share(&self, query: ActivityQuery) -> Result<(), QueryError> {
+        let Some(caller_id) = self.get_caller_id() else {
+            return Ok(());
+        };
+        let capacity = Duration::from_micros(self.get_genesis().parameters.read_budget_us);
+        let switches = get_known_switches(self.get_current_committee().get_rules_version());
+        let costs = [self.get_query_cost(query.is_short_read(switches)), capacity];
+        let shares = &self.get_query_limiter().budget_shares;
+        let delay =
+            shares.reserve_cost(caller_id, costs, Instant::now(), self.get_remaining_time());
+        match delay {
+            Some(Duration::ZERO) => {}
+            Some(delay) => Delay::new(delay).await,
+            None if self.get_remaining_time().is_zero() => {}
+            None => return Err(THROTTLED),
+        }
+        Ok(())
     }
 
     /// If the answer to `query` can be verified, returns forms of it that one connected replica answers, each with

@@ -8,7 +8,9 @@ use std::time::Instant;
 
 use heronfield_protocol::ActivityQuery;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::budget_shares::BudgetShares;
+use super::fair_semaphore::{FairSemaphore, Permit};
 
 /// Enough for the default read budget of 200 queries a second at a latency of 0.6 s.
 const MAX_QUERIES_PER_KIND: usize = 128;
@@ -18,15 +20,16 @@ const MAX_DETAILS_QUERIES: usize = 12;
 /// Each kind of query has its own limit, so that statements delay neither a receipt nor the first outcome of a used id.
 #[derive(Default)]
 pub(crate) struct QueryLimiter {
-    semaphores: Mutex<HashMap<Discriminant<ActivityQuery>, Arc<Semaphore>>>,
+    semaphores: Mutex<HashMap<Discriminant<ActivityQuery>, Arc<FairSemaphore>>>,
+    pub(super) budget_shares: BudgetShares,
     throttled_at: Mutex<Option<Instant>>,
     /// Each round of a page reader in flight holds a clone.
     round_token: Arc<()>,
 }
 
 impl QueryLimiter {
-    /// Waits, in order of arrival, until `query` may be sent.
-    pub(super) async fn acquire_permit(&self, query: ActivityQuery) -> OwnedSemaphorePermit {
+    /// Waits until `query` may be sent, behind the earlier queries of `caller_id` only.
+    pub(super) async fn acquire_permit(&self, query: ActivityQuery, caller_id: u64) -> Permit {
         let max_count = match query {
             ActivityQuery::ReadDetails { .. } => MAX_DETAILS_QUERIES,
             _ => MAX_QUERIES_PER_KIND,
@@ -35,12 +38,9 @@ impl QueryLimiter {
             .semaphores
             .lock()
             .entry(discriminant(&query))
-            .or_insert_with(|| Arc::new(Semaphore::new(max_count)))
+            .or_insert_with(|| FairSemaphore::new(max_count))
             .clone();
-        semaphore
-            .acquire_owned()
-            .await
-            .expect("the semaphore is never closed")
+        semaphore.acquire_permit(caller_id).await
     }
 
     /// Returns a token to hold during a round of a page reader.

@@ -4,10 +4,12 @@
 //! session's batching. The network thread counts replies ([`QueryTable`]); timeouts and retries run
 //! in the caller's future.
 
+mod budget_shares;
 mod channel;
 mod cursor;
 mod details;
 mod exchange;
+mod fair_semaphore;
 mod feed;
 mod limiter;
 mod listing;
@@ -25,7 +27,9 @@ use std::time::Duration;
 
 use heronfield_protocol::activity::{HistoryRange, Page};
 use heronfield_protocol::outcome::decode_outcomes;
-use heronfield_protocol::{AccountId, ActivityQuery, Detail, ResultCode, Timestamp};
+use heronfield_protocol::{
+    AccountId, ActivityQuery, Detail, ResultCode, RuleSwitches, RulesVersion, Timestamp,
+};
 
 pub use self::cursor::{Lineage, get_record_index};
 pub use self::feed::{Feed, PolledPage};
@@ -41,6 +45,8 @@ use crate::Client;
 const INITIAL_RETRY_TIMEOUT: Duration = Duration::from_secs(2);
 /// The time until a query is sent again that a replica was not ready for, or may have missed.
 pub(crate) const QUERY_RESEND_DELAY: Duration = Duration::from_millis(100);
+/// A long query costs the bank's read budget as much as this many short ones.
+const LONG_QUERY_COST_FACTOR: u32 = 25;
 /// An upper bound on the size of an outcome without a detail.
 const MAX_REFUSAL_BYTES: usize = 32;
 
@@ -106,7 +112,9 @@ pub enum QueryError {
         remaining: Duration,
     },
     /// No readable key decrypts the details, and a key file or its directory has this error. The log has the path.
-    #[error("an encryption-*.key file cannot be read ({0}); repair the path in the log, and repeat the read")]
+    #[error(
+        "an encryption-*.key file cannot be read ({0}); repair the path in the log, and repeat the read"
+    )]
     UnreadableKeyFile(std::io::ErrorKind),
 }
 
@@ -138,7 +146,9 @@ impl QueryError {
     /// Returns how long to wait before repeating the query. Other transient errors have already taken a timeout.
     pub fn get_retry_delay(self) -> Duration {
         match self {
-            Self::Refused(ResultCode::HistoryUnavailable) | Self::UnreadableKeyFile(_) => Duration::from_secs(1),
+            Self::Refused(ResultCode::HistoryUnavailable) | Self::UnreadableKeyFile(_) => {
+                Duration::from_secs(1)
+            }
             _ => Duration::ZERO,
         }
     }
@@ -163,7 +173,18 @@ fn decode_lack(payload: &[u8]) -> Option<ResultCode> {
     }
 }
 
+/// The operators may have activated rules that this SDK lacks, which have at least the switches of its newest.
+pub(crate) fn get_known_switches(rules: RulesVersion) -> RuleSwitches {
+    rules.min(RulesVersion::CURRENT).get_switches()
+}
+
 impl Client {
+    /// Returns what a query takes of the bank's read budget. `is_short` is [`ActivityQuery::is_short_read`].
+    pub(crate) fn get_query_cost(&self, is_short: bool) -> Duration {
+        let read_cost = Duration::from_micros(self.get_genesis().parameters.old_read_cost_us);
+        read_cost * if is_short { 1 } else { LONG_QUERY_COST_FACTOR }
+    }
+
     /// Converts the block times `from..to` to record indexes, and reads `account_id` at the same
     /// position. `None` stands for the oldest retained record and for now.
     pub async fn find_range(

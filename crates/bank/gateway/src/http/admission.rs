@@ -239,7 +239,7 @@ async fn admit_request(
     DefaultBodyLimit::disable().apply(&mut request);
     let write_guard = WriteGuard(is_write.then_some((&caller, &admission.abandon_operations)));
     let is_http2 = request.version() == Version::HTTP_2;
-    let handler = router.clone().call(request);
+    let handler = caller.scope_handler(router.clone().call(request));
     let result = match is_write {
         true => caller
             .run_while_valid(activity.socket.run_while_connected(is_http2, handler))
@@ -268,7 +268,7 @@ async fn admit_request(
         reserve_bytes(&mut permit, byte_count)?;
     }
     if response.size_hint().exact().is_none() {
-        response = response.map(|body| abort_on_revocation(body, caller));
+        response = response.map(|body| abort_on_revocation(caller.scope_body(body), caller));
     }
     Ok(response.map(|body| guard.track_body(body, permit)))
 }

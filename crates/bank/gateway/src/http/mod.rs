@@ -8,6 +8,7 @@ mod admission;
 mod anonymous;
 mod authorization;
 mod body;
+mod caller_scope;
 mod connection;
 mod connection_limit;
 mod days;
@@ -203,7 +204,9 @@ fn build_router(
         .route("/openapi.json", get(|| async { Json(build_openapi()) }))
         .with_state(Arc::new(Gateway {
             // A caller may give up unnoticed, and relies on the 404 of a look-up 30 s later.
-            client: client.with_bounded_validity(presence::get_connected_time),
+            client: client
+                .with_bounded_validity(presence::get_connected_time)
+                .with_fair_queries(caller_scope::get_caller_id),
             can_change_keys,
             ledger_cache,
             stream_limit: SharedLimit::new(MAX_STREAM_COUNT),

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::Read;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -310,5 +311,59 @@ fn enforce_log_and_reload_named_tokens() {
     assert_eq!(
         gateway.post_write("/v1/transfers", build_transfer("1")),
         "ok"
+    );
+}
+
+/// The budget pays for 10 polls a second, so the limit of the flood's polls leaves 5 s for a slow machine.
+#[test]
+fn share_the_queries_equally_between_a_flooding_token_and_another() {
+    /// More than the 128 queries in flight.
+    const FLOOD_THREAD_COUNT: usize = 220;
+    let cluster = TestCluster::start_cluster("--parameter old_read_cost_us=4000");
+    let [flooding_token, other_token] = ["flooding", "other"].map(|name| {
+        let create = format!("token create {name} --roles read --tokens tokens.toml");
+        let token = &cluster.run_command(&create).expect_success()["token"];
+        token.as_str().unwrap().to_owned()
+    });
+    let gateway = Gateway::start_gateway(&cluster, 2, "");
+    let address = format!("127.0.0.1:{}", cluster.base_port + 14);
+    let arguments = format!(
+        "gateway --config bank-1/bank.toml --tokens tokens.toml --timeout 25 --listen {address}"
+    );
+    let mut process = BackgroundCommand::start_program(cluster.directory.get_root(), &arguments);
+    process.wait_for_message("token_file");
+    let transfer = "transfer --from 1 --to 2 --amount 1 --config bank-1/bank.toml";
+    cluster.run_command(transfer).expect_success();
+    let poll_feed = |token: &str| {
+        let request = gateway
+            .agent
+            .get(format!("http://{address}/v1/feed-pages?cursor=0"));
+        let response = request
+            .header("Authorization", format!("Bearer {token}"))
+            .call();
+        response.is_ok_and(|response| response.status() == 200)
+    };
+    let (flood_count, is_stopping) = (AtomicUsize::new(0), AtomicBool::new(false));
+    let (results, counts) = std::thread::scope(|scope| {
+        for _ in 0..FLOOD_THREAD_COUNT {
+            scope.spawn(|| {
+                while !is_stopping.load(Ordering::Relaxed) {
+                    flood_count.fetch_add(poll_feed(&flooding_token).into(), Ordering::Relaxed);
+                }
+            });
+        }
+        wait_until("the flood is answered", || {
+            flood_count.load(Ordering::Relaxed) >= 10
+        });
+        let start_count = flood_count.load(Ordering::Relaxed);
+        let results = [(); 4].map(|()| poll_feed(&other_token));
+        let counts = start_count..flood_count.load(Ordering::Relaxed);
+        is_stopping.store(true, Ordering::Relaxed);
+        process.send_signal(Signal::KILL);
+        (results, counts)
+    });
+    assert!(
+        results == [true; 4] && counts.len() < 50,
+        "results={results:?} flood_counts={counts:?}"
     );
 }

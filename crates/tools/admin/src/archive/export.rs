@@ -52,8 +52,16 @@ impl ExportOptions {
     /// Opens the store for an export of `files`. A pruning export creates none where a volume may be unmounted.
     pub fn open_store(&self, files: &ReplicaFiles) -> Result<Box<dyn Store>> {
         self.store.verify_mount(files)?;
-        if self.prune_above.is_some() && !self.read_identity(files)?.is_recorded() {
-            self.store.verify_new_directory(&files.directory)?;
+        if self.prune_above.is_some() {
+            let identity = self.read_identity(files)?;
+            if !identity.is_recorded() {
+                self.store.verify_new_directory(&files.directory)?;
+            }
+            // After an export to another location, this one may be mistyped and must not become a store.
+            if !identity.has_any_location() {
+                self.store
+                    .create_directory(|store| claim_store(store, files))?;
+            }
         }
         self.store.open_for_export(&files.directory)
     }

@@ -8,7 +8,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use heronfield_files::{restrict_directory, restrict_files};
+use heronfield_files::{create_temporary_directory, restrict_directory, restrict_files};
 use heronfield_protocol::Digest;
 use heronfield_storage::{FileSystem, OpenMode, OsFileSystem, create_directory_durably};
 
@@ -153,6 +153,28 @@ impl StoreLocation {
             existing.display()
         );
         Ok(())
+    }
+
+    /// Creates a missing directory together with the objects that `initialize_store` writes. If a failure left it
+    /// empty, [`Self::verify_new_directory`] could not tell it from an unmounted mount point.
+    pub fn create_directory(
+        &self,
+        initialize_store: impl FnOnce(&dyn Store) -> Result<()>,
+    ) -> Result<()> {
+        let Some(directory) = self.get_directory().map(std::path::absolute).transpose()? else {
+            return Ok(());
+        };
+        let Some(parent) = directory.parent().filter(|_| !directory.exists()) else {
+            return Ok(());
+        };
+        let create_atomically = || {
+            let temporary = create_temporary_directory(parent, ".tmp-store-")?;
+            initialize_store(&DirectoryStore(temporary.path().into()))?;
+            OsFileSystem.rename_file(temporary.path(), &directory)?;
+            anyhow::Ok(OsFileSystem.sync_directory(parent)?)
+        };
+        create_atomically()
+            .with_context(|| format!("cannot create the store {}", directory.display()))
     }
 
     /// Returns the URL or the absolute path, without a trailing separator. Links are not resolved,

@@ -53,6 +53,11 @@ impl StoreIdentity {
         self.ids_by_location.contains_key(&self.location)
     }
 
+    /// Returns whether an earlier export has recorded an id for any location.
+    pub fn has_any_location(&self) -> bool {
+        !self.ids_by_location.is_empty()
+    }
+
     /// Fails if `store` is new although earlier exports have used another location, as after a typing error.
     pub fn verify_location(&self, store: &dyn Store) -> Result<()> {
         let Some(other) = self

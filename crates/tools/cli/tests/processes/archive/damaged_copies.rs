@@ -229,6 +229,35 @@ fn prune_nothing_into_a_new_store_that_may_be_unmounted_or_mistyped() {
 }
 
 #[test]
+fn repeat_a_first_pruning_export_that_has_failed_or_was_killed() {
+    let cluster = build_backup_and_store();
+    let (data_directory, root) = (
+        cluster.directory.get_data_directory(0),
+        cluster.directory.get_root(),
+    );
+    fs::remove_file(data_directory.join("state/export-stores")).unwrap();
+    let expected_numbers = list_segment_numbers(&data_directory.join("archive"));
+    let export = format!("archive export new-store {CONFIG} --prune-above 0");
+    for fault in ["error=ENOSPC", "signal=KILL"] {
+        let mut command = std::process::Command::new("strace");
+        let injection = format!("inject=/^rename:{fault}");
+        command.args(["-f", "-o", "trace", "-e", &injection, PROGRAM]);
+        let status = command
+            .args(export.split(' '))
+            .current_dir(root)
+            .output()
+            .unwrap()
+            .status;
+        assert!(!status.success(), "fault={fault}");
+    }
+    cluster.run_command(&export).expect_success();
+    assert_eq!(
+        list_segment_numbers(&root.join("new-store")),
+        expected_numbers
+    );
+}
+
+#[test]
 fn prune_nothing_into_an_unmounted_mount_point_with_other_files_at_the_first_export() {
     let cluster = build_backup_and_store();
     let (data_directory, root) = (

@@ -134,7 +134,8 @@ def build_arguments(write):
             else ["hold", "create", *terms, "--expires-in", fields[5], *identity]
         )
     if name == "post":
-        amount = [] if fields[1] is None else ["--amount", format_amount(fields[1], write["currency"])]
+        currency = write["currency"]
+        amount = [] if fields[1] is None else ["--amount", format_amount(fields[1], currency), "--currency", currency]
         return ["hold", "post", fields[0], *amount, "--reference", fields[2], *identity]
     if name == "void":
         return ["hold", "void", fields[0], *identity]

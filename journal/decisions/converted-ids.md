@@ -79,6 +79,14 @@ Only the last of these options was built; the counts are from the first table.
 | A marker per row for its id without case and punctuation | Finds `INV-1`, but is another entry in the list, and doubles the records of every text id. Such markers made a file 19 to 64% slower |
 | **Such a marker only for convertible ids** | Finds nothing more, and refuses less on a pruned history |
 
+## Rows of 0.4 whose series a file continues
+
+0.4 stored the hash of an id's digit mask. If a new plain id with a letter has that mask, the paid id is plain too, and is compared like one of this release. That is no guess, and needs no list.
+A file that continues ASCII series such as `rent-01` and `salary-01` then passes (`pass_a_file_that_continues_several_series_of_release_0_4`). With two of four names outside ASCII, the withheld rows fell only from 462 to 430, and with random ids not at all.
+
+The rest cannot be fixed. For a mask that no new id has, the ledger holds only hashes of unknown text, and `sälary-77`, which `salary-77` must not follow, gives such hashes as `rent-01` does.
+Trying every spelling of the new id would be a list whose missing entry pays twice.
+
 ## Time
 
 Seconds for `submit` on four replicas with round trips of 20 ms, three alternating runs each on a loaded machine.

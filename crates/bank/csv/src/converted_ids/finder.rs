@@ -50,6 +50,8 @@ enum Group {
     Month,
     /// Those of release 0.4 that have only a digit mask.
     Masked(ReferenceFilter),
+    /// Those of release 0.4 whose digit mask is that of a new plain id with a letter, which shows that theirs is plain too.
+    MaskedPlain(ReferenceFilter),
     /// Those without a digest.
     Unknown(ReferenceFilter),
 }
@@ -99,6 +101,9 @@ fn list_groups(row: &TransferRow, form: IdForm) -> Vec<Group> {
         hash => Vec::from([hash, None].map(ReferenceFilter::Equal)),
     };
     groups.extend(filters.iter().copied().map(Group::Masked));
+    if !form.is_plain() {
+        groups.extend(filters.iter().copied().map(Group::MaskedPlain));
+    }
     // `list_spellings` has the originals of the other ids.
     if form == IdForm::Unstable
         || !text.is_ascii()
@@ -170,6 +175,15 @@ fn build_predecessor_masks(rows: &[&TransferRow]) -> HashMap<OperationId, Finger
     masks
 }
 
+/// Returns the digit masks of the plain ids with a letter among `rows`. Any id with such a mask is plain.
+fn build_plain_masks(rows: &[&TransferRow]) -> HashSet<Fingerprint> {
+    let texts = rows.iter().map(|row| &*row.source_id);
+    texts
+        .filter(|text| text.contains(char::is_alphabetic) && IdForm::classify_id(text).is_plain())
+        .map(hash_digit_mask)
+        .collect()
+}
+
 /// Digit masks, each with the sequence number of a transfer. Of a full list, one is outside the series of any row.
 type PaidMasks = Vec<(Option<Fingerprint>, u64)>;
 
@@ -182,6 +196,8 @@ pub(super) struct ConversionFinder<'a> {
     earlier_ids: HashMap<Movement, HashMap<OperationId, u64>>,
     /// The result of [`build_predecessor_masks`], once a transfer without a digest needs it.
     predecessor_masks: Option<HashMap<OperationId, Fingerprint>>,
+    /// The result of [`build_plain_masks`], once a transfer of release 0.4 needs it.
+    plain_masks: Option<HashSet<Fingerprint>>,
 }
 
 impl<'a> ConversionFinder<'a> {
@@ -192,6 +208,7 @@ impl<'a> ConversionFinder<'a> {
             paid_masks: HashMap::new(),
             earlier_ids: HashMap::new(),
             predecessor_masks: None,
+            plain_masks: None,
         }
     }
 
@@ -231,7 +248,13 @@ impl<'a> ConversionFinder<'a> {
                     .entry(movement)
                     .or_default()
                     .insert(id, sequence);
-                let build_group = mask.map_or(Group::Unknown as fn(_) -> _, |_| Group::Masked);
+                let plain_masks =
+                    (self.plain_masks).get_or_insert_with(|| build_plain_masks(self.rows));
+                let build_group = match mask {
+                    None => Group::Unknown,
+                    Some(mask) if plain_masks.contains(&mask) => Group::MaskedPlain,
+                    Some(_) => Group::Masked,
+                };
                 let filters = [
                     ReferenceFilter::Any,
                     ReferenceFilter::Equal(hash_reference(reference)),
@@ -270,7 +293,9 @@ impl<'a> ConversionFinder<'a> {
             let is_other_payment = |mask| match group {
                 _ if may_be_rounded(text) => false,
                 _ if mask == own_mask => true,
-                Group::Masked(_) | Group::Form(IdForm::Unstable) if form != IdForm::Unstable => {
+                Group::Masked(_) | Group::MaskedPlain(_) | Group::Form(IdForm::Unstable)
+                    if form != IdForm::Unstable =>
+                {
                     is_same_series(text, mask)
                 }
                 _ => false,

@@ -239,6 +239,25 @@ fn pass_other_payments_after_release_0_4() {
 }
 
 #[test]
+fn pass_a_file_that_continues_several_series_of_release_0_4() {
+    for (paid_ids, new_ids, expected_count) in [
+        (["rent-01", "salary-01"], ["rent-02", "salary-02"], 0),
+        (["rent-01", "salary-01"], ["rent-02", "salary-1"], 1),
+        (["rent-01", "salary-01"], ["rent-02", "sälary-01"], 2),
+        (["rent-01", "Kraków-1"], ["rent-02", "Krakow-1"], 2),
+        (["rent-01", "007"], ["rent-02", "108"], 1),
+    ] {
+        let [paid_rows, new_rows] =
+            [paid_ids, new_ids].map(|ids| read_rows(ids.map(|id| (id.into(), 2, 100))));
+        assert_eq!(
+            count_duplicates(&paid_rows, &new_rows, RELEASE_0_4),
+            expected_count,
+            "paid_ids={paid_ids:?} new_ids={new_ids:?}"
+        );
+    }
+}
+
+#[test]
 #[should_panic(expected = "is_duplicate")]
 fn pass_an_id_of_another_series_without_a_reference_after_release_0_4() {
     assert!(!is_duplicate("rent-alice-01", "salary-bob-77", RELEASE_0_4));

@@ -3,11 +3,9 @@
 mod markers;
 
 use heronfield_client::payments::{convert_read_error, get_end_result};
-use heronfield_client::{CallResult, Client, ClientError};
+use heronfield_client::{CallResult, Client, ClientError, WriteId};
 pub use heronfield_client::{generate_undated_id, get_result_code};
-use heronfield_protocol::{
-    Detail, Operation, OperationId, PaymentKey, ResultCode, StoredWrite, Timestamp,
-};
+use heronfield_protocol::{Detail, OperationId, PaymentKey, ResultCode, StoredWrite, Timestamp};
 use serde::Serialize;
 
 pub use self::markers::{Marker, write_markers};
@@ -109,10 +107,11 @@ pub async fn look_up_ids(
     client: &Client,
     ids: impl IntoIterator<Item = (OperationId, Timestamp)>,
 ) -> Result<Vec<CallResult>, ClientError> {
-    let build_lookup = |(id, created_at)| Operation::GetTransfer { id, created_at };
-    let lookups = Vec::from_iter(ids.into_iter().map(build_lookup));
+    let write_ids = ids
+        .into_iter()
+        .map(|(id, created_at)| WriteId { id, created_at });
     // Concurrent calls would each have their own request window, and together overload a slow link.
-    let answers = client.execute_in_order(&lookups, |_| {}).await;
+    let answers = client.look_up_writes(write_ids).await;
     let check_answer = |answer: CallResult| match answer {
         Err(error)
             if !matches!(

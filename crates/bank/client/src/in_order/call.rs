@@ -72,6 +72,8 @@ pub(super) struct OrderedCall<'a> {
     /// The start of [`THROTTLE_TIMEOUT`].
     progressed_at: Duration,
     has_deadline_passed: bool,
+    /// Whether a request must not overtake an earlier one.
+    is_ordered: bool,
     /// Whether one of `answers` defers a write.
     has_deferral: bool,
     /// The error that has ended the call early.
@@ -90,9 +92,17 @@ impl<'a> OrderedCall<'a> {
             pending_action: None,
             progressed_at: Duration::ZERO,
             has_deadline_passed: false,
+            is_ordered: true,
             has_deferral: false,
             final_error: None,
         }
+    }
+
+    /// Lets the requests overtake each other, so that reads need not wait for the answers to earlier ones.
+    pub fn with_any_order(mut self) -> Self {
+        // Only answers enlarge the window, because an abandoned request still occupies the link.
+        (self.is_ordered, self.window.request_count) = (false, 1);
+        self
     }
 
     pub fn take_action(&mut self) -> Action {
@@ -107,7 +117,7 @@ impl<'a> OrderedCall<'a> {
         // No request can be ordered after one without a marker.
         let can_send = self.in_flight.len() < self.window.request_count
             && start_index < self.operations.len()
-            && (self.in_flight.is_empty() || required_id.is_some());
+            && (self.in_flight.is_empty() || required_id.is_some() || !self.is_ordered);
         match can_send {
             true => Action::Send(RequestPlan {
                 start_index,
@@ -129,7 +139,9 @@ impl<'a> OrderedCall<'a> {
 
     /// Records that the estimate of the bank's link has doubled since the last request was built.
     pub fn handle_faster_link(&mut self) {
-        self.window.record_faster_link();
+        if self.is_ordered {
+            self.window.record_faster_link();
+        }
     }
 
     /// Records that no operation can execute any more, so that a timeout ends the call.

@@ -17,7 +17,7 @@ use heronfield_protocol::{AccountId, Operation, Timestamp};
 use self::batch::{BatchReply, PendingBatch};
 use self::call::{Action, OrderedCall, THROTTLED, is_timeout};
 use crate::session::Batchable;
-use crate::{CallResult, Client, NotSent};
+use crate::{CallResult, Client, NotSent, WriteId};
 
 impl Client {
     /// Executes `operations` and returns one answer each. `report_progress` receives the number of
@@ -75,7 +75,28 @@ impl Client {
                 return vec![answer; operations.len()];
             }
         }
-        let mut call = OrderedCall::new(operations, self.get_limits().timeout);
+        let call = OrderedCall::new(operations, self.get_limits().timeout);
+        self.run_call(call, operations, deadline, report_progress)
+            .await
+    }
+
+    /// Looks up any number of `write_ids` like [`Self::execute_in_order`], but in any order, with several requests in flight.
+    pub async fn look_up_writes(
+        &self,
+        write_ids: impl IntoIterator<Item = WriteId>,
+    ) -> Vec<CallResult> {
+        let lookups = Vec::from_iter(write_ids.into_iter().map(WriteId::build_lookup));
+        let call = OrderedCall::new(&lookups, self.get_limits().timeout).with_any_order();
+        self.run_call(call, &lookups, None, |_| {}).await
+    }
+
+    async fn run_call(
+        &self,
+        mut call: OrderedCall<'_>,
+        operations: &[Operation<'_>],
+        deadline: Option<Timestamp>,
+        report_progress: impl Fn(usize),
+    ) -> Vec<CallResult> {
         let (started_at, mut batches) = (Instant::now(), VecDeque::new());
         let (mut link_bytes, mut can_require_order) = (0, true);
         loop {

@@ -119,6 +119,26 @@ fn send_nothing_behind_a_request_without_a_marker() {
 }
 
 #[test]
+fn pipeline_requests_without_markers_in_any_order_after_the_first_answer() {
+    let operations = build_writes(4);
+    let mut call = OrderedCall::new(&operations, TIMEOUT).with_any_order();
+    let send_requests = |call: &mut OrderedCall| {
+        while matches!(call.take_action(), Action::Send(_)) {
+            let sent = SentRequest {
+                length: 1,
+                byte_count: OPERATION_BYTES,
+                marker_id: None,
+            };
+            call.handle_sent_request(sent, Duration::ZERO);
+        }
+        call.get_in_flight_count()
+    };
+    assert_eq!(send_requests(&mut call), 1);
+    call.handle_answers(vec![build_outcome(0)], false, LATENCY);
+    assert_eq!(send_requests(&mut call), 2);
+}
+
+#[test]
 fn resend_an_overtaking_request_without_a_delay() {
     let mut simulation = Simulation::default();
     let answers = simulation.run_call(&build_writes(100), |plan, index| match plan.required_id {

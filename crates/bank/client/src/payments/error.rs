@@ -5,7 +5,7 @@ use heronfield_protocol::{
 };
 
 use super::MAX_PLAINTEXT_BYTES;
-use crate::{ClientError, QueryError};
+use crate::{ClientError, OutcomeUnknown, QueryError};
 
 /// Why a call about a payment fails. [`Self::is_outcome_unknown`] tells whether it may have taken effect.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -70,6 +70,17 @@ pub enum PaymentError {
 }
 
 impl PaymentError {
+    /// Returns this error for the read of a payment whose write the ledger has just answered. If that payment is unknown,
+    /// its id has left the id window since.
+    pub fn mark_as_recorded(self) -> Self {
+        match self {
+            Self::UnknownPayment(_) => {
+                Self::Call(OutcomeUnknown::Indeterminate(ResultCode::TooOld).into())
+            }
+            error => error,
+        }
+    }
+
     /// Returns whether the call, or an earlier one with the same arguments, may have taken effect. Any other error is
     /// the final answer to this call.
     pub fn is_outcome_unknown(&self) -> bool {

@@ -42,7 +42,8 @@ impl Client {
         let debit_bank_id = self.get_bank_id();
         let state = self
             .get_payment_state(PaymentKey { debit_bank_id, id })
-            .await?;
+            .await
+            .map_err(PaymentError::mark_as_recorded)?;
         Ok(get_end_result(state).unwrap_or(first_result))
     }
 

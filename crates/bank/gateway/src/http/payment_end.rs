@@ -49,6 +49,9 @@ pub async fn read_write_end(
         return Ok((result, None));
     }
     let debit_bank_id = client.get_bank_id();
-    let payment = client.get_payment(PaymentKey { debit_bank_id, id }).await?;
+    let payment = client
+        .get_payment(PaymentKey { debit_bank_id, id })
+        .await
+        .map_err(PaymentError::mark_as_recorded)?;
     Ok((result, read_end_record(client, &payment).await?))
 }

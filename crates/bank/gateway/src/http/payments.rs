@@ -183,7 +183,7 @@ pub(super) async fn send_payment(
     let state = match send_write.await {
         Ok(outcome) if outcome.result.is_pending() => {
             client.get_payment_state(key).await.map_err(|error| {
-                Problem::from(client.mark_as_sent(error))
+                Problem::from(client.mark_as_sent(error.mark_as_recorded()))
                     .with_write(WriteResult::from_answer(key.id, &Ok(outcome)))
             })?
         }

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use heronfield_client::payments::{NewNotice, Original, PaymentError, ReturnOptions};
-use heronfield_client::{BankConfig, CallResult, Client, Limits, WriteId, get_result_code};
+use heronfield_client::{
+    BankConfig, CallResult, Client, Limits, OutcomeUnknown, WriteId, get_result_code,
+};
 use heronfield_protocol::*;
 use heronfield_submission::execution::update_pending_answers;
 use pollster::block_on;
@@ -621,6 +623,18 @@ fn keep_the_result_of_a_void_that_has_left_no_marker() {
     expect_void_results_after_a_dropped_span(5, |payer, writes| {
         block_on(payer.execute_submission(writes, None))
     });
+}
+
+/// The id of an offer can leave the id index between its repeat and the read of its state.
+#[test]
+fn never_deny_a_payment_whose_write_was_answered_as_pending() {
+    let cluster = TestCluster::start_cluster("");
+    let (payer, id) = (cluster.connect_bank(1), WriteId::generate_unique().id);
+    let too_old = OutcomeUnknown::Indeterminate(ResultCode::TooOld);
+    assert_eq!(
+        block_on(payer.read_current_result(id, ResultCode::Offered)),
+        Err(PaymentError::Call(too_old.into()))
+    );
 }
 
 #[test]

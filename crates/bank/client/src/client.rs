@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use crate::network_thread::{Command, SharedSession};
 use crate::payments::{Encryption, Keyring, PaymentReads};
 use crate::query::{QueryCommand, QueryLimiter, RenewalTimer};
-use crate::session::{Batchable, REQUEST_LIFETIME};
+use crate::session::{Batchable, MAX_VALIDITY_AFTER_ATTEMPT};
 use crate::{
     BankConfig, CallResult, ClientError, ClientPool, ConfigError, Limits, NotSent, OutcomeUnknown,
     QueryError,
@@ -118,7 +118,7 @@ impl Client {
         }
     }
 
-    /// Returns a handle whose writes can execute only within [`REQUEST_LIFETIME`] from the start of their timeout, however
+    /// Returns a handle whose writes can execute only within [`MAX_VALIDITY_AFTER_ATTEMPT`] from the start of their timeout, however
     /// often they are signed. They time out then at the latest. Use it if a caller may stop waiting before the timeout.
     ///
     /// `get_caller_time` returns a time at which the caller was still waiting, such as [`Timestamp::read_clock`]. If that is
@@ -163,7 +163,9 @@ impl Client {
                     .saturating_sub(elapsed_time)
                     .min(get_caller_time());
             }
-            Timestamp(started_at.saturating_add(REQUEST_LIFETIME).0 / SECOND_US * SECOND_US)
+            Timestamp(
+                started_at.saturating_add(MAX_VALIDITY_AFTER_ATTEMPT).0 / SECOND_US * SECOND_US,
+            )
         })
     }
 

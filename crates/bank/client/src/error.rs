@@ -5,7 +5,7 @@ use std::time::Duration;
 use heronfield_protocol::request::{MAX_REQUEST_BYTES, MAX_REQUEST_OPERATIONS};
 use heronfield_protocol::{Outcome, RefusalReason, ResultCode};
 
-use crate::session::REQUEST_LIFETIME;
+use crate::session::MAX_VALIDITY_AFTER_ATTEMPT;
 
 /// The end of one operation. An [`Outcome`] is final, whether its result is `ok` or a rejection.
 pub type CallResult = Result<Outcome, ClientError>;
@@ -82,7 +82,7 @@ pub enum NotSent {
     Timeout(Duration),
     /// The [bounded validity](crate::Client::with_bounded_validity) of the call has ended.
     #[error(
-        "the write has expired {REQUEST_LIFETIME:?} after its caller was last known to wait, as after a pause of \
+        "the write has expired {MAX_VALIDITY_AFTER_ATTEMPT:?} after its caller was last known to wait, as after a pause of \
          this process; send it again"
     )]
     Expired,

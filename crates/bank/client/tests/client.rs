@@ -450,7 +450,7 @@ fn sign_no_write_that_outlives_the_bounded_validity_of_its_call() {
         .with_shared_timeout();
     // The margin covers the interval between the readings of two clocks.
     let max_expiry =
-        heronfield_protocol::Timestamp::read_clock().saturating_add(Duration::from_millis(30_500));
+        heronfield_protocol::Timestamp::read_clock().saturating_add(Duration::from_millis(20_500));
     std::thread::sleep(Duration::from_secs(1));
     let write = heronfield_client::WriteId::generate_unique().build_write(Command::Marker);
     let expires_at = block_on(client.execute_operation(write)).unwrap().sequence;

@@ -46,7 +46,8 @@ impl<Token> Session<Token> {
         self.session_keys = committee.list_replicas().map(derive_key).collect();
         for index in 0..self.in_flight.len() {
             let batch = &self.in_flight[index];
-            let (request, max_expires_at) = (batch.attempt.request.clone(), batch.max_expires_at);
+            let request = batch.attempt.request.clone();
+            let max_expires_at = super::limit_expiry(batch.max_expires_at, batch.deadline, now);
             let (payload, count) = (request.get_payload(), request.get_operation_count());
             let attempt = self.send_request(
                 payload,

@@ -65,6 +65,9 @@ use crate::{ClientError, NotSent, OutcomeUnknown};
 
 /// The time from signing a request to its `expires_at`, unless the genesis file allows less.
 pub const REQUEST_LIFETIME: Duration = Duration::from_secs(30);
+/// How long a request stays valid, by the signer's clock, after the end of its attempt. A look-up is final
+/// [`REQUEST_LIFETIME`] after that end, so the signer's clock may be 10 s ahead of the ledger's and the reader's.
+pub const MAX_VALIDITY_AFTER_ATTEMPT: Duration = Duration::from_secs(20);
 
 /// One client of one bank. `Token` identifies a submission to its caller.
 pub struct Session<Token> {
@@ -633,12 +636,12 @@ impl<Token> Session<Token> {
         &mut self,
         payload: &[u8],
         operation_count: usize,
-        max_expires_at: Option<Timestamp>,
+        max_expires_at: Timestamp,
         path: Path,
         now: Now,
         actions: &mut Vec<Action<Token>>,
     ) -> Attempt {
-        let request = self.sign_request(payload, operation_count, max_expires_at, path, now);
+        let request = self.sign_request(payload, operation_count, Some(max_expires_at), path, now);
         let mut attempt =
             Attempt::new(request, path, self.retry_timer.get_timeout(), now.monotonic);
         attempt.send_copies(&self.leaders, actions);
@@ -679,6 +682,14 @@ impl<Token> Session<Token> {
         )
         .expect("the payload is within the request limits")
     }
+}
+
+/// Returns the latest `expires_at` for a request of a batch with `max_expires_at` that times out at `deadline`.
+fn limit_expiry(max_expires_at: Option<Timestamp>, deadline: Duration, now: Now) -> Timestamp {
+    let remaining_time = deadline.saturating_sub(now.monotonic);
+    let limit =
+        (now.wall).saturating_add(remaining_time.saturating_add(MAX_VALIDITY_AFTER_ATTEMPT));
+    max_expires_at.map_or(limit, |time| time.min(limit))
 }
 
 fn push_failure<Token>(

@@ -54,7 +54,8 @@ impl<Token> Session<Token> {
 
     fn sign_batch_again(&mut self, index: usize, now: Now, actions: &mut Vec<Action<Token>>) {
         let batch = &self.in_flight[index];
-        let (request, max_expires_at) = (batch.attempt.request.clone(), batch.max_expires_at);
+        let request = batch.attempt.request.clone();
+        let max_expires_at = super::limit_expiry(batch.max_expires_at, batch.deadline, now);
         let (payload, count) = (request.get_payload(), request.get_operation_count());
         let attempt = self.send_request(
             payload,

@@ -249,7 +249,9 @@ impl<Token> Session<Token> {
                 .router
                 .choose_path(backlog_bytes, &self.leaders, now.monotonic),
         };
-        let attempt = self.send_request(payload, count, batch.max_expires_at, path, now, actions);
+        let deadline = batch.opened_at + self.timeout;
+        let max_expires_at = super::limit_expiry(batch.max_expires_at, deadline, now);
+        let attempt = self.send_request(payload, count, max_expires_at, path, now, actions);
         let oldest_age = self.in_flight.first().map_or(Duration::ZERO, |oldest| {
             oldest
                 .attempt
@@ -269,7 +271,7 @@ impl<Token> Session<Token> {
                 .then(|| self.confirmed_sequence.start_check(attempt.request.clone())),
             attempt,
             earlier_attempts: Vec::new(),
-            deadline: batch.opened_at + self.timeout,
+            deadline,
             max_expires_at: batch.max_expires_at,
             submissions: batch.submissions,
             quorum: ReplyQuorum::default(),

@@ -570,6 +570,22 @@ fn sign_again_when_more_than_f_replicas_refuse_the_expiry() {
     }
 }
 
+#[test]
+fn sign_no_request_that_a_fast_clock_keeps_valid_30_s_after_its_timeout() {
+    let (mut harness, request) = start_one_request();
+    harness.send_replies(&[0], &request, b"ok");
+    let timeout = Limits::default().timeout;
+    harness.advance_time(timeout);
+    let expiries = harness.take_requests().into_iter();
+    let expires_at = expiries
+        .map(|request| request.get_header().expires_at)
+        .max();
+    assert_eq!(
+        expires_at,
+        Some(Timestamp(0).saturating_add(timeout + 20 * SECOND))
+    );
+}
+
 /// The bank's clock is behind, so only the replicas know that `max_expires_at` has passed.
 #[test]
 fn send_other_calls_after_the_replicas_refuse_a_call_past_its_deadline() {

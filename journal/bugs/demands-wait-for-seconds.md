@@ -14,4 +14,5 @@
 **The unsent calls were no stall.** With 25,000 calls/s for 14 s, feeds, a paused replica and an outage of 4 s, every second after the outage committed about 12,000, which is what those uplinks carry with feeds.
 The backlog then outlasts the timeout of 30 s: 6,470 calls were not sent, and 2,637 with release 0.4 at the same rate of commits, in one run each.
 
-**Cost.** While requests without a grant exceed the rate, a replica admits a quarter of that rate more than before.
+**Cost.** While requests without a grant exceed the rate, a replica admits a quarter of that rate more than before. The profile `links` [fails more seeds](../decisions/link-rate.md#a-second-attempt-at-policers).
+The simulator's case `steady` on idle links has the same figures as before.

@@ -99,3 +99,25 @@ At c07ed2c9 they carried 30,100, 20,328, 35,373, 32,958, 29,818 and 34,955, and 
 - Jitter near the limit of 5 ms ends a probe by chance. With two replicas down, one replica that has not finished its probe sets the rate: 68% in seed 12.
 - If all seven run, banks follow the five fastest, and two thin ones fall behind. When a fast one then fails, commits wait for their catch-up. Not measured.
 - [A stream's first round trip](allowance-as-a-window.md#why-one-round-trip-stays) and the headers of 1,800 banks' single calls are unchanged.
+
+## A second attempt at policers
+
+Traces of seeds 21 and 26 showed that no overload was ever declared, although up to 57 banks lost packets. The capacity stayed at what the policer's bucket had passed, up to ten times the link.
+In seed 14 an early verdict did not help: the link stayed full for 2.5 s, probably with what the banks had already sent on their allowances.
+
+Seeds 0 to 59 of the profile `links`, of which 31 have policers. A change of any detail changes which seeds fail, so differences of a few seeds are noise.
+
+| Version | Policers: failed seeds, geometric mean of the gap in ms, share of the link | The other 29 |
+|---|---|---|
+| Before the fixes for [silent replicas](../bugs/silent-replicas-stop-a-cut-off-bank.md) and [long waits](../bugs/demands-wait-for-seconds.md) | 8, 827, 75% | 0, 268, 86% |
+| With them, as kept | 15, 835, 73% | 3, 305, 82% |
+| Without their reserved rate | 10, 793, 70% | 5, 315, 84% |
+| Without their notices and timeout | 12, 777, 71% | 4, 319, 85% |
+| Without their tolerance and stricter admission | 13, 817, 74% | 3, 303, 82% |
+| Every request that takes several reads counts as a transfer, granted or not | 11, 768, 75% | Not run |
+| Loss lowers the capacity to the arrivals, and with two silent peers is an overload | 11, 616, 70% | Not run |
+| Loss lowers the capacity, and all active sessions are told at once of a congestion | 13, 704, 68% | Not run |
+| Also loss with most peers silent is an overload, which keeps 80% of the last delivered rate | 8, 587, 71% | Not run |
+
+The kept fixes fail more seeds than the version before them, and no single one explains it; their mean gap without policers is 14% longer. Seed 14 went from 3.4 to 5.8 s, and had 4.8 to 5.9 s without any one group of them. None of the last four variants was kept: each still fails seed 14 with a gap of seconds,
+and silent peers as a verdict were not tried on real paths with random loss.

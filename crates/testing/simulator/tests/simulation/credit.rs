@@ -82,11 +82,22 @@ fn carry_uneven_single_calls_at_four_times_the_link() {
 }
 
 /// The replicas' notices wait behind the first requests, so only the sessions' own windows stop this load.
-#[test]
-fn carry_even_single_calls_of_1800_banks_at_four_times_the_link() {
+fn start_even_overload_of_1800_banks() -> Simulation {
     let mut cluster = start_banks_on_thin_links(1_800, 10 * SECOND);
     cluster.set_total_rate(4.0 * LINK_CALLS_PER_S, 0.0);
-    assert_link_carried(cluster, 0.8);
+    cluster
+}
+
+#[test]
+fn carry_even_single_calls_of_1800_banks_at_four_times_the_link() {
+    assert_link_carried(start_even_overload_of_1800_banks(), 0.8);
+}
+
+/// Known issue: that load misses the goal of 90% too.
+#[test]
+#[should_panic(expected = "the link is idle")]
+fn fill_90_percent_of_the_link_with_even_single_calls_of_1800_banks() {
+    assert_link_carried(start_even_overload_of_1800_banks(), 0.9);
 }
 
 /// Known issue: each small bank sends a request and a demand every 2.5 s, whose headers take the rest of the link.
@@ -287,4 +298,25 @@ fn carry_a_burst_while_one_replica_is_down_and_two_have_thinner_links() {
         let case = format!("with fast_count={fast_count}");
         assert_commits_continue(&mut cluster, 3 * SECOND, &case);
     }
+}
+
+/// Known issue: the banks follow the fastest quorum, which leaves the other replicas no bandwidth to catch up.
+#[test]
+#[should_panic(expected = "commits stalled")]
+fn resume_within_5_s_when_an_overload_needs_a_replica_with_a_thinner_link() {
+    let mut cluster = start_banks_on_thin_links(20, SECOND);
+    for offset in 1..=2 {
+        cluster.change_hardware(cluster.get_follower(offset), |hardware| {
+            hardware.megabits_per_second = 0.75 * LINK_MBIT
+        });
+    }
+    cluster.set_total_rate(1.5 * LINK_CALLS_PER_S, 0.0);
+    cluster.run_for(15 * SECOND);
+    cluster.crash_replica(cluster.get_follower(3), Crash::Kill);
+    let period = cluster.run_period(8 * SECOND);
+    let report = cluster.measure_load(&period);
+    assert!(
+        report.max_commit_gap_ms <= 5_000.0,
+        "commits stalled: {report}"
+    );
 }

@@ -47,6 +47,12 @@ fn needs_retry(result: &CallResult) -> bool {
     )
 }
 
+/// Returns whether `operation` is a `RequireHistory` that has failed, as every repeat of it would.
+pub(crate) fn is_outdated_history(operation: &Operation<'_>, result: &CallResult) -> bool {
+    matches!(operation, Operation::RequireHistory { .. })
+        && crate::get_result_code(result) == Some(ResultCode::NotFound)
+}
+
 /// Returns whether `operation` is a look-up and `result` is `not_found`.
 fn is_absent_write(operation: &Operation<'_>, result: &CallResult) -> bool {
     matches!(operation, Operation::GetTransfer { .. })
@@ -182,7 +188,10 @@ impl Client {
         results: &mut [CallResult],
     ) {
         let keep_throttled = |mut units: Vec<Range<usize>>, results: &[CallResult]| {
-            units.retain(|unit| results[unit.clone()].iter().any(needs_retry));
+            units.retain(|unit| {
+                results[unit.clone()].iter().any(needs_retry)
+                    && !is_outdated_history(&operations[unit.start], &results[unit.start])
+            });
             units
         };
         let state = (keep_throttled(units, results), results);

@@ -18,6 +18,7 @@
 //! # }
 //! ```
 
+mod dependent_writes;
 mod details;
 mod encryption;
 mod ends;
@@ -149,7 +150,7 @@ impl Client {
     /// Accepts an offer to this bank, and returns its final state. That is not `Settled` if the offer
     /// had ended otherwise, or if an account was blocked or a bank suspended meanwhile.
     pub async fn accept_payment(&self, key: PaymentKey) -> Result<PaymentState, PaymentError> {
-        self.answer_payment(key, None).await
+        self.answer_payment(key, None, None).await
     }
 
     /// Refuses an offer to this bank, and returns its final state. That is `Settled` if it had been
@@ -159,19 +160,34 @@ impl Client {
         key: PaymentKey,
         reason: ReasonCode,
     ) -> Result<PaymentState, PaymentError> {
-        self.answer_payment(key, Some(reason)).await
+        self.answer_payment(key, None, Some(reason)).await
+    }
+
+    /// Accepts `offer`, or refuses it with `refusal`. Unlike an answer by key, it fails if a view reset has dropped `offer`
+    /// since its look-up, even if its id is used again.
+    pub async fn answer_found_payment(
+        &self,
+        offer: &Payment,
+        refusal: Option<ReasonCode>,
+    ) -> Result<PaymentState, PaymentError> {
+        self.answer_payment(offer.key, Some(offer), refusal).await
     }
 
     async fn answer_payment(
         &self,
         key: PaymentKey,
+        offer: Option<&Payment>,
         refusal: Option<ReasonCode>,
     ) -> Result<PaymentState, PaymentError> {
         let client = self.with_shared_timeout();
         loop {
             let answer =
                 WriteId::generate_unique().build_write(Command::AnswerPayment { key, refusal });
-            return Ok(match client.execute_operation(answer).await?.result {
+            let outcome = match offer {
+                Some(offer) => client.execute_dependent_write(offer, answer).await?,
+                None => client.execute_operation(answer).await,
+            };
+            return Ok(match outcome?.result {
                 ResultCode::Ok => refusal.map_or(PaymentState::Settled, PaymentState::Refused),
                 ResultCode::AlreadySettled => PaymentState::Settled,
                 ResultCode::PaymentExpired => PaymentState::Expired,

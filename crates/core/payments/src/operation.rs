@@ -121,6 +121,15 @@ pub enum Operation<'a> {
     /// party. Without one it is `not_found`, or `beyond_id_window` if the ledger may have forgotten it. Records from
     /// before rules version 5 are not found.
     FindLink(PaymentLink),
+    /// Binds the next operations to the history that the bank has read, because a view reset may drop a record that
+    /// they name. It answers `ok` unless a reset after `reset_number` is recorded. Then it answers `not_found`, and
+    /// they are not executed, and are answered `throttled`.
+    RequireHistory {
+        /// The number of the last reset before that read, or 0.
+        reset_number: u64,
+        /// How many of the next operations depend on it.
+        dependent_count: u32,
+    },
 }
 
 implement_compact_enum!(<'a> Operation<'a> {
@@ -136,6 +145,7 @@ implement_compact_enum!(<'a> Operation<'a> {
     9 => CheckTime(time),
     10 => CheckOwner { account_id, owner },
     11 => RequireOrder { follows_deferral, dependent_count },
+    12 => RequireHistory { reset_number, dependent_count },
     40 => GetPayment(key),
     41 => GetReceiver(name),
     42 => FindLink(link),
@@ -154,6 +164,9 @@ impl<'a> Operation<'a> {
                 dependent_count, ..
             }
             | Self::RequireOrder {
+                dependent_count, ..
+            }
+            | Self::RequireHistory {
                 dependent_count, ..
             } => dependent_count as usize,
             _ => 0,
@@ -176,7 +189,7 @@ impl<'a> Operation<'a> {
     pub fn get_min_rules(&self) -> RulesVersion {
         let is_long = |reference: &Reference| reference.as_str().len() > MAX_V3_REFERENCE_BYTES;
         match self {
-            Self::FindLink(_) => RulesVersion::V5,
+            Self::FindLink(_) | Self::RequireHistory { .. } => RulesVersion::V5,
             Self::Write(
                 Write {
                     details: Some(_), ..

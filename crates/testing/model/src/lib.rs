@@ -296,6 +296,18 @@ impl Model {
                     Ok(Detail::None)
                 }
             }
+            Operation::RequireHistory {
+                reset_number,
+                dependent_count,
+            } => {
+                let is_known = |&number: &u32| u64::from(number) <= reset_number;
+                let verdict = require_condition(
+                    self.reset_numbers.iter().all(is_known),
+                    ResultCode::NotFound,
+                );
+                self.skipped_count = verdict.map_or(dependent_count, |()| 0);
+                verdict.map(|()| Detail::None)
+            }
             Operation::RequireOrder { .. } => Ok(Detail::None),
             Operation::Query(query) => return self.check_query(bank_id, query, actual),
             Operation::GetAccount(id) => self

@@ -163,7 +163,7 @@ impl Client {
             let write = write
                 .with_terms_digest(terms_digest.clone())
                 .with_details(details);
-            Ok::<_, PaymentError>(client.execute_operation(write).await)
+            client.execute_dependent_write(original, write).await
         };
         let write_id = WriteId {
             id: notice.derive_message_id(terms_digest.as_ref()),

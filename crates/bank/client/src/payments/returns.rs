@@ -197,7 +197,7 @@ impl Client {
         let write = write_id.build_write(command).with_details(details);
         let write = write.with_terms_digest(terms_digest);
         // The ledger refuses a return whose id it may have forgotten.
-        Ok(self.execute_operation(write).await?)
+        Ok(self.execute_dependent_write(original, write).await??)
     }
 
     /// Returns the return of `original`, if there is one. Either bank may ask. If the ledger may have forgotten a return,

@@ -65,6 +65,7 @@ pub(super) fn is_read(operation: &Operation<'_>) -> bool {
         Operation::Write(_)
             | Operation::RequireWrite { .. }
             | Operation::RequireIndex { .. }
+            | Operation::RequireHistory { .. }
             | Operation::RequireOrder { .. }
     )
 }

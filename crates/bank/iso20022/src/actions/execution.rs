@@ -261,11 +261,13 @@ async fn send_action(
     };
     Ok(match action.kind {
         ActionKind::Accept => {
-            TransactionStatus::from_state(client.accept_payment(key).await?, None)
+            TransactionStatus::from_state(client.answer_found_payment(payment, None).await?, None)
         }
         ActionKind::Reject => {
-            let status =
-                TransactionStatus::from_state(client.reject_payment(key, reason).await?, None);
+            let status = TransactionStatus::from_state(
+                client.answer_found_payment(payment, Some(reason)).await?,
+                None,
+            );
             let acknowledgement = match status.status {
                 WriteStatus::Applied => Acknowledgement::TooLateToReject,
                 _ => Acknowledgement::Rejected,

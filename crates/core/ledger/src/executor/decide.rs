@@ -262,6 +262,7 @@ impl<'a> Decider<'a> {
             | Operation::GetTransfer { .. }
             | Operation::RequireWrite { .. }
             | Operation::RequireIndex { .. }
+            | Operation::RequireHistory { .. }
             | Operation::RequireOrder { .. }
             | Operation::Query(_) => {
                 unreachable!("these need the history")

@@ -209,37 +209,19 @@ impl Runner<'_, '_> {
     ) -> Result<usize, ApplyError> {
         let later_count = request.operation_indexes.end - operation_index - 1;
         match self.operations[operation_index].clone() {
-            Operation::RequireWrite {
-                id,
-                dependent_count,
-            } => {
+            Operation::RequireWrite { id, .. } => {
                 let result = self.require_write(sender, id, operation_index);
-                encoder.push_outcome(&self.build_outcome(result));
-                let mut skipped_count = match result {
-                    ResultCode::Ok => 0,
-                    _ => later_count.min(dependent_count as usize),
-                };
-                // A skipped requirement is not met, so its own dependents are skipped too.
-                let mut offset = 1;
-                let rules = self.context.rules.get_switches();
-                while rules.skips_nested_dependents && offset <= skipped_count {
-                    let count = self.operations[operation_index + offset].get_dependent_count();
-                    skipped_count = offset
-                        .saturating_add(count)
-                        .clamp(skipped_count, later_count);
-                    offset += 1;
-                }
-                let skipped = self.build_outcome(match result {
-                    ResultCode::MissingRole => result,
-                    _ => ResultCode::Throttled,
-                });
-                for index in operation_index + 1..=operation_index + skipped_count {
-                    encoder.push_outcome(&skipped);
-                    if rules.orders_unexecuted_writes {
-                        self.update_order(request, index);
+                return Ok(self.answer_requirement(request, operation_index, result, encoder));
+            }
+            Operation::RequireHistory { reset_number, .. } => {
+                let resets = self.recorder.get_tables().list_resets().resets;
+                let result = match resets.last() {
+                    Some(last) if u64::from(last.reset_number) > reset_number => {
+                        ResultCode::NotFound
                     }
-                }
-                return Ok(skipped_count);
+                    _ => ResultCode::Ok,
+                };
+                return Ok(self.answer_requirement(request, operation_index, result, encoder));
             }
             Operation::RequireIndex {
                 end_index,
@@ -272,6 +254,45 @@ impl Runner<'_, '_> {
             }
         }
         Ok(0)
+    }
+
+    /// Answers the requirement at `operation_index` with `result`. Unless that is `ok`, it answers its dependents too,
+    /// and returns their number.
+    fn answer_requirement(
+        &mut self,
+        request: &RequestPlan<'_>,
+        operation_index: usize,
+        result: ResultCode,
+        encoder: &mut OutcomeEncoder<'_>,
+    ) -> usize {
+        let later_count = request.operation_indexes.end - operation_index - 1;
+        let dependent_count = self.operations[operation_index].get_dependent_count();
+        encoder.push_outcome(&self.build_outcome(result));
+        let mut skipped_count = match result {
+            ResultCode::Ok => 0,
+            _ => later_count.min(dependent_count),
+        };
+        // A skipped requirement is not met, so its own dependents are skipped too.
+        let mut offset = 1;
+        let rules = self.context.rules.get_switches();
+        while rules.skips_nested_dependents && offset <= skipped_count {
+            let count = self.operations[operation_index + offset].get_dependent_count();
+            skipped_count = offset
+                .saturating_add(count)
+                .clamp(skipped_count, later_count);
+            offset += 1;
+        }
+        let skipped = self.build_outcome(match result {
+            ResultCode::MissingRole => result,
+            _ => ResultCode::Throttled,
+        });
+        for index in operation_index + 1..=operation_index + skipped_count {
+            encoder.push_outcome(&skipped);
+            if rules.orders_unexecuted_writes {
+                self.update_order(request, index);
+            }
+        }
+        skipped_count
     }
 
     /// Applies a [`Operation::RequireOrder`], or the deferral of a write.

@@ -98,6 +98,12 @@ fn agree_with_the_model_across_resets_and_restarts() {
                 let mut requests = workload.generate_block(&ledger);
                 requests
                     .push(ledger.build_request(0, &[Operation::Query(ActivityQuery::ListResets)]));
+                let requirement = Operation::RequireHistory {
+                    reset_number: 1,
+                    dependent_count: 1,
+                };
+                let dependent = Operation::GetPosition(Currency::EUR);
+                requests.push(ledger.build_request(0, &[requirement, dependent]));
                 model.start_block(ledger.now);
                 for (request, outcomes) in requests.iter().zip(ledger.execute_block(&requests)) {
                     let result = model.check_request(&request.header, &request.payload, &outcomes);

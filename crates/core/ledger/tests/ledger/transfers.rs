@@ -26,6 +26,37 @@ fn skip_a_write_behind_one_that_a_failed_requirement_has_deferred() {
 }
 
 #[test]
+fn execute_no_dependent_of_a_history_from_before_a_reset() {
+    use ResultCode::{NotFound, Ok, Throttled};
+    let mut ledger = TestLedger::default();
+    for (last_reset_number, reset_number, expected) in [
+        (0, 0, [Ok, Ok, Ok]),
+        (1, 0, [NotFound, Throttled, Ok]),
+        (3, 1, [NotFound, Throttled, Ok]),
+        (4, 4, [Ok, Ok, Ok]),
+    ] {
+        if last_reset_number > 0 {
+            let reported_at = ledger.now;
+            let ending = CarriedRestriction {
+                restriction: Restriction::EndAuthorizations { reported_at },
+                proposal_id: None,
+                signer: None,
+            };
+            crate::resets::execute_reset(&mut ledger, last_reset_number, &[ending]);
+        }
+        let requirement = Operation::RequireHistory {
+            reset_number,
+            dependent_count: 1,
+        };
+        let writes =
+            [(); 2].map(|()| Operation::Write(ledger.build_write(build_transfer_command(1, 2, 5))));
+        let outcomes = ledger.submit_operations(1, &[&[requirement], &writes[..]].concat());
+        assert_eq!(list_results(&outcomes), expected);
+    }
+    assert_eq!(ledger.get_balance(1), OPENING_BALANCE - 6 * 5);
+}
+
+#[test]
 fn record_each_rejection_with_a_sequence_number() {
     let mut ledger = TestLedger::default();
     let in_dollars = Transfer {

@@ -1,6 +1,7 @@
 //! The operators' procedure after more than f lost voting records.
 
 mod cursors;
+mod payments;
 mod restrictions;
 
 use std::fs;

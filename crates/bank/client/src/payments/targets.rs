@@ -5,10 +5,10 @@ use std::time::Duration;
 use futures_util::future::BoxFuture;
 use heronfield_protocol::{
     Command, Detail, Digest, LinkKind, Operation, OperationId, Outcome, PaymentEnd, PaymentKey,
-    PaymentLink, PaymentRef, PaymentState, ResultCode, Timestamp,
+    PaymentLink, PaymentRef, PaymentState, ResultCode, StoredWrite, Timestamp, WriteKind,
 };
 
-use super::{PaymentError, convert_read_error};
+use super::{FeedEntry, PaymentError, convert_read_error};
 use crate::{
     CallResult, Client, ClientError, OutcomeUnknown, QueryError, WriteId, get_result_code,
 };
@@ -55,9 +55,11 @@ fn is_earlier_hold(lookup: &Outcome, sequence: u64) -> bool {
         && matches!(&lookup.detail, Detail::StoredWrite(write) if write.held_transfer.is_some() && write.sequence < sequence)
 }
 
-/// Returns whether `lookup` has found a write that the ledger executed after the one with `answer`.
-fn is_later_write(lookup: &CallResult, answer: &CallResult) -> bool {
-    matches!((lookup, answer), (Ok(Outcome { detail: Detail::StoredWrite(write), .. }), Ok(outcome)) if write.sequence > outcome.sequence)
+fn get_stored_write(lookup: &CallResult) -> Option<&StoredWrite> {
+    match &lookup.as_ref().ok()?.detail {
+        Detail::StoredWrite(write) => Some(write),
+        _ => None,
+    }
 }
 
 impl Client {
@@ -194,28 +196,59 @@ impl Client {
                 .iter()
                 .map(|(key, _)| self.build_lookup(key.id, None));
             let writes = self.execute_batch_verbatim(&Vec::from_iter(lookups)).await;
-            let (keys, answers): (Vec<_>, Vec<_>) = (transfers.into_iter().zip(writes))
-                .filter(|((_, answer), write)| !is_later_write(write, answer))
-                .map(|(transfer, _)| transfer)
-                .unzip();
-            for (state, answer) in self
-                .get_payment_states(&keys)
-                .await
-                .into_iter()
-                .zip(answers)
-            {
-                match (state, answer) {
-                    (Ok(state), Ok(outcome)) => outcome.result = get_cancellation_result(state),
-                    (Ok(_) | Err(PaymentError::UnknownPayment(_)), _) => {}
-                    (Err(error), answer) => *answer = Err(convert_read_error(self, error)),
+            let (mut keys, mut answers, mut offers) = (Vec::new(), Vec::new(), Vec::new());
+            for ((key, answer), write) in transfers.into_iter().zip(writes) {
+                match get_stored_write(&write).zip(answer.as_ref().ok()) {
+                    Some((write, outcome)) if write.sequence > outcome.sequence => {}
+                    Some((write, _)) if write.kind != WriteKind::OfferPayment => {
+                        keys.push(key);
+                        answers.push(answer);
+                    }
+                    _ => offers.push((key, answer)),
                 }
             }
+            let states = self.get_payment_states(&keys).await;
+            for (state, answer) in states.into_iter().zip(answers) {
+                self.apply_state(state, answer);
+            }
+            self.resolve_offers(offers).await;
             let markers = self.resolve_unknown_holds(holds).await;
             if writes_markers && !markers.is_empty() {
                 // Without its marker, a later answer is at worst `too_old`.
                 self.execute_unresolved(&markers).await;
             }
         }))
+    }
+
+    /// Replaces the `unknown_payment` of `answer` with the result for a transfer that had `state` at that time.
+    fn apply_state(&self, state: Result<PaymentState, PaymentError>, answer: &mut CallResult) {
+        match (state, answer) {
+            (Ok(state), Ok(outcome)) => outcome.result = get_cancellation_result(state),
+            (Ok(_) | Err(PaymentError::UnknownPayment(_)), _) => {}
+            (Err(error), answer) => *answer = Err(convert_read_error(self, error)),
+        }
+    }
+
+    /// Resolves the answers to writes whose targets may be offers. Unlike a queued transfer, an offer is also
+    /// `unknown_payment` while it is pending, so only an end before that write counts.
+    async fn resolve_offers(&self, offers: Vec<(PaymentKey, &mut CallResult)>) {
+        let (keys, answers): (Vec<_>, Vec<_>) = offers.into_iter().unzip();
+        let payments = self.get_payments(&keys).await;
+        let end_indexes =
+            (payments.iter().flatten()).filter_map(|payment| payment.end_record_index);
+        let ends = self.read_feed_entries(end_indexes.collect()).await;
+        for (payment, answer) in payments.into_iter().zip(answers) {
+            let end_index = payment
+                .as_ref()
+                .ok()
+                .and_then(|payment| payment.end_record_index);
+            match (end_index.map(|index| &ends[&index]), &*answer) {
+                (Some(Ok(FeedEntry::End { sequence, .. })), Ok(outcome))
+                    if *sequence >= outcome.sequence => {}
+                (Some(Err(error)), _) => self.apply_state(Err(error.clone()), answer),
+                _ => self.apply_state(payment.map(|payment| payment.state), answer),
+            }
+        }
     }
 
     /// Replaces each answer of `holds` with `too_old` if its hold may have existed. The evidence that one has not leaves the id

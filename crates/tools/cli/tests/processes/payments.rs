@@ -1,5 +1,6 @@
 //! Customers' payments through the SDK: details, answers, returns and recalls.
 
+mod cancellations;
 mod commands;
 mod expiry;
 

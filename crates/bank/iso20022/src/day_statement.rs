@@ -80,8 +80,9 @@ impl DayStatementWriter {
         Ok((Self { writer, day, end }, output))
     }
 
-    /// Returns `entry` as an `Ntry`.
+    /// Returns `entry` as an `Ntry`, whose references are `record_id`.
     pub fn format_entry(
+        record_id: u64,
         entry: &StatementEntry,
         content: &RecordContent,
         currency: Currency,
@@ -90,7 +91,7 @@ impl DayStatementWriter {
         let mut writer = AccountWriter {
             writer: XmlWriter::start_fragment(b"\n".to_vec()),
         };
-        writer.write_entry(entry, content, currency, Some(value_date))?;
+        writer.write_entry(record_id, entry, content, currency, Some(value_date))?;
         Ok(writer.take_output())
     }
 

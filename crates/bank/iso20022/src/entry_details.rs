@@ -32,6 +32,7 @@ const OTHER_NAMES: [&str; 3] = ["Purp", "RltdRmtInf", "RmtInf"];
 /// Returns `None` if the ledger's record is all that is known of `entry`. A return has the references and the parties
 /// of its original, in their original roles.
 pub(super) fn build_entry_details(
+    record_id: u64,
     entry: &StatementEntry,
     currency: Currency,
     content: &RecordContent,
@@ -94,7 +95,7 @@ pub(super) fn build_entry_details(
     );
 
     let mut children = vec![
-        build_references(entry, own.sequence, subject, &stated),
+        build_references(record_id, entry, own.sequence, subject, &stated),
         Element::from_children("RltdPties", parties),
         Element::from_children("RltdAgts", agents),
     ];
@@ -116,6 +117,7 @@ pub(super) fn build_entry_details(
 }
 
 fn build_references(
+    record_id: u64,
     entry: &StatementEntry,
     sequence: u64,
     subject: &RecordedPayment,
@@ -148,7 +150,7 @@ fn build_references(
         ))
     });
     let children = [
-        Element::from_text("AcctSvcrRef", entry.record_index),
+        Element::from_text("AcctSvcrRef", record_id),
         Element::from_text("TxId", Uuid::from(entry.id).simple()),
         Element::from_text("ClrSysRef", sequence),
     ];

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use heronfield_client::{Balances, Statement, StatementEntry};
+use heronfield_client::{Balances, Lineage, Statement, StatementEntry};
 use heronfield_formats::business_day::Date;
 use heronfield_formats::table::remove_trailing_zeros;
 use heronfield_formats::time::format_time;
@@ -25,6 +25,7 @@ const MAX_AMOUNT_DIGIT_COUNT: usize = 18;
 pub struct StatementWriter {
     writer: AccountWriter,
     currency: Currency,
+    lineage: Lineage,
 }
 
 /// Writes the parts that all statements and notifications share.
@@ -36,6 +37,7 @@ impl StatementWriter {
     /// Writes everything before the first entry, at which a period without `from` starts.
     pub fn start_statement(
         statement: &Statement,
+        lineage: Lineage,
         [from, to]: [Option<Timestamp>; 2],
         first_entry: Option<&StatementEntry>,
     ) -> io::Result<Self> {
@@ -61,6 +63,7 @@ impl StatementWriter {
         Ok(Self {
             writer,
             currency: statement.currency,
+            lineage,
         })
     }
 
@@ -70,7 +73,9 @@ impl StatementWriter {
         entry: &StatementEntry,
         content: &RecordContent,
     ) -> io::Result<()> {
-        self.writer.write_entry(entry, content, self.currency, None)
+        let record_id = self.lineage.build_record_id(entry.record_index);
+        self.writer
+            .write_entry(record_id, entry, content, self.currency, None)
     }
 
     /// Returns what was written since the last call.
@@ -152,6 +157,7 @@ impl AccountWriter {
 
     pub fn write_entry(
         &mut self,
+        record_id: u64,
         entry: &StatementEntry,
         content: &RecordContent,
         currency: Currency,
@@ -159,7 +165,7 @@ impl AccountWriter {
     ) -> io::Result<()> {
         let is_debit = entry.amount.0 < 0;
         self.writer.open_path("Ntry")?;
-        self.writer.write_value("NtryRef", entry.record_index)?;
+        self.writer.write_value("NtryRef", record_id)?;
         self.write_signed_amount(entry.amount, currency)?;
         self.writer.write_value("Sts/Cd", "BOOK")?;
         self.writer
@@ -174,7 +180,7 @@ impl AccountWriter {
         self.writer.write_value("Cd", family)?;
         self.writer.write_value("SubFmlyCd", subfamily)?;
         self.writer.close_path("BkTxCd/Domn/Fmly")?;
-        if let Some(details) = build_entry_details(entry, currency, content) {
+        if let Some(details) = build_entry_details(record_id, entry, currency, content) {
             self.writer.open_path("NtryDtls")?;
             self.writer.write_element(&details)?;
             self.writer.close_path("NtryDtls")?;
@@ -183,6 +189,7 @@ impl AccountWriter {
             // The record that ends an offer or a queued transfer has the sequence of another write.
             let payment = content.payment.as_ref();
             self.write_plain_details(
+                record_id,
                 entry,
                 payment.map_or(entry.sequence, |payment| payment.sequence),
                 currency,
@@ -195,6 +202,7 @@ impl AccountWriter {
 
     fn write_plain_details(
         &mut self,
+        record_id: u64,
         entry: &StatementEntry,
         sequence: u64,
         currency: Currency,
@@ -202,7 +210,7 @@ impl AccountWriter {
         counterparty_role: &str,
     ) -> io::Result<()> {
         self.writer.open_path("NtryDtls/TxDtls/Refs")?;
-        self.writer.write_value("AcctSvcrRef", entry.record_index)?;
+        self.writer.write_value("AcctSvcrRef", record_id)?;
         self.writer.write_uetr("UETR", entry.id)?;
         self.writer
             .write_value("TxId", Uuid::from(entry.id).simple())?;
@@ -257,6 +265,7 @@ impl AccountWriter {
 
 /// Returns the camt.054 of one record: an entry for each of the bank's accounts that it changes.
 pub(super) fn write_notification(
+    record_id: u64,
     currency: Currency,
     entries: &[(AccountId, StatementEntry)],
     content: &RecordContent,
@@ -266,7 +275,7 @@ pub(super) fn write_notification(
     let mut this = AccountWriter { writer };
     this.writer.open_path("BkToCstmrDbtCdtNtfctn")?;
     for (number, (account_id, entry)) in (1..).zip(entries) {
-        let message_id = format_message_id(entry.record_index, MessageType::Notification);
+        let message_id = format_message_id(record_id, MessageType::Notification);
         if number == 1 {
             this.writer.open_path("GrpHdr")?;
             this.writer.write_value("MsgId", &message_id)?;
@@ -278,7 +287,7 @@ pub(super) fn write_notification(
         this.writer
             .write_value("Id", format_args!("{message_id}-{number}"))?;
         this.write_account("Acct", *account_id, currency)?;
-        this.write_entry(entry, content, currency, None)?;
+        this.write_entry(record_id, entry, content, currency, None)?;
         this.writer.close_path("Ntfctn")?;
     }
     this.writer.close_path("BkToCstmrDbtCdtNtfctn")?;

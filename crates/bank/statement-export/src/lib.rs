@@ -7,7 +7,7 @@ mod detailed_page;
 use std::io;
 
 use futures_util::future::join_all;
-use heronfield_client::{Client, QueryError, Statement};
+use heronfield_client::{Client, Lineage, QueryError, Statement};
 use heronfield_formats::business_day::{BusinessDay, DayError};
 use heronfield_formats::text::escape_formula;
 use heronfield_formats::time::format_time;
@@ -176,6 +176,8 @@ pub struct StatementExport {
     client: Client,
     page: DetailedPage,
     statement: Statement,
+    /// That of `statement`, from the first chunk of a camt.053.
+    lineage: Lineage,
     period: [Option<Timestamp>; 2],
     format: StatementFormat,
     /// Exists from the first chunk of a camt.053.
@@ -197,6 +199,7 @@ impl StatementExport {
             client: client.clone(),
             page: DetailedPage::default(),
             statement,
+            lineage: Lineage::default(),
             period: [from, to],
             format,
             xml_writer: None,
@@ -210,6 +213,9 @@ impl StatementExport {
     pub async fn read_chunk(&mut self) -> Result<Option<Vec<u8>>, StatementError> {
         if self.is_finished {
             return Ok(None);
+        }
+        if !self.is_started && self.format == StatementFormat::Camt053 {
+            self.lineage = self.statement.read_lineage().await?;
         }
         let entries = self
             .page
@@ -230,6 +236,7 @@ impl StatementExport {
             Some(writer) => writer,
             None => StatementWriter::start_statement(
                 &self.statement,
+                self.lineage.clone(),
                 self.period,
                 entries.first().map(|(entry, _)| entry),
             )?,

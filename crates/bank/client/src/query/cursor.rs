@@ -47,6 +47,12 @@ impl Lineage {
         label * LABEL_STRIDE + record_index
     }
 
+    /// Returns a number for the record at `record_index` that no record of a dropped history shares.
+    /// It equals `record_index` up to the first reset, and [`get_record_index`] converts it back.
+    pub fn build_record_id(&self, record_index: u64) -> u64 {
+        self.build_cursor(record_index)
+    }
+
     /// Returns the record index of `cursor`, or [`QueryError::InvalidCursor`] if it is from another history.
     pub fn resolve_cursor(&self, cursor: u64) -> Result<u64, QueryError> {
         let (label, record_index) = (cursor / LABEL_STRIDE, get_record_index(cursor));

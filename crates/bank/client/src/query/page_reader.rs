@@ -109,11 +109,17 @@ impl PageReader {
 
     /// Returns the cursor after the last record of the range, unless a view reset has dropped that.
     pub(super) async fn find_end_cursor(&mut self) -> Result<u64, QueryError> {
+        let lineage = self.read_lineage().await?;
+        Ok(lineage.build_cursor(self.pages.remaining_indexes.end))
+    }
+
+    /// Returns the lineage of the range, unless a view reset has dropped any of its records.
+    pub(super) async fn read_lineage(&mut self) -> Result<Lineage, QueryError> {
         let lineage = self.client.read_lineage().await?;
         let end_index = self.pages.remaining_indexes.end;
         lineage.check_kept(self.reset_number.unwrap_or(lineage.reset_number), end_index)?;
         self.reset_number = Some(lineage.reset_number);
-        Ok(lineage.build_cursor(end_index))
+        Ok(lineage)
     }
 
     /// Returns the next page, or `None` at the end. After an error it can be called again.

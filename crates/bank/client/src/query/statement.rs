@@ -8,8 +8,8 @@ use heronfield_protocol::{
     AccountId, ActivityQuery, Amount, BankId, Currency, Detail, OperationId, Record, Timestamp,
 };
 
-use super::QueryError;
 use super::page_reader::PageReader;
+use super::{Lineage, QueryError};
 use crate::Client;
 
 /// The shortest wait for the end of a period.
@@ -233,6 +233,11 @@ impl Statement {
     /// Returns the cursor of the feed after the statement's last record.
     pub async fn find_end_cursor(&mut self) -> Result<u64, QueryError> {
         self.reader.find_end_cursor().await
+    }
+
+    /// Returns the lineage of the history that has the statement's records.
+    pub async fn read_lineage(&mut self) -> Result<Lineage, QueryError> {
+        self.reader.read_lineage().await
     }
 
     /// Returns the next entries, at least one, or `None` once they have added up to the closing

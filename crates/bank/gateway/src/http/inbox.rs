@@ -30,9 +30,11 @@ pub(super) struct InboxQuery {
     types: Option<String>,
 }
 
-/// One message. Its key is `record_index` with `message_type`.
+/// One message. Its key is `record_id` with `message_type`.
 #[derive(Serialize, ToSchema)]
 pub struct InboxMessage {
+    /// Equals `record_index` up to the first view reset. Unlike that, it is not reused after a loss.
+    record_id: u64,
     record_index: u64,
     message_type: MessageType,
     /// With `id`, the payment that the message is about. For a camt.054, the debited bank and the id of the write.
@@ -55,6 +57,7 @@ pub struct InboxMessage {
 impl From<heronfield_iso20022::InboxMessage> for InboxMessage {
     fn from(message: heronfield_iso20022::InboxMessage) -> Self {
         Self {
+            record_id: message.record_id,
             record_index: message.record_index,
             message_type: message.message_type,
             debit_bank_id: message.key.debit_bank_id.0,
@@ -107,6 +110,7 @@ pub(super) async fn read_inbox_page(
     let part = read_inbox(
         &gateway.client,
         &gateway.ledger_cache,
+        &page.lineage,
         &page.entries,
         0,
         &message_types,

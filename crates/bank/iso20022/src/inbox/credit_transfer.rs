@@ -1,5 +1,6 @@
 //! Builds the pacs.008 or pacs.009 of an incoming payment.
 
+use heronfield_client::Lineage;
 use heronfield_formats::time::format_time;
 use heronfield_protocol::AccountId;
 
@@ -12,7 +13,11 @@ use crate::element::Element;
 use crate::record_content::RecordedPayment;
 use crate::statement::split_reference;
 
-pub(super) fn build_message(recorded: &RecordedPayment, members: &Members) -> Element {
+pub(super) fn build_message(
+    recorded: &RecordedPayment,
+    members: &Members,
+    lineage: &Lineage,
+) -> Element {
     let (payment, details) = (
         &recorded.payment,
         recorded.get_details().cloned().unwrap_or_default(),
@@ -20,7 +25,7 @@ pub(super) fn build_message(recorded: &RecordedPayment, members: &Members) -> El
     let is_customer_payment = get_payment_type(recorded) == MessageType::CustomerPayment;
     let mut transaction = details.transaction.with_name("CdtTrfTxInf").without_text();
     let mut header = details.header.with_name("GrpHdr").without_text();
-    let identifiers = Identifiers::for_payee(recorded);
+    let identifiers = Identifiers::for_payee(recorded, lineage);
     let mut payment_id = transaction
         .take_child("PmtId")
         .unwrap_or_default()

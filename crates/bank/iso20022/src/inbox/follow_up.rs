@@ -230,7 +230,7 @@ impl FollowUp<'_> {
                 identifiers.keep_replaced(original, transaction);
                 identifiers
             }
-            Some(original) => Identifiers::for_payee(original),
+            Some(original) => Identifiers::for_payee(original, self.source.lineage),
             None => Identifiers::from_key(self.key),
         };
         identifiers.name_original(transaction);
@@ -255,7 +255,7 @@ impl FollowUp<'_> {
         id_name: &'static str,
         message_type: MessageType,
     ) {
-        let id = format_message_id(self.source.record_index, message_type);
+        let id = format_message_id(self.source.get_record_id(), message_type);
         header.replace_child(id_name, Some(Element::from_text(id_name, id)));
         let time = Element::from_text("CreDtTm", format_time(self.source.record.timestamp));
         header.children.push(time.into_fallback());

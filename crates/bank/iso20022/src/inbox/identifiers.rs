@@ -1,5 +1,6 @@
 //! The identifiers by which each of its banks knows a payment.
 
+use heronfield_client::{Lineage, get_record_index};
 use heronfield_formats::identity::{derive_end_to_end_id, derive_id};
 use heronfield_formats::time::format_time;
 use heronfield_protocol::{OperationId, PaymentKey};
@@ -12,16 +13,16 @@ use crate::record_content::RecordedPayment;
 use crate::shared_ids::list_agent_ids;
 use crate::xml_writer::{MAX_IDENTIFIER_LENGTH, is_valid_uetr};
 
-/// The id of a message that the record at `record_index` causes.
-pub(crate) fn format_message_id(record_index: u64, message_type: MessageType) -> String {
-    format!("HF-{record_index}-{}", message_type.as_str())
+/// The id of a message that the record with `record_id` causes.
+pub(crate) fn format_message_id(record_id: u64, message_type: MessageType) -> String {
+    format!("HF-{record_id}-{}", message_type.as_str())
 }
 
 /// Returns the record index in a result of [`format_message_id`].
 pub(crate) fn parse_record_index(message_id: &str) -> Option<u64> {
-    let (index, message_type) = message_id.strip_prefix("HF-")?.split_once('-')?;
+    let (record_id, message_type) = message_id.strip_prefix("HF-")?.split_once('-')?;
     message_type.parse::<MessageType>().ok()?;
-    index.parse().ok()
+    record_id.parse().ok().map(get_record_index)
 }
 
 pub(crate) fn get_payment_type(recorded: &RecordedPayment) -> MessageType {
@@ -72,7 +73,7 @@ impl Identifiers {
     }
 
     /// Returns what the inbox of the credited bank has. An answer that repeats them derives the payment's id.
-    pub(crate) fn for_payee(recorded: &RecordedPayment) -> Self {
+    pub(crate) fn for_payee(recorded: &RecordedPayment, lineage: &Lineage) -> Self {
         let (mut identifiers, message_type) =
             (Self::read_stated(recorded), get_payment_type(recorded));
         // A bank drops a message whose id it has seen. The payments of a batch arrive one by one, and the id of a
@@ -86,8 +87,12 @@ impl Identifiers {
             .take()
             .map(|(id, _)| id)
             .filter(|id| is_single && fits_schema(id));
-        let message_id = stated_id
-            .unwrap_or_else(|| format_message_id(recorded.payment.record_index, message_type));
+        let message_id = stated_id.unwrap_or_else(|| {
+            format_message_id(
+                lineage.build_record_id(recorded.payment.record_index),
+                message_type,
+            )
+        });
         identifiers.remove_unfit_texts();
         identifiers
             .end_to_end_id

@@ -11,7 +11,7 @@ mod members;
 use std::str::FromStr;
 
 use heronfield_client::payments::PaymentError;
-use heronfield_client::{Client, StatementEntry};
+use heronfield_client::{Client, Lineage, StatementEntry};
 use heronfield_protocol::activity::PageEntries;
 use heronfield_protocol::payment::OFFER_TIMEOUTS_US;
 use heronfield_protocol::{
@@ -111,9 +111,11 @@ impl FromStr for MessageType {
     }
 }
 
-/// One message. Its key is `record_index` with `message_type`.
+/// One message. Its key is `record_id` with `message_type`.
 #[derive(Clone, Debug)]
 pub struct InboxMessage {
+    /// The [id](Lineage::build_record_id) of its record, which no view reset reuses.
+    pub record_id: u64,
     /// The record that has caused it.
     pub record_index: u64,
     /// Its type.
@@ -138,10 +140,11 @@ pub struct InboxPart {
 }
 
 /// Returns the messages that `entries` of the bank's feed cause from the record at `start_index` on, of `message_types`
-/// or of all types if that is empty.
+/// or of all types if that is empty. `lineage` is that of their history.
 pub async fn read_inbox(
     client: &Client,
     cache: &LedgerCache,
+    lineage: &Lineage,
     entries: &PageEntries,
     start_index: u64,
     message_types: &[MessageType],
@@ -158,6 +161,7 @@ pub async fn read_inbox(
     for ((record_index, record), content) in records.iter().zip(&contents) {
         let source = Source {
             own_bank_id: client.get_bank_id(),
+            lineage,
             record_index: *record_index,
             record,
             content,
@@ -192,6 +196,7 @@ pub async fn read_inbox(
 #[derive(Clone, Copy)]
 struct Source<'a> {
     own_bank_id: BankId,
+    lineage: &'a Lineage,
     record_index: u64,
     record: &'a Record<'a>,
     content: &'a RecordContent,
@@ -199,6 +204,10 @@ struct Source<'a> {
 }
 
 impl Source<'_> {
+    fn get_record_id(self) -> u64 {
+        self.lineage.build_record_id(self.record_index)
+    }
+
     /// Returns whether the record writes or ends a queued transfer, or `None` if only its unread write would tell.
     fn is_queued_transfer(self) -> Option<bool> {
         match (&self.content.payment, &self.record.event) {
@@ -266,7 +275,7 @@ impl Source<'_> {
                 }
                 write_message(
                     message_type,
-                    &credit_transfer::build_message(recorded, self.members),
+                    &credit_transfer::build_message(recorded, self.members, self.lineage),
                 )
             }
             _ => follow_up
@@ -285,6 +294,7 @@ impl Source<'_> {
             }
         };
         InboxMessage {
+            record_id: self.get_record_id(),
             record_index: self.record_index,
             message_type,
             key,
@@ -308,6 +318,7 @@ impl Source<'_> {
             ))
         });
         let bytes = statement::write_notification(
+            self.get_record_id(),
             movement.currency,
             &Vec::from_iter(entries),
             self.content,

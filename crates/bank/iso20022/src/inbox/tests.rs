@@ -65,7 +65,7 @@ fn build_payment(id: OperationId, details: &[u8]) -> RecordedPayment {
 fn write_payment(id: OperationId, details: &[u8]) -> String {
     let recorded = build_payment(id, details);
     let members = Members(BankDirectory::new(Entries::default(), BankId(2)));
-    let root = credit_transfer::build_message(&recorded, &members);
+    let root = credit_transfer::build_message(&recorded, &members, &Lineage::default());
     write_message(identifiers::get_payment_type(&recorded), &root).unwrap()
 }
 
@@ -188,6 +188,7 @@ fn write_follow_up(command: Command<'_>, original: RecordedPayment, details: &[u
         command,
     };
     let source = Source {
+        lineage: &Lineage::default(),
         own_bank_id: key.debit_bank_id,
         record_index: 10,
         record: &Record {
@@ -329,6 +330,7 @@ fn write_a_status_without_the_original_only_if_the_end_proves_an_offer() {
             })),
         };
         let source = Source {
+            lineage: &Lineage::default(),
             own_bank_id: BankId(own_bank_id),
             record_index: 10,
             record: &record,

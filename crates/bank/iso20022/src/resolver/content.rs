@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use heronfield_client::Lineage;
 use heronfield_formats::time::{CivilTime, parse_civil_time};
 use heronfield_protocol::operation::Fingerprint;
 
@@ -64,7 +65,8 @@ impl Content {
         }
         for identifiers in [
             Identifiers::read_stated(recorded),
-            Identifiers::for_payee(recorded),
+            // A message id of the inbox is compared by its record index, whatever the lineage.
+            Identifiers::for_payee(recorded, &Lineage::default()),
         ] {
             let texts = [
                 ("OrgnlInstrId", &identifiers.instruction_id),

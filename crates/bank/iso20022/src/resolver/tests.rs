@@ -386,7 +386,7 @@ fn resolve_the_delivered_identifiers_to_their_payment() {
     for seed in 0..SEED_COUNT / 4 {
         let (_, settlements) = generate_history(&mut Random::new(seed));
         for settlement in &settlements {
-            let delivered = Identifiers::for_payee(&settlement.recorded);
+            let delivered = Identifiers::for_payee(&settlement.recorded, &Default::default());
             let texts = [
                 delivered.message.map(|message| message.0),
                 delivered.end_to_end_id,

@@ -79,13 +79,19 @@ impl Document {
         &mut self,
         account_id: AccountId,
         currency: Currency,
+        record_id: u64,
         entry: &StatementEntry,
         content: &RecordContent,
     ) -> Result<(), StatementError> {
         match &mut self.body {
             Body::Xml { spool, .. } => {
-                let bytes =
-                    DayStatementWriter::format_entry(entry, content, currency, self.value_date);
+                let bytes = DayStatementWriter::format_entry(
+                    record_id,
+                    entry,
+                    content,
+                    currency,
+                    self.value_date,
+                );
                 let bytes = bytes.map_err(AmountTooLarge)?;
                 spool
                     .append_bytes(account_id, &bytes)

@@ -12,7 +12,7 @@ mod summary;
 use std::collections::{HashMap, VecDeque};
 
 use futures_util::future::try_join_all;
-use heronfield_client::{Balances, Client, PageReader, QueryError, StatementEntry};
+use heronfield_client::{Balances, Client, Lineage, PageReader, QueryError, StatementEntry};
 use heronfield_formats::business_day::{BusinessDay, Date};
 use heronfield_iso20022::{Turnover, get_time_zone, read_statement_contents, split_batches};
 use heronfield_protocol::{AccountId, AccountState, Amount, Currency, Record, Timestamp};
@@ -55,7 +55,7 @@ pub struct DayExport {
     end: Timestamp,
     summary: DaySummary,
     totals: CurrencyTotals,
-    reset_number: u64,
+    lineage: Lineage,
     feed: PageReader,
     later_changes: LaterChanges,
     /// The bank's oldest account, which is written if no other is, because the schemas require one.
@@ -102,7 +102,7 @@ impl DayExport {
         end: Timestamp,
         format: DayFormat,
     ) -> Result<Self, StatementError> {
-        let reset_number = client.read_lineage().await?.get_reset_number();
+        let lineage = client.read_lineage().await?;
         let first_account = *client
             .list_accounts(0)
             .await?
@@ -129,7 +129,7 @@ impl DayExport {
             day,
             end,
             totals: CurrencyTotals::default(),
-            reset_number,
+            lineage,
             feed: client.open_page_reader(None, range.start_index..range.end_index),
             later_changes: LaterChanges::new(later_feed),
             first_account: (first_account.account_id, first_balances),
@@ -189,8 +189,13 @@ impl DayExport {
                         .entry(account_id)
                         .or_default()
                         .add_entry(entry.amount);
-                    self.document
-                        .write_entry(account_id, currency, &entry, &content)?;
+                    self.document.write_entry(
+                        account_id,
+                        currency,
+                        self.lineage.build_record_id(*index),
+                        &entry,
+                        &content,
+                    )?;
                 }
             }
         }
@@ -271,7 +276,7 @@ impl DayExport {
 
     async fn finish_export(&mut self) -> Result<(), StatementError> {
         let reset_number = self.client.read_lineage().await?.get_reset_number();
-        if reset_number != self.reset_number || !self.turnovers.is_empty() {
+        if reset_number != self.lineage.get_reset_number() || !self.turnovers.is_empty() {
             return Err(StatementError::Inconsistent);
         }
         (self.is_finished, self.summary.totals) = (true, self.totals.list_figures());

@@ -23,7 +23,7 @@ pub struct InboxArguments {
     /// Only these message types, such as pacs.008,pacs.004 [default: all]
     #[arg(long = "types", value_name = "TYPES", value_delimiter = ',')]
     message_types: Vec<MessageType>,
-    /// Write each document to DIR/RECORD_INDEX.TYPE.xml instead of into its line
+    /// Write each document to DIR/RECORD_ID.TYPE.xml instead of into its line
     #[arg(long = "output-directory", value_name = "DIR")]
     output_directory: Option<PathBuf>,
     #[command(flatten)]
@@ -62,6 +62,7 @@ pub async fn run_inbox(arguments: &InboxArguments, output: &Output) -> Result<()
             let part = read_inbox(
                 &client,
                 &cache,
+                &lineage,
                 &page.entries,
                 index,
                 &arguments.message_types,
@@ -88,7 +89,7 @@ fn print_messages(
         {
             let path = directory.join(format!(
                 "{}.{}.xml",
-                message.record_index,
+                message.record_id,
                 message.message_type.as_str()
             ));
             let write_file = || {

@@ -35,7 +35,7 @@ fn format_balance(change: i64) -> String {
 }
 
 /// Returns the text of every element `name` in `document`.
-fn list_values<'a>(document: &'a str, name: &str) -> Vec<&'a str> {
+pub fn list_values<'a>(document: &'a str, name: &str) -> Vec<&'a str> {
     let tag = format!("<{name}>");
     let remainders = document.split(&tag).skip(1);
     remainders

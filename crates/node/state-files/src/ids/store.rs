@@ -65,7 +65,7 @@ pub struct IdStore {
     partitions: RwLock<BTreeMap<PartitionName, Arc<Partition>>>,
     /// The index that the next step extends, or `None` during a load. Locked during a step.
     newest_index: Mutex<Option<Arc<IdIndex>>>,
-    /// The first step that the current load has replayed.
+    /// The first step that has been replayed since the last complete load of an index, which may be stored.
     first_replayed_step: Mutex<Option<u64>>,
 }
 
@@ -155,6 +155,7 @@ impl IdStore {
         self.indexes
             .write()
             .insert(manifest.end_segment, Arc::new(index));
+        *self.first_replayed_step.lock() = None;
     }
 
     /// Frees the indexes before `manifest`, and the partitions that only they have.

@@ -344,20 +344,59 @@ fn catch_up_within_the_retention_without_fetching_the_index() {
     );
 }
 
-#[test]
-fn keep_only_the_first_and_the_last_index_of_replayed_steps() {
-    let (cluster, segment_numbers) = (start_idle_cluster(4), 5..30);
+/// Returns the archive of replica 1, and its first `segment_count` segments as a history.
+fn open_archived_history(cluster: &Cluster, segment_count: u64) -> (Directory, HistoryStore) {
     let (disk, parameters) = (&cluster.replicas[1].disk, &cluster.genesis.parameters);
     let (geometry, size) = (Geometry::new(parameters), parameters.segment_record_count);
     let directory = Directory::new(disk.mount_file_system(), Path::new(ARCHIVE_PATH));
     let history = HistoryStore::new(geometry, directory.clone());
-    for number in 0..segment_numbers.end {
+    for number in 0..segment_count {
         let records = read_synced_file(disk, &directory.get_path(StateFile::Segment(number)));
         history.publish_segment(
             number,
             Arc::new(SegmentIndex::scan_records(geometry, &records, size)),
         );
     }
+    (directory, history)
+}
+
+#[test]
+fn keep_the_stored_index_of_one_transfer_while_the_next_replays_steps() {
+    let cluster = start_idle_cluster(4);
+    let parameters = &cluster.genesis.parameters;
+    let (directory, history) = open_archived_history(&cluster, 30);
+    let build_index = |store: &IdStore, end_segment| {
+        store
+            .build_index(&history, end_segment * parameters.segment_record_count)
+            .unwrap()
+    };
+    let store = IdStore::new(IdGeometry::new(parameters), directory.clone());
+    store.start_steps(0, None);
+    build_index(&store, 5);
+    store.stop_steps();
+
+    while store.replay_step(&history, 15).unwrap() {}
+    let manifest = build_index(&store, 15).manifest.clone();
+    store.publish_index(&manifest);
+    build_index(&store, 15).write_files(&directory).unwrap();
+    while store.replay_step(&history, 30).unwrap() {}
+
+    let files = directory.list_files().unwrap();
+    for partition in manifest.iterate_partitions() {
+        assert!(
+            files.contains(&partition.get_file()),
+            "partition={partition:?}"
+        );
+    }
+    assert!(store.find_index(15, manifest.compute_root()).is_some());
+}
+
+#[test]
+fn keep_only_the_first_and_the_last_index_of_replayed_steps() {
+    let (cluster, segment_numbers) = (start_idle_cluster(4), 5..30);
+    let parameters = &cluster.genesis.parameters;
+    let size = parameters.segment_record_count;
+    let (directory, history) = open_archived_history(&cluster, segment_numbers.end);
     let build_store = |end_segment| {
         let store = IdStore::new(IdGeometry::new(parameters), directory.clone());
         store.start_steps(0, None);

@@ -14,6 +14,7 @@ use heronfield_storage::FileSystem;
 use super::ordering_loop::OrderingCommand;
 use super::port_hints::send_hints;
 use super::router::Router;
+use super::startup::EXHAUSTION_TIMEOUT;
 use crate::{ConfigError, ReplicaConfig, ReplicaError, ReplicaKeys};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -22,6 +23,7 @@ const POLLS_PER_SEARCH: u64 = 300;
 const POLLS_PER_HINT: u64 = 5;
 /// How long a start waits for a peer with the proofs that the voting record needs.
 const MISSING_PROOF_TIMEOUT: Duration = Duration::from_secs(10);
+const SAVE_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Returns the keys and the newest known committee. Keys that none lists may belong to a later one, which is fetched.
 pub(super) fn load_identity(
@@ -99,7 +101,16 @@ impl EpochFiles {
     pub fn store_committee(&self, committee: &Committee) -> Result<(), ReplicaError> {
         store_committee(&*self.file_system, &self.state_path, committee)
             .map_err(ReplicaError::EpochFile)?;
-        save_committee(&self.key_file, committee).map_err(ReplicaError::SavedProofs)
+        // That copy bypasses `file_system`, which waits out a shortage of descriptors, and its errors lack the error number.
+        let deadline = Instant::now() + EXHAUSTION_TIMEOUT;
+        let mut result = save_committee(&self.key_file, committee).inspect_err(
+            |error| tracing::warn!(%error, timeout = ?EXHAUSTION_TIMEOUT, "repeating the call"),
+        );
+        while result.is_err() && Instant::now() < deadline {
+            std::thread::sleep(SAVE_RETRY_INTERVAL);
+            result = save_committee(&self.key_file, committee);
+        }
+        result.map_err(ReplicaError::SavedProofs)
     }
 }
 

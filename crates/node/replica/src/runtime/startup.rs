@@ -46,7 +46,7 @@ const MAX_HANDSHAKE_COUNT: usize = 2048;
 const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A shortage of descriptors or of kernel memory that lasts this long fails the call, which may end the process.
-const EXHAUSTION_TIMEOUT: Duration = Duration::from_secs(60);
+pub(super) const EXHAUSTION_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(super) fn start_replica(
     config: &ReplicaConfig,

@@ -115,3 +115,27 @@ fn find_peers_that_have_all_moved_after_the_loss_of_the_disk_and_the_proofs() {
     wait_until("the replica has fetched the proofs", || proof_path.exists());
     network.wait_for_epoch(3, 0..4);
 }
+
+#[test]
+fn keep_running_while_the_proofs_briefly_cannot_be_saved() {
+    let mut network = start_small_network();
+    network.cluster.stop_replica(3);
+    let root = network.cluster.directory.get_root().to_owned();
+    let mut replica =
+        BackgroundCommand::start_program(&root, "replica run --config replica-3/replica.toml");
+    network.wait_for_epoch(0, 0..4);
+    let proof_path = root.join("replica-3/epochs.json");
+    fs::create_dir(&proof_path).unwrap();
+    let variables = format!(
+        "NEW=observer INDEX=100 ADDRESS={}",
+        network.format_address(57)
+    );
+    network.enact_section("Admit an observer", "0 1 2", &variables);
+    replica.wait_for_message("cannot save the epoch proofs");
+    fs::remove_dir(&proof_path).unwrap();
+    wait_until("the replica has saved the proofs", || {
+        replica.expect_running();
+        proof_path.exists()
+    });
+    network.wait_for_epoch(1, 0..4);
+}

@@ -116,7 +116,7 @@ impl FollowerStage {
                 .spans
                 .iter_mut()
                 .find(|span| span.is_awaiting(sender, request_id))?;
-            if !span.add_answer(payload) {
+            if !span.add_answer(sender, payload) {
                 actions.push(StateAction::Count(StateCounter::InvalidAnswer));
                 self.demoted_until
                     .insert(sender, now + self.get_timeout() * DEMOTION_FACTOR);
@@ -124,19 +124,27 @@ impl FollowerStage {
             return None;
         }
         self.awaited.take(&(sender, request_id))?;
-        let certificate = if request_id == POLL_REQUEST_ID {
-            decode_value::<ClaimedState>(payload?).ok()?.certificate?
+        let (certificate, summary) = if request_id == POLL_REQUEST_ID {
+            let state: ClaimedState = decode_value(payload?).ok()?;
+            (state.certificate?, state.summary)
         } else {
             let proof: EpochProof = decode_value(payload?).ok()?;
             let next = committee.verify_successor(proof.clone()).ok()?;
             actions.push(StateAction::Event(StateEvent::NextCommittee(next)));
-            proof.certificate
+            (proof.certificate, proof.summary)
         };
         if certificate.statement.get_epoch() > committee.get_epoch() {
             let request = TransferRequest::EpochProof(committee.get_epoch());
             self.send_poll(sender, PROOF_REQUEST_ID, request, actions);
         }
-        self.add_certificate(committee, certificate, now)
+        self.add_certificate(committee, certificate, now);
+        // A faulty voter may have sent the certificate first, with another summary.
+        let span = self.spans.back_mut()?;
+        span.is_sealed |= summary.seal.is_some_and(|seal| {
+            seal.block.height.get_epoch() == committee.get_epoch()
+                && summary.compute_root() == span.get_checkpoint().state_root
+        });
+        Some(())
     }
 
     /// Adds a span that ends at `certificate`, if that is valid and newer than all others.
@@ -172,54 +180,59 @@ impl FollowerStage {
         actions: &mut Vec<StateAction>,
     ) {
         let (timeout, replica_count) = (self.get_timeout(), committee.get_replica_count());
+        // The next quorum may need this replica, so it then asks enough voters at once to include a correct one.
+        let max_pending_count = match self.spans.back().is_some_and(|span| span.is_sealed) {
+            true => committee.get_weak_quorum_size(),
+            false => 1,
+        };
         let unfinished = self.spans.iter_mut().filter(|span| !span.is_complete());
         for span in unfinished.take(MAX_ACTIVE_SPAN_COUNT) {
-            if let Some(voter) = span.take_overdue_voter(now, timeout) {
+            for voter in span.take_overdue_voters(now, timeout) {
                 self.demoted_until
                     .insert(voter, now + timeout * DEMOTION_FACTOR);
             }
-            let Some(request) = span.get_next_request() else {
-                continue;
-            };
-            // The voters take turns, but one that owes a poll may be down, and the leader has the least bandwidth to spare.
-            let leader = committee.get_leader(span.get_checkpoint().block.view);
-            let get_rank = |&voter: &ReplicaIndex| {
-                let is_demoted = self.demoted_until.get(&voter) > Some(&now)
-                    || self.awaited.contains(&(voter, POLL_REQUEST_ID));
-                (
-                    is_demoted,
-                    voter == leader,
-                    (self.next_request_id + u64::from(voter.0)) % replica_count as u64,
-                )
-            };
-            let is_reachable = |voter: &ReplicaIndex| {
-                self.answered_at
-                    .get(voter)
-                    .is_some_and(|&time| now < time + timeout)
-            };
-            let voter = span
-                .list_untried_voters(committee)
-                .filter(is_reachable)
-                .min_by_key(get_rank);
-            // The other voters have one more request timeout to answer a poll.
-            let is_exhausted = voter.is_none()
-                && now >= span.get_request_time() + self.context.config.request_timeout;
-            let refusal_count = span.get_refusal_count();
-            if committee.is_quorum(refusal_count)
-                || is_exhausted && committee.is_weak_quorum(refusal_count)
-            {
-                self.failure = Some(FetchFailure::Unavailable);
-                return;
+            while let Some(request) = span.get_next_request(max_pending_count) {
+                // The voters take turns, but one that owes a poll may be down, and the leader has the least bandwidth to spare.
+                let leader = committee.get_leader(span.get_checkpoint().block.view);
+                let get_rank = |&voter: &ReplicaIndex| {
+                    let is_demoted = self.demoted_until.get(&voter) > Some(&now)
+                        || self.awaited.contains(&(voter, POLL_REQUEST_ID));
+                    (
+                        is_demoted,
+                        voter == leader,
+                        (self.next_request_id + u64::from(voter.0)) % replica_count as u64,
+                    )
+                };
+                let is_reachable = |voter: &ReplicaIndex| {
+                    self.answered_at
+                        .get(voter)
+                        .is_some_and(|&time| now < time + timeout)
+                };
+                let voter = span
+                    .list_untried_voters(committee)
+                    .filter(is_reachable)
+                    .min_by_key(get_rank);
+                // The other voters have one more request timeout to answer a poll.
+                let is_exhausted = voter.is_none()
+                    && !span.has_pending_request()
+                    && now >= span.get_request_time() + self.context.config.request_timeout;
+                let refusal_count = span.get_refusal_count();
+                if committee.is_quorum(refusal_count)
+                    || is_exhausted && committee.is_weak_quorum(refusal_count)
+                {
+                    self.failure = Some(FetchFailure::Unavailable);
+                    return;
+                }
+                if is_exhausted {
+                    span.clear_attempts();
+                }
+                let Some(voter) = voter else {
+                    break;
+                };
+                span.record_request(voter, self.next_request_id, now);
+                actions.push(build_request(voter, self.next_request_id, request));
+                self.next_request_id += 1;
             }
-            if is_exhausted {
-                span.clear_attempts();
-            }
-            let Some(voter) = voter else {
-                continue;
-            };
-            span.record_request(voter, self.next_request_id, now);
-            actions.push(build_request(voter, self.next_request_id, request));
-            self.next_request_id += 1;
         }
         // The intervals that the voters keep at any size do not count.
         let base_number = self.base.map_or(0, |base| base.number);

@@ -120,11 +120,12 @@ impl PeerLinks {
         let link_count = last_observer.map_or(self.committee.get_replica_count(), |&index| {
             usize::from(index) + 1
         });
-        self.links.resize(link_count, Link::default());
+        self.links
+            .resize(link_count.max(self.links.len()), Link::default());
     }
 
     /// Removes the connections of the replicas that a new epoch has replaced or removed, or all after this one's promotion,
-    /// without a call to the handler.
+    /// without a call to the handler. A promoted peer keeps its connection, on which it fetches the epoch's last blocks.
     pub fn follow_committee(&mut self, connections: &mut Connections) {
         if self.committee.get_epoch() == self.router.peers.get_epoch() {
             return;
@@ -133,7 +134,9 @@ impl PeerLinks {
         let own_index = self.committee.follow_promotion(&previous, self.own_index);
         let is_promoted = std::mem::replace(&mut self.own_index, own_index) != own_index;
         for (peer, link) in (0..).map(ReplicaIndex).zip(&mut self.links) {
-            if is_promoted || !self.committee.shares_replica(&previous, peer) {
+            let is_peer_kept = self.committee.shares_replica(&previous, peer)
+                || self.committee.follow_promotion(&previous, peer) != peer;
+            if is_promoted || !is_peer_kept {
                 let Link { id, dial_id, .. } = std::mem::take(link);
                 id.into_iter()
                     .chain(dial_id)

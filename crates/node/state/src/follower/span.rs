@@ -1,6 +1,6 @@
 //! The blocks between two stable checkpoints. They are fetched newest first, so that each answer is verified at once.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use heronfield_pipeline::{CertifiedBlocks, CommittedBlock};
@@ -13,8 +13,10 @@ use crate::TransferRequest;
 use crate::recent_blocks::count_block_bytes;
 
 struct PendingRequest {
-    voter: ReplicaIndex,
     request_id: u64,
+    /// The newest block that it asks for.
+    height: Height,
+    sent_at: Duration,
 }
 
 /// See the module documentation.
@@ -25,12 +27,14 @@ pub struct Span {
     byte_count: usize,
     /// The height and the digest of the newest block that is missing.
     next: (Height, Digest),
-    request: Option<PendingRequest>,
+    requests: BTreeMap<ReplicaIndex, PendingRequest>,
     requested_at: Duration,
     /// The voters that have been asked for `next`.
     tried_voters: BTreeSet<ReplicaIndex>,
     /// How many of those have answered that they lack it.
     refusal_count: usize,
+    /// Whether its checkpoint is known to be sealed, which ends the epoch.
+    pub is_sealed: bool,
 }
 
 impl Span {
@@ -46,10 +50,11 @@ impl Span {
             },
             byte_count: size_of::<Self>(),
             next: (last.height, last.digest),
-            request: None,
+            requests: BTreeMap::new(),
             requested_at: discovered_at,
             tried_voters: BTreeSet::new(),
             refusal_count: 0,
+            is_sealed: false,
         }
     }
 
@@ -65,20 +70,22 @@ impl Span {
         self.next.0 == self.parent.height
     }
 
-    /// Returns what to ask for, unless an answer is awaited.
-    pub fn get_next_request(&self) -> Option<TransferRequest> {
+    /// Returns what to ask for, unless `max_pending_count` answers are awaited.
+    pub fn get_next_request(&self, max_pending_count: usize) -> Option<TransferRequest> {
         let ((height, digest), min_height) = (self.next, self.parent.height.get_next());
-        self.request.is_none().then_some(TransferRequest::Blocks {
+        (self.requests.len() < max_pending_count).then_some(TransferRequest::Blocks {
             height,
             digest,
             min_height,
         })
     }
 
-    /// Returns the voters that have not been asked for the next block.
+    /// Returns the voters that have not been asked for the next block, and owe no answer.
     pub fn list_untried_voters(&self, committee: &Committee) -> impl Iterator<Item = ReplicaIndex> {
         let voters = committee.list_replicas();
-        voters.filter(|voter| !self.tried_voters.contains(voter))
+        voters.filter(|voter| {
+            !self.tried_voters.contains(voter) && !self.requests.contains_key(voter)
+        })
     }
 
     pub fn get_refusal_count(&self) -> usize {
@@ -98,35 +105,49 @@ impl Span {
     pub fn record_request(&mut self, voter: ReplicaIndex, request_id: u64, now: Duration) {
         self.requested_at = now;
         self.tried_voters.insert(voter);
-        self.request = Some(PendingRequest { voter, request_id });
+        let request = PendingRequest {
+            request_id,
+            height: self.next.0,
+            sent_at: now,
+        };
+        self.requests.insert(voter, request);
+    }
+
+    pub fn has_pending_request(&self) -> bool {
+        !self.requests.is_empty()
     }
 
     pub fn is_awaiting(&self, sender: ReplicaIndex, request_id: u64) -> bool {
-        self.request
-            .as_ref()
-            .is_some_and(|request| (request.voter, request.request_id) == (sender, request_id))
+        self.requests
+            .get(&sender)
+            .is_some_and(|request| request.request_id == request_id)
     }
 
-    /// Abandons the request if it is overdue, and returns its voter.
-    pub fn take_overdue_voter(&mut self, now: Duration, timeout: Duration) -> Option<ReplicaIndex> {
-        Some(
-            self.request
-                .take_if(|_| self.requested_at + timeout <= now)?
-                .voter,
-        )
+    /// Abandons the overdue requests, and returns their voters.
+    pub fn take_overdue_voters(
+        &mut self,
+        now: Duration,
+        timeout: Duration,
+    ) -> impl Iterator<Item = ReplicaIndex> {
+        self.requests
+            .extract_if(.., move |_, request| request.sent_at + timeout <= now)
+            .map(|(voter, _)| voter)
     }
 
-    /// Keeps the valid blocks at the start of `payload`. Returns `false` if it has content, but no such block.
-    pub fn add_answer(&mut self, payload: Option<&[u8]>) -> bool {
-        self.request = None;
-        let Some(payload) = payload else {
-            self.refusal_count += 1;
+    /// Keeps the valid blocks of `payload` that follow those which other voters have supplied since the request to
+    /// `sender`. Returns `false` if it has content, but not the block that was asked for and is still missing.
+    pub fn add_answer(&mut self, sender: ReplicaIndex, payload: Option<&[u8]>) -> bool {
+        let Some(request) = self.requests.remove(&sender) else {
             return true;
         };
         let first_height = self.next.0;
-        for (block, requests) in
-            decode_value::<Vec<(Block, Vec<Request>)>>(payload).unwrap_or_default()
-        {
+        let supplied_count = request.height.count_since(first_height) as usize;
+        let Some(payload) = payload else {
+            self.refusal_count += usize::from(supplied_count == 0);
+            return true;
+        };
+        let blocks = decode_value::<Vec<(Block, Vec<Request>)>>(payload).unwrap_or_default();
+        for (block, requests) in blocks.into_iter().skip(supplied_count) {
             let digests = requests.iter().map(Request::get_digest);
             if self.is_complete()
                 || block.get_digest() != self.next.1
@@ -144,7 +165,7 @@ impl Span {
             self.run.blocks.push(block);
             self.clear_attempts();
         }
-        self.next.0 < first_height
+        self.next.0 < request.height
     }
 
     /// Returns the blocks of a complete span, or `None` if they do not extend its parent.

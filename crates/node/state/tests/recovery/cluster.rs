@@ -329,7 +329,7 @@ impl Cluster {
     }
 }
 
-fn certify_checkpoint(committee: &Committee, statement: Checkpoint) -> StableCertificate {
+pub fn certify_checkpoint(committee: &Committee, statement: Checkpoint) -> StableCertificate {
     let sign = |signer: ReplicaIndex| {
         let key = build_key(1, signer.into());
         (

@@ -1,14 +1,20 @@
-//! What observers can take from a voter's server.
+//! What observers can take from a voter's server, and whom they ask.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use heronfield_protocol::{Now, ReplicaIndex};
+use heronfield_pipeline::{StateCommand, StateEvent};
+use heronfield_protocol::{
+    Block, BlockHeader, Checkpoint, Digest, Height, Now, ReplicaIndex, Request, Seal, StateSummary,
+    Timestamp, encode_value,
+};
 use heronfield_simulated_disk::SimulatedDisk;
 use heronfield_state::{
     StageId, StateAction, StateConfig, StateInput, TransferMessage, TransferRequest, build_stages,
 };
+use heronfield_state_files::certified::ClaimedState;
 
+use crate::cluster::certify_checkpoint;
 use crate::workload::{STATE_PATH, build_parameters, write_opening_state};
 
 /// Floods a server from `senders` for one second, in which each answer takes `answer_time`. Returns the answers to each.
@@ -62,4 +68,113 @@ fn give_all_observers_one_budget_and_take_none_of_a_voters() {
 #[test]
 fn spend_at_most_a_quarter_of_the_time_on_slow_answers_to_observers() {
     assert_eq!(count_answers(&[100], Duration::from_millis(10)), [25]);
+}
+
+/// Returns how long an observer of seven voters takes to fetch three blocks after it has got their certificate, and its
+/// number of requests. An answer has one block. The first `hung_count` voters that it asks for blocks never send them.
+fn fetch_blocks(is_sealed: bool, hung_count: usize) -> (Duration, usize) {
+    const STEP: Duration = Duration::from_millis(10);
+    let disk = SimulatedDisk::new(0);
+    let genesis = write_opening_state(&disk, 7, build_parameters(), 0);
+    let committee = genesis.build_committee();
+    let config = StateConfig::new(ReplicaIndex(100), STATE_PATH.into(), None, [0; 32]);
+    let mut stages = build_stages(config, &genesis, &committee, disk.mount_file_system());
+    let mut parent_digest = committee.get_start_block().digest;
+    let blocks = [1, 2, 3].map(|height| {
+        let block = Block::new(BlockHeader {
+            rules: committee.get_rules_version(),
+            height: Height(height),
+            parent_digest,
+            ..BlockHeader::default()
+        });
+        parent_digest = block.get_digest();
+        (block, Vec::<Request>::new())
+    });
+    let (block, timestamp) = (blocks[2].0.get_ref(), Timestamp(0));
+    let seal = Seal {
+        block,
+        timestamp,
+        calendar_time: timestamp,
+        proposal_digest: Digest::default(),
+    };
+    let summary = StateSummary {
+        seal: is_sealed.then_some(seal),
+        ..StateSummary::default()
+    };
+    let checkpoint = Checkpoint {
+        number: 1,
+        block,
+        timestamp,
+        state_root: summary.compute_root(),
+    };
+    let certificate = Some(certify_checkpoint(&committee, checkpoint));
+    let state = encode_value(&ClaimedState {
+        certificate,
+        summary,
+    });
+    let base = Checkpoint {
+        number: 0,
+        block: committee.get_start_block(),
+        ..checkpoint
+    };
+
+    let (follower, mut now) = (&mut stages[StageId::Follower as usize], Now::default());
+    let (mut inputs, mut hung_voters, mut request_count) = (Vec::new(), Vec::new(), 0);
+    // Every voter has answered a poll by then.
+    let start_time = Duration::from_secs(1);
+    loop {
+        assert!(now.monotonic < 10 * start_time);
+        if now.monotonic == start_time {
+            inputs.insert(0, StateInput::Command(StateCommand::FetchBlocks(base)));
+        }
+        let mut actions = Vec::new();
+        for input in inputs.drain(..).chain([StateInput::Timer]) {
+            follower.handle_input(input, now, &mut actions).unwrap();
+        }
+        for action in actions {
+            let (sender, request_id, request) = match action {
+                StateAction::Peer {
+                    receiver,
+                    message:
+                        TransferMessage::Request {
+                            request_id,
+                            request,
+                        },
+                } => (receiver, request_id, request),
+                StateAction::Event(StateEvent::Fetched { result, .. }) => {
+                    assert_eq!(result.unwrap()[0].blocks.len(), blocks.len());
+                    return (now.monotonic - start_time, request_count);
+                }
+                action => panic!("action={action:?}"),
+            };
+            let mut payload = state.clone();
+            if let TransferRequest::Blocks { height, .. } = request {
+                request_count += 1;
+                if hung_voters.len() < hung_count {
+                    hung_voters.push(sender);
+                }
+                if hung_voters.contains(&sender) {
+                    continue;
+                }
+                payload = encode_value(&vec![&blocks[height.0 as usize - 1]]);
+            }
+            let message = TransferMessage::Response {
+                request_id,
+                payload: Some(payload.into()),
+            };
+            inputs.push(StateInput::Peer { sender, message });
+        }
+        now.monotonic += STEP;
+    }
+}
+
+#[test]
+fn fetch_the_last_blocks_of_an_epoch_without_waiting_for_hung_voters() {
+    let durations = [0, 1, 2].map(|hung_count| fetch_blocks(true, hung_count).0);
+    assert_eq!(durations, [fetch_blocks(false, 0).0; 3]);
+}
+
+#[test]
+fn ask_one_voter_for_each_block_within_an_epoch() {
+    assert_eq!(fetch_blocks(false, 0).1, 3);
 }

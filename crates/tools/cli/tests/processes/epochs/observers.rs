@@ -226,3 +226,34 @@ fn refuse_changes_that_leave_no_ready_quorum_until_a_joiner_is_a_current_observe
     load.wait_for_transfers(500);
     load.verify_ledger_with(&network.sequences);
 }
+
+/// A request that was lost with the connection would delay the promotion by a timeout.
+#[test]
+fn answer_a_promoted_observer_on_its_connection_until_the_next_epoch() {
+    let (mut network, _load) = start_network();
+    let variables = format!("NEW=standby ADDRESS={}", network.format_address(57));
+    network.enact_section(
+        "Admit an observer",
+        "0 1 2 3 4",
+        &format!("{variables} INDEX=100"),
+    );
+    network.wait_for_epoch(1, 0..7);
+    let connection = network.connect_with_key("standby", ConnectionKind::StateTransfer);
+    request_checkpoint(&connection).unwrap();
+
+    let script = "heronfield governance propose promote.json replace-replica --index 6 \
+        --descriptor standby/descriptor.json --address $ADDRESS; enact_proposal promote";
+    let result = network.run_script(script, "0 1 2 3 4", &variables);
+    assert_eq!(result.exit_code, Some(0), "{result:#?}");
+    network.wait_for_epoch(2, 0..6);
+    request_checkpoint(&connection).unwrap();
+
+    let variables = format!(
+        "NEW=other INDEX=100 ADDRESS={} APPROVE_OPTIONS=--max-stopped=1 SUBMIT_OPTIONS=--max-stopped=1",
+        network.format_address(58)
+    );
+    network.enact_section("Admit an observer", "0 1 2 3 4", &variables);
+    network.wait_for_epoch(3, 0..6);
+    let answer = request_checkpoint(&connection);
+    assert!(matches!(answer, Err(QueryError::Closed(_))), "{answer:?}");
+}

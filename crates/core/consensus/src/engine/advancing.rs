@@ -8,6 +8,7 @@ use super::Consensus;
 use super::timers::Timer;
 use crate::FullBlock;
 use crate::agreement::Agreement;
+use crate::block_store::get_parent_key;
 use crate::block_sync::{BlockSync, VotingNeeds};
 use crate::config::TICK_INTERVAL;
 use crate::dissemination::Dissemination;
@@ -105,6 +106,7 @@ impl Consensus {
         LocalSample {
             role: self.agreement.get_role(),
             is_run_ahead_exhausted,
+            is_proposal_early: self.is_proposal_early(now),
             sync_time: self.wal_queue.get_sync_time(now.monotonic),
             due_since: self
                 .call_dissemination(now, |dissemination, context| {
@@ -117,6 +119,25 @@ impl Consensus {
                 })
                 .filter(|_| !self.store.is_behind()),
         }
+    }
+
+    /// Returns whether the newest proposal waits for the clocks to reach its block time. A block time after the calendar
+    /// time stems from the parent, and not from the leader's clock.
+    fn is_proposal_early(&self, now: Now) -> bool {
+        let get_block = |key| Some(&self.store.get_node(&key)?.block);
+        let newest = self
+            .agreement
+            .list_pending_proposals()
+            .last()
+            .and_then(get_block);
+        newest.is_some_and(|block| {
+            block.timestamp <= block.calendar_time
+                && get_block(get_parent_key(block)).is_some_and(|parent| {
+                    !self
+                        .clock
+                        .has_reached_timestamp(block, &parent.get_context(), now)
+                })
+        })
     }
 
     fn run_view_change(&mut self, now: Now) {

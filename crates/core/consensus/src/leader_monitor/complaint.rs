@@ -15,6 +15,8 @@ pub(super) enum ComplaintKind {
     OverdueAnnouncement,
     /// The time since the leader's last message.
     Silence,
+    /// Like `Slow`, for the time in which votes have waited for the clocks to reach a block time.
+    EarlyProposals,
     /// Like `Slow`, for a leader whose round trip is over twice the (f+1)-th shortest.
     Distant,
     /// The time for which the leader was slow, less half of the time for which it was not.
@@ -43,9 +45,11 @@ impl ComplaintKind {
         match self {
             Self::Slow => ComplaintSeverity::Slow,
             Self::Distant => ComplaintSeverity::Distant,
-            Self::NoCommit | Self::InvalidMessage | Self::OverdueAnnouncement | Self::Silence => {
-                ComplaintSeverity::Faulty
-            }
+            Self::NoCommit
+            | Self::InvalidMessage
+            | Self::OverdueAnnouncement
+            | Self::Silence
+            | Self::EarlyProposals => ComplaintSeverity::Faulty,
         }
     }
 }
@@ -59,6 +63,7 @@ impl std::fmt::Display for Complaint {
             ComplaintKind::NoCommit => "no commit",
             ComplaintKind::OverdueAnnouncement => "an announced request is uncommitted",
             ComplaintKind::Silence => "no message",
+            ComplaintKind::EarlyProposals => "block time is ahead of the clocks",
             ComplaintKind::Distant => "slow, at over twice the peers' round trip",
             ComplaintKind::Slow => "slow round trips or syncs",
         };

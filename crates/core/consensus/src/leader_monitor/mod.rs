@@ -20,7 +20,7 @@ use self::clock::MonitorClock;
 use self::complaint::{Complaint, ComplaintKind};
 pub(crate) use self::observation::LocalSample;
 use self::observation::Observation;
-use self::slowness::SlownessDetector;
+use self::slowness::{SlowTimer, SlownessDetector};
 use crate::config::TIMEOUT_MARGIN;
 use crate::peers::Peers;
 use crate::view_change_budget::ViewChangeBudget;
@@ -37,6 +37,8 @@ struct ViewTimers {
     committed_at: Duration,
     /// The time for which the leader has exceeded the timeout, less the time for which it has not.
     lateness: Duration,
+    /// For how long votes have waited for the clocks.
+    early_proposals: SlowTimer,
 }
 
 impl ViewTimers {
@@ -45,7 +47,7 @@ impl ViewTimers {
             started_at: time,
             certified_at: time,
             committed_at: time,
-            lateness: Duration::ZERO,
+            ..Self::default()
         }
     }
 
@@ -185,7 +187,14 @@ impl LeaderMonitor {
             )
             .filter(|_| self.clock.have_connections_recovered());
         let slowness = self.slowness.record_observation(observation, elapsed);
-        overdue.or(invalid_message).or(silence).or(slowness)
+        let timer = &mut self.timers.early_proposals;
+        timer.record_sample(observation.is_proposal_early, elapsed);
+        let early_proposals = timer.find_complaint(ComplaintKind::EarlyProposals);
+        overdue
+            .or(invalid_message)
+            .or(silence)
+            .or(early_proposals)
+            .or(slowness)
     }
 }
 

@@ -14,6 +14,8 @@ pub(crate) struct LocalSample {
     pub(crate) role: Role,
     /// Whether no leader could propose until an honest replica signs a checkpoint.
     pub(crate) is_run_ahead_exhausted: bool,
+    /// Whether a vote waits for the clocks, which no honest leader's block time is far ahead of.
+    pub(crate) is_proposal_early: bool,
     /// The duration of a sync of the WAL.
     pub(crate) sync_time: Duration,
     /// Since when the first announcement without a certificate is due, on [`super::LeaderMonitor::get_time`].
@@ -43,6 +45,8 @@ pub(super) struct Observation {
     pub(super) sync_time: Duration,
     /// Each other follower, and whether it is slow like [`Self::is_leader_slow`].
     pub(super) slow_followers: Vec<(ReplicaIndex, bool)>,
+    /// See [`LocalSample::is_proposal_early`].
+    pub(super) is_proposal_early: bool,
     /// See [`LocalSample::due_since`].
     pub(super) due_since: Option<Duration>,
 }
@@ -98,6 +102,7 @@ impl Observation {
             slow_followers: followers
                 .map(|(index, peer)| (index, is_slow(peer)))
                 .collect(),
+            is_proposal_early: sample.is_proposal_early,
             due_since: sample.due_since,
         }
     }

@@ -49,7 +49,7 @@ impl Load {
 }
 
 #[derive(Clone, Copy, Debug, Default)]
-struct SlowTimer {
+pub(super) struct SlowTimer {
     /// At most [`SLOW_DURATION`].
     time: Duration,
     /// Set when `time` reaches its limit, until it has fallen by a quarter, so that the followers' complaints overlap.
@@ -57,13 +57,22 @@ struct SlowTimer {
 }
 
 impl SlowTimer {
-    fn record_sample(&mut self, is_slow: bool, elapsed: Duration) {
+    pub(super) fn record_sample(&mut self, is_slow: bool, elapsed: Duration) {
         self.time = match is_slow {
             true => (self.time + elapsed).min(SLOW_DURATION),
             false => self.time.saturating_sub(elapsed / 2),
         };
         self.is_slow =
             self.time == SLOW_DURATION || self.is_slow && self.time > SLOW_DURATION * 3 / 4;
+    }
+
+    /// Returns a complaint of `kind` while `is_slow` is set.
+    pub(super) fn find_complaint(&self, kind: ComplaintKind) -> Option<Complaint> {
+        self.is_slow.then_some(Complaint {
+            kind,
+            elapsed: self.time,
+            limit: SLOW_DURATION,
+        })
     }
 }
 
@@ -128,14 +137,13 @@ impl SlownessDetector {
         self.slow_leader_count *= usize::from(!is_steady);
         self.load.update_rates(is_steady, elapsed);
         let could_another_be_faster = self.was_slow_as_follower || !self.may_be_overloaded();
-        (self.leader_timer.is_slow && could_another_be_faster).then_some(Complaint {
-            kind: match observation.is_leader_distant {
-                true => ComplaintKind::Distant,
-                false => ComplaintKind::Slow,
-            },
-            elapsed: self.leader_timer.time,
-            limit: SLOW_DURATION,
-        })
+        let kind = match observation.is_leader_distant {
+            true => ComplaintKind::Distant,
+            false => ComplaintKind::Slow,
+        };
+        self.leader_timer
+            .find_complaint(kind)
+            .filter(|_| could_another_be_faster)
     }
 }
 

@@ -10,9 +10,12 @@ mod timer_exemptions;
 mod two_censors;
 mod unreachable_leaders;
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::time::Duration;
 
-use heronfield_protocol::PeerMessage;
+use heronfield_consensus_stage::OrderingInput;
+use heronfield_protocol::{PeerMessage, ReplicaIndex};
 
 use crate::cluster::Cluster;
 use crate::{ALL, SECOND, assert_max_latency, get_follower, list_all_except};
@@ -85,4 +88,40 @@ fn replace_slow_leader() {
     });
     let latencies = cluster.run_load(3 * SECOND, &ALL);
     assert_max_latency(&latencies[100..], 42);
+}
+
+/// Release 0.4 dates its blocks by its own clock. This leader does the same, because its peers' reports are falsified.
+#[test]
+fn replace_a_leader_whose_block_time_delays_each_vote_by_less_than_the_timeout() {
+    const LEAD: Duration = Duration::from_millis(650);
+    let mut cluster = Cluster::start_replicas();
+    let (view, leader) = (cluster.get_view(), cluster.get_leader());
+    let heartbeats = Rc::new(RefCell::new(Vec::new()));
+    let recorder = Rc::clone(&heartbeats);
+    cluster.set_link_filter(move |sender, receiver, message| match message {
+        PeerMessage::Heartbeat(heartbeat) if receiver == leader => {
+            recorder.borrow_mut().push((sender, heartbeat.clone()));
+            None
+        }
+        _ => Some(Duration::ZERO),
+    });
+    let mut submissions = Vec::new();
+    for step in 0..400 {
+        for (sender, mut heartbeat) in heartbeats.take() {
+            let clocks = &mut heartbeat.clocks;
+            clocks.wall = clocks.wall.saturating_add(LEAD);
+            clocks.filtered = clocks.filtered.saturating_add(LEAD);
+            let input = OrderingInput::Peer {
+                sender: ReplicaIndex(sender as u16),
+                message: PeerMessage::Heartbeat(heartbeat),
+            };
+            cluster.schedule_input(Duration::ZERO, leader, input);
+        }
+        if step < 350 {
+            submissions.push((cluster.submit_request(1, &ALL), cluster.time));
+        }
+        cluster.run_for(Duration::from_millis(10));
+    }
+    assert_max_latency(&cluster.list_latencies(&submissions[300..]), 42);
+    assert_eq!(cluster.get_view().0, view.0 + 1);
 }

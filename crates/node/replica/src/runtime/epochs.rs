@@ -21,6 +21,8 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The peers' proofs are compared with this replica's at the first poll, and then at one in this many.
 const POLLS_PER_SEARCH: u64 = 300;
 const POLLS_PER_HINT: u64 = 5;
+/// A voter that has reached no peer in this many polls in a row logs the remedy.
+const MAX_UNCONNECTED_POLL_COUNT: u64 = 10;
 /// How long a start waits for a peer with the proofs that the voting record needs.
 const MISSING_PROOF_TIMEOUT: Duration = Duration::from_secs(10);
 const SAVE_RETRY_INTERVAL: Duration = Duration::from_millis(50);
@@ -121,6 +123,7 @@ pub(super) fn start_proof_polling(
     router: Weak<Router>,
     tls_key: SigningKey,
 ) -> Result<(), ReplicaError> {
+    let mut unconnected_poll_count = 0;
     let poll_once = move |poll_number: u64| {
         std::thread::sleep(POLL_INTERVAL);
         let (status, peers) = router
@@ -132,6 +135,16 @@ pub(super) fn start_proof_polling(
             true => phase != Phase::Ready,
             false => connected_count < committee.get_quorum_peer_count(),
         };
+        let is_unconnected =
+            connected_count == 0 && !status.index.is_observer() && phase != Phase::Retired;
+        unconnected_poll_count = (unconnected_poll_count + 1) * u64::from(is_unconnected);
+        if unconnected_poll_count == MAX_UNCONNECTED_POLL_COUNT {
+            tracing::warn!(
+                epoch = %committee.get_epoch(),
+                "no voter of this epoch is reachable; if all have been replaced or have moved, copy a present voter's \
+                 epochs.json beside the keys, and restart this replica"
+            );
+        }
         if phase == Phase::NoCommits || phase != Phase::Retired && is_isolated {
             let newest = fetch_committee(&committee, &peers.list_proof_sources(), &tls_key);
             router

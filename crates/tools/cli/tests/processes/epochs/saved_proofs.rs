@@ -139,3 +139,11 @@ fn keep_running_while_the_proofs_briefly_cannot_be_saved() {
     });
     network.wait_for_epoch(1, 0..4);
 }
+
+#[test]
+fn name_the_proof_file_while_no_known_peer_is_reachable() {
+    let cluster = TestCluster::init_cluster("--replicas 4");
+    let arguments = "replica run --config replica-0/replica.toml";
+    BackgroundCommand::start_program(cluster.directory.get_root(), arguments)
+        .wait_for_message("copy a present voter's epochs.json");
+}

@@ -259,6 +259,9 @@ impl FollowerStage {
             self.base = Some(checkpoint);
         }
         if !runs.is_empty() {
+            // These spans may have caused it. `request_blocks` sets it again if the remaining ones do.
+            self.failure
+                .take_if(|failure| matches!(failure, FetchFailure::Unavailable));
             return Some(Ok(runs));
         }
         let failure = self.failure?;

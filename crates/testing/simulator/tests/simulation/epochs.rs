@@ -7,7 +7,7 @@ use heronfield_byzantine::ByzantineBehavior;
 use heronfield_consensus_stage::{ConsensusConfig, OrderingInput};
 use heronfield_protocol::{Epoch, PeerMessage, ReplicaIndex, SigningKey};
 use heronfield_simulator::command::Summary;
-use heronfield_simulator::{Crash, NodeId, Profile, Settings, Simulation};
+use heronfield_simulator::{Crash, NodeId, Profile, Settings, Simulation, run_seed};
 
 use crate::scenario::{SECOND, Scenario, start_cluster_with};
 use crate::voting_record::verify_replica_is_fenced;
@@ -254,6 +254,13 @@ fn follow_without_a_state_transfer_while_the_voters_skip_roots() {
     assert!(cluster.count_path("checkpoint_skipped") > skipped_count + 1_000);
     cluster.verify_promises();
     assert_eq!(cluster.count_path("state_synchronization"), transfer_count);
+}
+
+/// The seed's observer receives three intervals in one answer, which exceeds its limit and reaches the newest certificate.
+#[test]
+fn transfer_no_state_as_an_observer_after_receiving_all_certified_blocks() {
+    let violations = run_seed(Profile::Membership, 30_010_382).violations;
+    assert!(violations.is_empty(), "{violations}");
 }
 
 /// The restarted voters have no recent blocks.

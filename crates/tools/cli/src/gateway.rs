@@ -57,7 +57,7 @@ pub fn run_gateway(arguments: GatewayArguments, output: &Output) -> Result<()> {
         return output.print_result(&document, document.to_pretty_json()?);
     };
     let file_limit = raise_file_limit(MIN_OPEN_FILE_COUNT)?;
-    let client = connection.open_connection()?.client;
+    let client = connection.connect_service()?;
     let token_file = match (arguments.named_tokens_file, arguments.token_file) {
         (Some(path), _) => TokenFile::Named(path),
         (None, Some(path)) => TokenFile::Single(path),

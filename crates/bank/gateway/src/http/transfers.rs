@@ -272,6 +272,11 @@ pub(super) async fn resolve_transfer(
 ) -> Result<Json<RecordedWrite>, Problem> {
     let client = gateway.client.with_shared_timeout();
     let write_id = parse_write_id(&id, &request.created_at)?;
+    if request.created_at.is_none() {
+        // The write may have had a date before its id's, and be forgotten. This look-up then fails as `too_old`.
+        let lookup = client.build_lookup(write_id.id, None);
+        client.execute_operation(lookup).await?;
+    }
     client
         .execute_operation(write_id.build_write(Command::CancelId))
         .await?;

@@ -26,10 +26,7 @@ pub struct ConnectionOptions {
 impl ConnectionOptions {
     /// Reads the configuration and starts to dial the replicas.
     pub fn open_connection(&self) -> Result<BankConnection> {
-        let limits = Limits {
-            timeout: self.timeout,
-            ..Limits::default()
-        };
+        let limits = self.build_limits();
         let connect_bank = |config: &BankConfig| -> Result<Client, ConfigError> {
             let pool = ClientPool::start_threads(Genesis::read_file(&config.genesis_file)?, 1)?;
             let key = Signer::open_with_timeout(&config.key_file, self.timeout)?;
@@ -37,6 +34,19 @@ impl ConnectionOptions {
         };
         let client = connect_bank(&BankConfig::load_file(&self.config)?)?;
         Ok(BankConnection { client })
+    }
+
+    /// Like [`Self::open_connection`], for a service, whose short timeout must not shorten the login to its HSM.
+    pub fn connect_service(&self) -> Result<Client> {
+        let config = BankConfig::load_file(&self.config)?;
+        Ok(Client::connect_with_limits(&config, self.build_limits())?)
+    }
+
+    fn build_limits(&self) -> Limits {
+        Limits {
+            timeout: self.timeout,
+            ..Limits::default()
+        }
     }
 }
 

@@ -259,6 +259,12 @@ fn pay_no_request_that_a_proxy_delivers_after_its_id_was_resolved() {
             (200, record)
         );
     }
+    let id = WriteId::generate_unique().id;
+    let (status, record) = gateway.post_json(&format!("/v1/transfers/{id}/resolve"), &json!({}));
+    assert_eq!(
+        (status, &record["write"]["result"]),
+        (200, &json!("cancelled"))
+    );
     assert_eq!(cluster.read_balance(2), "1000000001.00");
 }
 

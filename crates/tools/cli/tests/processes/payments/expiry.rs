@@ -7,9 +7,11 @@ use heronfield_client::WriteId;
 use heronfield_client::payments::PaymentError;
 use heronfield_protocol::{Command, PaymentState, ReceivingMode, ResultCode, Timestamp};
 use pollster::block_on;
+use serde_json::json;
 
 use super::{build_details, parse_reason, send_payments, set_debit_block};
 use crate::exactly_once::expired_ids::{delete_records, expire_records, start_cluster};
+use crate::gateway::Gateway;
 use crate::support::{Load, TestCluster, flip_bit, wait_until};
 
 const SMALL_RETENTION: &str = "--parameter segment_record_count=256 --parameter retention_bytes=50000 --parameter min_retention_us=0";
@@ -161,6 +163,9 @@ fn deny_no_forgotten_uuid7_that_was_dated_before_its_own_time() {
     for result in ["lookup", "receipt get"].map(run_command) {
         assert_eq!(result.expect_failure("too_old").exit_code, Some(3));
     }
+    let gateway = Gateway::start_gateway(&cluster, 1, "");
+    let (status, answer) = gateway.post_json(&format!("/v1/transfers/{id}/resolve"), &json!({}));
+    assert_eq!(status, 410, "answer={answer}");
 }
 
 #[test]

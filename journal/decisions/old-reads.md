@@ -280,3 +280,29 @@ The target of 1.25 times is still missed, at 6.5 in this cut. These runs were no
 Another developer measured 4.6, 5.2, 8.2, 8.9, 8.7 and 8.7 s on seeds 1 to 6, against the test's limit of 5 s. After later changes of timing, seeds 1 to 4 gave 8.8, 5.2, 4.6 and 5.2 s, and the test failed.
 Ending the first period early changed none of them: the first block alone takes 576 ms, and the limit starts when it ends. Why seed 1 waits 4 s longer is not known.
 So the case belongs to the open bug of the first period. It moved, with the same load and limit and six seeds, into an expected-failure test. No second developer has checked that replacement yet.
+
+## Measuring within a block
+
+A trace showed why the first wait was so long. The first block was one step of 720 ms, and its cost was reported at the start of the next step. Actions leave at the end of a step, so admission got it after 1.4 s.
+
+Execution now waits for about 128 pages per step, and the meter gets that fraction of the block with the prices that its plan estimates. A period ends as soon as its reads exceed their share, and a step that reports a cost reads nothing.
+A block whose reads did not start at its proposal gives up at its first read, and starts them then. That repeats its plan twice, but only for blocks with over 128 pages on the disk.
+
+The other bank's maximum latency in the simulator, rounded up to 0.1 s:
+
+| Disk | Before | Steps of 128 runs | Steps of 128 pages | Also no reads in a step that reports |
+|---|---|---|---|---|
+| 20 MB/s | Over 5 s | 10.0 s | 4.5 s | 2.8 to 3.6 s, six seeds |
+| 25 MB/s | 4.6 to 8.9 s | 8.8 s | 2.7 to 3.1 s, six seeds | 1.5 to 1.8 s, six seeds |
+| 50 MB/s | 1.7 s | 2.4 s | 1.0 s | 0.9 s |
+
+Steps of 128 runs split nothing, because the test's 1,000 adjacent pages are 125 runs. The wait still grows with the square of the disk's slowness.
+
+On real processes, with development builds on a loaded machine, whose base commits differed by an hour's other fixes:
+
+| Case | Before | After |
+|---|---|---|
+| Four replicas whose reads take 0.5 ms in turn, through a preloaded `pread`; 20,000 old ids a second of one bank. The others' maximum | 2.0; 1.9 s | 1.6; 1.3; 1.3 s |
+| `COLD=1 old-ids 25000 30000`, the new transfers' p99 beside old ids, one run each | 75 ms | 68 ms |
+
+The first version divided by a price of 0 if the helpers had ended all reads before a block's last step. That panicked real replicas, and no simulated one, which has no helpers.

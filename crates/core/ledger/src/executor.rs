@@ -242,14 +242,15 @@ impl Executor {
     }
 
     /// Announces to `reader` the reads that `requests` would need as the next block. It reads and changes nothing.
+    /// Returns [`BlockOutput::old_read_prices_us`] as it would be if every candidate were a hit.
     pub fn announce_reads(
         &mut self,
         context: BlockContext,
         requests: &[RequestContent<'_>],
         reader: &impl HistoryReader,
-    ) {
+    ) -> BTreeMap<BankId, u64> {
         self.index.finish_summaries();
-        BlockPlan::announce_reads(self, context, requests, reader);
+        BlockPlan::announce_reads(self, context, requests, reader).old_read_prices_us
     }
 
     /// The second phase, which does not depend on the type of the reader.

@@ -53,6 +53,19 @@ impl<T, R> PendingReads<T, R> {
     }
 }
 
+impl<T: Send + Sync + 'static, R: Send + 'static> PendingReads<T, R> {
+    /// If more than `count` reads have not started, joins the helpers until about `count` more have. Returns how many
+    /// have started meanwhile.
+    pub fn advance_reads(&self, count: usize) -> usize {
+        let initial_count = self.0.count_unclaimed_items();
+        if initial_count <= count {
+            return 0;
+        }
+        self.0.run_until(initial_count - count);
+        initial_count - self.0.count_unclaimed_items()
+    }
+}
+
 impl<T, R> Drop for PendingReads<T, R> {
     fn drop(&mut self) {
         self.0.next_index.store(self.0.items.len(), Relaxed);
@@ -79,10 +92,9 @@ impl<T: Send + Sync + 'static, R: Send + 'static> Reads<T, R> {
             _ = helpers.send(Arc::clone(self) as _);
         }
     }
-}
 
-impl<T: Send + Sync + 'static, R: Send + 'static> Job for Reads<T, R> {
-    fn run_reads(self: Arc<Self>) {
+    /// Reads until at most `unclaimed_count` items are left.
+    fn run_until(self: &Arc<Self>, unclaimed_count: usize) {
         let needed_count = self.count_unclaimed_items() / READS_PER_HELPER;
         self.wake_helpers(
             needed_count
@@ -90,7 +102,8 @@ impl<T: Send + Sync + 'static, R: Send + 'static> Job for Reads<T, R> {
                 .min(2),
         );
         let (mut wait_count, mut last_file) = (count_waits(), LastFile::default());
-        while let index = self.next_index.fetch_add(1, Relaxed)
+        while self.count_unclaimed_items() > unclaimed_count
+            && let index = self.next_index.fetch_add(1, Relaxed)
             && let Some(item) = self.items.get(index)
         {
             let result = (self.read_item)(&mut last_file, item);
@@ -99,6 +112,12 @@ impl<T: Send + Sync + 'static, R: Send + 'static> Job for Reads<T, R> {
                 self.wake_helpers(2);
             }
         }
+    }
+}
+
+impl<T: Send + Sync + 'static, R: Send + 'static> Job for Reads<T, R> {
+    fn run_reads(self: Arc<Self>) {
+        self.run_until(0)
     }
 }
 

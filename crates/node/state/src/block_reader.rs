@@ -21,6 +21,8 @@ use crate::context::ExecutionContext;
 
 /// The most records in one read from disk, about 45 kB.
 const MAX_RUN_RECORD_COUNT: u64 = 512;
+/// About the most pages for which one step of execution waits. They take 90 ms on a disk of 20 MB/s.
+const MAX_STEP_PAGE_COUNT: usize = 128;
 
 /// Why a block cannot be executed from the replica's files.
 #[derive(Debug, thiserror::Error)]
@@ -29,12 +31,16 @@ pub enum BlockReadError {
     History(#[from] ReadError),
     #[error(transparent)]
     IdIndex(#[from] PartitionError),
+    #[error("the block has over {MAX_STEP_PAGE_COUNT} pages whose reads have not started")]
+    TooManyReads,
 }
 
 /// What the reader of a proposed block has started. It saves time, and changes no result.
 #[derive(Default)]
 pub struct EarlyReads {
     batches: Option<PendingReads<Range<u64>, BatchResult>>,
+    /// The pages of those runs. A search reads one.
+    batch_page_count: usize,
     /// The other fields hold only for the index with this root.
     ids_root: Option<Digest>,
     /// The ids of the block, and the indexes of those that pass the filters.
@@ -52,6 +58,19 @@ impl EarlyReads {
                 .expired_records
                 .as_ref()
                 .map_or(0, |reads| reads.get_items().len())
+    }
+
+    /// Unless one step can finish the reads, does those of one step. Returns their fraction of all.
+    pub fn advance_reads(&self) -> Option<f64> {
+        let advance_batches = |reads: &PendingReads<Range<u64>, BatchResult>| {
+            let run_count = reads.get_items().len() * MAX_STEP_PAGE_COUNT / self.batch_page_count;
+            reads.advance_reads(run_count.max(1))
+        };
+        let read_count = match self.batches.as_ref().map_or(0, advance_batches) {
+            0 => (self.expired_records.as_ref()?).advance_reads(MAX_STEP_PAGE_COUNT),
+            count => count,
+        };
+        (read_count > 0).then(|| read_count as f64 / self.count_reads() as f64)
     }
 }
 
@@ -93,6 +112,9 @@ pub struct BlockReader<'a> {
     max_early_count: Option<Cell<usize>>,
     /// Whether an announced record was not in memory, or an announced id passed a filter.
     has_read_files: Cell<bool>,
+    /// See [`Self::with_read_limit`].
+    has_read_limit: bool,
+    has_exceeded_limit: Cell<bool>,
 }
 
 impl<'a> BlockReader<'a> {
@@ -111,6 +133,24 @@ impl<'a> BlockReader<'a> {
             early_reads: RefCell::default(),
             max_early_count: None,
             has_read_files: Cell::new(false),
+            has_read_limit: false,
+            has_exceeded_limit: Cell::new(false),
+        }
+    }
+
+    /// With `has_read_limit`, returns a reader that fails with [`BlockReadError::TooManyReads`] instead of doing more
+    /// announced reads than one step may.
+    pub fn with_read_limit(self, has_read_limit: bool) -> Self {
+        Self {
+            has_read_limit,
+            ..self
+        }
+    }
+
+    fn check_read_limit(&self) -> Result<(), BlockReadError> {
+        match self.has_exceeded_limit.get() {
+            true => Err(BlockReadError::TooManyReads),
+            false => Ok(()),
         }
     }
 
@@ -149,12 +189,17 @@ impl<'a> BlockReader<'a> {
     fn prepare_reads<T: Send + Sync + 'static, R: Send + 'static>(
         &self,
         mut items: Vec<T>,
+        page_count: usize,
         read_item: impl Fn(&mut LastFile, &T) -> R + Send + Sync + 'static,
     ) -> Option<PendingReads<T, R>> {
         if items.is_empty() {
             return None;
         }
         self.has_read_files.set(true);
+        if self.has_read_limit && page_count > MAX_STEP_PAGE_COUNT {
+            self.has_exceeded_limit.set(true);
+            return None;
+        }
         let pool = &self.context.block_read_pool;
         let Some(max_count) = &self.max_early_count else {
             return Some(pool.build_reads(items, read_item));
@@ -227,6 +272,7 @@ impl HistoryReader for BlockReader<'_> {
         let batch = match self.find_batch(record_index) {
             Some(batch) => batch,
             None => {
+                self.check_read_limit()?;
                 let batch = self
                     .context
                     .history
@@ -254,20 +300,26 @@ impl HistoryReader for BlockReader<'_> {
             .retain(|&index| index < first_cached_index && self.find_batch(index).is_none());
         missing_indexes.sort_unstable();
         let runs = self.list_runs(&missing_indexes, recent_start);
+        let page_size = self.context.geometry.get_page_size();
+        let count_pages =
+            |run: &Range<u64>| (run.end.div_ceil(page_size) - run.start / page_size) as usize;
+        let page_count = runs.iter().map(count_pages).sum();
+        self.early_reads.borrow_mut().batch_page_count = page_count;
         let history = Arc::clone(history);
-        self.early_reads.borrow_mut().batches = self.prepare_reads(runs, move |last_file, run| {
-            let batch = match run.start < recent_start {
-                // The copy lets this thread free the pages, and reuse them while they are in its cache.
-                true => RecordBatch::new(
-                    run.start,
-                    Bytes::copy_from_slice(&history.read_next_records(last_file, run.clone())?),
-                ),
-                false => history.get_batch(run.clone())?,
-            };
-            // That splits the batch into records, on the thread that has just read it.
-            batch.get_end_index();
-            Ok(batch)
-        });
+        self.early_reads.borrow_mut().batches =
+            self.prepare_reads(runs, page_count, move |last_file, run| {
+                let batch = match run.start < recent_start {
+                    // The copy lets this thread free the pages, and reuse them while they are in its cache.
+                    true => RecordBatch::new(
+                        run.start,
+                        Bytes::copy_from_slice(&history.read_next_records(last_file, run.clone())?),
+                    ),
+                    false => history.get_batch(run.clone())?,
+                };
+                // That splits the batch into records, on the thread that has just read it.
+                batch.get_end_index();
+                Ok(batch)
+            });
         if self.max_early_count.is_none() {
             self.finish_batches(recent_start);
         }
@@ -295,9 +347,11 @@ impl HistoryReader for BlockReader<'_> {
         self.finish_searches();
         let (index, mut ids) = (Arc::clone(self.id_index), ids.to_vec());
         ids.retain(|id| !self.expired_records.borrow().contains_key(id));
-        self.early_reads.borrow_mut().expired_records = self.prepare_reads(ids, move |_, &id| {
-            index.find_record_index(IdKey::hash_ids(&[id])[0])
-        });
+        let page_count = ids.len();
+        self.early_reads.borrow_mut().expired_records =
+            self.prepare_reads(ids, page_count, move |_, &id| {
+                index.find_record_index(IdKey::hash_ids(&[id])[0])
+            });
         if self.max_early_count.is_none() {
             self.finish_searches();
         }
@@ -306,7 +360,10 @@ impl HistoryReader for BlockReader<'_> {
     fn find_expired_id(&self, id: Id) -> Result<Option<u64>, BlockReadError> {
         match self.expired_records.borrow().get(&id) {
             Some(&record_index) => Ok(record_index),
-            None => Ok(self.id_index.find_record_index(IdKey::hash_ids(&[id])[0])?),
+            None => {
+                self.check_read_limit()?;
+                Ok(self.id_index.find_record_index(IdKey::hash_ids(&[id])[0])?)
+            }
         }
     }
 }

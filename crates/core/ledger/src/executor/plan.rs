@@ -6,7 +6,7 @@ use std::ops::Range;
 use heronfield_protocol::record::RecordHeader;
 use heronfield_protocol::{BankId, BlockContext, Operation, OperationId};
 
-use super::budget::{Bucket, ReadBudgets};
+use super::budget::{Bucket, ReadBudgets, Requester};
 use super::decoded_block::{Candidate, CandidateKind, DecodedBlock, Step, get_end_key, get_id};
 use super::expired_ids::{add_expired_candidates, may_have_expired};
 use super::id_import::PendingImport;
@@ -32,6 +32,7 @@ pub(super) struct BlockPlan<'a> {
     pub pending_import: Option<PendingImport>,
     pub budgets: ReadBudgets,
     pub throttled_bank_ids: BTreeSet<BankId>,
+    /// An estimate until the candidates are confirmed.
     pub old_read_prices_us: BTreeMap<BankId, u64>,
 }
 
@@ -88,9 +89,10 @@ impl<'a> BlockPlan<'a> {
         plan
     }
 
-    /// Returns the records and the ids of the banks' candidates that the budgets allow, if all are hits.
+    /// Returns the records and the ids of the banks' candidates that the budgets allow, if all are hits, and estimates
+    /// their prices.
     fn select_reads(
-        &self,
+        &mut self,
         tables: &Tables,
         summaries: &SegmentSummaries,
     ) -> (Vec<u64>, Vec<(BankId, OperationId)>) {
@@ -109,14 +111,16 @@ impl<'a> BlockPlan<'a> {
             let request = &self.block.requests[request_index];
             if let Ok(bank_index) = request.admission
                 && request.content.header.bank_id != BankId::OPERATORS
+                && let requester = budgets.start_request(summaries, &request.content)
                 && budgets.admit_operation(
-                    budgets.start_request(summaries, &request.content),
+                    requester,
                     budgets.get_debt(tables, bank_index),
                     &self.block.operations[operation_index],
                 )
             {
                 let operation = &self.block.operations[operation_index];
                 let bucket = budgets.select_bucket(operation);
+                let initial_cost_us = budgets.shared_cost_us;
                 if kind == CandidateKind::Expired {
                     budgets.charge_expired_id(bank_index, bucket);
                     ids.extend(get_id(request.content.header.bank_id, operation));
@@ -127,6 +131,13 @@ impl<'a> BlockPlan<'a> {
                     budgets.charge_read(summaries, bank_index, bucket, record_index);
                     record_indexes.push(record_index);
                 }
+                let price_us = budgets.shared_cost_us - initial_cost_us;
+                add_price(
+                    &mut self.old_read_prices_us,
+                    requester,
+                    request.content.header.bank_id,
+                    price_us,
+                );
             }
         }
         (record_indexes, ids)
@@ -139,6 +150,7 @@ impl<'a> BlockPlan<'a> {
         summaries: &SegmentSummaries,
         reader: &R,
     ) -> Result<(), ExecutionError<R::Error>> {
+        self.old_read_prices_us.clear();
         let mut candidates = self.block.candidates.iter().peekable();
         for request in &self.block.requests {
             let Ok(bank_index) = request.admission else {
@@ -279,17 +291,31 @@ impl<'a> BlockPlan<'a> {
                 }
             }
             let price_us = self.budgets.shared_cost_us - initial_shared_cost_us;
-            if price_us > 0 && requester.is_original_of_bank() {
-                let bank_id = request.content.header.bank_id;
-                let total_us = self.old_read_prices_us.entry(bank_id).or_default();
-                *total_us = total_us.saturating_add(price_us);
-            }
+            add_price(
+                &mut self.old_read_prices_us,
+                requester,
+                request.content.header.bank_id,
+                price_us,
+            );
             if debt.total_us > initial_debt_us {
                 self.budgets
                     .finish_charged_request(requester, debt.total_us);
             }
         }
         Ok(())
+    }
+}
+
+/// A copy that a faulty replica has ordered does not count for its bank.
+fn add_price(
+    prices_us: &mut BTreeMap<BankId, u64>,
+    requester: Requester<'_>,
+    bank_id: BankId,
+    price_us: u64,
+) {
+    if price_us > 0 && requester.is_original_of_bank() {
+        let total_us = prices_us.entry(bank_id).or_default();
+        *total_us = total_us.saturating_add(price_us);
     }
 }
 

@@ -34,6 +34,13 @@ pub struct ExecutionStage {
     loaded: Option<Execution>,
 }
 
+#[derive(Default)]
+struct ReadProgress {
+    /// The fraction of the block that the [`ReadMeter`] has got.
+    metered_fraction: f64,
+    next_step_at: Duration,
+}
+
 struct Execution {
     generation: u64,
     executor: Executor,
@@ -54,6 +61,8 @@ struct Execution {
     backlog: VecDeque<CommittedBlock>,
     /// Present while the first of `backlog` waits for a file.
     wait: Option<Wait>,
+    /// Present while the reads of the first of `backlog` take several steps.
+    read_progress: Option<ReadProgress>,
     /// The import that it has accepted, until the index is loaded.
     pending_import: Option<IdImport>,
 }
@@ -106,6 +115,7 @@ impl ExecutionStage {
             recent_batches: BatchMap::default(),
             prefetcher: Prefetcher::default(),
             read_meter: ReadMeter::default(),
+            read_progress: None,
             expired_ids: ExpiredIds::new(&self.context, &state.certified.summary),
             height: checkpoint.block.height,
             reported_height: checkpoint.block.height,
@@ -203,6 +213,7 @@ impl Execution {
         &mut self,
         context: &ExecutionContext,
         committed: &CommittedBlock,
+        is_retry: bool,
         now: Duration,
         actions: &mut Vec<StateAction>,
     ) -> Result<(), BlockError> {
@@ -218,12 +229,51 @@ impl Execution {
             self.height = block.height;
             return Ok(());
         };
+        let sizes = committed
+            .requests
+            .iter()
+            .map(|request| (request.get_header().bank_id, request.get_operation_count()));
+        let (progress, is_metered) = (self.read_progress.take(), committed.replier.is_some());
+        let metered_fraction = progress
+            .as_ref()
+            .map_or(0.0, |progress| progress.metered_fraction);
+        let build_progress = |step_fraction| ReadProgress {
+            metered_fraction: metered_fraction + step_fraction,
+            next_step_at: now + Duration::from_nanos(1),
+        };
+        // Actions leave only at the end of a step, and a measured cost must not wait for more reads.
+        if progress.is_some() && !actions.is_empty() {
+            self.read_progress = Some(build_progress(0.0));
+            return Err(BlockError::PendingReads);
+        }
+        if is_metered && let Some((fraction, prices_us)) = self.prefetcher.advance_reads(block) {
+            self.read_meter
+                .record_block(prices_us, sizes, fraction, now);
+            self.read_progress = Some(build_progress(fraction));
+            return Err(BlockError::PendingReads);
+        }
         let requests = list_request_contents(&committed.requests, committed.replier);
-        let reader = BlockReader::new(context, &self.recent_batches, &self.expired_ids.index)
-            .with_early_reads(self.prefetcher.take_reads(block));
-        let output = self
+        let build_reader =
+            || BlockReader::new(context, &self.recent_batches, &self.expired_ids.index);
+        let early_reads = self.prefetcher.take_reads(block);
+        let is_unprepared = progress.is_none() && !is_retry && early_reads.count_reads() == 0;
+        let reader = build_reader()
+            .with_early_reads(early_reads)
+            .with_read_limit(is_metered && is_unprepared);
+        let result = self
             .executor
-            .execute_requests(block_context, &requests, &reader)?;
+            .execute_requests(block_context, &requests, &reader);
+        let result = result.map_err(BlockError::from);
+        if matches!(result, Err(BlockError::PendingReads)) {
+            self.prefetcher.start_next_block(
+                &mut self.executor,
+                build_reader(),
+                (block, block_context),
+                &committed.requests,
+            );
+            self.read_progress = Some(build_progress(0.0));
+        }
+        let output = result?;
         self.prefetcher.finish_block(block, &reader);
         self.height = block.height;
         let new_seal = output.replica_change.as_ref().map(|change| Seal {
@@ -241,15 +291,15 @@ impl Execution {
                 block.view,
             )));
         }
-        if committed.replier.is_some() {
+        if is_metered {
             let bank_ids = output.throttled_bank_ids.into_iter();
             actions.extend(bank_ids.map(StateAction::LookupsThrottled));
-            let sizes = committed
-                .requests
-                .iter()
-                .map(|request| (request.get_header().bank_id, request.get_operation_count()));
-            self.read_meter
-                .record_block(&output.old_read_prices_us, sizes, now);
+            self.read_meter.record_block(
+                &output.old_read_prices_us,
+                sizes,
+                1.0 - metered_fraction,
+                now,
+            );
         }
         let records = Bytes::from(output.records.into_boxed_slice());
         if let Some(feed_block) = output.feed_block {
@@ -434,7 +484,12 @@ impl StateStage for ExecutionStage {
     fn get_deadline(&self) -> Option<Duration> {
         let execution = self.loaded.as_ref()?;
         let retry_at = execution.wait.as_ref().map(|wait| wait.retry_at);
-        execution.read_meter.get_deadline().or(retry_at)
+        let next_step_at = (execution.read_progress.as_ref()).map(|progress| progress.next_step_at);
+        execution
+            .read_meter
+            .get_deadline()
+            .or(next_step_at)
+            .or(retry_at)
     }
 }
 

@@ -34,9 +34,8 @@ fn answer_other_banks_within_5_s_beside_old_resends_and_on_other_disks() {
     }
 }
 
-/// An open bug: the limit starts only when a slow block has ended, and the blocks behind it must still execute.
+/// The blocks that are ordered before the limit starts must still execute, so it cannot wait for the end of a slow block.
 #[test]
-#[should_panic(expected = "a call of bank 2 has waited for over 5 s")]
 fn answer_other_banks_within_5_s_when_old_reads_start_on_disks_of_20_mb_per_second() {
     let simulation = run_old_reads(Parameters::default().old_read_cost_us, 20.0, false, 1);
     assert!(
@@ -45,9 +44,7 @@ fn answer_other_banks_within_5_s_when_old_reads_start_on_disks_of_20_mb_per_seco
     );
 }
 
-/// The same bug. The wait is 4.6 to 8.9 s, so a single seed passes or fails with any change of timing.
 #[test]
-#[should_panic(expected = "a call of bank 2 has waited for over 5 s")]
 fn answer_other_banks_within_5_s_when_old_reads_start_on_disks_of_25_mb_per_second() {
     for seed in 1..=6 {
         let simulation = run_old_reads(Parameters::default().old_read_cost_us, 25.0, false, seed);

@@ -35,17 +35,19 @@ pub(super) enum BlockError {
     File(#[from] BuildError),
     #[error("the imported id index is not loaded yet")]
     PendingImport,
+    /// It continues in the next step, so that a measurement can limit a bank before all of its reads have ended.
+    #[error("the reads of the block are not finished")]
+    PendingReads,
 }
 
 impl From<ExecutionError<BlockReadError>> for BlockError {
     fn from(error: ExecutionError<BlockReadError>) -> Self {
         match error {
-            ExecutionError::Read { error, .. } | ExecutionError::IdIndex(error) => {
-                Self::File(match error {
-                    BlockReadError::History(error) => error.into(),
-                    BlockReadError::IdIndex(error) => error.into(),
-                })
-            }
+            ExecutionError::Read { error, .. } | ExecutionError::IdIndex(error) => match error {
+                BlockReadError::History(error) => Self::File(error.into()),
+                BlockReadError::IdIndex(error) => Self::File(error.into()),
+                BlockReadError::TooManyReads => Self::PendingReads,
+            },
             error => Self::Execution(error),
         }
     }
@@ -76,10 +78,15 @@ impl ExecutionStage {
             let checkpoint_number = Some(execution.interval.number);
             let result = match wait.is_some() && execution.height == block.block.height {
                 true => Ok(()),
-                false => execution.execute_block(context, &block, now, actions),
+                false => execution.execute_block(context, &block, wait.is_some(), now, actions),
             };
             match result.and_then(|()| execution.finish_block(context, &block, actions)) {
                 Ok(()) => record_block(context, block, checkpoint_number),
+                Err(BlockError::PendingReads) => {
+                    execution.backlog.push_front(block);
+                    execution.wait = wait;
+                    break;
+                }
                 Err(error) => {
                     execution.backlog.push_front(block);
                     execution.wait = continue_wait(context, wait, error, now, actions)?;

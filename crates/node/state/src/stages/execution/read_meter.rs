@@ -11,7 +11,7 @@ use heronfield_protocol::BankId;
 
 use crate::StateAction;
 
-/// The shortest time over which reads are measured.
+/// The time over which reads are measured, unless they have exceeded their share of it earlier.
 const PERIOD: Duration = Duration::from_millis(250);
 /// A bank is limited once reads take this fraction of a period.
 const MIN_SHARE_DIVISOR: u32 = 4;
@@ -46,6 +46,26 @@ struct Period {
     banks: BTreeMap<BankId, BankUsage>,
 }
 
+impl Period {
+    fn sum_prices(&self) -> u64 {
+        let prices_us = self.banks.values().map(|usage| usage.price_us);
+        prices_us.fold(0, u64::saturating_add)
+    }
+
+    fn compute_read_time(&self) -> Duration {
+        let max_time_us = self.sum_prices().saturating_mul(MAX_PRICE_FACTOR);
+        self.step_time
+            .saturating_sub(OPERATION_TIME * self.step_operation_count)
+            .min(Duration::from_micros(max_time_us))
+    }
+
+    fn is_over(&self, now: Duration) -> bool {
+        let max_read_time = PERIOD / MIN_SHARE_DIVISOR;
+        self.start + PERIOD <= now
+            || self.start + max_read_time < now && self.compute_read_time() > max_read_time
+    }
+}
+
 #[derive(Default)]
 struct BankUsage {
     operation_count: u32,
@@ -53,15 +73,21 @@ struct BankUsage {
 }
 
 impl ReadMeter {
-    /// Accounts for a block of the step that began at `now`: the price of each bank's old reads, and the bank and the
-    /// number of operations of each request.
+    /// Accounts for `fraction` of a block in the step that began at `now`. The block has the price of each bank's old reads,
+    /// and the bank and the number of operations of each request.
     pub fn record_block(
         &mut self,
         prices_us: &BTreeMap<BankId, u64>,
         requests: impl Iterator<Item = (BankId, usize)>,
+        fraction: f64,
         now: Duration,
     ) {
-        if !prices_us.is_empty() {
+        // `fraction` is 0 if earlier steps have done all reads, and costs are divided by the prices.
+        let prices_us = prices_us
+            .iter()
+            .map(|(&bank_id, &price_us)| (bank_id, (price_us as f64 * fraction) as u64));
+        let mut prices_us = prices_us.filter(|&(_, price_us)| price_us > 0).peekable();
+        if prices_us.peek().is_some() {
             self.step_start.get_or_insert(now);
             self.period.get_or_insert_with(|| Period {
                 start: now,
@@ -71,16 +97,17 @@ impl ReadMeter {
         let Some(period) = &mut self.period else {
             return;
         };
-        for (&bank_id, &price_us) in prices_us {
+        for (bank_id, price_us) in prices_us {
             let usage = period.banks.entry(bank_id).or_default();
             usage.price_us = usage.price_us.saturating_add(price_us);
         }
         for (bank_id, count) in requests {
+            let count = (count as f64 * fraction).ceil() as u32;
             if let Some(usage) = period.banks.get_mut(&bank_id) {
-                usage.operation_count += count as u32;
+                usage.operation_count += count;
             }
             if self.step_start.is_some() {
-                period.step_operation_count += count as u32;
+                period.step_operation_count += count;
             }
         }
     }
@@ -98,20 +125,13 @@ impl ReadMeter {
         if let Some(start) = self.step_start.take_if(|start| *start < now) {
             period.step_time += now - start;
         }
-        if let Some(period) = self.period.take_if(|period| period.start + PERIOD <= now) {
+        if let Some(period) = self.period.take_if(|period| period.is_over(now)) {
             self.report_costs(period, now, actions);
         }
     }
 
     fn report_costs(&mut self, period: Period, now: Duration, actions: &mut Vec<StateAction>) {
-        let prices_us = period.banks.values().map(|usage| usage.price_us);
-        let total_price_us = prices_us.fold(0, u64::saturating_add);
-        let read_time = period
-            .step_time
-            .saturating_sub(OPERATION_TIME * period.step_operation_count)
-            .min(Duration::from_micros(
-                total_price_us.saturating_mul(MAX_PRICE_FACTOR),
-            ));
+        let (total_price_us, read_time) = (period.sum_prices(), period.compute_read_time());
         let is_slow = read_time > (now - period.start) / MIN_SHARE_DIVISOR;
         self.limited_until.retain(|_, time| now < *time);
         let mut banks = period.banks;
@@ -158,7 +178,7 @@ mod tests {
         let prices_us = requests
             .clone()
             .map(|(bank_id, count)| (bank_id, 25 * count as u64));
-        meter.record_block(&prices_us.collect(), requests, MILLISECOND * start_ms);
+        meter.record_block(&prices_us.collect(), requests, 1.0, MILLISECOND * start_ms);
         let mut actions = Vec::new();
         for elapsed_ms in [step_ms, step_ms.max(250)] {
             meter.start_step(MILLISECOND * (start_ms + elapsed_ms), &mut actions);
@@ -194,6 +214,16 @@ mod tests {
             let costs = measure_step(meter, 1000 * index as u32, step_ms, &page_counts);
             assert_eq!(costs, [(1, 96)], "page_count={page_count}");
         }
+    }
+
+    #[test]
+    fn report_no_cost_for_the_last_step_of_a_block_whose_reads_have_ended() {
+        let (meter, mut actions) = (&mut ReadMeter::default(), Vec::new());
+        assert_eq!(measure_step(meter, 0, 502, &[(1, 1000)]), [(1, 1000)]);
+        let (prices_us, requests) = ([(BankId(1), 25_000)].into(), [(BankId(1), 1000)]);
+        meter.record_block(&prices_us, requests.into_iter(), 0.0, MILLISECOND * 600);
+        meter.start_step(MILLISECOND * 900, &mut actions);
+        assert!(actions.is_empty());
     }
 
     #[test]

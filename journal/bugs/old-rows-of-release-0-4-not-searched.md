@@ -10,4 +10,5 @@ Then the earlier code paid `Poznan-1`, and the fixed code refused `Krakow-1` in 
 **Cost.** On an upgraded network, a file with plain text ids reads the bank's writes since its last one, of at most seven days. That is slow at a bank with thousands of writes per second, which needs UUIDs.
 Ending the search after a clean week would avoid that, and miss a machine that still runs 0.4.
 
-**Test.** `continue_a_search_for_rows_of_release_0_4_after_a_week_at_70000_records_per_second` and `search_the_records_once_for_rows_of_earlier_releases`.
+**Test.** An independent check found that the first test no longer required an unbounded first search, so `search_an_hour_at_70000_records_per_second_for_rows_of_release_0_4` is back, beside
+`continue_a_search_for_rows_of_release_0_4_after_a_week_at_70000_records_per_second` and `search_the_records_once_for_rows_of_earlier_releases`.

@@ -11,7 +11,7 @@ On an upgraded network the fallback reads back to the last recorded search or to
 
 **Cost.** On a history of under seven days, a bank's first convertible id needs `--new-payments` too, as its second did.
 
-**Open.** A row of 0.4 in a pruned segment is not found. A refusal would hit every file with text ids on such a network, for good. Nor is one found behind a gap in a pruned history, because replicas report some pruned segments as unavailable.
+**Open.** A row of 0.4 in a pruned segment is not found. A refusal would hit every file with text ids on such a network, for good. A gap in a pruned history was [fixed later](gap-taken-for-pruned-segment.md).
 
 **Failed attempt.** A bisection for the first unpruned segment assumed that reads fail up to one point. A pruned segment without a record of the bank can be read, so the search now reads backward.
 

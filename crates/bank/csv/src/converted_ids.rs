@@ -10,6 +10,7 @@ mod markers;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use heronfield_client::{Client, QueryError};
 use heronfield_protocol::record::RecordedWrite;
@@ -20,9 +21,11 @@ use heronfield_submission::spelling_markers::has_earlier_releases;
 
 use self::finder::ConversionFinder;
 pub(super) use self::id_form::hash_text_id;
+use self::id_form::may_be_day_number;
 pub(super) use self::markers::record_convertible_ids;
 use self::markers::{
-    IdKind, WINDOW, find_unsearched_index, may_repeat_unread_row, read_marked_hours, record_search,
+    IdKind, WINDOW, find_unsearched_index, may_repeat_numeric_id, may_repeat_unread_row,
+    read_marked_hours, record_search,
 };
 use super::duplicate_check::RowIndex;
 use super::{SubmissionError, TransferRow};
@@ -38,10 +41,15 @@ pub(super) async fn find_converted_rows(
     report_progress: impl Fn(Progress),
 ) -> Result<BTreeMap<usize, u64>, SubmissionError> {
     let marked_hours = read_marked_hours(client).await?;
+    let has_numeric_original = may_repeat_numeric_id(client, new_rows).await?;
+    // The absence of a marker proves nothing about the time before `id_retention`.
+    let id_retention = Duration::from_micros(client.get_genesis().parameters.id_retention_us);
     let needs_window = !marked_hours.is_empty()
+        || has_numeric_original
+        || id_retention < WINDOW
         || new_rows
             .iter()
-            .any(|row| IdKind::classify_row(row).is_some());
+            .any(|row| IdKind::classify_row(row).is_some() || may_be_day_number(&row.source_id));
     if !needs_window && !has_earlier_releases(client) {
         return Ok(BTreeMap::new());
     }
@@ -73,13 +81,9 @@ pub(super) async fn find_converted_rows(
     let end_index = match read_since(client, Some(from), &mut read_records).await {
         Err(cause)
             if cause.is_history_lacking()
+                && !has_numeric_original
                 && !may_repeat_unread_row(client, &marked_hours, new_rows).await? =>
         {
-            // Without a recorded search, the rows of earlier releases may be anywhere in a gap.
-            let is_pruned = cause == TOO_OLD;
-            if unsearched_index == Some(0) && !is_pruned {
-                return Err(cause.into());
-            }
             let retained = match read_since(client, None, &mut read_records).await {
                 // The oldest records have expired during the read, like those before them.
                 Err(error) if error.is_history_lacking() => {
@@ -87,9 +91,9 @@ pub(super) async fn find_converted_rows(
                 }
                 result => result?,
             };
-            // Those rows have no markers, so only their records show them.
+            // The rows of earlier releases have no markers, so only their records show them.
             let archived = unsearched_index.unwrap_or(retained.start)..retained.start;
-            read_unpruned_records(client, archived, is_pruned, &mut read_records).await?;
+            read_unpruned_records(client, archived, &mut read_records).await?;
             retained.end
         }
         result => result?.end,
@@ -112,11 +116,10 @@ async fn read_since(
 }
 
 /// Passes `indexes` to `read_records` from their end, which is that of a segment, back to the newest pruned segment.
-/// Unless the history `is_pruned`, a segment that is unavailable is an error.
+/// Any other segment that is unavailable is an error.
 async fn read_unpruned_records(
     client: &Client,
     mut indexes: Range<u64>,
-    is_pruned: bool,
     read_records: &mut impl AsyncFnMut(Range<u64>) -> Result<(), QueryError>,
 ) -> Result<(), QueryError> {
     let segment_size = client.get_genesis().parameters.segment_record_count;
@@ -126,12 +129,20 @@ async fn read_unpruned_records(
         match read_records(start..indexes.end).await {
             Ok(()) => (indexes.end, length) = (start, 2 * length),
             Err(TOO_OLD) => length /= 2,
-            // A pruned segment is reported so until the index of its span is complete.
-            Err(QueryError::Refused(ResultCode::HistoryUnavailable)) if is_pruned => length /= 2,
+            Err(QueryError::Refused(ResultCode::HistoryUnavailable))
+                if length > segment_size || is_record_pruned(client, start).await =>
+            {
+                length /= 2
+            }
             Err(error) => return Err(error),
         }
     }
     Ok(())
+}
+
+/// A page reports a pruned segment as unavailable until the index of its span is complete. A receipt reports it as `too_old`.
+async fn is_record_pruned(client: &Client, record_index: u64) -> bool {
+    client.get_receipt(record_index).await.err() == Some(TOO_OLD)
 }
 
 #[cfg(test)]

@@ -4,11 +4,15 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::LazyLock;
 
 use heronfield_formats::identity::derive_id;
+use heronfield_formats::table::is_digits;
 use heronfield_protocol::operation::Fingerprint;
 use heronfield_protocol::{Digest, OperationId, TermsDigest};
 use heronfield_submission::duplicates::{MAX_EXACT_DIGIT_COUNT, hash_digit_mask, is_row_digest};
 
-use super::id_form::{IdForm, IdLetters, may_be_day_number, may_be_rounded, may_name_day};
+use super::id_form::{
+    IdForm, IdLetters, has_serial_suffix, may_be_day_number, may_be_rounded, may_name_day,
+    may_name_month,
+};
 use crate::TransferRow;
 use crate::duplicate_check::Movement;
 
@@ -46,8 +50,10 @@ enum Group {
     /// Those whose form the ledger has.
     All,
     Form(IdForm),
-    /// Those whose id has the shape of `Jan-27`.
+    /// Those whose id has the shape of `JAN27` or `5-Jan-27`.
     Month,
+    /// Those of this form whose id has an exponent.
+    Exponent(IdForm),
     /// Those of release 0.4 that have only a digit mask.
     Masked(ReferenceFilter),
     /// Those of release 0.4 whose digit mask is that of a new plain id with a letter, which shows that theirs is plain too.
@@ -96,18 +102,20 @@ fn list_groups(row: &TransferRow, form: IdForm) -> Vec<Group> {
         IdForm::Unstable => vec![Group::All],
     };
     groups.extend(may_be_day_number(text).then_some(Group::Month));
+    groups.extend(is_digits(text).then_some(Group::Exponent(form)));
     let filters = match hash_reference(row.reference.as_str()) {
         None => vec![ReferenceFilter::Any],
         hash => Vec::from([hash, None].map(ReferenceFilter::Equal)),
     };
     groups.extend(filters.iter().copied().map(Group::Masked));
-    if !form.is_plain() {
+    // Such an integer may be the value of a plain id.
+    if !form.is_plain() || may_be_day_number(text) || (is_digits(text) && text.ends_with('0')) {
         groups.extend(filters.iter().copied().map(Group::MaskedPlain));
     }
     // `list_spellings` has the originals of the other ids.
     if form == IdForm::Unstable
         || !text.is_ascii()
-        || IdLetters::from_id(text).has_month()
+        || may_name_month(text)
         || may_spell_time(text)
         || may_be_day_number(text)
         || (may_be_rounded(text) && text.len() > MAX_LISTED_DIGIT_COUNT)
@@ -134,6 +142,12 @@ fn list_spellings(text: &str) -> Vec<String> {
             .map(move |separator| format!("{first}{separator}{second}"))
     });
     let mut spellings = Vec::from_iter(padded.chain(separated));
+    if has_serial_suffix(text) {
+        let prefix = text.trim_end_matches(|next: char| next.is_ascii_digit());
+        let suffix = text[prefix.len()..].trim_start_matches('0');
+        let widths = suffix.len().max(1)..=MAX_SERIAL_DIGIT_COUNT;
+        spellings.extend(widths.map(|width| format!("{prefix}{suffix:0>width$}")));
+    }
     if may_be_rounded(text) && text.len() <= MAX_LISTED_DIGIT_COUNT {
         let (prefix, width) = (
             &text[..MAX_EXACT_DIGIT_COUNT],
@@ -167,9 +181,15 @@ fn build_predecessor_masks(rows: &[&TransferRow]) -> HashMap<OperationId, Finger
         {
             let (width, mask) = (text.len() - prefix.len(), hash_digit_mask(text));
             let numbers = number.saturating_sub(MAX_PREDECESSOR_COUNT)..number;
-            masks.extend(
-                numbers.map(|number| (derive_id(&format!("{prefix}{number:0width$}")), mask)),
-            );
+            for width in [width]
+                .into_iter()
+                .chain(has_serial_suffix(text).then_some(1))
+            {
+                let ids = numbers
+                    .clone()
+                    .map(|number| derive_id(&format!("{prefix}{number:0width$}")));
+                masks.extend(ids.map(|id| (id, mask)));
+            }
         }
     }
     masks
@@ -192,7 +212,7 @@ pub(super) struct ConversionFinder<'a> {
     rows: &'a [&'a TransferRow],
     movements: HashSet<Movement>,
     paid_masks: HashMap<(Movement, Group), HashMap<IdLetters, PaidMasks>>,
-    /// The sequence numbers of the transfers that have no form.
+    /// The sequence numbers of the transfers whose digits the ledger lacks, by their ids.
     earlier_ids: HashMap<Movement, HashMap<OperationId, u64>>,
     /// The result of [`build_predecessor_masks`], once a transfer without a digest needs it.
     predecessor_masks: Option<HashMap<OperationId, Fingerprint>>,
@@ -241,6 +261,17 @@ impl<'a> ConversionFinder<'a> {
                 );
                 let mut groups = vec![(Group::All, no_letters), (Group::Form(form), letters)];
                 groups.extend(letters.has_month().then_some((Group::Month, no_letters)));
+                groups.extend(
+                    letters
+                        .has_exponent()
+                        .then_some((Group::Exponent(form), no_letters)),
+                );
+                if form == IdForm::Unstable {
+                    self.earlier_ids
+                        .entry(movement)
+                        .or_default()
+                        .insert(id, sequence);
+                }
                 groups
             }
             _ => {
@@ -293,6 +324,9 @@ impl<'a> ConversionFinder<'a> {
             let is_other_payment = |mask| match group {
                 _ if may_be_rounded(text) => false,
                 _ if mask == own_mask => true,
+                _ if form == IdForm::Unstable && has_serial_suffix(text) => {
+                    is_same_series(text, mask)
+                }
                 Group::Masked(_) | Group::MaskedPlain(_) | Group::Form(IdForm::Unstable)
                     if form != IdForm::Unstable =>
                 {

@@ -10,12 +10,15 @@ const SERIAL_DAYS: std::ops::RangeInclusive<u32> = 36_526..=73_050;
 /// The same days as `YYYYMMDD`.
 const COMPACT_DAYS: std::ops::RangeInclusive<u32> = 20_000_101..=20_991_231;
 
+/// The most digits of a date.
+const DATE_DIGIT_COUNT: usize = 8;
+
 /// The hash of the digits of an id, without leading zeros. Of a long integer, only the exact ones count.
 type DigitHash = [u8; 3];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum IdForm {
-    /// ASCII text with a letter, or an integer without leading zeros.
+    /// ASCII text with a letter, or an integer without leading zeros. The digits of `12E3` are those of its value.
     Plain(DigitHash),
     /// Text outside ASCII, another integer, [two numbers](lacks_month), or a number beside what may be a month. A conversion preserves its digits.
     Convertible(DigitHash),
@@ -25,6 +28,11 @@ pub(super) enum IdForm {
 
 impl IdForm {
     pub(super) fn classify_id(text: &str) -> Self {
+        if let Some(Self::Plain(hash) | Self::Convertible(hash)) =
+            expand_exponent(text).map(|value| Self::classify_id(&value))
+        {
+            return Self::Plain(hash);
+        }
         let digits = String::from_iter(text.chars().filter(|next| next.is_numeric()));
         let has_letter = text.contains(char::is_alphabetic);
         if !digits.is_ascii() || !(has_letter || is_digits(text) || lacks_month(text)) {
@@ -67,16 +75,20 @@ impl IdForm {
     }
 }
 
-/// The set of the ASCII letters of an id, in either case, and whether it [may name a month](may_name_month).
+/// The set of the ASCII letters of an id, in either case, whether it may name a month, and whether it [has an exponent](expand_exponent).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct IdLetters(u32);
 
 impl IdLetters {
     const MONTH_FLAG: u32 = 1 << 31;
+    const EXPONENT_FLAG: u32 = 1 << 30;
 
     pub(super) fn from_id(text: &str) -> Self {
         let letters = text.bytes().filter(u8::is_ascii_alphabetic);
-        let flags = u32::from(may_name_month(text)) * Self::MONTH_FLAG;
+        let flags =
+            (u32::from(may_name_month(text) || may_spell_day(text) || may_spell_month(text))
+                * Self::MONTH_FLAG)
+                | (u32::from(expand_exponent(text).is_some()) * Self::EXPONENT_FLAG);
         Self(letters.fold(flags, |bits, letter| {
             bits | 1 << (letter.to_ascii_lowercase() - b'a')
         }))
@@ -90,20 +102,44 @@ impl IdLetters {
         self.0 & Self::MONTH_FLAG != 0
     }
 
+    pub(super) fn has_exponent(self) -> bool {
+        self.0 & Self::EXPONENT_FLAG != 0
+    }
+
     /// A transliteration only adds ASCII letters, and the abbreviation of a month only removes them.
     pub(super) fn may_convert_to(self, other: Self) -> bool {
-        let [first, second] = [self, other].map(|letters| letters.0 & !Self::MONTH_FLAG);
+        let [first, second] =
+            [self, other].map(|letters| letters.0 & !(Self::MONTH_FLAG | Self::EXPONENT_FLAG));
         [first, second].contains(&(first & second))
     }
 }
 
-/// Returns whether `text` is two numbers of which neither is a month, such as `2027-0017`.
+/// Returns whether `text` is two numbers of which neither is a month, such as `2027-0017`, or one exceeds a year, such as `20270109-1`.
 fn lacks_month(text: &str) -> bool {
     text.split_once(['-', '/']).is_some_and(|(first, second)| {
-        [first, second]
-            .iter()
-            .all(|part| is_digits(part) && part.parse::<u128>().is_ok_and(|number| number > 12))
+        let numbers = [first, second].map(|part| part.parse::<u128>().ok().filter(|_| is_digits(part)));
+        matches!(numbers, [Some(first), Some(second)] if first.min(second) > 12 || first.max(second) > 9999)
     })
+}
+
+/// Returns the integer that `text` states with an exponent, such as `12000` for `12E3`.
+pub(super) fn expand_exponent(text: &str) -> Option<String> {
+    let value = text
+        .contains(['e', 'E'])
+        .then(|| text.parse::<f64>().ok())??;
+    // The fraction of an infinite value is not a number.
+    (value.fract() == 0.0).then(|| value.to_string())
+}
+
+/// Returns whether `text` ends in a serial number that is no part of a date, a time or a fraction, as `2027-01-09-9` does.
+pub(super) fn has_serial_suffix(text: &str) -> bool {
+    let prefix = text.trim_end_matches(|next: char| next.is_ascii_digit());
+    let separators = Vec::from_iter(prefix.chars().filter(|next| !next.is_ascii_digit()));
+    // A fraction has a point that differs from its other separators.
+    text.len() - separators.len() > DATE_DIGIT_COUNT
+        && prefix.len() < text.len()
+        && (separators.iter().all(|next| matches!(next, '-' | '/'))
+            || (separators.len() > 1 && separators.iter().all(|&next| next == '.')))
 }
 
 /// Returns whether `text` is a long integer with only zeros after its exact digits.
@@ -135,8 +171,36 @@ pub(super) fn may_name_day(text: &str) -> bool {
         && (is_day_and_month(first, second) || is_day_and_month(second, first))
 }
 
+/// Returns whether `text` is a word and two numbers that may be a day and a year, as `5-Jan-27` and `06JAN2027` are.
+pub(super) fn may_spell_day(text: &str) -> bool {
+    let is_day_and_year = |day: &str, year: &str| {
+        day.len() <= 2 && matches!(day.parse(), Ok(1..=31)) && matches!(year.len(), 2 | 4)
+    };
+    matches!(list_numbers_beside_word(text), [Some(first), Some(second), None]
+        if is_day_and_year(first, second) || is_day_and_year(second, first))
+}
+
+/// Returns whether `text` is a word and a number that may be a day or a year, as `MARCH1` and `JAN2027` are.
+fn may_spell_month(text: &str) -> bool {
+    matches!(list_numbers_beside_word(text), [Some(number), None, _]
+        if number.len() <= 2 || matches!(number.parse(), Ok(2000..2100)))
+}
+
+/// Returns the first three runs of digits in `text`, if it has exactly one word, which is long enough for a month.
+fn list_numbers_beside_word(text: &str) -> [Option<&str>; 3] {
+    let list_runs = |is_member: fn(char) -> bool| {
+        let runs = text.split(move |next: char| !is_member(next));
+        runs.filter(|run| !run.is_empty())
+    };
+    let (mut words, mut numbers) = (list_runs(char::is_alphabetic), list_runs(char::is_numeric));
+    match [words.next(), words.next()] {
+        [Some(word), None] if word.len() >= 3 => std::array::from_fn(|_| numbers.next()),
+        _ => [None; 3],
+    }
+}
+
 /// Returns whether `text` has the shape of `2-Sep` or `Jan-27`, into which a spreadsheet turns `SEPT2` and `JAN27`.
-fn may_name_month(text: &str) -> bool {
+pub(super) fn may_name_month(text: &str) -> bool {
     let is_number = |part: &str| is_digits(part) && part.len() <= 2;
     let is_word = |part: &str| {
         (3..=4).contains(&part.len()) && part.bytes().all(|byte| byte.is_ascii_alphabetic())

@@ -13,7 +13,7 @@ use heronfield_formats::table::is_digits;
 use heronfield_protocol::{Digest, OperationId, ResultCode, Timestamp};
 use heronfield_submission::execution::{get_result_code, look_up_ids, write_markers};
 
-use super::id_form::{IdForm, may_be_day_number, may_be_rounded};
+use super::id_form::{IdForm, expand_exponent, may_be_day_number, may_be_rounded, may_spell_day};
 use crate::{SubmissionError, TransferRow};
 
 /// How long after its payment a row is compared.
@@ -83,6 +83,20 @@ fn derive_row_id(hour: u64, form: IdForm, row: &TransferRow) -> OperationId {
     ))
 }
 
+/// Returns the id of the marker which says that a plain id that a spreadsheet reads as a number was submitted in `hour`.
+fn derive_numeric_hour_id(hour: u64) -> OperationId {
+    convert_to_id(Digest::compute_encoded("heronfield/numeric-ids", &hour))
+}
+
+/// Like [`derive_row_id`], for such an id. `value_form` is the form of its value, or `None` for a day.
+fn derive_numeric_row_id(hour: u64, value_form: Option<IdForm>, row: &TransferRow) -> OperationId {
+    let row_id = derive_row_id(hour, value_form.unwrap_or(IdForm::Unstable), row);
+    convert_to_id(Digest::compute_encoded(
+        "heronfield/numeric-row",
+        uuid::Uuid::from(row_id).as_bytes(),
+    ))
+}
+
 /// Returns whether the bank has used each of `ids`, even if its record has expired.
 async fn check_used_ids(client: &Client, ids: Vec<OperationId>) -> Result<Vec<bool>, ClientError> {
     let lookups = Vec::from_iter(ids.into_iter().map(|id| (id, Timestamp(u64::MAX))));
@@ -120,6 +134,16 @@ pub(super) fn list_marker_ids(rows: &[&TransferRow], now: Timestamp) -> BTreeSet
             ));
         }
         kinds.extend(kind);
+        if kind.is_none() && row.has_text_id() {
+            let value_form =
+                expand_exponent(&row.source_id).map(|value| IdForm::classify_id(&value));
+            if value_form.is_some() || may_spell_day(&row.source_id) {
+                ids.extend([
+                    derive_numeric_hour_id(hour),
+                    derive_numeric_row_id(hour, value_form, row),
+                ]);
+            }
+        }
     }
     ids.extend(kinds.first().map(|_| derive_hour_id(hour)));
     ids.extend(kinds.into_iter().map(|kind| kind.derive_marker_id(hour)));
@@ -152,10 +176,38 @@ fn get_min_created_at(rows: &[&TransferRow]) -> Timestamp {
 
 /// Returns the hours in which the bank may have paid an id of an [`IdKind`] that is still within [`WINDOW`].
 pub(super) async fn read_marked_hours(client: &Client) -> Result<Vec<u64>, ClientError> {
+    filter_used_keys(client, list_recent_hours(), derive_hour_id).await
+}
+
+fn list_recent_hours() -> RangeInclusive<u64> {
     let hour = get_hour(Timestamp::read_clock());
     // The clock of another machine may be ahead.
-    let hours = hour.saturating_sub(MARKED_HOUR_COUNT)..=hour + 1;
-    filter_used_keys(client, hours, derive_hour_id).await
+    hour.saturating_sub(MARKED_HOUR_COUNT)..=hour + 1
+}
+
+/// Returns whether an integer among the ids of `rows` may be the value of a plain id, such as `5-Jan-27` or `12E3`.
+pub(super) async fn may_repeat_numeric_id(
+    client: &Client,
+    rows: &[&TransferRow],
+) -> Result<bool, ClientError> {
+    let integer_rows = rows.iter().filter(|row| is_digits(&row.source_id));
+    if integer_rows.clone().next().is_none() {
+        return Ok(false);
+    }
+    for hour in filter_used_keys(client, list_recent_hours(), derive_numeric_hour_id).await? {
+        let ids = integer_rows.clone().flat_map(|row| {
+            let day_form = may_be_day_number(&row.source_id).then_some(None);
+            let forms = [Some(IdForm::classify_id(&row.source_id))]
+                .into_iter()
+                .chain(day_form);
+            forms.map(move |form| derive_numeric_row_id(hour, form, row))
+        });
+        let ids = Vec::from_iter(ids);
+        if check_used_ids(client, ids).await?.contains(&true) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Returns `false` only if the id index shows that none of `rows` repeats a row of this release. `hours` are the marked ones.
@@ -201,11 +253,16 @@ pub(super) async fn may_repeat_unread_row(
 }
 
 /// Returns the ids of the markers that an original of `rows` has left in `hour`, or `None` if one may have left none.
+/// The ids of `rows` are plain or zero-padded.
 fn list_original_markers(rows: &[&TransferRow], hour: u64) -> Option<Vec<OperationId>> {
     let mut ids = Vec::new();
     for row in rows {
         let hash = match IdForm::classify_id(&row.source_id) {
-            IdForm::Plain(hash) if !may_be_day_number(&row.source_id) => hash,
+            IdForm::Plain(hash) | IdForm::Convertible(hash)
+                if !may_be_day_number(&row.source_id) =>
+            {
+                hash
+            }
             // The original may have other digits.
             _ => return None,
         };
@@ -250,8 +307,19 @@ pub(super) fn list_search_indexes(end_index: u64, count: u64) -> BTreeSet<u64> {
 /// Returns the index from which the records must be searched for rows of earlier releases.
 pub(super) async fn find_unsearched_index(client: &Client) -> Result<u64, SubmissionError> {
     let end_index = client.find_range(None, None, None).await?.end_index;
-    let indexes = list_search_indexes(end_index, SEARCH_LOOKUP_COUNT);
-    let searched_indexes = filter_used_keys(client, indexes, derive_search_id).await?;
+    let filter_recorded = |indexes| filter_used_keys(client, indexes, derive_search_id);
+    Ok(select_unsearched_index(end_index, filter_recorded).await?)
+}
+
+/// Like [`find_unsearched_index`], among `end_index` records. `filter_recorded` keeps the indexes that have a marker.
+pub(super) async fn select_unsearched_index<
+    Lookup: Future<Output = Result<Vec<u64>, ClientError>>,
+>(
+    end_index: u64,
+    filter_recorded: impl FnOnce(BTreeSet<u64>) -> Lookup,
+) -> Result<u64, ClientError> {
+    let searched_indexes =
+        filter_recorded(list_search_indexes(end_index, SEARCH_LOOKUP_COUNT)).await?;
     Ok(searched_indexes.last().copied().unwrap_or(0))
 }
 

@@ -72,6 +72,8 @@ fn find_a_conversion_in_either_direction() {
         ("2027-01-05", "5-Jan-27"),
         ("01.03.2027", "46447"),
         ("20270109.10", "20270109.1"),
+        ("2027-01-09-09", "2027-01-09-9"),
+        ("01.03.27", "01.03.2027"),
         ("2027-01-09 09:30:00", "1/9/2027 9:30"),
         ("2027-01-09 09:30:00", "1/9/2027 9:30 AM"),
         ("2027-01-09 10:45", "09.01.2027 10:45"),
@@ -94,6 +96,13 @@ fn find_a_conversion_in_either_direction() {
         ("3234567890123456789", "3234567890123450000"),
         ("3234567890123456", "3234567890123450"),
         ("Feb-27", "46419"),
+        ("5-Jan-27", "46392"),
+        ("06JAN2027", "46393"),
+        ("Jan 7, 2027", "46394"),
+        ("JAN27", "46388"),
+        ("MARCH1", "46447"),
+        ("12E3", "12000"),
+        ("1.25e4", "12500"),
     ] {
         for hash_id in [CURRENT_RELEASE, RELEASE_0_4] {
             assert!(
@@ -162,6 +171,29 @@ fn share_no_marker_with_a_submission_of_an_hour_before() {
     }
 }
 
+#[tokio::test]
+async fn search_an_hour_at_70000_records_per_second_for_rows_of_release_0_4() {
+    let start_index = markers::select_unsearched_index(70_000 * 3600, |_| async { Ok(Vec::new()) });
+    assert_eq!(start_index.await, Ok(0));
+}
+
+#[test]
+fn pass_the_next_serial_number_after_a_date() {
+    for (first, second) in [
+        ("20270109-9", "20270109-10"),
+        ("2027-01-09-9", "2027-01-09-10"),
+        ("4711.2027.99", "4711.2027.100"),
+        ("2027/01/999", "2027/01/1000"),
+    ] {
+        for hash_id in [CURRENT_RELEASE, RELEASE_0_4] {
+            assert!(
+                !is_duplicate(first, second, hash_id),
+                "first={first} second={second}"
+            );
+        }
+    }
+}
+
 #[test]
 fn continue_a_search_for_rows_of_release_0_4_after_a_week_at_70000_records_per_second() {
     for searched_index in [1 << 16, 123_456_789, (1 << 40) - 1] {
@@ -195,6 +227,9 @@ fn pass_equal_amounts_under_other_ids() {
         ("2028-0017", "rent-55"),
         ("2027/99", "2027/100"),
         ("Rent-1", "Fee-1"),
+        ("2027-01-08-15", "2027-01-09-3"),
+        ("20270109-0001", "INV-77"),
+        ("12E3", "12001"),
         ("3234567890123449", "3234567890123450"),
     ] {
         assert!(
@@ -245,6 +280,8 @@ fn pass_a_file_that_continues_several_series_of_release_0_4() {
         (["rent-01", "salary-01"], ["rent-02", "salary-1"], 1),
         (["rent-01", "salary-01"], ["rent-02", "sälary-01"], 2),
         (["rent-01", "Kraków-1"], ["rent-02", "Krakow-1"], 2),
+        (["JAN26", "JAN27"], ["JAN28", "46388"], 1),
+        (["12E3", "13E3"], ["12E4", "12000"], 1),
         (["rent-01", "007"], ["rent-02", "108"], 1),
     ] {
         let [paid_rows, new_rows] =

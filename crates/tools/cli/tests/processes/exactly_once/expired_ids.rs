@@ -263,6 +263,27 @@ fn refuse_a_copy_of_an_appended_row_after_the_first_row_has_left_the_id_index() 
 }
 
 #[test]
+fn refuse_a_copy_of_a_row_whose_markers_have_left_the_id_index() {
+    let cluster = TestCluster::start_cluster(
+        "--parameter segment_record_count=256 --parameter retention_bytes=50000 --parameter min_retention_us=0 \
+         --parameter id_retention_us=1 --parameter id_span_segment_count=4 --replica-setting archive=\"keep\"",
+    );
+    let content = format!("{CSV_HEADER}000018,{FIRST_DATE},1,2,7,\n");
+    cluster.submit_csv(content, "").expect_success();
+    let payer = cluster.connect_bank(1);
+    let lookup = payer.build_lookup(derive_id("000018"), Some(Timestamp(u64::MAX)));
+    wait_until("the id has left the id index", || {
+        expire_records(&cluster);
+        get_result_code(&block_on(payer.execute_operation(lookup.clone())))
+            == Some(ResultCode::NotFound)
+    });
+    cluster
+        .submit_csv(format!("{CSV_HEADER}18,{LATER_DATE},1,2,7,\n"), "")
+        .expect_failure("already paid under another id");
+    assert_eq!(cluster.read_balance(2), "1000000007.00");
+}
+
+#[test]
 fn repeat_a_file_whose_markers_exceed_the_retention() {
     let cluster = start_cluster("keep");
     let rows =
@@ -723,6 +744,58 @@ fn refuse_a_conversion_of_a_plain_id_whose_record_is_deleted() {
     assert_eq!(cluster.read_balance(2), "1000000010.00");
 }
 
+#[test]
+fn refuse_the_value_of_an_id_that_spells_a_day_or_has_an_exponent() {
+    let mut cluster = start_cluster("keep");
+    let submit_row = |cluster: &TestCluster, id, date, amount| {
+        cluster.submit_csv(format!("{CSV_HEADER}{id},{date},1,2,{amount},\n"), "")
+    };
+    let conversions = [("5-Jan-27", "46392", 1), ("12E3", "12000", 2)];
+    for (id, copy, amount) in [("JAN27", "46388", 32)].into_iter().chain(conversions) {
+        submit_row(&cluster, id, FIRST_DATE, amount).expect_success();
+        submit_row(&cluster, copy, LATER_DATE, amount)
+            .expect_failure("already paid under another id");
+    }
+    delete_records(&mut cluster);
+    for (_, copy, amount) in conversions {
+        submit_row(&cluster, copy, LATER_DATE, amount).expect_failure("history_unavailable");
+    }
+    for (id, amount) in [("46393", 4), ("13E3", 8), ("6-Jan-27", 16)] {
+        submit_row(&cluster, id, LATER_DATE, amount).expect_success();
+    }
+    assert_eq!(cluster.read_balance(2), "1000000063.00");
+}
+
+/// `JAN27` has the shape of `rent-01`, and so leaves no marker.
+#[test]
+#[should_panic(expected = "is_paid_twice")]
+fn find_the_day_number_of_a_month_whose_record_is_deleted() {
+    let mut cluster = start_cluster("keep");
+    cluster
+        .submit_csv(format!("{CSV_HEADER}JAN27,{FIRST_DATE},1,2,1,\n"), "")
+        .expect_success();
+    delete_records(&mut cluster);
+    cluster.submit_csv(format!("{CSV_HEADER}46388,{LATER_DATE},1,2,1,\n"), "");
+    let is_paid_twice = cluster.read_balance(2) == "1000000002.00";
+    assert!(!is_paid_twice);
+}
+
+#[test]
+fn pay_a_zero_padded_id_after_the_record_of_another_convertible_id_is_deleted() {
+    let mut cluster = start_cluster("keep");
+    let format_file = |id, date| format!("{CSV_HEADER}{id},{date},1,2,1,\n");
+    cluster
+        .submit_csv(format_file("Č1", FIRST_DATE), "")
+        .expect_success();
+    delete_records(&mut cluster);
+    cluster
+        .submit_csv(format_file("000001", LATER_DATE), "")
+        .expect_failure("history_unavailable");
+    cluster
+        .submit_csv(format_file("000003", LATER_DATE), "")
+        .expect_success();
+}
+
 const UPGRADED_NETWORK: &str =
     "--retention 50KB --rules-version 4 --replica-setting archive=\"keep\"";
 
@@ -746,6 +819,21 @@ fn refuse_a_conversion_of_a_row_of_release_0_4_in_a_gap_of_the_archives() {
         .submit_csv(content, "")
         .expect_failure("history_unavailable");
     assert_eq!(cluster.read_balance(2), "1000000001.00");
+}
+
+/// The gap may hold a row of 0.4, which has left no marker.
+#[test]
+#[should_panic(expected = "history_unavailable")]
+fn pay_a_plain_id_beside_a_gap_in_the_archives_of_an_upgraded_network() {
+    let mut cluster = TestCluster::start_cluster(UPGRADED_NETWORK);
+    let format_file = |id, date| format!("{CSV_HEADER}{id},{date},1,2,1,\n");
+    cluster
+        .submit_csv(format_file("invoice-1", FIRST_DATE), "")
+        .expect_success();
+    delete_records(&mut cluster);
+    cluster
+        .submit_csv(format_file("invoice-2", LATER_DATE), "")
+        .expect_success();
 }
 
 /// Lets every present record expire, and prunes the archives of all replicas.
@@ -782,6 +870,33 @@ fn refuse_a_conversion_of_a_row_of_release_0_4_after_the_pruned_segments() {
         .submit_csv(content.replace(",1,2,1,", ",1,2,2,"), "")
         .expect_success();
     assert_eq!(cluster.read_balance(2), "1000000003.00");
+}
+
+#[test]
+fn refuse_a_conversion_of_a_row_of_release_0_4_in_a_gap_after_the_pruned_segments() {
+    let mut cluster = TestCluster::start_cluster(UPGRADED_NETWORK);
+    prune_records(&mut cluster);
+    expire_records(&cluster);
+    let client = cluster.connect_bank(3);
+    let read_segment_number = || {
+        let range = block_on(client.find_range(None, None, None)).unwrap();
+        range.record_count / client.get_genesis().parameters.segment_record_count
+    };
+    let first_number = read_segment_number();
+    let content = pay_row_of_release_0_4(&cluster);
+    let numbers = first_number..=read_segment_number();
+    archive_records(&mut cluster);
+    for index in 0..7 {
+        let archive = cluster.directory.get_data_directory(index).join("archive");
+        for number in numbers.clone() {
+            fs::remove_file(archive.join(format!("segment-{number:010}.v1"))).unwrap();
+        }
+    }
+    cluster.restart_replicas(0..7);
+    cluster
+        .submit_csv(content, "")
+        .expect_failure("history_unavailable");
+    assert_eq!(cluster.read_balance(2), "1000000001.00");
 }
 
 /// A refusal would hit every file with text ids on such a network, for good.

@@ -7,6 +7,7 @@
 //! | [`ArchiveState`] | Recovery | Server, query |
 //! | The verdicts in [`StateStore`] | Recovery, details, and any stage that finds details missing | Recovery, details |
 //! | `images`, `stored_state` | Recovery | Server |
+//! | [`PinnedImages`] | Server | Recovery |
 //! | `committee`, `own_index` | Execution | Recovery, details, server, follower |
 //! | [`RecentBlocks`] | Execution | Server |
 //! | `has_queued_certificates` | History | Recovery |
@@ -32,6 +33,7 @@ use heronfield_state_files::{StateStore, run_both};
 use heronfield_storage::FileSystem;
 use parking_lot::RwLock;
 
+use crate::pinned_images::PinnedImages;
 use crate::recent_blocks::RecentBlocks;
 use crate::{StateConfig, StateStage, stages};
 
@@ -68,6 +70,8 @@ pub struct ServerContext {
     pub store: Arc<StateStore>,
     pub archive: Arc<ArchiveState>,
     images: Arc<StoredImages>,
+    pub pinned_images: Arc<PinnedImages>,
+    pub low_disk_bytes: u64,
     pub stored_state: Arc<RwLock<Option<Arc<CertifiedState>>>>,
     pub committee: Arc<RwLock<Committee>>,
     pub recent_blocks: Arc<RecentBlocks>,
@@ -137,6 +141,8 @@ pub fn build_stages(
             store: Arc::clone(store),
             archive: Arc::clone(archive),
             images: Arc::clone(&recovery.images),
+            pinned_images: Arc::clone(&recovery.pinned_images),
+            low_disk_bytes: config.low_disk_bytes,
             stored_state: Arc::clone(&recovery.stored_state),
             committee: Arc::clone(&recovery.committee),
             recent_blocks,
@@ -173,6 +179,7 @@ pub struct RecoveryContext {
     pub store: Arc<StateStore>,
     pub archive: Arc<ArchiveState>,
     pub images: Arc<StoredImages>,
+    pub pinned_images: Arc<PinnedImages>,
     /// The state that the checkpoint file names, while one is loaded.
     pub stored_state: Arc<RwLock<Option<Arc<CertifiedState>>>>,
     /// The last expired image, which the next one overwrites.
@@ -208,6 +215,7 @@ impl RecoveryContext {
             )),
             archive: Arc::new(ArchiveState::new(archive)),
             images: Arc::default(),
+            pinned_images: Arc::default(),
             stored_state: Arc::default(),
             spare_images: SpareFiles::new(1),
             has_queued_certificates: Arc::default(),

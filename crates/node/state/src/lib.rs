@@ -21,6 +21,7 @@ mod follower;
 mod internal;
 mod message;
 mod opening;
+mod pinned_images;
 mod prefetch;
 mod recent_blocks;
 mod recovery;

@@ -39,7 +39,7 @@ use super::replay::{Replay, get_first_stored_index};
 use super::roots_download::RootsDownload;
 use crate::context::RecoveryContext;
 use crate::counter::report_divergence;
-use crate::{StateAction, StateCounter, StateError};
+use crate::{IdRequest, StateAction, StateCounter, StateError, TransferRequest};
 
 /// Small reads lengthen the load of an image of this many chunks by about half a second.
 const MAX_SMALL_IMAGE_CHUNK_COUNT: usize = 256;
@@ -161,9 +161,24 @@ impl StateBuilder {
         resources.downloads.cancel_image();
     }
 
+    /// Returns whether `request` is for an earlier target's id partition, and the manifest that tells whether this
+    /// target shares it is still missing. Another retarget would cancel the request for that manifest.
+    pub fn is_inherited_request(&self, request: TransferRequest) -> bool {
+        self.id_load.manifest.is_none()
+            && matches!(
+                request,
+                TransferRequest::Ids(IdRequest::PageDigests(..) | IdRequest::Pages(..))
+            )
+    }
+
+    /// Returns whether peers have lacked at least two images.
+    pub fn has_tried_both_images(&self) -> bool {
+        self.unavailable_image_count >= 2
+    }
+
     /// Returns whether there are no tables yet, and peers have lacked at least two images.
     pub fn lacks_both_images(&self) -> bool {
-        self.replay.is_none() && self.unavailable_image_count >= 2
+        self.replay.is_none() && self.has_tried_both_images()
     }
 
     /// Does a bounded amount of work.

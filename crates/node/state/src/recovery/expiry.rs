@@ -153,7 +153,9 @@ pub fn remove_expired_files(
                 .history
                 .spare_files
                 .remove_file(directory, file)?,
-            StateFile::Image(_) => context.spare_images.remove_file(directory, file)?,
+            StateFile::Image(record_count) if !context.pinned_images.is_pinned(record_count) => {
+                context.spare_images.remove_file(directory, file)?
+            }
             _ => directory.remove_file(file)?,
         }
     }

@@ -66,6 +66,8 @@ pub struct Loader {
     stored_state_poll: StoredStatePoll,
     /// Whether a peer has stored the target, and so has one of its images.
     is_target_stored: bool,
+    /// Until when refusals are ignored, because peers have lacked both images. The fetcher paces its repeats.
+    next_retarget: Duration,
     progress: ProgressMeter,
     /// The size of the last image that was requested, which counts toward the progress.
     fetched_image_bytes: u64,
@@ -382,13 +384,22 @@ impl Loader {
             }
             return Ok(());
         };
+        if now < self.next_retarget {
+            return Ok(());
+        }
         let Some(request) = resources.downloads.take_unavailable_request() else {
             return Ok(());
         };
+        if builder.is_inherited_request(request) {
+            return Ok(());
+        }
         self.stall_alarm.record_retarget();
         self.is_blocked = false;
         if request.is_for_image() {
             builder.switch_image(resources);
+            if builder.has_tried_both_images() {
+                self.next_retarget = self.poll.get_deadline();
+            }
             if self.is_target_stored && builder.replay.is_none() && !builder.lacks_both_images() {
                 return Ok(());
             }
@@ -403,6 +414,7 @@ impl Loader {
             .filter(|state| state.checkpoint.get_position() != position);
         self.is_target_stored = stored_state.is_some();
         if let Some(state) = stored_state {
+            self.next_retarget = now;
             resources.downloads.cancel_all();
             if state.checkpoint.get_position() < position {
                 let store = &resources.context.store;

@@ -1,6 +1,6 @@
 //! Answers peers' transfer requests from whatever the replica has verified or archived.
 //!
-//! The server keeps no state per transfer and pins no file, so a peer that stalls costs it nothing.
+//! All that the server keeps of a transfer is [one open image](crate::pinned_images) per peer.
 //! Peers take turns, each with a bounded queue, and answers are paced. Observers come after the voters, and all of them
 //! share one smaller budget of bytes and of this thread's time.
 
@@ -11,11 +11,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use heronfield_archive::ArchiveReader;
-use heronfield_protocol::{Committee, Digest, Now, ReplicaIndex, encode_value};
+use heronfield_protocol::{Committee, Digest, ImageRef, Now, ReplicaIndex, encode_value};
 use heronfield_state_files::details::MAX_SPAN_BYTES;
 use heronfield_state_files::directory::StateFile;
 use heronfield_state_files::history::ReadError;
 use heronfield_state_files::ids::{IdManifest, PartitionError};
+use heronfield_state_files::image::ImageLayout;
 use heronfield_state_files::pacer::Pacer;
 
 use crate::context::ServerContext;
@@ -100,10 +101,12 @@ impl ServerStage {
         else {
             return;
         };
-        let payload = self.look_up(request_id, request).unwrap_or_else(|file| {
-            actions.push(Message::Damaged(file).address_to(StageId::Recovery));
-            None
-        });
+        let payload = self
+            .look_up(receiver, request_id, request, now)
+            .unwrap_or_else(|file| {
+                actions.push(Message::Damaged(file).address_to(StageId::Recovery));
+                None
+            });
         let cost = MIN_ANSWER_COST_BYTES.max(payload.as_ref().map_or(0, Bytes::len));
         if receiver.is_observer() {
             let rate = self.context.observer_bytes_per_second;
@@ -136,7 +139,13 @@ impl ServerStage {
         configured_rate.max(2 * self.commit_bytes_per_second)
     }
 
-    fn look_up(&self, request_id: u64, request: TransferRequest) -> Lookup {
+    fn look_up(
+        &self,
+        peer: ReplicaIndex,
+        request_id: u64,
+        request: TransferRequest,
+        now: Duration,
+    ) -> Lookup {
         let context = &self.context;
         let history_result = match request {
             TransferRequest::Checkpoint => {
@@ -188,18 +197,11 @@ impl ServerStage {
             }
             TransferRequest::Ids(request) => return self.look_up_ids(request),
             TransferRequest::ImageManifest(image) => {
-                return Ok(context
-                    .get_image(image)
-                    .map(|layout| layout.encode_manifest()));
+                let layout = self.pin_stored_image(peer, image, now);
+                return Ok(layout.map(|layout| layout.encode_manifest()));
             }
             TransferRequest::ImageChunk(image, index) => {
-                let layout = context.get_image(image);
-                let layout = layout.filter(|layout| (index as usize) < layout.get_chunk_count());
-                let chunk = layout.and_then(|layout| {
-                    layout.read_chunk(&context.store.directory, index as _).ok()
-                });
-                let damaged_file = StateFile::Image(image.record_count);
-                return chunk.map(|chunk| chunk.ok_or(damaged_file)).transpose();
+                return self.look_up_chunk(peer, image, index as usize, now);
             }
             TransferRequest::PageHashes {
                 number,
@@ -217,6 +219,43 @@ impl ServerStage {
             Err(ReadError::Missing(_) | ReadError::Unavailable(_)) => Ok(None),
             Err(ReadError::Damaged(number)) => Err(StateFile::Segment(number)),
         }
+    }
+
+    /// Returns the layout of `image` and pins it for `peer`, unless it is absent or has expired.
+    fn pin_stored_image(
+        &self,
+        peer: ReplicaIndex,
+        image: ImageRef,
+        now: Duration,
+    ) -> Option<Arc<ImageLayout>> {
+        let (directory, pins) = (&self.context.store.directory, &self.context.pinned_images);
+        let layout = self.context.get_image(image)?;
+        pins.pin_image(directory, peer, Arc::clone(&layout), now);
+        Some(layout)
+    }
+
+    fn look_up_chunk(
+        &self,
+        peer: ReplicaIndex,
+        image: ImageRef,
+        index: usize,
+        now: Duration,
+    ) -> Lookup {
+        let (directory, pins) = (&self.context.store.directory, &self.context.pinned_images);
+        let stored = self.pin_stored_image(peer, image, now);
+        let chunk = stored
+            .filter(|layout| index < layout.get_chunk_count())
+            .and_then(|layout| layout.read_chunk(directory, index).ok());
+        // The image may have expired during that read.
+        if self.context.get_image(image).is_some() {
+            let damaged_file = StateFile::Image(image.record_count);
+            return chunk.map(|chunk| chunk.ok_or(damaged_file)).transpose();
+        }
+        let free_space = directory.file_system.get_free_space(&directory.path);
+        if free_space.is_ok_and(|free_bytes| free_bytes < self.context.low_disk_bytes) {
+            pins.release_pins(Duration::MAX);
+        }
+        Ok(pins.read_chunk(directory, peer, image, index, now))
     }
 
     fn look_up_ids(&self, request: IdRequest) -> Lookup {
@@ -347,7 +386,10 @@ impl StateStage for ServerStage {
                     queue.push_back((request_id, request));
                 }
             }
-            StateInput::Timer => self.serve_next_request(now.monotonic, actions),
+            StateInput::Timer => {
+                self.context.pinned_images.release_pins(now.monotonic);
+                self.serve_next_request(now.monotonic, actions);
+            }
             _ => {}
         }
         Ok(())
@@ -358,6 +400,7 @@ impl StateStage for ServerStage {
             self.observer_step_start,
             self.voters.get_deadline(),
             self.observers.get_deadline(),
+            self.context.pinned_images.get_deadline(),
         ];
         deadlines.into_iter().flatten().min()
     }

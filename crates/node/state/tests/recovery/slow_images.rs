@@ -10,6 +10,8 @@ use crate::cluster::Cluster;
 use crate::replica::Behavior;
 use crate::workload::{STATE_PATH, build_bounded_parameters};
 
+const LOW_DISK_BYTES: u64 = 1 << 20;
+
 /// Returns a loaded cluster whose images have many small chunks, and in which each step of the recovery stage
 /// takes `step_duration`.
 fn start_cluster_with_slow_steps(step_duration: Duration) -> Cluster {
@@ -132,4 +134,54 @@ fn catch_up_from_stored_states_beside_a_faulty_peer() {
         let number = Some(cluster.stable.statement.number);
         cluster.run_until(|cluster| cluster.replicas[1].durable_number > number);
     }
+}
+
+/// Returns a cluster whose replica 1 has started with an empty disk, and whose peers each serve 20 requests a second.
+fn start_slow_image_fetch() -> Cluster {
+    let mut cluster = start_cluster_with_slow_steps(Duration::ZERO);
+    for index in [0, 2, 3] {
+        let replica = &mut cluster.replicas[index];
+        replica.config.serve_bytes_per_second = 20 * (16 << 10);
+        replica.config.low_disk_bytes = LOW_DISK_BYTES;
+        replica.kill_process();
+        cluster.start_replica(index);
+        cluster.wait_until_caught_up(index);
+    }
+    cluster.replicas[1].replace_disk();
+    cluster.start_replica(1);
+    cluster
+}
+
+#[test]
+fn fetch_an_image_for_longer_than_peers_store_it() {
+    let mut cluster = start_slow_image_fetch();
+    cluster.run_with_timeout(Duration::from_secs(10), |cluster| {
+        // Two images of the stored state, the previous one during `removal_delay`, and a partial one.
+        assert!(cluster.replicas[0].list_files(STATE_PATH, "image-").len() <= 4);
+        cluster.replicas[1].get_count(StateCounter::ImageFetched) > 0
+    });
+}
+
+#[test]
+fn pin_no_expired_image_while_free_space_is_low() {
+    let mut cluster = start_slow_image_fetch();
+    for index in [0, 2, 3] {
+        let disk = &cluster.replicas[index].disk;
+        disk.set_free_space(STATE_PATH.as_ref(), LOW_DISK_BYTES - 1);
+    }
+    cluster.run_blocks(1_000);
+    assert_eq!(cluster.replicas[1].get_count(StateCounter::ImageFetched), 0);
+}
+
+#[test]
+fn pace_the_requests_for_images_that_no_peer_has() {
+    let mut cluster = start_cluster_with_slow_steps(Duration::from_secs(1));
+    cluster.replicas[1].replace_disk();
+    cluster.replicas[1].recovery_step_duration = Duration::ZERO;
+    cluster.start_replica(1);
+    cluster.replicas[0].received_bytes = 0;
+    cluster.run_blocks(100);
+    // In 1 s there are 10 rounds of two polls and at most two requests for a manifest, each of under 50 bytes.
+    let received_bytes = cluster.replicas[0].received_bytes;
+    assert!(received_bytes < 2_000, "received_bytes={received_bytes}");
 }

@@ -14,5 +14,6 @@ Later resets skip them. A submission of one is `proposal_expired`: otherwise it 
 Letting the plan omit them, which would work under rules 4: the plan cannot verify the kept history, so one false report could revive a stolen key. So the bug remains for a first reset under rules 4.
 
 **Tests.** `repeat_no_restriction_that_was_lifted_after_an_earlier_reset`, `enact_no_proposal_that_an_earlier_reset_has_carried`.
+`repeat_no_restriction_that_was_lifted_after_a_reset_under_rules_4` is an expected failure.
 
 **Cost.** One record and 32 bytes of state per carried proposal, and a scan of that table per approved proposal.

@@ -17,7 +17,7 @@ use super::{
 };
 use crate::membership::enact_action;
 use crate::sdk_queries::send_transfers;
-use crate::support::TestCluster;
+use crate::support::{CommandResult, TestCluster};
 
 fn read_public_key(cluster: &TestCluster, bank_id: u32) -> String {
     let result = cluster.run_command(&format!("keys show bank-{bank_id}/bank.key"));
@@ -94,7 +94,25 @@ fn keep_revocations_and_suspensions_that_no_disk_has() {
 
 #[test]
 fn repeat_no_restriction_that_was_lifted_after_an_earlier_reset() {
-    let mut cluster = TestCluster::start_cluster("");
+    post_hold_after_two_resets(5).expect_success();
+}
+
+/// Known issue: a reset under rules 4 does not record the proposals that it has carried.
+#[test]
+#[should_panic(expected = "the second reset has released the hold")]
+fn repeat_no_restriction_that_was_lifted_after_a_reset_under_rules_4() {
+    let result = post_hold_after_two_resets(4);
+    assert!(
+        !result.stdout.contains("hold_expired"),
+        "the second reset has released the hold"
+    );
+    result.expect_success();
+}
+
+/// Runs a lossy reset under `first_rules_version`, lifts its suspension of bank 1, and creates a hold. Returns the
+/// result of posting that after a second lossy reset, under rules 5.
+fn post_hold_after_two_resets(first_rules_version: u32) -> CommandResult {
+    let mut cluster = TestCluster::start_cluster(&format!("--rules-version {first_rules_version}"));
     create_backup(&mut cluster);
     let suspension = "set-suspended --bank-id 1 --suspended";
     enact_action(&cluster, "suspension", &format!("{suspension} true"));
@@ -103,6 +121,9 @@ fn repeat_no_restriction_that_was_lifted_after_an_earlier_reset() {
     reset_stopped_cluster(&mut cluster);
     assert_transfer_fails(&cluster, 1, "bank_suspended");
     enact_action(&cluster, "lifting", &format!("{suspension} false"));
+    if first_rules_version < 5 {
+        cluster.activate_rules(5);
+    }
     let config = "--config bank-1/bank.toml";
     let hold = format!("hold create --from 1 --to 2 --amount 4 --expires-in 600 {config}");
     let hold = cluster.run_command(&hold).expect_success();
@@ -111,7 +132,7 @@ fn repeat_no_restriction_that_was_lifted_after_an_earlier_reset() {
     restore_backup(&mut cluster, false);
     reset_stopped_cluster(&mut cluster);
     let posting = format!("hold post {} {config}", hold["id"].as_str().unwrap());
-    cluster.run_command(&posting).expect_success();
+    cluster.run_command(&posting)
 }
 
 /// Only replica 0 has the banks' writes, in a state that cannot be loaded.

@@ -74,7 +74,7 @@ pub struct CertifiedBlocks {
     pub blocks: Vec<CommittedBlock>,
     /// The verified certificate of the later checkpoint.
     pub certificate: StableCertificate,
-    /// The monotonic time at which a voter showed that certificate.
+    /// The monotonic time at which a voter was asked that showed no newer certificate.
     pub discovered_at: Duration,
 }
 

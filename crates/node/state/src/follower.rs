@@ -23,9 +23,10 @@ use crate::{
     StateAction, StateCounter, StateError, StateInput, StateStage, TransferMessage, TransferRequest,
 };
 
-/// The id of every poll. All ids of this stage have its top byte, by which answers are routed.
-const POLL_REQUEST_ID: u64 = 0x21 << 56;
-const PROOF_REQUEST_ID: u64 = POLL_REQUEST_ID + 1;
+/// All ids of this stage have its top byte, by which answers are routed. Those of requests for blocks follow it.
+const PROOF_REQUEST_ID: u64 = 0x21 << 56;
+/// The id of a poll is this plus the monotonic time of its sending in milliseconds.
+const POLL_REQUEST_ID: u64 = PROOF_REQUEST_ID + (1 << 55);
 /// The time between two polls, each of one voter.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// The most spans that are fetched at once.
@@ -55,6 +56,9 @@ pub struct FollowerStage {
     demoted_until: BTreeMap<ReplicaIndex, Duration>,
     /// When each voter has last answered. One that is silent for a timeout is polled, but not asked for blocks.
     answered_at: BTreeMap<ReplicaIndex, Duration>,
+    /// When the newest poll was sent that a voter has answered with a certificate. That dates a new certificate, which
+    /// may have waited in a socket during a pause. It never decreases, so one voter cannot make the others' seem old.
+    polled_at: Duration,
     poll_count: usize,
     next_poll: Duration,
     next_request_id: u64,
@@ -71,6 +75,7 @@ impl FollowerStage {
             awaited: BTreeSet::new(),
             demoted_until: BTreeMap::new(),
             answered_at: BTreeMap::new(),
+            polled_at: Duration::ZERO,
             poll_count: 0,
             next_poll: Duration::ZERO,
             next_request_id: PROOF_REQUEST_ID + 1,
@@ -98,7 +103,8 @@ impl FollowerStage {
         request: TransferRequest,
         actions: &mut Vec<StateAction>,
     ) {
-        self.awaited.insert((voter, request_id));
+        self.awaited
+            .insert((voter, request_id.min(POLL_REQUEST_ID)));
         actions.push(build_request(voter, request_id, request));
     }
 
@@ -111,7 +117,7 @@ impl FollowerStage {
         actions: &mut Vec<StateAction>,
     ) -> Option<()> {
         self.answered_at.insert(sender, now);
-        if request_id > PROOF_REQUEST_ID {
+        if (PROOF_REQUEST_ID + 1..POLL_REQUEST_ID).contains(&request_id) {
             let span = self
                 .spans
                 .iter_mut()
@@ -123,10 +129,14 @@ impl FollowerStage {
             }
             return None;
         }
-        self.awaited.take(&(sender, request_id))?;
-        let (certificate, summary) = if request_id == POLL_REQUEST_ID {
+        self.awaited
+            .take(&(sender, request_id.min(POLL_REQUEST_ID)))?;
+        let (certificate, summary) = if request_id >= POLL_REQUEST_ID {
             let state: ClaimedState = decode_value(payload?).ok()?;
-            (state.certificate?, state.summary)
+            let certificate = state.certificate?;
+            let sent_at = Duration::from_millis(request_id - POLL_REQUEST_ID);
+            self.polled_at = self.polled_at.max(sent_at.min(now));
+            (certificate, state.summary)
         } else {
             let proof: EpochProof = decode_value(payload?).ok()?;
             let next = committee.verify_successor(proof.clone()).ok()?;
@@ -167,7 +177,7 @@ impl FollowerStage {
         match checkpoint.block.height > last.block.height {
             true => self
                 .spans
-                .push_back(Span::new(last.block, certificate, now)),
+                .push_back(Span::new(last.block, certificate, self.polled_at, now)),
             false => self.failure = Some(FetchFailure::Forked),
         }
         Some(())
@@ -322,7 +332,8 @@ impl StateStage for FollowerStage {
             StateInput::Timer if now >= self.next_poll => {
                 (self.next_poll, self.poll_count) = (now + POLL_INTERVAL, self.poll_count + 1);
                 let voter = ReplicaIndex((self.poll_count % committee.get_replica_count()) as u16);
-                self.send_poll(voter, POLL_REQUEST_ID, TransferRequest::Checkpoint, actions);
+                let request_id = POLL_REQUEST_ID + now.as_millis() as u64;
+                self.send_poll(voter, request_id, TransferRequest::Checkpoint, actions);
             }
             _ => {}
         }

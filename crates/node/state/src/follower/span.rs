@@ -39,7 +39,12 @@ pub struct Span {
 
 impl Span {
     /// `certificate` is verified, and its block is above `parent`.
-    pub fn new(parent: BlockRef, certificate: StableCertificate, discovered_at: Duration) -> Self {
+    pub fn new(
+        parent: BlockRef,
+        certificate: StableCertificate,
+        discovered_at: Duration,
+        now: Duration,
+    ) -> Self {
         let last = certificate.statement.block;
         Self {
             parent,
@@ -51,7 +56,7 @@ impl Span {
             byte_count: size_of::<Self>(),
             next: (last.height, last.digest),
             requests: BTreeMap::new(),
-            requested_at: discovered_at,
+            requested_at: now,
             tried_voters: BTreeSet::new(),
             refusal_count: 0,
             is_sealed: false,
@@ -92,7 +97,7 @@ impl Span {
         self.refusal_count
     }
 
-    /// Returns when the last voter was asked, or else when the certificate was discovered.
+    /// Returns when the last voter was asked, or else when the certificate arrived.
     pub fn get_request_time(&self) -> Duration {
         self.requested_at
     }

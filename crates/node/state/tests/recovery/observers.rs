@@ -70,9 +70,14 @@ fn spend_at_most_a_quarter_of_the_time_on_slow_answers_to_observers() {
     assert_eq!(count_answers(&[100], Duration::from_millis(10)), [25]);
 }
 
-/// Returns how long an observer of seven voters takes to fetch three blocks after it has got their certificate, and its
-/// number of requests. An answer has one block. The first `hung_count` voters that it asks for blocks never send them.
-fn fetch_blocks(is_sealed: bool, hung_count: usize) -> (Duration, usize) {
+/// Returns how long an observer of seven voters takes to fetch three blocks after it has got their certificate, its
+/// number of requests, and the age that it then gives the certificate. An answer has one block. The first `hung_count`
+/// voters that it asks for blocks never send them. It pauses for `pause_duration` while the certificate is in transit.
+fn fetch_blocks(
+    is_sealed: bool,
+    hung_count: usize,
+    pause_duration: Duration,
+) -> (Duration, usize, Duration) {
     const STEP: Duration = Duration::from_millis(10);
     let disk = SimulatedDisk::new(0);
     let genesis = write_opening_state(&disk, 7, build_parameters(), 0);
@@ -123,7 +128,7 @@ fn fetch_blocks(is_sealed: bool, hung_count: usize) -> (Duration, usize) {
     // Every voter has answered a poll by then.
     let start_time = Duration::from_secs(1);
     loop {
-        assert!(now.monotonic < 10 * start_time);
+        assert!(now.monotonic < 10 * start_time + pause_duration);
         if now.monotonic == start_time {
             inputs.insert(0, StateInput::Command(StateCommand::FetchBlocks(base)));
         }
@@ -142,8 +147,10 @@ fn fetch_blocks(is_sealed: bool, hung_count: usize) -> (Duration, usize) {
                         },
                 } => (receiver, request_id, request),
                 StateAction::Event(StateEvent::Fetched { result, .. }) => {
-                    assert_eq!(result.unwrap()[0].blocks.len(), blocks.len());
-                    return (now.monotonic - start_time, request_count);
+                    let run = &result.unwrap()[0];
+                    assert_eq!(run.blocks.len(), blocks.len());
+                    let age = now.monotonic - run.discovered_at;
+                    return (now.monotonic - start_time, request_count, age);
                 }
                 action => panic!("action={action:?}"),
             };
@@ -164,17 +171,30 @@ fn fetch_blocks(is_sealed: bool, hung_count: usize) -> (Duration, usize) {
             };
             inputs.push(StateInput::Peer { sender, message });
         }
+        if now.monotonic == start_time {
+            now.monotonic += pause_duration;
+        }
         now.monotonic += STEP;
     }
 }
 
 #[test]
 fn fetch_the_last_blocks_of_an_epoch_without_waiting_for_hung_voters() {
-    let durations = [0, 1, 2].map(|hung_count| fetch_blocks(true, hung_count).0);
-    assert_eq!(durations, [fetch_blocks(false, 0).0; 3]);
+    let durations = [0, 1, 2].map(|hung_count| fetch_blocks(true, hung_count, Duration::ZERO).0);
+    assert_eq!(durations, [fetch_blocks(false, 0, Duration::ZERO).0; 3]);
 }
 
 #[test]
 fn ask_one_voter_for_each_block_within_an_epoch() {
-    assert_eq!(fetch_blocks(false, 0).1, 3);
+    assert_eq!(fetch_blocks(false, 0, Duration::ZERO).1, 3);
+}
+
+/// The age decides whether the observer is ready.
+#[test]
+fn count_a_pause_toward_the_age_of_a_queued_certificate() {
+    for pause_duration in [Duration::ZERO, Duration::from_secs(15)] {
+        let age = fetch_blocks(false, 0, pause_duration).2;
+        let expected_ages = pause_duration..pause_duration + Duration::from_millis(500);
+        assert!(expected_ages.contains(&age), "age={age:?}");
+    }
 }

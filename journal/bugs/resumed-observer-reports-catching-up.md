@@ -14,4 +14,4 @@ that had waited in sockets satisfy that too, so the observer could be `ready` wh
 **Cost.** The round trip of a poll counts toward the 5 s.
 
 **Tests.** `count_a_pause_toward_the_age_of_a_queued_certificate` failed without the fix. `keep_the_phase_of_a_resumed_observer` replaces
-`report_a_resumed_observer_as_ready_once_it_has_matched_a_further_checkpoint`, which tested the first fix.
+`report_a_resumed_observer_as_ready_once_it_has_matched_a_further_checkpoint`, which tested the first fix. The tester's script passed on real processes.

@@ -17,7 +17,7 @@ Each refusal of one caused a retarget, which cancelled the request for that mani
 
 **Rejected.** Postponing the removal: its schedule also moves segments to the archive, and a restart would find the files.
 
-**Result.** The tester's script is ready after 19 s.
+**Result.** The tester's script is ready after 17 and 19 s, in two runs on a loaded machine.
 
 **Cost.** The disk space of one image per fetching peer, one more `open` per chunk, and up to 100 ms until a new image is noticed.
 

@@ -10,6 +10,7 @@ from typing import Any
 
 WRITE, RETENTION_ADVANCED, POSTING, HOLD_RELEASED = 0, 2, 4, 5
 VIEW_RESET, RESTRICTED, AUTHORIZATIONS_ENDED, HOLDS_EXPIRED, UNKNOWN_KEY_REVOKED = range(20, 25)
+PROPOSAL_CARRIED = 26
 PAYMENT_ENDED, LINK, PAYMENT_DUE, QUEUE_OFFSET = 40, 41, 95, 96
 RESULT_NAMES = dict(
     enumerate(
@@ -182,6 +183,8 @@ class Reader:
             fields = [self.read_unsigned()]
         elif tag == RESTRICTED:
             fields = self.read_restriction()
+        elif tag == PROPOSAL_CARRIED:
+            fields = [self.read_id()]
         elif tag == UNKNOWN_KEY_REVOKED:
             fields = [self.read_bytes(32).hex()]
         elif tag == HOLD_RELEASED:

@@ -53,6 +53,7 @@ class ReplayChecks(CheckerBase):
             ]
 
         self.last_loss_time = 0
+        self.carried_proposal_ids: set[str] = set()
         index, self.offset_time, has_offset, has_writes = 0, 0, False, False
         compare_reads()
         while index < len(self.history):
@@ -128,6 +129,8 @@ class ReplayChecks(CheckerBase):
                 model.expire_authorizations(bank_id)
         elif tag == history.RESTRICTED:
             model.impose_restriction(*fields)
+        elif tag == history.PROPOSAL_CARRIED:
+            self.carried_proposal_ids.add(fields[0])
         elif tag == history.HOLDS_EXPIRED:
             model.expire_entries(fields[0], model.holds, model.queue)
         elif tag == history.HOLD_RELEASED:
@@ -231,6 +234,10 @@ class ReplayChecks(CheckerBase):
             return
         if name == "govern":
             self.expect(write["approval_count"] >= 5, "a quorum of approvals", write)
+            if write["id"] in self.carried_proposal_ids:
+                return self.expect(
+                    observed == "proposal_expired", "a proposal that a reset has carried is not enacted again", write
+                )
             if may_grant_permission(fields) and write["at"] < self.last_loss_time:
                 return self.expect(
                     observed == "proposal_expired",

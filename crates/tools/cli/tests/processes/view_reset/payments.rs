@@ -98,3 +98,25 @@ fn answer_return_and_recall_only_a_payment_that_the_reset_has_kept() {
         }
     }
 }
+
+/// Known issue: rules 4 lack `RequireHistory`.
+#[test]
+#[should_panic(expected = "a dropped payment was returned")]
+fn return_no_dropped_payment_under_rules_4() {
+    let mut cluster = TestCluster::start_cluster("--rules-version 4");
+    let [payer, payee] = [1, 2].map(|bank_id| cluster.connect_bank(bank_id));
+    let set_mode = "payment receiving answer --config bank-2/bank.toml";
+    cluster.run_command(set_mode).expect_success();
+    settle_offer(&payee, send_offer(&payer, WriteId::generate_unique()));
+    create_backup(&mut cluster);
+    let dropped = settle_offer(&payee, send_offer(&payer, WriteId::generate_unique()));
+    restore_backup(&mut cluster, false);
+    reset_stopped_cluster(&mut cluster);
+    let balance = cluster.read_balance(2);
+    let result = block_on(payee.return_found_payment(&dropped, REASON.into(), None));
+    assert_eq!(
+        cluster.read_balance(2),
+        balance,
+        "a dropped payment was returned: {result:?}"
+    );
+}

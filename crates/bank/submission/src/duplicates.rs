@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::LazyLock;
+use std::time::Instant;
 
 use heronfield_client::{Client, QueryError};
 use heronfield_formats::table::is_digits;
@@ -213,6 +214,7 @@ pub async fn read_paid_transfers(
 }
 
 /// Passes to `visit` each transfer among `record_indexes` that the bank has paid under a text id.
+/// A repeated call starts anew, so this one continues after an outage that is shorter than the read before it.
 pub async fn read_paid_range(
     client: &Client,
     record_indexes: std::ops::Range<u64>,
@@ -222,14 +224,25 @@ pub async fn read_paid_range(
     let (start_index, end_index) = (record_indexes.start, record_indexes.end);
     let mut reader = client.open_write_reader(record_indexes);
     let mut next_index = start_index;
+    let started_at = Instant::now();
+    let mut progressed_at = started_at;
     loop {
         report_progress(Progress::CheckingDuplicates {
             read_count: next_index.saturating_sub(start_index),
             record_count: end_index.saturating_sub(start_index),
         });
-        let Some(page) = reader.read_page().await? else {
-            return Ok(());
+        let page = match reader.read_page().await {
+            Ok(Some(page)) => page,
+            Ok(None) => return Ok(()),
+            Err(QueryError::Timeout(_) | QueryError::Refused(ResultCode::Throttled))
+                if progressed_at.elapsed() < progressed_at - started_at
+                    && !client.get_remaining_time().is_zero() =>
+            {
+                continue;
+            }
+            Err(error) => return Err(error),
         };
+        progressed_at = Instant::now();
         for (record_index, record) in page.entries.iterate_records() {
             next_index = record_index + 1;
             if let Some(write) = record.into_recorded_write(record_index)

@@ -1,15 +1,18 @@
 //! CSV files whose ids or references another program has rewritten.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::time::Duration;
 
-use heronfield_client::WriteId;
+use heronfield_client::{BankConfig, Client, Limits, WriteId};
 use heronfield_csv::TransferFile;
 use heronfield_formats::identity::derive_id;
-use heronfield_protocol::Command;
+use heronfield_protocol::{Command, TermsDigest, Timestamp};
 use heronfield_submission::Progress;
+use heronfield_submission::duplicates::{hash_digit_mask, read_paid_range};
 
 use super::csv::{HEADER, TERMS};
 use super::{format_balance, write_file};
+use crate::exactly_once::redated_writes::build_transfer;
 use crate::support::{BackgroundCommand, IsoPayment, TestCluster};
 
 const TIME: &str = "2026-12-15T09:30:45Z";
@@ -194,12 +197,70 @@ fn give_the_first_outcome_to_a_payment_in_the_other_format() {
     assert_eq!(cluster.read_balance(2), format_balance(1700));
 }
 
-#[test]
-fn search_the_records_once_for_rows_of_earlier_releases() {
-    let cluster = TestCluster::start_cluster("--rules-version 4");
-    let client = cluster.connect_bank(1);
+fn write_70000_markers(client: &Client) {
     let markers = (0..70_000).map(|_| WriteId::generate_unique().build_write(Command::Marker));
     pollster::block_on(client.execute_batch(&Vec::from_iter(markers)));
+}
+
+#[test]
+fn continue_a_long_search_after_an_outage() {
+    let cluster = TestCluster::start_cluster("");
+    write_70000_markers(&cluster.connect_bank(1));
+    let config = BankConfig::load_file(cluster.directory.get_bank_config_path(1)).unwrap();
+    let limits = Limits {
+        timeout: Duration::from_secs(4),
+        ..Limits::default()
+    };
+    let client = Client::connect_with_limits(&config, limits).unwrap();
+    let (cluster, read_counts) = (RefCell::new(cluster), RefCell::new(Vec::new()));
+    let has_restarted = Cell::new(false);
+    let inject_outage = |progress| {
+        let Progress::CheckingDuplicates { read_count, .. } = progress else {
+            return;
+        };
+        let mut read_counts = read_counts.borrow_mut();
+        match read_counts[..] {
+            // This stands for a long read.
+            [] => std::thread::sleep(3 * limits.timeout),
+            [_] => cluster.borrow_mut().kill_replicas(0..3),
+            [.., last_count] if last_count == read_count && !has_restarted.replace(true) => {
+                cluster.borrow_mut().restart_replicas(0..3)
+            }
+            _ => {}
+        }
+        read_counts.push(read_count);
+    };
+    let result = pollster::block_on(read_paid_range(
+        &client,
+        0..70_000,
+        |_, _| {},
+        inject_outage,
+    ));
+    assert_eq!((result, has_restarted.get()), (Ok(()), true));
+    assert_eq!(read_counts.borrow().last(), Some(&70_000));
+}
+
+#[test]
+fn search_the_records_once_for_rows_of_earlier_releases() {
+    expect_single_search(&TestCluster::start_cluster("--rules-version 4"));
+}
+
+#[test]
+#[should_panic(expected = "record_counts")]
+fn search_the_records_after_a_row_of_release_0_4_once() {
+    let cluster = TestCluster::start_cluster("--rules-version 4");
+    let mask = vec![hash_digit_mask("rent-01")].try_into().unwrap();
+    let digest = TermsDigest::hash_fields(&["csv"]).with_fingerprints(mask);
+    let write = build_transfer(derive_id("rent-01"), Timestamp::read_clock(), 500)
+        .with_terms_digest(Some(digest));
+    pollster::block_on(cluster.connect_bank(1).execute_operation(write)).unwrap();
+    expect_single_search(&cluster);
+}
+
+/// Checks that of two files, only the first reads the 70,000 writes before them.
+fn expect_single_search(cluster: &TestCluster) {
+    let client = cluster.connect_bank(1);
+    write_70000_markers(&client);
     let runtime = tokio::runtime::Runtime::new().unwrap();
     // The last read is that of the week.
     let record_counts = [(); 2].map(|()| {

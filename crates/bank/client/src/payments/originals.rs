@@ -82,7 +82,7 @@ impl Claim<'_> {
     }
 }
 
-/// Fails if the ledger answers nothing now. Otherwise it describes why `subject` is missing.
+/// Fails if the ledger answers nothing now, or a replica may still have `subject`. Otherwise it describes why `subject` is missing.
 fn describe_error(
     client: &Client,
     error: PaymentError,
@@ -90,6 +90,7 @@ fn describe_error(
 ) -> Result<String, QueryError> {
     Ok(match error {
         PaymentError::Query(query_error) if is_outage(&error) => return Err(query_error),
+        PaymentError::Query(error @ QueryError::HistoryUnavailable { .. }) => return Err(error),
         _ if is_outage(&error) => {
             let result = convert_read_error(client, error).get_result_code();
             return Err(result.map_or(
@@ -105,7 +106,7 @@ fn describe_error(
         }
         PaymentError::Query(error) if error.is_history_lacking() => {
             format!(
-                "history_unavailable: too few replicas have {subject} now; read this record again later"
+                "history_unavailable: no replica has {subject} now; read this record again later"
             )
         }
         error => format!("{subject} cannot be read: {error}"),
@@ -213,6 +214,10 @@ impl Reader<'_> {
             if let Entry::Vacant(entry) = linked.entry(index) {
                 let subject = "the details of the original payment";
                 let details = match details.remove(&index).and_then(Result::transpose) {
+                    // Details that no replica has are `QueryError::LOST_DETAILS`.
+                    Some(Err(PaymentError::Query(error))) if error.is_transient() => {
+                        return Err(error);
+                    }
                     Some(Err(error)) => Some(Err(describe_error(self.client, error, subject)?)),
                     result => result.and_then(Result::ok).map(Ok),
                 };

@@ -14,7 +14,7 @@ use heronfield_protocol::{
 use super::PaymentError;
 use super::ends::EndScans;
 use super::sender_budget::SenderBudgets;
-use crate::query::get_known_switches;
+use crate::query::{LackThreshold, get_known_switches};
 use crate::{CallResult, Client, ClientError, OutcomeUnknown, QueryError};
 
 /// The error of a read that its sender's budget does not allow.
@@ -180,6 +180,7 @@ impl Reader<'_> {
     }
 
     /// Runs `query` of `record_indexes`, of whose kind the client has `parallel_count` in flight, within the sender's budget.
+    /// `is_lacking` holds only for a final result: an exhausted budget would let a repeated read pass the record.
     async fn run_query<T>(
         self,
         record_indexes: &Range<u64>,
@@ -214,14 +215,13 @@ impl Reader<'_> {
 
     /// Reads a page of the feed.
     pub async fn read_page(self, record_indexes: Range<u64>) -> Result<Page, PaymentError> {
-        let query = self
-            .client
-            .read_page(None, record_indexes.clone(), MAX_PAGE_ENTRIES);
-        let is_lacking = |result: &Result<_, QueryError>| {
-            result
-                .as_ref()
-                .is_err_and(|error| error.is_history_lacking())
-        };
+        let query = self.client.read_page_with_threshold(
+            None,
+            record_indexes.clone(),
+            MAX_PAGE_ENTRIES,
+            LackThreshold::AllReplicas,
+        );
+        let is_lacking = |result: &Result<_, QueryError>| matches!(result, Err(error @ QueryError::Refused(_)) if error.is_history_lacking());
         Ok(self
             .run_query(&record_indexes, PAGE_QUERY_COUNT, query, is_lacking)
             .await??)
@@ -302,10 +302,17 @@ impl Reader<'_> {
                 let window_payments = Vec::from_iter(window.iter().map(|index| payments[index]));
                 let query = self.client.read_payment_details(&window_payments);
                 let is_lacking = |results: &Vec<Result<_, PaymentError>>| {
-                    results.iter().any(|result| matches!(result, Err(PaymentError::Query(error)) if error.is_history_lacking()))
+                    results.iter().any(|result| {
+                        matches!(
+                            result,
+                            Err(PaymentError::Query(QueryError::Refused(ResultCode::TooOld)))
+                        )
+                    })
                 };
                 let range = window[0]..window[window.len() - 1] + 1;
-                let results = self.run_query(&range, DETAILS_QUERY_COUNT, query, is_lacking).await;
+                let results = self
+                    .run_query(&range, DETAILS_QUERY_COUNT, query, is_lacking)
+                    .await;
                 let results = results.unwrap_or_else(|error| vec![Err(error); window.len()]);
                 Vec::from_iter(window.into_iter().zip(results))
             });

@@ -22,6 +22,16 @@ const THROTTLED: QueryError = QueryError::Refused(ResultCode::Throttled);
 /// The reset number that f+1 replicas name, or 0 with an answer that carries its own proof, and the answer.
 type QueryResult = Result<(u64, Detail), QueryError>;
 
+/// How many replicas must lack the records before a query fails with the result `history_unavailable`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum LackThreshold {
+    /// 2f+1, so that no f+1 can answer now.
+    Quorum,
+    /// All, so that no archive can be refilled. With fewer, the query ends at its timeout with
+    /// [`QueryError::HistoryUnavailable`].
+    AllReplicas,
+}
+
 impl Client {
     /// Sends `query` until f+1 replicas agree on its answer, or `verify` accepts that of one.
     pub(super) async fn run_query(
@@ -38,6 +48,17 @@ impl Client {
         query: ActivityQuery,
         verify: impl Fn(&[u8]) -> Option<Detail>,
     ) -> QueryResult {
+        self.run_query_with_threshold(query, verify, LackThreshold::Quorum)
+            .await
+    }
+
+    /// Like [`Self::run_numbered_query`], with another `threshold`.
+    pub(super) async fn run_query_with_threshold(
+        &self,
+        query: ActivityQuery,
+        verify: impl Fn(&[u8]) -> Option<Detail>,
+        threshold: LackThreshold,
+    ) -> QueryResult {
         let (client, limiter) = (&self.with_shared_timeout(), self.get_query_limiter());
         let (started_at, verify) = (Instant::now(), &verify);
         let permit = limiter.acquire_permit(query, self.get_caller_id().unwrap_or_default());
@@ -53,9 +74,11 @@ impl Client {
             false => QueryError::Timeout(self.get_limits().timeout),
         };
         let _permit = permit.ok_or_else(|| self.explain_timeout(timeout_error))?;
-        let result = client.exchange_query(query, verify, timeout_error).await;
+        let result = client
+            .exchange_query(query, verify, threshold, timeout_error)
+            .await;
         let count_throttled = |result: &QueryResult| usize::from(matches!(result, Err(THROTTLED)));
-        let retry = |_| client.exchange_query(query, verify, THROTTLED);
+        let retry = |_| client.exchange_query(query, verify, threshold, THROTTLED);
         client
             .retry_while_throttled(result, count_throttled, retry)
             .await
@@ -67,6 +90,7 @@ impl Client {
         &self,
         query: ActivityQuery,
         verify: &impl Fn(&[u8]) -> Option<Detail>,
+        threshold: LackThreshold,
         mut error: QueryError,
     ) -> QueryResult {
         let deadline = Instant::now() + self.get_remaining_time();
@@ -116,7 +140,9 @@ impl Client {
                     lacking_count,
                     too_old_count,
                 } => {
-                    if let Some(lack) = self.explain_lack(query, lacking_count, too_old_count) {
+                    if let Some(lack) =
+                        self.explain_lack(query, threshold, lacking_count, too_old_count)
+                    {
                         error = lack?;
                     }
                 }
@@ -194,6 +220,7 @@ impl Client {
     fn explain_lack(
         &self,
         query: ActivityQuery,
+        threshold: LackThreshold,
         lacking_count: usize,
         too_old_count: usize,
     ) -> Option<Result<QueryError, QueryError>> {
@@ -205,9 +232,13 @@ impl Client {
         let remaining_count = committee.get_replica_count().saturating_sub(lacking_count);
         let is_too_old =
             committee.get_replica_count().saturating_sub(too_old_count) < weak_quorum_size;
+        let is_threshold_reached = match threshold {
+            LackThreshold::Quorum => remaining_count < weak_quorum_size,
+            LackThreshold::AllReplicas => remaining_count == 0,
+        };
         let error = if is_too_old {
             QueryError::Refused(ResultCode::TooOld)
-        } else if remaining_count < weak_quorum_size {
+        } else if is_threshold_reached {
             QueryError::Refused(ResultCode::HistoryUnavailable)
         } else {
             QueryError::HistoryUnavailable {
@@ -220,7 +251,7 @@ impl Client {
         let is_final = match query {
             ActivityQuery::ReadDetails { .. } => is_too_old,
             ActivityQuery::GetReceipt { .. } => is_decided && remaining_count == 0,
-            _ => is_decided && remaining_count < weak_quorum_size,
+            _ => is_too_old || is_decided && is_threshold_reached,
         };
         Some(if is_final { Err(error) } else { Ok(error) })
     }

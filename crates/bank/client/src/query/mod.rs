@@ -32,6 +32,7 @@ use heronfield_protocol::{
 };
 
 pub use self::cursor::{Lineage, get_record_index};
+pub(crate) use self::exchange::LackThreshold;
 pub use self::feed::{Feed, PolledPage};
 pub(crate) use self::limiter::QueryLimiter;
 pub use self::listing::ListPage;
@@ -217,12 +218,25 @@ impl Client {
         record_indexes: Range<u64>,
         max_entry_count: u32,
     ) -> Result<Page, QueryError> {
+        let threshold = LackThreshold::Quorum;
+        self.read_page_with_threshold(account_id, record_indexes, max_entry_count, threshold)
+            .await
+    }
+
+    /// Like [`Self::read_page`], with another `threshold`.
+    pub(crate) async fn read_page_with_threshold(
+        &self,
+        account_id: Option<AccountId>,
+        record_indexes: Range<u64>,
+        max_entry_count: u32,
+        threshold: LackThreshold,
+    ) -> Result<Page, QueryError> {
         let Range {
             start: start_index,
             end: end_index,
         } = record_indexes;
         match self
-            .run_query(
+            .run_query_with_threshold(
                 ActivityQuery::ReadPage {
                     account_id,
                     start_index,
@@ -230,8 +244,10 @@ impl Client {
                     max_entry_count,
                 },
                 |_| None,
+                threshold,
             )
             .await?
+            .1
         {
             Detail::Page(page) => Ok(*page),
             _ => Err(QueryError::MalformedReply),

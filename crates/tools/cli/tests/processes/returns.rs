@@ -393,6 +393,34 @@ fn deliver_records_whose_originals_no_archive_has() {
 }
 
 #[test]
+fn pass_no_original_that_an_unreachable_replica_may_have() {
+    let mut cluster = TestCluster::start_cluster(SMALL_RETENTION);
+    let payer = cluster.connect_bank(1);
+    let queued = send_payment(&payer, build_queueing(2 * OPENING_BALANCE));
+    remove_segment(&mut cluster, &payer, 0);
+    let start_index = send_transfer(&payer).record_index;
+    execute_writes(
+        &payer,
+        &[build_write(Command::CancelQueued(queued.key.id)).1],
+    );
+    assert_eq!(read_verdicts(&payer, start_index), ["history_unavailable"]);
+    cluster.kill_replicas(6..7);
+    let payee = cluster.connect_bank(2);
+    let page = block_on(payee.read_page(None, start_index..u64::MAX, 4000)).unwrap();
+    let (index, record) = page.entries.iterate_records().last().unwrap();
+    // The first read must not exhaust the sender's budget, or the second would pass the record.
+    for _ in 0..2 {
+        let result = block_on(payee.read_originals(&[(index, &record)], true));
+        assert!(
+            result.as_ref().is_err_and(|error| error.is_transient()),
+            "result={result:?}"
+        );
+    }
+    cluster.restart_replicas(6..7);
+    assert_eq!(read_verdicts(&payee, start_index), ["history_unavailable"]);
+}
+
+#[test]
 fn limit_the_queries_for_the_claims_of_one_sender() {
     // Each claim needs a query, of which the sender's budget allows 80 at once.
     let options =

@@ -8,7 +8,7 @@ and `inbox --output-directory` replaced the files that the bank needs to undo th
 **Cause.** Message ids and file names had the record index, which a lossy reset reuses. So had `NtryRef` and `AcctSvcrRef` of camt.052, camt.053 and camt.054, by which accounting systems detect duplicates.
 
 **Fix.** All of them have the *record id*: the cursor before the record, which equals its index up to the first reset and has the reset's label afterwards. Inbox messages state it as `record_id`.
-An `OrgnlMsgId` is compared by its record index, so a message that 0.4 delivered after a reset can still be answered.
+An `OrgnlMsgId` was at first compared by its record index, which [confirmed other payments](dropped-message-id-confirms-other-payment.md).
 
 **Checked and unchanged.** `Stmt/Id` hashes the range and the balances. Feed events have cursors; the gateway's page now says to deduplicate by those. `record_index` in JSON and CSV remains the index, which receipts need.
 `ClrSysRef` is the payer's sequence number, which is documented as reused.

@@ -343,6 +343,11 @@ impl Client {
         self.state.shared.query_reset_number.load(Ordering::Relaxed)
     }
 
+    /// Returns the reset number of the last answer to a call.
+    pub(crate) fn get_call_reset_number(&self) -> u64 {
+        self.state.shared.reset_number.load(Ordering::Relaxed)
+    }
+
     pub(crate) fn record_query_reset_number(&self, reset_number: u64) {
         self.state
             .shared

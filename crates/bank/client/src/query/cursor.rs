@@ -92,6 +92,18 @@ impl Client {
         if self.get_query_reset_number() == 0 {
             return Ok(Lineage::default());
         }
+        self.fetch_lineage().await
+    }
+
+    /// Like [`Self::read_lineage`], but also no older than the last answer to a look-up.
+    pub async fn read_lookup_lineage(&self) -> Result<Lineage, QueryError> {
+        match self.get_call_reset_number() {
+            0 => self.read_lineage().await,
+            _ => self.fetch_lineage().await,
+        }
+    }
+
+    async fn fetch_lineage(&self) -> Result<Lineage, QueryError> {
         match self
             .run_numbered_query(ActivityQuery::ListResets, |_| None)
             .await?

@@ -1,6 +1,6 @@
 //! The identifiers by which each of its banks knows a payment.
 
-use heronfield_client::{Lineage, get_record_index};
+use heronfield_client::Lineage;
 use heronfield_formats::identity::{derive_end_to_end_id, derive_id};
 use heronfield_formats::time::format_time;
 use heronfield_protocol::{OperationId, PaymentKey};
@@ -18,11 +18,11 @@ pub(crate) fn format_message_id(record_id: u64, message_type: MessageType) -> St
     format!("HF-{record_id}-{}", message_type.as_str())
 }
 
-/// Returns the record index in a result of [`format_message_id`].
-pub(crate) fn parse_record_index(message_id: &str) -> Option<u64> {
+/// Returns the record id in a result of [`format_message_id`].
+pub(crate) fn parse_record_id(message_id: &str) -> Option<u64> {
     let (record_id, message_type) = message_id.strip_prefix("HF-")?.split_once('-')?;
     message_type.parse::<MessageType>().ok()?;
-    record_id.parse().ok().map(get_record_index)
+    record_id.parse().ok()
 }
 
 pub(crate) fn get_payment_type(recorded: &RecordedPayment) -> MessageType {

@@ -17,6 +17,8 @@ pub(crate) struct Candidate {
     pub(crate) allows_other_date: bool,
     /// Only the paying bank knows of them.
     pub(crate) rivals: Vec<Rival>,
+    /// The record ids under which the inbox may have delivered it. They are read only if the message states one.
+    pub(super) record_ids: Option<Vec<u64>>,
     /// It takes a query, so it is read only if `write` does not confirm the message.
     pub(super) content: Option<Content>,
     /// Likewise, for an offer or a queued transfer.
@@ -75,6 +77,7 @@ impl Candidate {
             repeat_fingerprints: None,
             allows_other_date: false,
             rivals: Vec::new(),
+            record_ids: None,
             content: None,
             end: None,
         }

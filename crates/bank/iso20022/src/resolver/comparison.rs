@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use heronfield_client::get_record_index;
 use heronfield_protocol::operation::Fingerprint;
 use heronfield_protocol::payment::OFFER_TIMEOUTS_US;
 use heronfield_protocol::{Timestamp, WriteKind};
@@ -14,7 +15,7 @@ use crate::fingerprints::{
     ElementKind, StatedElement, get_element_fingerprints, hash_amount, hash_creation_time,
     hash_message_id, hash_settled_amount, hash_settlement_date, hash_text,
 };
-use crate::inbox::identifiers::parse_record_index;
+use crate::inbox::identifiers::parse_record_id;
 use crate::incoming::find_member;
 use crate::origin::Origin;
 use crate::terms::{MICROSECONDS_PER_SECOND, is_message_type};
@@ -168,6 +169,12 @@ impl<'a> Naming<'a> {
         self.has_amount(candidate) && self.compare_payment(candidate) != Comparison::Confirmed
     }
 
+    /// Returns whether the message states a message id that the inbox has assigned.
+    pub(super) fn has_record_id(&self) -> bool {
+        self.list_messages()
+            .any(|message| parse_record_id(&message.id).is_some())
+    }
+
     fn has_amount(&self, candidate: &Candidate) -> bool {
         let transfer = candidate.write.transfer.as_ref();
         transfer.is_none_or(|transfer| self.terms.has_amount(transfer))
@@ -207,14 +214,17 @@ impl<'a> Naming<'a> {
             .content
             .as_ref()
             .map_or(&[][..], |content| &content.identifiers);
-        let record_index = parse_record_index(&message.id);
-        if is_not_provided(&message.id)
-            || record_index == Some(candidate.write.record_index)
-            || is_message_among(message, stored)
-            || is_message_among(message, delivered)
-        {
+        let record_id = parse_record_id(&message.id);
+        if is_not_provided(&message.id) || is_message_among(message, stored) {
             Comparison::Confirmed
-        } else if !stored.is_empty() || record_index.is_some() {
+        } else if let Some(record_id) = record_id
+            && get_record_index(record_id) == candidate.write.record_index
+        {
+            let record_ids = candidate.record_ids.as_ref();
+            Comparison::from_match(NAME, record_ids.is_none_or(|ids| ids.contains(&record_id)))
+        } else if is_message_among(message, delivered) {
+            Comparison::Confirmed
+        } else if !stored.is_empty() || record_id.is_some() {
             Comparison::Contradicted(NAME)
         } else if self.has_uuid()
             || self.get_end_to_end_id().is_some()

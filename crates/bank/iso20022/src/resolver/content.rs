@@ -65,7 +65,7 @@ impl Content {
         }
         for identifiers in [
             Identifiers::read_stated(recorded),
-            // A message id of the inbox is compared by its record index, whatever the lineage.
+            // A message id of the inbox is compared with `Candidate::record_ids` instead.
             Identifiers::for_payee(recorded, &Lineage::default()),
         ] {
             let texts = [

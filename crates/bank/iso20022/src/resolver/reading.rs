@@ -1,4 +1,4 @@
-//! Reads what a look-up does not return of a candidate: its details and its end.
+//! Reads what a look-up does not return of a candidate: its record id, its details and its end.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,6 +20,7 @@ pub(crate) async fn read_missing_evidence(
     client: &Client,
     mut entries: Vec<(Naming<'_>, &mut Candidate)>,
 ) -> Result<(), PaymentError> {
+    read_record_ids(client, &mut entries).await?;
     entries.retain(|(naming, candidate)| naming.needs_evidence(candidate));
     for chunk in entries.chunks_mut(CHUNK_LENGTH) {
         read_contents(client, chunk).await?;
@@ -33,6 +34,28 @@ pub(crate) async fn read_missing_evidence(
             && naming.needs_evidence(candidate)
     });
     read_ends(client, entries.into_iter().map(|entry| entry.1).collect()).await
+}
+
+/// After an error, no stated record id fits its candidate.
+async fn read_record_ids(
+    client: &Client,
+    entries: &mut [(Naming<'_>, &mut Candidate)],
+) -> Result<(), PaymentError> {
+    let mut entries = Vec::from_iter(entries.iter_mut().filter(|entry| entry.0.has_record_id()));
+    if entries.is_empty() {
+        return Ok(());
+    }
+    let lineage = client.read_lookup_lineage().await;
+    for (_, candidate) in &mut entries {
+        let index = candidate.write.record_index;
+        let record_ids = candidate.record_ids.insert(Vec::new());
+        if let Ok(lineage) = &lineage {
+            record_ids.push(lineage.build_record_id(index));
+            // Release 0.4 has delivered every record under its index.
+            record_ids.extend((!client.is_under_link_rules(index)).then_some(index));
+        }
+    }
+    Ok(lineage.map(drop)?)
 }
 
 /// A rejected write is in no feed, and has no details.

@@ -1,12 +1,17 @@
 //! The ids of ISO 20022 messages and entries after a lossy reset, which reuses record indexes.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
+use heronfield_client::WriteId;
+use heronfield_client::payments::NewPayment;
+use heronfield_protocol::*;
+use pollster::block_on;
 use serde_json::Value;
 
-use super::{create_backup, reset_stopped_cluster, restore_backup};
+use super::{create_backup, reset_stopped_cluster, reset_view, restore_backup};
 use crate::submit::list_values;
-use crate::support::TestCluster;
+use crate::support::{IsoPayment, TestCluster};
 
 const PAYMENT_COUNT: usize = 6;
 
@@ -71,4 +76,65 @@ fn reuse_no_message_id_or_entry_reference_of_a_dropped_record() {
     let later = list_identifiers(&cluster);
     assert_eq!(&earlier & &later, kept);
     assert_eq!(later.len(), earlier.len());
+}
+
+#[test]
+fn confirm_no_payment_by_the_message_id_of_another_history() {
+    let mut cluster = TestCluster::start_cluster("");
+    reset_view(&mut cluster);
+    cluster.expect_status_report(&IsoPayment::FIRST.format_payment(), 0, &["ACSC"]);
+    let inbox = cluster
+        .run_command("inbox --config bank-2/bank.toml")
+        .stdout;
+    let message: Value = serde_json::from_str(inbox.lines().next().unwrap()).unwrap();
+    // A dropped record with this index had its index as its id.
+    for (field, expected) in [("record_id", true), ("record_index", false)] {
+        let request = IsoPayment::FIRST
+            .format_status_request(false)
+            .replace("M-1", &format!("HF-{}-pacs.008", message[field]));
+        let summary = cluster.submit_content("request.xml", &request).parse_json();
+        let report = cluster.read_file(summary["result_file"].as_str().unwrap());
+        assert_eq!(report.contains("ACSC"), expected, "field={field} {report}");
+    }
+}
+
+/// An answer by key states nothing else of the offer.
+#[test]
+#[should_panic(expected = "the resent offer has settled")]
+fn accept_by_key_no_offer_that_was_resent_with_other_terms() {
+    let mut cluster = TestCluster::start_cluster("");
+    let set_mode = "payment receiving answer --config bank-2/bank.toml";
+    cluster.run_command(set_mode).expect_success();
+    create_backup(&mut cluster);
+    let write_id = WriteId::generate_unique();
+    let send_offer = |cluster: &TestCluster, amount| {
+        let transfer = Transfer {
+            debit_account: AccountId(1),
+            credit_account: AccountId(2),
+            amount,
+            currency: None,
+            reference: Reference::default(),
+        };
+        let payment = NewPayment {
+            timeout: Duration::from_secs(60),
+            ..NewPayment::new(write_id, transfer, BankId(2))
+        };
+        block_on(cluster.connect_bank(1).send_payment(payment)).unwrap();
+    };
+    send_offer(&cluster, Amount(100_000));
+    let key = PaymentKey {
+        debit_bank_id: BankId(1),
+        id: write_id.id,
+    };
+    let payee = cluster.connect_bank(2);
+    block_on(payee.get_payment(key)).unwrap();
+    restore_backup(&mut cluster, false);
+    reset_stopped_cluster(&mut cluster);
+    send_offer(&cluster, Amount(100));
+    let result = block_on(payee.accept_payment(key));
+    assert_ne!(
+        result,
+        Ok(PaymentState::Settled),
+        "the resent offer has settled"
+    );
 }

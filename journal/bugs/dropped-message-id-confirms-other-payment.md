@@ -1,0 +1,16 @@
+# An answer that quoted the `MsgId` of a dropped message settled another payment
+
+**Found by** an independent test on real processes.
+
+**How it showed.** A lossy view reset dropped an offer of 1000.00, and one of 1.00 took its UETR and its record index. A pacs.002 that quoted `HF-21-pacs.008` settled the new offer, which was delivered as `HF-100000000000021-pacs.008`.
+
+**Cause.** The comparison dropped the reset's label from the record id, so that messages of release 0.4 could still be answered.
+
+**Fix.** The whole record id must fit. The bare index fits too only for a record before rules 5.
+
+**Cost.** In a network that has had a reset, one more query per chunk of messages that quote such an id. An id that a 0.4 inbox assigns after a reset and under rules 5 is refused by this release, because it cannot be told from a dropped one.
+
+**Still open.** `payment accept` states only the id of an offer, so nothing tells which terms its caller has seen. A look-up in the call would cover only a reset during that call.
+A fix needs the expected terms or the record id as a new argument of the command, the route and the SDK; it was not attempted.
+
+**Tests.** `confirm_no_payment_by_the_message_id_of_another_history`, and the expected failure `accept_by_key_no_offer_that_was_resent_with_other_terms`.

@@ -184,3 +184,25 @@ A model that wrote none of them checked those verdicts. It found E7, E8, E10's s
 
 It also checked the seven places in which the [record check](../../checks/record/README.md) had been loosened after a violation. The documents permit each, but the rewriting of a cancellation's result had a bug.
 The check does not require the order of an urgent transfer and its successor within one offsetting, nor that the deadline of an altered copy with `TM01` has passed.
+
+## Independent checks of the later fixes
+
+Models that wrote none of the changes read the diffs. No limit or seed was loosened.
+
+**As strict or stricter:**
+
+- Images and credit (4ceff083, ad32bb1a, f7bed6e5, def2b475, 49fa7a6d): three former expected failures, the pause of a flooding bank, and the 80% of 1,800 banks, beside a new expected failure at 90%.
+- Ids and gateways (110d7b4c, 9816c85e, a652b4b3, 58eefcb0, 116bfac0). The old test of a void after dropped ids could drop the void's own id, and that of an archived look-up required the wrong sequence.
+- Resets (c9566410, 683df80a, 2985377c), with the reference model.
+- The exemptions E25 to E29 of the simulator and the checker (c3d62260).
+- The script of [a restore](../bugs/restore-keeps-expired-details.md) with a larger volume: the old one was wrong, and the new one still fails release 0.4.
+
+| Test | Narrower in |
+|---|---|
+| `send_slowly_if_a_quorum_lacks_the_grant_of_a_connected_replica` | Its silent replica now responds. The old input has the opposite result by design, in a new test that a far shorter timeout would pass too |
+| `admit_few_requests_of_a_bank_with_a_debt_until_its_demand_is_granted` | It sends no empty demand first, and uses no session that opened after the debt |
+| `search_an_hour_at_70000_records_per_second_for_rows_of_release_0_4` | Its replacement of 110d7b4c checked only a continued search |
+| `keep_rejection_final`, `reject_a_partial_posting_of_an_unknown_hold_for_good`, the record check's postings | They pass `--currency`, without which the rejection is no longer final |
+| `replace_a_liar_and_rotate_keys_through_power_losses` (E14) | It waits for the evidence again, but no longer for two checkpoints under the liar |
+| `answer_every_call_after_two_replicas_have_diverged_in_turn` | Two directed tests replace it. Its seed passes, but is no longer in CI |
+| The mutation `read-banks-that-ignore-credit` | It expects the new invariant, and no longer proves the test's own assertion |

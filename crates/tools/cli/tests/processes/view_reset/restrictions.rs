@@ -6,7 +6,7 @@ use std::time::Duration;
 use heronfield_client::WriteId;
 use heronfield_formats::time::format_time;
 use heronfield_protocol::reset::MAX_RESTRICTION_COUNT;
-use heronfield_protocol::{AccountId, Command, ResultCode, Timestamp};
+use heronfield_protocol::{AccountId, Command, OperationId, ResultCode, Timestamp};
 use pollster::block_on;
 use serde_json::{Value, json};
 
@@ -17,7 +17,7 @@ use super::{
 };
 use crate::membership::enact_action;
 use crate::sdk_queries::send_transfers;
-use crate::support::{CommandResult, TestCluster};
+use crate::support::{CommandResult, TestCluster, wait_until};
 
 fn read_public_key(cluster: &TestCluster, bank_id: u32) -> String {
     let result = cluster.run_command(&format!("keys show bank-{bank_id}/bank.key"));
@@ -174,6 +174,17 @@ fn keep_retired_keys_and_blocked_accounts_of_a_damaged_state() {
     assert_transfer_fails(&cluster, 4, "key");
 }
 
+/// Waits until the WAL of replica 0 has the write of `result`, which the other replicas can answer without it.
+fn wait_until_logged(cluster: &TestCluster, result: &CommandResult) {
+    let id: OperationId = result.parse_json()["id"].as_str().unwrap().parse().unwrap();
+    wait_until("replica 0 has logged the write", || {
+        let files = fs::read_dir(cluster.directory.get_data_directory(0).join("wal")).unwrap();
+        files
+            .flat_map(|file| fs::read(file?.path()))
+            .any(|bytes| bytes.windows(id.0.len()).any(|window| window == id.0))
+    });
+}
+
 /// The truncated WAL of replica 0 has the request, but does not reach back to the backup.
 #[test]
 fn keep_a_blocked_account_of_a_dropped_block() {
@@ -181,9 +192,9 @@ fn keep_a_blocked_account_of_a_dropped_block() {
     create_backup(&mut cluster);
     send_transfers(&cluster.connect_bank(1), 2, 20_000);
     wait_until_stored(&mut cluster);
-    cluster
-        .run_command("account block 3 --config bank-3/bank.toml")
-        .expect_success();
+    let result = cluster.run_command("account block 3 --config bank-3/bank.toml");
+    result.expect_success();
+    wait_until_logged(&cluster, &result);
     restore_backup(&mut cluster, true);
     reset_stopped_cluster(&mut cluster);
     assert_eq!(cluster.read_balance(2), "1000000000.00");
@@ -341,11 +352,10 @@ fn keep_a_key_whose_retirement_a_dropped_block_has_rejected() {
     send_transfers(&cluster.connect_bank(1), 2, 20_000);
     wait_until_stored(&mut cluster);
     let public_key = read_public_key(&cluster, 4);
-    cluster
-        .run_command(&format!(
-            "bank retire-key {public_key} --overlap 0 --config bank-4/bank.toml"
-        ))
-        .expect_failure("last_key");
+    let result = cluster.run_command(&format!(
+        "bank retire-key {public_key} --overlap 0 --config bank-4/bank.toml"
+    ));
+    wait_until_logged(&cluster, result.expect_failure("last_key"));
     restore_backup(&mut cluster, true);
     reset_stopped_cluster(&mut cluster);
     let result = cluster.run_command("account get 4 --config bank-4/bank.toml");

@@ -16,6 +16,6 @@ It now enters 0.6 s after the voters, and commits stopped for 3.74 to 3.77 s in 
 
 **Elsewhere.** A joining or rotated voter asks all witnesses and peers at once for its claim and its handshake. `replica join` waits up to 3 s per round for a hung witness, but before the replica starts, while it counts among the f faults.
 
-**Cost.** At each epoch change, an observer fetches the blocks that it lacks up to f+1 times. Voters of release 0.4 still close the connection, and so do the simulator's.
+**Cost.** At each epoch change, an observer fetches the blocks that it lacks up to f+1 times, [unless its link is slow](tripled-fetch-stalls-thin-promotion.md). Voters of release 0.4 still close the connection, and so do the simulator's.
 
 **Tests.** `fetch_the_last_blocks_of_an_epoch_without_waiting_for_hung_voters` and `answer_a_promoted_observer_on_its_connection_until_the_next_epoch`.

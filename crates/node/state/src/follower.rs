@@ -3,6 +3,7 @@
 //! The stage polls the voters in turn for their newest stable certificate. A certificate names a block, and so
 //! authenticates all blocks back to the one before it. One honest voter suffices, and no voter is trusted.
 
+mod congestion;
 mod span;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -16,6 +17,7 @@ use heronfield_protocol::{
 };
 use heronfield_state_files::certified::ClaimedState;
 
+use self::congestion::CongestionDetector;
 use self::span::Span;
 use crate::context::RecoveryContext;
 use crate::recent_blocks::MIN_KEPT_INTERVAL_COUNT;
@@ -59,6 +61,7 @@ pub struct FollowerStage {
     /// When the newest poll was sent that a voter has answered with a certificate. That dates a new certificate, which
     /// may have waited in a socket during a pause. It never decreases, so one voter cannot make the others' seem old.
     polled_at: Duration,
+    congestion: CongestionDetector,
     poll_count: usize,
     next_poll: Duration,
     next_request_id: u64,
@@ -76,6 +79,7 @@ impl FollowerStage {
             demoted_until: BTreeMap::new(),
             answered_at: BTreeMap::new(),
             polled_at: Duration::ZERO,
+            congestion: CongestionDetector::default(),
             poll_count: 0,
             next_poll: Duration::ZERO,
             next_request_id: PROOF_REQUEST_ID + 1,
@@ -118,10 +122,14 @@ impl FollowerStage {
     ) -> Option<()> {
         self.answered_at.insert(sender, now);
         if (PROOF_REQUEST_ID + 1..POLL_REQUEST_ID).contains(&request_id) {
-            let span = self
+            let (sent_at, span) = self
                 .spans
                 .iter_mut()
-                .find(|span| span.is_awaiting(sender, request_id))?;
+                .find_map(|span| Some((span.get_send_time(sender, request_id)?, span)))?;
+            let (byte_count, latency) =
+                (payload.map_or(0, <[u8]>::len), now.saturating_sub(sent_at));
+            self.congestion
+                .record_answer(sender, byte_count, latency, now);
             if !span.add_answer(sender, payload) {
                 actions.push(StateAction::Count(StateCounter::InvalidAnswer));
                 self.demoted_until
@@ -136,6 +144,8 @@ impl FollowerStage {
             let certificate = state.certificate?;
             let sent_at = Duration::from_millis(request_id - POLL_REQUEST_ID);
             self.polled_at = self.polled_at.max(sent_at.min(now));
+            self.congestion
+                .record_round_trip(sender, now.saturating_sub(sent_at));
             (certificate, state.summary)
         } else {
             let proof: EpochProof = decode_value(payload?).ok()?;
@@ -191,13 +201,17 @@ impl FollowerStage {
     ) {
         let (timeout, replica_count) = (self.get_timeout(), committee.get_replica_count());
         // The next quorum may need this replica, so it then asks enough voters at once to include a correct one.
-        let max_pending_count = match self.spans.back().is_some_and(|span| span.is_sealed) {
+        // If even a correct one is slow, the link is the bottleneck, and duplicates would only delay the blocks.
+        let is_sealed = self.spans.back().is_some_and(|span| span.is_sealed);
+        let is_congested = committee.is_weak_quorum(self.congestion.count_slow_voters(now));
+        let max_pending_count = match is_sealed && !is_congested {
             true => committee.get_weak_quorum_size(),
             false => 1,
         };
         let unfinished = self.spans.iter_mut().filter(|span| !span.is_complete());
         for span in unfinished.take(MAX_ACTIVE_SPAN_COUNT) {
             for voter in span.take_overdue_voters(now, timeout) {
+                self.congestion.record_answer(voter, 0, timeout, now);
                 self.demoted_until
                     .insert(voter, now + timeout * DEMOTION_FACTOR);
             }
@@ -306,6 +320,7 @@ impl StateStage for FollowerStage {
                 .is_some_and(|base| base.get_epoch() != committee.get_epoch())
         {
             self.set_base(None);
+            self.congestion = CongestionDetector::default();
         }
         match input {
             _ if !is_observing => {}

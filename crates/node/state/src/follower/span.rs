@@ -122,10 +122,10 @@ impl Span {
         !self.requests.is_empty()
     }
 
-    pub fn is_awaiting(&self, sender: ReplicaIndex, request_id: u64) -> bool {
-        self.requests
-            .get(&sender)
-            .is_some_and(|request| request.request_id == request_id)
+    /// Returns when `request_id` was sent to `sender`, if its answer is awaited.
+    pub fn get_send_time(&self, sender: ReplicaIndex, request_id: u64) -> Option<Duration> {
+        let request = self.requests.get(&sender)?;
+        (request.request_id == request_id).then_some(request.sent_at)
     }
 
     /// Abandons the overdue requests, and returns their voters.

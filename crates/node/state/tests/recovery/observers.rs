@@ -1,6 +1,6 @@
 //! What observers can take from a voter's server, and whom they ask.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use heronfield_pipeline::{StateCommand, StateEvent};
@@ -78,6 +78,18 @@ fn fetch_blocks(
     hung_count: usize,
     pause_duration: Duration,
 ) -> (Duration, usize, Duration) {
+    fetch_blocks_over_link(is_sealed, hung_count, pause_duration, 3, Duration::ZERO)
+}
+
+/// Like `fetch_blocks`, for `block_count` blocks, each of which occupies the observer's link for `transfer_time`.
+/// Voters hang only during the last three.
+fn fetch_blocks_over_link(
+    is_sealed: bool,
+    hung_count: usize,
+    pause_duration: Duration,
+    block_count: u64,
+    transfer_time: Duration,
+) -> (Duration, usize, Duration) {
     const STEP: Duration = Duration::from_millis(10);
     let disk = SimulatedDisk::new(0);
     let genesis = write_opening_state(&disk, 7, build_parameters(), 0);
@@ -85,7 +97,7 @@ fn fetch_blocks(
     let config = StateConfig::new(ReplicaIndex(100), STATE_PATH.into(), None, [0; 32]);
     let mut stages = build_stages(config, &genesis, &committee, disk.mount_file_system());
     let mut parent_digest = committee.get_start_block().digest;
-    let blocks = [1, 2, 3].map(|height| {
+    let blocks = Vec::from_iter((1..=block_count).map(|height| {
         let block = Block::new(BlockHeader {
             rules: committee.get_rules_version(),
             height: Height(height),
@@ -94,8 +106,8 @@ fn fetch_blocks(
         });
         parent_digest = block.get_digest();
         (block, Vec::<Request>::new())
-    });
-    let (block, timestamp) = (blocks[2].0.get_ref(), Timestamp(0));
+    }));
+    let (block, timestamp) = (blocks.last().unwrap().0.get_ref(), Timestamp(0));
     let seal = Seal {
         block,
         timestamp,
@@ -125,12 +137,16 @@ fn fetch_blocks(
 
     let (follower, mut now) = (&mut stages[StageId::Follower as usize], Now::default());
     let (mut inputs, mut hung_voters, mut request_count) = (Vec::new(), Vec::new(), 0);
+    let mut link_queue = VecDeque::<(Duration, StateInput)>::new();
     // Every voter has answered a poll by then.
     let start_time = Duration::from_secs(1);
     loop {
         assert!(now.monotonic < 10 * start_time + pause_duration);
         if now.monotonic == start_time {
             inputs.insert(0, StateInput::Command(StateCommand::FetchBlocks(base)));
+        }
+        while let Some((_, input)) = link_queue.pop_front_if(|(time, _)| *time <= now.monotonic) {
+            inputs.push(input);
         }
         let mut actions = Vec::new();
         for input in inputs.drain(..).chain([StateInput::Timer]) {
@@ -157,7 +173,7 @@ fn fetch_blocks(
             let mut payload = state.clone();
             if let TransferRequest::Blocks { height, .. } = request {
                 request_count += 1;
-                if hung_voters.len() < hung_count {
+                if hung_voters.len() < hung_count && height <= Height(3) {
                     hung_voters.push(sender);
                 }
                 if hung_voters.contains(&sender) {
@@ -169,7 +185,13 @@ fn fetch_blocks(
                 request_id,
                 payload: Some(payload.into()),
             };
-            inputs.push(StateInput::Peer { sender, message });
+            let input = StateInput::Peer { sender, message };
+            if matches!(request, TransferRequest::Blocks { .. }) {
+                let idle_at = link_queue.back().map_or(now.monotonic, |(time, _)| *time);
+                link_queue.push_back((idle_at + transfer_time, input));
+            } else {
+                inputs.push(input);
+            }
         }
         if now.monotonic == start_time {
             now.monotonic += pause_duration;
@@ -182,6 +204,33 @@ fn fetch_blocks(
 fn fetch_the_last_blocks_of_an_epoch_without_waiting_for_hung_voters() {
     let durations = [0, 1, 2].map(|hung_count| fetch_blocks(true, hung_count, Duration::ZERO).0);
     assert_eq!(durations, [fetch_blocks(false, 0, Duration::ZERO).0; 3]);
+}
+
+#[test]
+fn stop_duplicating_requests_on_a_congested_link() {
+    const BLOCK_COUNT: u64 = 12;
+    let transfer_time = Duration::from_millis(200);
+    let (_, request_count, _) =
+        fetch_blocks_over_link(true, 0, Duration::ZERO, BLOCK_COUNT, transfer_time);
+    // Only the requests before the third slow answer have duplicates.
+    assert!(
+        request_count as u64 <= BLOCK_COUNT + 4,
+        "request_count={request_count}"
+    );
+}
+
+/// Known issue: without duplicates, a request to a hung voter costs its timeout.
+#[test]
+#[should_panic(expected = "the observer has waited for a hung voter")]
+fn fetch_the_last_blocks_on_a_congested_link_without_waiting_for_a_hung_voter() {
+    let transfer_time = Duration::from_millis(200);
+    let durations = [0, 1].map(|hung_count| {
+        fetch_blocks_over_link(true, hung_count, Duration::ZERO, 12, transfer_time).0
+    });
+    assert!(
+        durations[1] < durations[0] + Duration::from_secs(1),
+        "the observer has waited for a hung voter: durations={durations:?}"
+    );
 }
 
 #[test]

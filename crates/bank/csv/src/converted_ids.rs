@@ -16,7 +16,7 @@ use heronfield_client::{Client, QueryError};
 use heronfield_protocol::record::RecordedWrite;
 use heronfield_protocol::{ResultCode, Timestamp};
 use heronfield_submission::Progress;
-use heronfield_submission::duplicates::{NewPayment, is_row_digest, read_paid_range};
+use heronfield_submission::duplicates::{NewPayment, WriteLimit, is_row_digest, read_paid_range};
 use heronfield_submission::spelling_markers::has_earlier_releases;
 
 use self::finder::ConversionFinder;
@@ -31,6 +31,11 @@ use super::duplicate_check::RowIndex;
 use super::{SubmissionError, TransferRow};
 
 const TOO_OLD: QueryError = QueryError::Refused(ResultCode::TooOld);
+/// At 640,000 writes per second, a search is refused after 25 s if it would take over five minutes.
+const WRITE_LIMIT: WriteLimit = WriteLimit {
+    sample_count: 16_000_000,
+    max_count: 200_000_000,
+};
 
 /// Maps the index of each of `new_rows` that may repeat a payment of the last seven days to its sequence number.
 /// Fails with `too_old` or `history_unavailable` if the original of a row may be among records that cannot be read.
@@ -59,6 +64,7 @@ pub(super) async fn find_converted_rows(
     };
     let min_index = unsearched_index.filter(|_| !needs_window).unwrap_or(0);
     let (mut finder, mut has_earlier_row) = (ConversionFinder::new(new_rows), false);
+    let mut is_complete = true;
     let mut read_records = async |indexes: Range<u64>| {
         let indexes = indexes.start.max(min_index).min(indexes.end)..indexes.end;
         let compare_transfer = |recorded: &RecordedWrite<'_>, paid: &NewPayment| {
@@ -75,7 +81,16 @@ pub(super) async fn find_converted_rows(
                 finder.add_paid_transfer(write.id, digest, movement, reference, recorded.sequence);
             }
         };
-        read_paid_range(client, indexes, compare_transfer, &report_progress).await
+        is_complete = is_complete
+            && read_paid_range(
+                client,
+                indexes,
+                Some(WRITE_LIMIT),
+                compare_transfer,
+                &report_progress,
+            )
+            .await?;
+        Ok(())
     };
     let from = Timestamp::read_clock().saturating_sub(WINDOW);
     let end_index = match read_since(client, Some(from), &mut read_records).await {
@@ -98,6 +113,11 @@ pub(super) async fn find_converted_rows(
         }
         result => result?.end,
     };
+    if !is_complete {
+        return Err(SubmissionError::TooManyWrites {
+            max_count: WRITE_LIMIT.max_count,
+        });
+    }
     if let Some(start_index) = unsearched_index.filter(|_| !has_earlier_row) {
         record_search(client, start_index..end_index, new_rows).await;
     }

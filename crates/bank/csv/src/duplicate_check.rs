@@ -109,6 +109,9 @@ impl TransferFile {
                     "the replicas no longer have all transfers with which it must be compared";
                 self.refuse_duplicate(earliest_index, reason);
             }
+            Err(error @ SubmissionError::TooManyWrites { .. }) => {
+                self.refuse_duplicate(earliest_index, &error.to_string());
+            }
             Err(error) => return Err(error),
         }
         Ok(None)

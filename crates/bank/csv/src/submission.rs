@@ -23,6 +23,14 @@ pub enum SubmissionError {
     /// The bank's earlier writes cannot be read.
     #[error("cannot read the bank's earlier transfers")]
     Query(#[from] QueryError),
+    /// The comparison would take too long. [`TransferFile::check_duplicates`] reports that as a refusal of the file.
+    #[error(
+        "it must be compared with an estimated {max_count} or more writes of the bank, which a file with UUIDs avoids"
+    )]
+    TooManyWrites {
+        /// The most writes that are read.
+        max_count: u64,
+    },
 }
 
 impl TransferFile {

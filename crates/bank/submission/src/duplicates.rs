@@ -205,35 +205,59 @@ pub async fn read_paid_transfers(
     let min_created_at = truncate_time(min_created_at, MINUTE_US);
     for _ in 0..MAX_READ_COUNT {
         let record_indexes = find_record_indexes(client, min_created_at, to).await?;
-        match read_paid_range(client, record_indexes, &mut visit, &report_progress).await {
+        match read_paid_range(client, record_indexes, None, &mut visit, &report_progress).await {
             Err(TOO_OLD) => {}
-            result => return result,
+            result => return result.map(drop),
         }
     }
     Err(TOO_OLD)
 }
 
+/// Limits the number of the bank's writes in a range, which only their read reveals.
+#[derive(Clone, Copy, Debug)]
+pub struct WriteLimit {
+    /// From this many writes on, their share of the records so far is extrapolated to the range.
+    pub sample_count: u64,
+    /// The most writes by that estimate.
+    pub max_count: u64,
+}
+
+impl WriteLimit {
+    fn is_exceeded(self, write_count: u64, read_count: u64, record_count: u64) -> bool {
+        write_count >= self.sample_count
+            && u128::from(write_count) * u128::from(record_count)
+                > u128::from(self.max_count) * u128::from(read_count)
+    }
+}
+
 /// Passes to `visit` each transfer among `record_indexes` that the bank has paid under a text id.
 /// A repeated call starts anew, so this one continues after an outage that is shorter than the read before it.
+/// Returns `false` if it has stopped at `limit`.
 pub async fn read_paid_range(
     client: &Client,
     record_indexes: std::ops::Range<u64>,
+    limit: Option<WriteLimit>,
     mut visit: impl FnMut(&RecordedWrite<'_>, &NewPayment),
     report_progress: impl Fn(Progress),
-) -> Result<(), QueryError> {
+) -> Result<bool, QueryError> {
     let (start_index, end_index) = (record_indexes.start, record_indexes.end);
     let mut reader = client.open_write_reader(record_indexes);
-    let mut next_index = start_index;
+    let (mut next_index, mut write_count) = (start_index, 0);
     let started_at = Instant::now();
     let mut progressed_at = started_at;
     loop {
+        let [read_count, record_count] =
+            [next_index, end_index].map(|index| index.saturating_sub(start_index));
+        if limit.is_some_and(|limit| limit.is_exceeded(write_count, read_count, record_count)) {
+            return Ok(false);
+        }
         report_progress(Progress::CheckingDuplicates {
-            read_count: next_index.saturating_sub(start_index),
-            record_count: end_index.saturating_sub(start_index),
+            read_count,
+            record_count,
         });
         let page = match reader.read_page().await {
             Ok(Some(page)) => page,
-            Ok(None) => return Ok(()),
+            Ok(None) => return Ok(true),
             Err(QueryError::Timeout(_) | QueryError::Refused(ResultCode::Throttled))
                 if progressed_at.elapsed() < progressed_at - started_at
                     && !client.get_remaining_time().is_zero() =>
@@ -244,7 +268,7 @@ pub async fn read_paid_range(
         };
         progressed_at = Instant::now();
         for (record_index, record) in page.entries.iterate_records() {
-            next_index = record_index + 1;
+            (next_index, write_count) = (record_index + 1, write_count + 1);
             if let Some(write) = record.into_recorded_write(record_index)
                 && let Some(paid) = convert_paid_transfer(&write)
             {

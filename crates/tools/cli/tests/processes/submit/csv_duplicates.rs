@@ -8,7 +8,7 @@ use heronfield_csv::TransferFile;
 use heronfield_formats::identity::derive_id;
 use heronfield_protocol::{Command, TermsDigest, Timestamp};
 use heronfield_submission::Progress;
-use heronfield_submission::duplicates::{hash_digit_mask, read_paid_range};
+use heronfield_submission::duplicates::{WriteLimit, hash_digit_mask, read_paid_range};
 
 use super::csv::{HEADER, TERMS};
 use super::{format_balance, write_file};
@@ -203,6 +203,34 @@ fn write_70000_markers(client: &Client) {
 }
 
 #[test]
+fn stop_a_search_whose_estimate_exceeds_the_limit() {
+    let cluster = TestCluster::start_cluster("");
+    let client = cluster.connect_bank(1);
+    write_70000_markers(&client);
+    for (sample_count, max_count, expected) in [
+        (1000, 60_000, false),
+        (1000, 80_000, true),
+        (80_000, 60_000, true),
+    ] {
+        let (limit, last_count) = (
+            WriteLimit {
+                sample_count,
+                max_count,
+            },
+            Cell::new(0),
+        );
+        let record_progress = |progress| {
+            if let Progress::CheckingDuplicates { read_count, .. } = progress {
+                last_count.set(read_count);
+            }
+        };
+        let read = read_paid_range(&client, 0..70_000, Some(limit), |_, _| {}, record_progress);
+        assert_eq!(pollster::block_on(read), Ok(expected), "limit={limit:?}");
+        assert_eq!(last_count.get() > 1000, expected, "limit={limit:?}");
+    }
+}
+
+#[test]
 fn continue_a_long_search_after_an_outage() {
     let cluster = TestCluster::start_cluster("");
     write_70000_markers(&cluster.connect_bank(1));
@@ -233,10 +261,11 @@ fn continue_a_long_search_after_an_outage() {
     let result = pollster::block_on(read_paid_range(
         &client,
         0..70_000,
+        None,
         |_, _| {},
         inject_outage,
     ));
-    assert_eq!((result, has_restarted.get()), (Ok(()), true));
+    assert_eq!((result, has_restarted.get()), (Ok(true), true));
     assert_eq!(read_counts.borrow().last(), Some(&70_000));
 }
 

@@ -49,7 +49,7 @@ impl Prefetcher {
     ) {
         let parent_timestamp =
             std::mem::replace(&mut self.proposed_at, block.timestamp).max(self.executed_at);
-        if self.remaining_block_count == 0 || self.blocks.len() == MAX_BLOCK_COUNT {
+        if self.remaining_block_count == 0 || self.blocks.len() >= MAX_BLOCK_COUNT {
             return;
         }
         // The budgets lack the charges of the blocks in between, so they must not have those blocks' refills.
@@ -63,7 +63,8 @@ impl Prefetcher {
             .iter()
             .map(|entry| entry.reads.count_reads())
             .sum();
-        let reader = reader.for_proposal(MAX_READ_COUNT - read_count);
+        // The reads of the next committed block can exceed the quota.
+        let reader = reader.for_proposal(MAX_READ_COUNT.saturating_sub(read_count));
         self.push_reads(executor, reader, (block, context), requests);
     }
 

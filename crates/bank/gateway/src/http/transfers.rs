@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use heronfield_client::{Client, WriteId};
-use heronfield_protocol::{Command, Detail, OperationId, QueuedTransfer, Timestamp, Transfer};
+use heronfield_protocol::{Command, Detail, OperationId, Outcome, QueuedTransfer, Transfer};
 use heronfield_submission::execution::update_pending_answers;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -249,7 +249,9 @@ pub(super) async fn get_transfer(
     Query(query): Query<LookupQuery>,
 ) -> Result<Json<RecordedWrite>, Problem> {
     let created_at = query.created_at.map(|time| time.0);
-    read_recorded_write(&gateway.client, id, created_at).await
+    let client = &gateway.client;
+    let lookup = client.build_lookup(id, created_at);
+    describe_recorded_write(client, id, client.execute_operation(lookup).await?).await
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -275,21 +277,25 @@ pub(super) async fn resolve_transfer(
     if request.created_at.is_none() {
         // The write may have had a date before its id's, and be forgotten. This look-up then fails as `too_old`.
         let lookup = client.build_lookup(write_id.id, None);
-        client.execute_operation(lookup).await?;
+        let outcome = client.execute_operation(lookup).await?;
+        // A cancellation would be recorded if the id left the index meanwhile.
+        if matches!(outcome.detail, Detail::StoredWrite(_)) {
+            return describe_recorded_write(&client, write_id.id, outcome).await;
+        }
     }
     client
         .execute_operation(write_id.build_write(Command::CancelId))
         .await?;
-    read_recorded_write(&client, write_id.id, Some(write_id.created_at)).await
+    let outcome = client.execute_operation(write_id.build_lookup()).await?;
+    describe_recorded_write(&client, write_id.id, outcome).await
 }
 
-async fn read_recorded_write(
+/// `outcome` is that of the look-up of `id`.
+async fn describe_recorded_write(
     client: &Client,
     id: OperationId,
-    created_at: Option<Timestamp>,
+    mut outcome: Outcome,
 ) -> Result<Json<RecordedWrite>, Problem> {
-    let lookup = client.build_lookup(id, created_at);
-    let mut outcome = client.execute_operation(lookup).await?;
     let end;
     (outcome.result, end) = read_write_end(client, id, &outcome).await?;
     let write = WriteResult::from_answer(id, &Ok(outcome.clone()));

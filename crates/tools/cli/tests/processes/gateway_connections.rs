@@ -265,6 +265,8 @@ fn pay_no_request_that_a_proxy_delivers_after_its_id_was_resolved() {
         (status, &record["write"]["result"]),
         (200, &json!("cancelled"))
     );
+    let path = format!("/v1/transfers/{id}/resolve");
+    assert_eq!(gateway.post_json(&path, &json!({})), (200, record));
     assert_eq!(cluster.read_balance(2), "1000000001.00");
 }
 

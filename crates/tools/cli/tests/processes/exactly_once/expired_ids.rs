@@ -940,3 +940,34 @@ fn pay_a_second_id_with_diacritics_after_the_record_of_the_first_is_deleted() {
         .submit_csv(format!("{CSV_HEADER}Łódź-2,{LATER_DATE},1,2,2,\n"), "")
         .expect_success();
 }
+
+/// Together the banks need more reads than a replica starts for its proposed blocks.
+#[test]
+fn survive_bursts_of_old_ids_from_several_banks() {
+    let cluster = TestCluster::start_cluster(
+        "--parameter segment_record_count=4096 --parameter retention_bytes=1000000 --parameter min_retention_us=0",
+    );
+    let clients = [1, 2, 3, 4].map(|bank_id| cluster.connect_bank(bank_id));
+    let batches = Vec::from_iter(clients.iter().cycle().take(12).map(|client| {
+        let markers = (0..4000).map(|_| WriteId::generate_unique().build_write(Command::Marker));
+        (client, Vec::from_iter(markers))
+    }));
+    let send_batches = || {
+        let calls = batches
+            .iter()
+            .map(|(client, markers)| client.execute_batch(markers));
+        block_on(futures_util::future::join_all(calls))
+    };
+    send_batches();
+    expire_records(&cluster);
+    for _ in 0..4 {
+        send_batches();
+        let logs = Vec::from_iter(
+            (0..7).map(|index| fs::read_to_string(cluster.directory.get_log_path(index)).unwrap()),
+        );
+        assert!(
+            !logs.concat().contains("panicked"),
+            "a replica has panicked"
+        );
+    }
+}

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use heronfield_chaos::{ChaosCluster, Target};
 use heronfield_checker::ViolationKind;
 
@@ -31,17 +31,34 @@ fn replace_leaders_that_obstruct_commits() {
     assert_eq!(report.bench.unanswered, 0);
 }
 
+/// Waits until a status has evidence against `liar`. Its view may end before any follower has seen two of its votes, so
+/// the other leaders restart until it leads again.
+pub fn wait_for_evidence(cluster: &mut ChaosCluster, liar: usize) -> Result<()> {
+    const MAX_VIEW_COUNT: usize = 140;
+    let has_evidence = |cluster: &ChaosCluster| {
+        let statuses = (0..7).filter_map(|index| cluster.get_status(index));
+        let mut evidence = statuses.flat_map(|status| status.equivocations);
+        evidence.any(|pair| usize::from(pair.0.get_signer()) == liar)
+    };
+    for _ in 0..MAX_VIEW_COUNT {
+        cluster.wait_for_condition("evidence or another leader", |cluster| {
+            has_evidence(cluster) || cluster.get_view() as usize % 7 != liar
+        })?;
+        if has_evidence(cluster) {
+            return Ok(());
+        }
+        let leader = cluster.get_view() as usize % 7;
+        cluster.inject_steps(&["stop", "start", "wait_ready"], &[leader])?;
+    }
+    bail!("no replica has evidence against liar={liar} after {MAX_VIEW_COUNT} views")
+}
+
 #[test]
 fn keep_evidence_against_equivocating_leader() {
     check_scenario("", |cluster, _| {
         let leader = cluster.resolve_target(Target::Leader)?[0];
         start_byzantine_behavior(cluster, "equivocate")?;
-        cluster.wait_for_condition("evidence in a status", |cluster| {
-            let mut evidence = (0..7)
-                .filter_map(|index| cluster.get_status(index))
-                .flat_map(|status| status.equivocations);
-            evidence.any(|pair| usize::from(pair.0.get_signer()) == leader)
-        })?;
+        wait_for_evidence(cluster, leader)?;
         cluster.wait_for_checkpoints(5)?;
         // The check of P3 finds the same conflict once the Byzantine replicas are not exempt.
         let log = cluster.get_message_log();

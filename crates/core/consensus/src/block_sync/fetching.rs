@@ -65,6 +65,10 @@ impl BlockSync {
         }
         let (view, proposer) = (node.block.view, self.committee.get_leader(node.block.view));
         let is_decided = context.store.get_tree().is_decided(&key);
+        // No vote is cast before the committed blocks have arrived, and a view change may drop this block meanwhile.
+        if !is_decided && context.store.is_behind() {
+            return;
+        }
         let undecided = self
             .fetcher
             .bodies
@@ -78,8 +82,8 @@ impl BlockSync {
         {
             return;
         }
-        let is_sent_ahead = context.role.accepts_requests_from(proposer)
-            && (!is_decided || !context.store.is_behind());
+        let is_sent_ahead =
+            context.role.accepts_requests_from(proposer) && !context.store.is_behind();
         let holders =
             (view < context.role.view).then(|| self.list_start_holders(key, holders, context));
         let fetch = if let Some(holders) = holders.filter(|holders| !holders.is_empty()) {

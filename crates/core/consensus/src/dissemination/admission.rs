@@ -148,13 +148,14 @@ impl Dissemination {
         self.pool.has_urgent_report()
     }
 
-    /// Reports the new requests in the pool, and the proposals up to `proposed_height`, to the leader.
-    pub(crate) fn report_inventory(&mut self, proposed_height: Height, context: &mut Context<'_>) {
+    /// Reports the new requests in the pool, and the proposals up to `received_height`, to the leader. A height of 0
+    /// asks for no bodies while this replica is catching up.
+    pub(crate) fn report_inventory(&mut self, received_height: Height, context: &mut Context<'_>) {
         if context.role.is_leader() || !context.role.is_participating() {
             return self.pool.clear_report();
         }
         let message = PeerMessage::Inventory {
-            received_height: context.store.get_tip().height.max(proposed_height),
+            received_height,
             short_ids: self.pool.take_report(context.role.view),
         };
         context.outbox.send_message(context.role.leader, message);

@@ -206,7 +206,9 @@ impl Dissemination {
                 // A sender that skipped the block with this request waits until it is ordered again.
                 self.recent_requests.forget_commit(digest, committed_until);
             }
+            // A replica that is behind cannot vote either, and needs its link for the committed blocks.
             let is_known = !context.role.is_participating()
+                || context.store.is_behind()
                 || self.recent_requests.has_request(digest)
                 || match context.role.is_leader() {
                     true => self

@@ -51,6 +51,10 @@ impl Inventory {
         }
     }
 
+    pub(crate) fn has_received_proposals(&self) -> bool {
+        self.received_height > Height(0)
+    }
+
     pub(crate) fn record_fetch(&mut self, now: Duration) {
         self.fetch_expected_until = now + FETCH_EXPECTED_DURATION;
     }

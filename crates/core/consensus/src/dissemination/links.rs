@@ -8,7 +8,7 @@ use super::Dissemination;
 use super::inventory::{Inventories, Inventory};
 use super::joining_window::JoiningWindow;
 use crate::config::TIMEOUT_MARGIN;
-use crate::peers::{Peers, SILENCE_TIMEOUT};
+use crate::peers::{PeerReport, Peers, SILENCE_TIMEOUT};
 
 /// The cost of one announced digest or request. An honest follower limits itself to half of that rate.
 const LANE_ITEM_COST: Duration = Duration::from_micros(10);
@@ -50,15 +50,24 @@ impl Links {
         Self(committee.list_replicas().map(create_link).collect())
     }
 
+    /// Omits the followers that cannot vote: those that are not ready, and those that are far behind.
     pub(super) fn collect_inventories(
         &self,
         committee: &Committee,
         peers: &Peers,
         now: Duration,
     ) -> Inventories<'_> {
+        // A follower that is not impaired counts before its first report too.
+        let can_vote = |index: ReplicaIndex, report: PeerReport| {
+            report.is_ready
+                && (!report.is_impaired || self[index].inventory.has_received_proposals())
+        };
         let followers = peers
             .list_live(now)
-            .filter(|(_, peer)| peer.get_report().is_none_or(|report| report.is_ready))
+            .filter(|&(index, peer)| {
+                peer.get_report()
+                    .is_none_or(|report| can_vote(index, report))
+            })
             .map(|(index, _)| (index, &self[index].inventory));
         Inventories {
             followers: followers.collect(),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use heronfield_protocol::Now;
+use heronfield_protocol::{Height, Now};
 
 use super::Consensus;
 use super::timers::Timer;
@@ -187,9 +187,13 @@ impl Consensus {
             .timers
             .restart_if_due(Timer::PoolScan, TICK_INTERVAL, now.monotonic);
         if is_scan_due || self.dissemination.has_urgent_inventory() {
-            let proposed_height = self.agreement.get_proposed_height();
+            // Near the head it needs the leader's bodies, or a distant follower would stay a round trip behind.
+            let received_height = match self.is_far_behind() {
+                true => Height(0),
+                false => (self.store.get_tip().height).max(self.agreement.get_proposed_height()),
+            };
             self.call_dissemination(now, |dissemination, context| {
-                dissemination.report_inventory(proposed_height, context)
+                dissemination.report_inventory(received_height, context)
             });
         }
         if !is_scan_due {

@@ -297,3 +297,41 @@ fn raise_the_clock_alarm_for_a_wrong_clock_whether_or_not_heartbeats_are_late() 
         );
     }
 }
+
+/// The quorum needs the slow replica, so the new request stays uncommitted, is announced, and is proposed in each view.
+#[test]
+fn send_no_uncommitted_bodies_to_a_replica_that_is_catching_up() {
+    let mut cluster = start_cluster(96 << 20);
+    let request = cluster.build_request(2, 1, PAYLOAD_BYTES, Route::BROADCAST);
+    let digest = request.get_digest();
+    let copy_counts = Rc::new(Cell::new([0; 3]));
+    let counter = Rc::clone(&copy_counts);
+    cluster.set_link_filter(move |_, receiver, message| {
+        let (kind_index, requests) = match (receiver, message) {
+            (SLOW_INDEX, PeerMessage::Requests(requests)) => (0, requests),
+            (SLOW_INDEX, PeerMessage::InlineRequests(inline)) => (1, &inline.requests),
+            (SLOW_INDEX, PeerMessage::Bodies { requests, .. }) => (2, requests),
+            _ => return Some(Duration::ZERO),
+        };
+        let mut counts = counter.get();
+        counts[kind_index] += usize::from(requests.iter().any(|sent| sent.get_digest() == digest));
+        counter.set(counts);
+        None
+    });
+    (0..120).for_each(|_| run_load_step(&mut cluster, 1_000));
+    let leader = cluster.get_leader();
+    (1..=2).for_each(|offset| cluster.cut_power((leader + offset) % SLOW_INDEX));
+    let mut receivers = cluster.list_running();
+    receivers.retain(|&index| index != SLOW_INDEX);
+    cluster.send_request(&request, &receivers);
+    cluster.run_for(4 * SECOND);
+    assert_eq!(
+        copy_counts.get(),
+        [0; 3],
+        "copies from lanes, from leaders and from fetches"
+    );
+
+    cluster.set_link_filter(|_, _, _| Some(Duration::ZERO));
+    cluster.run_for(5 * SECOND);
+    assert!(cluster.commit_times.contains_key(&digest));
+}

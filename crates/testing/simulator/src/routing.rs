@@ -13,6 +13,7 @@ use heronfield_pipeline::{StateCommand, StateEvent};
 use heronfield_protocol::bank_message::AddressedMessage;
 use heronfield_protocol::credit::Allowance;
 use heronfield_protocol::peer_message::{ComplaintSeverity, MAX_PEER_MESSAGE_BYTES};
+use heronfield_protocol::status::Phase;
 use heronfield_protocol::{
     BankId, BankMessage, Delivery, PeerMessage, RefusalReason, ReplicaIndex, Request, decode_value,
     encode_value,
@@ -449,6 +450,7 @@ impl Simulation {
             let mut scheduler = sender.credit_scheduler.lock();
             scheduler.record_output_delay(index, delay, now);
         }
+        let clocks = self.machines[machine].read_clocks(self.now);
         let Some(process) = &mut self.machines[machine].process else {
             return;
         };
@@ -457,6 +459,8 @@ impl Simulation {
             let now = self.network.get_instant();
             scheduler.record_peer_delay(peer, delay, now);
             if scheduler.is_limiting(now) {
+                let phase = process.ordering.get_status(clocks).progress.phase;
+                scheduler.set_catching_up(phase == Phase::CatchingUp);
                 process.ordering_inputs.push(OrderingInput::LinkFull);
             }
         }

@@ -191,6 +191,7 @@ pub struct CreditScheduler {
     refilled_at: Instant,
     exhausted_since: Option<Instant>,
     limiting_until: Instant,
+    is_catching_up: bool,
     sessions: HashMap<SessionKey, SessionCredit>,
     active_sessions: ActiveSessions,
     /// An entry outlives the bank's sessions.
@@ -219,6 +220,7 @@ impl CreditScheduler {
             refilled_at: now,
             exhausted_since: None,
             limiting_until: now,
+            is_catching_up: false,
             sessions: HashMap::new(),
             active_sessions: ActiveSessions {
                 period_start: now,
@@ -246,6 +248,14 @@ impl CreditScheduler {
     pub fn record_output_delay(&mut self, peer: ReplicaIndex, delay: Duration, now: Instant) {
         self.reply_bucket.refill_tokens(0, now);
         self.reply_bucket.rate.record_peer_delay(peer, delay, now);
+    }
+
+    /// Records whether the replica lacks committed blocks. It then grants nothing to backlogs while its link is full.
+    ///
+    /// A session awaits this replica's grant only if the quorum needs its vote, and so no request commits before
+    /// those blocks have arrived.
+    pub fn set_catching_up(&mut self, is_catching_up: bool) {
+        self.is_catching_up = is_catching_up;
     }
 
     /// Returns the bytes per second that the link is known to carry for the banks.
@@ -497,11 +507,18 @@ impl CreditScheduler {
         }
     }
 
-    /// Returns whether a claim was waiting.
+    /// Returns whether a claim was served.
     fn serve_next_claim(&mut self, output: &mut CreditOutput) -> bool {
         let waiting_count = self.queue.len();
         let share_bytes = self.compute_share_bytes(waiting_count);
-        let queue_key = self.queue.keys().next().copied();
+        let must_defer_backlogs = self.is_catching_up && self.is_limiting(self.refilled_at);
+        let queue_key = self
+            .queue
+            .iter()
+            .find_map(|(&key, (_, claim))| match claim {
+                Claim::Demand(waiting) if must_defer_backlogs && waiting.is_backlog() => None,
+                _ => Some(key),
+            });
         let Some((principal, claim)) = queue_key.and_then(|key| self.remove_claim(key)) else {
             return false;
         };

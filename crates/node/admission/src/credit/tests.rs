@@ -108,6 +108,18 @@ fn limit_the_banks_only_if_most_peers_are_delayed() {
     }
 }
 
+#[test]
+fn defer_backlogs_only_while_a_catch_up_has_a_full_link() {
+    let mut harness = Harness::new();
+    harness.scheduler.lock().set_catching_up(true);
+    assert!(harness.run_backlog(100) > 0);
+    harness.peer_delays_ms.fill(50);
+    harness.run_backlog(200);
+    assert_eq!(harness.run_backlog(200), 0);
+    harness.scheduler.lock().set_catching_up(false);
+    assert!(harness.run_backlog(200) > 0);
+}
+
 /// The load is ten times the first rate.
 #[test]
 fn delay_no_grant_on_an_idle_link_whose_earlier_grants_have_arrived() {

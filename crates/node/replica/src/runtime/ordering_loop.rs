@@ -14,6 +14,7 @@ use heronfield_pipeline::{StateCommand, StateEvent};
 use heronfield_protocol::authenticator::SessionCredential;
 use heronfield_protocol::encoding::encode_into;
 use heronfield_protocol::peer_message::MAX_PEER_MESSAGE_BYTES;
+use heronfield_protocol::status::Phase;
 use heronfield_protocol::{Committee, PeerMessage, ReplicaIndex, VerifiedRequest, decode_value};
 use heronfield_transport::{CloseReason, ConnectionId, Connections, Handler, Peer};
 
@@ -55,6 +56,7 @@ pub(super) struct OrderingLoop {
     next_status_at: Instant,
     was_ready: bool,
     was_leader: bool,
+    was_catching_up: bool,
     /// Whether the proofs of an epoch could not be stored, so that no further action may be performed.
     has_failed: bool,
     latency_sampler: LatencySampler,
@@ -81,6 +83,7 @@ impl OrderingLoop {
             next_status_at: Instant::now(),
             was_ready: false,
             was_leader: false,
+            was_catching_up: false,
             latency_sampler: LatencySampler::new(router.metrics.request_seconds.clone()),
             busy_polling,
             iteration_seconds: router.metrics.get_stage_histogram("ordering"),
@@ -176,6 +179,7 @@ impl OrderingLoop {
         if now >= self.next_status_at || self.was_ready != self.stage.is_ready() {
             (self.next_status_at, self.was_ready) = (now + STATUS_INTERVAL, self.stage.is_ready());
             let mut status = self.stage.get_status(self.router.read_clocks());
+            self.was_catching_up = status.progress.phase == Phase::CatchingUp;
             self.was_leader = status.is_ready && status.is_leader;
             status.request_latency = self.latency_sampler.update_percentiles(now);
             self.router.status.publish_status(status);
@@ -286,7 +290,10 @@ impl Handler for OrderingLoop {
         self.actions = actions;
         let now = Instant::now();
         self.publish_status(now);
-        if self.links.report_queueing_delays(connections) {
+        if self
+            .links
+            .report_queueing_delays(connections, self.was_catching_up)
+        {
             self.handle_input(OrderingInput::LinkFull);
         }
         self.iteration_seconds

@@ -178,11 +178,16 @@ impl PeerLinks {
 
     /// Tells the credit scheduler how long the peers' input and output have waited in the network, and publishes its state.
     /// Returns whether the link is known to be full.
-    pub fn report_queueing_delays(&self, connections: &mut Connections) -> bool {
+    pub fn report_queueing_delays(
+        &self,
+        connections: &mut Connections,
+        is_catching_up: bool,
+    ) -> bool {
         let Some(mut scheduler) = self.router.credit_scheduler.try_lock() else {
             return false;
         };
         let (metrics, now) = (&self.router.metrics, connections.get_time());
+        scheduler.set_catching_up(is_catching_up);
         metrics.link_capacity.set(scheduler.get_capacity() as i64);
         metrics.link_full.set(scheduler.is_limiting(now).into());
         for id in self.links.iter().filter_map(|link| link.id) {

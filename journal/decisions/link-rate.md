@@ -97,7 +97,7 @@ At c07ed2c9 they carried 30,100, 20,328, 35,373, 32,958, 29,818 and 34,955, and 
 - An overload starts with a delivered rate of 0, so the capacity falls to its minimum and needs about 0.5 s to return.
 - With 1% of loss, a thin replica showed a queue of 7 to 17 ms while the banks filled only 65% of its link. So its peers send the rest, probably bodies of requests that a retransmission delayed; that was not measured.
 - Jitter near the limit of 5 ms ends a probe by chance. With two replicas down, one replica that has not finished its probe sets the rate: 68% in seed 12.
-- If all seven run, banks follow the five fastest, and two thin ones fall behind. When a fast one then fails, commits wait for their catch-up. Not measured.
+- If all seven run, banks follow the five fastest, and two thin ones fall behind. When a fast one then fails, commits [wait for their catch-up](../bugs/lagging-thin-followers-stop-commits.md).
 - [A stream's first round trip](allowance-as-a-window.md#why-one-round-trip-stays) and the headers of 1,800 banks' single calls are unchanged.
 
 ## A second attempt at policers
@@ -121,3 +121,15 @@ Seeds 0 to 59 of the profile `links`, of which 31 have policers. A change of any
 
 The kept fixes fail more seeds than the version before them, and no single one explains it; their mean gap without policers is 14% longer. Seed 14 went from 3.4 to 5.8 s, and had 4.8 to 5.9 s without any one group of them. None of the last four variants was kept: each still fails seed 14 with a gap of seconds,
 and silent peers as a verdict were not tried on real paths with random loss.
+
+### Noise or a regression
+
+Seeds 100 to 219, which no earlier attempt had used, before the three commits of those fixes and after them. Differences are paired by seed, with their standard errors.
+
+| Seeds | Failed: before, after | Only before, only after | Geometric mean of the gap, ms | Longest gap, ms | Share of the link |
+|---|---|---|---|---|---|
+| 64 with policers | 25, 30 | 6, 11 | 605, 705: +16% ± 11 | 3,586, 3,451 | 78%, 79% |
+| 56 without | 3, 4 | 2, 3 | 184, 159: -13% ± 10 | 2,552, 1,547 | 86%, 84% |
+
+These seeds show no regression: 14 against 8 changed verdicts have p = 0.29 in a sign test, and the gaps move in both directions. The earlier 8 of 60 was a low sample of a version that fails 23% here.
+They do not exclude a small one behind policers, where both samples fail more often: 33 and 45 of 95 seeds. With no significant difference, the commits were not measured singly, and nothing was changed.

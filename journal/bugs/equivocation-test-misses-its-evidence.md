@@ -4,4 +4,6 @@
 
 **Cause.** The liar sends a follower both versions of only 3% of its messages. The logs show that it lost its view after 0.5 s, before that had happened. The evidence against the second liar was kept.
 
-**Change.** As in `replace_a_liar_and_rotate_keys_through_power_losses`, the other leaders restart until the liar leads again. The test still needs evidence against that replica.
+**Change.** If the view ends without evidence, both liars become honest, and the present leader and its successor equivocate. The test still needs evidence against the leader.
+
+**Failed attempt.** Restarting the other leaders until the liar leads again passed 18 runs that never needed it. With both versions in only 0.4% of the messages, all three runs that did need it failed: the second liar does not become ready.

@@ -31,34 +31,35 @@ fn replace_leaders_that_obstruct_commits() {
     assert_eq!(report.bench.unanswered, 0);
 }
 
-/// Waits until a status has evidence against `liar`. Its view may end before any follower has seen two of its votes, so
-/// the other leaders restart until it leads again.
-pub fn wait_for_evidence(cluster: &mut ChaosCluster, liar: usize) -> Result<()> {
-    const MAX_VIEW_COUNT: usize = 140;
-    let has_evidence = |cluster: &ChaosCluster| {
-        let statuses = (0..7).filter_map(|index| cluster.get_status(index));
-        let mut evidence = statuses.flat_map(|status| status.equivocations);
-        evidence.any(|pair| usize::from(pair.0.get_signer()) == liar)
-    };
-    for _ in 0..MAX_VIEW_COUNT {
+/// Returns once a status has evidence against an equivocating leader. Its view may end before any follower has seen two
+/// of its votes, and another leader then equivocates instead.
+fn equivocate_until_proven(cluster: &mut ChaosCluster) -> Result<()> {
+    const MAX_ATTEMPT_COUNT: usize = 20;
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        let leader = cluster.resolve_target(Target::Leader)?[0];
+        let view = start_byzantine_behavior(cluster, "equivocate")?;
+        let has_evidence = |cluster: &ChaosCluster| {
+            let statuses = (0..7).filter_map(|index| cluster.get_status(index));
+            let mut evidence = statuses.flat_map(|status| status.equivocations);
+            evidence.any(|pair| usize::from(pair.0.get_signer()) == leader)
+        };
         cluster.wait_for_condition("evidence or another leader", |cluster| {
-            has_evidence(cluster) || cluster.get_view() as usize % 7 != liar
+            has_evidence(cluster) || cluster.get_view() > view
         })?;
+        cluster.wait_for_checkpoints(2)?;
         if has_evidence(cluster) {
             return Ok(());
         }
-        let leader = cluster.get_view() as usize % 7;
-        cluster.inject_steps(&["stop", "start", "wait_ready"], &[leader])?;
+        cluster.restore_replicas()?;
+        cluster.wait_for_checkpoints(2)?;
     }
-    bail!("no replica has evidence against liar={liar} after {MAX_VIEW_COUNT} views")
+    bail!("no replica has evidence against a leader after {MAX_ATTEMPT_COUNT} attempts")
 }
 
 #[test]
 fn keep_evidence_against_equivocating_leader() {
     check_scenario("", |cluster, _| {
-        let leader = cluster.resolve_target(Target::Leader)?[0];
-        start_byzantine_behavior(cluster, "equivocate")?;
-        wait_for_evidence(cluster, leader)?;
+        equivocate_until_proven(cluster)?;
         cluster.wait_for_checkpoints(5)?;
         // The check of P3 finds the same conflict once the Byzantine replicas are not exempt.
         let log = cluster.get_message_log();

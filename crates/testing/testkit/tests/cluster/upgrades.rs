@@ -17,7 +17,6 @@ use heronfield_protocol::{
 };
 use walkdir::WalkDir;
 
-use crate::behaviors::wait_for_evidence;
 use crate::harness::{PROGRAM, ScenarioSteps, check_scenario};
 
 const RUNBOOK: &str = include_str!("../../../../../docs/runbook.md");
@@ -262,6 +261,28 @@ fn expect_conflicts_in_later_epochs(cluster: &ChaosCluster, successor: usize) ->
         }
     }
     Ok(())
+}
+
+/// Waits until a status has evidence against `liar`. Its view may end before any follower has seen two of its votes, so
+/// the other leaders restart until it leads again.
+fn wait_for_evidence(cluster: &mut ChaosCluster, liar: usize) -> Result<()> {
+    const MAX_VIEW_COUNT: usize = 140;
+    let has_evidence = |cluster: &ChaosCluster| {
+        let statuses = (0..7).filter_map(|index| cluster.get_status(index));
+        let mut evidence = statuses.flat_map(|status| status.equivocations);
+        evidence.any(|pair| usize::from(pair.0.get_signer()) == liar)
+    };
+    for _ in 0..MAX_VIEW_COUNT {
+        cluster.wait_for_condition("evidence or another leader", |cluster| {
+            has_evidence(cluster) || cluster.get_view() as usize % 7 != liar
+        })?;
+        if has_evidence(cluster) {
+            return Ok(());
+        }
+        let leader = cluster.get_view() as usize % 7;
+        cluster.inject_steps(&["stop", "start", "wait_ready"], &[leader])?;
+    }
+    bail!("no replica has evidence against liar={liar} after {MAX_VIEW_COUNT} views")
 }
 
 #[test]

@@ -206,3 +206,18 @@ Models that wrote none of the changes read the diffs. No limit or seed was loose
 | `replace_a_liar_and_rotate_keys_through_power_losses` (E14) | It waits for the evidence again, but no longer for two checkpoints under the liar |
 | `answer_every_call_after_two_replicas_have_diverged_in_turn` | Two directed tests replace it. Its seed passes, but is no longer in CI |
 | The mutation `read-banks-that-ignore-credit` | It expects the new invariant, and no longer proves the test's own assertion |
+| A resumed observer's two tests (303f2301) | Neither asserts the phase `catching_up` on a stale certificate |
+| `keep_evidence_against_equivocating_leader` | It may make up to 20 attempts, so a product that often missed equivocations would pass. Only the first version of that change was checked |
+
+The wait for the WAL in `keep_a_blocked_account_of_a_dropped_block` is as strict.
+
+**The record check at 33d461e4.** Four runs with 313,000 writes had no violation: default faults, a midnight, expiring ids, and lossy resets. A fifth found [two first returns](../bugs/racing-returns-both-claim-first.md).
+The self-test missed 2 of 59 corruptions on one record and 6 on another; each was detected on some record.
+
+**Speed of these fixes,** 3a1988f5 against 8f609675, in three alternating runs of `benchmarks/measure` for 8 s with round trips of 20 ms:
+
+| Case | p99 before, ms | After |
+|---|---|---|
+| `month-end` at 70,000/s | 63, 51, 62 | 53, 55, 53 |
+| `payments` at 70,000/s | 73, 60, 65 | 65, 65, 67 |
+| `month-end` at 350,000/s | 135, 104, 110 | 112, 113, 103 |

@@ -179,7 +179,7 @@ fn fetch_from_peers_despite_damaged_and_stopped_ones() {
         directory.join("archive").join(FIRST_SEGMENT_NAME)
     }));
     wait_until("every replica has archived the segment", || {
-        paths.iter().all(|path| path.exists())
+        cluster.is_segment_only_in_archives(0)
     });
     let original = fs::read(&paths[0]).unwrap();
     cluster

@@ -317,7 +317,7 @@ fn remove_segment(cluster: &mut TestCluster, payer: &Client, number: u64) {
     };
     wait_until("the segment is archived", || {
         send_filler(payer, 512);
-        (0..7).all(|index| !list_files(cluster, index).is_empty())
+        cluster.is_segment_only_in_archives(number)
     });
     cluster.kill_replicas(0..7);
     for path in (0..7).flat_map(|index| list_files(cluster, index)) {

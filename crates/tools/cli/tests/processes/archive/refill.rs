@@ -15,7 +15,7 @@ fn start_idle_cluster() -> (TestCluster, Value) {
     let (mut cluster, _) = start_expiring_cluster();
     cluster.wait_for_new_checkpoint();
     wait_until("every replica has archived the first segment", || {
-        (0..7).all(|index| has_first_segment(&cluster, index))
+        cluster.is_segment_only_in_archives(0)
     });
     let statement = cluster.run_command(STATEMENT).expect_success();
     assert_eq!(statement["entries"][0]["amount"], "-7.25");

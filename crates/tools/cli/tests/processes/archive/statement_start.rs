@@ -20,7 +20,7 @@ fn connect_to_pruned_cluster(timeout: Duration, delay_us: u64) -> (TestCluster, 
         directory.join("archive").join(FIRST_SEGMENT_NAME)
     }));
     wait_until("every replica has archived the segment", || {
-        paths.iter().all(|path| path.exists())
+        cluster.is_segment_only_in_archives(0)
     });
     cluster.kill_replicas(0..7);
     paths.iter().for_each(|path| fs::remove_file(path).unwrap());

@@ -156,6 +156,16 @@ impl TestCluster {
         });
     }
 
+    /// Returns whether every replica has segment `number` in its archive alone. A replica that is
+    /// killed before it unlinks the segment from `state` archives it again.
+    pub fn is_segment_only_in_archives(&self, number: u64) -> bool {
+        let name = format!("segment-{number:010}.v1");
+        (0..7).all(|index| {
+            let data = self.directory.get_data_directory(index);
+            data.join("archive").join(&name).exists() && !data.join("state").join(&name).exists()
+        })
+    }
+
     /// Stops replica `index` with SIGTERM and asserts exit code 0.
     #[track_caller]
     pub fn stop_replica(&mut self, index: usize) {

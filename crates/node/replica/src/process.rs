@@ -30,7 +30,7 @@ pub fn run_replica(config: &ReplicaConfig, environment: Environment) -> Result<(
     }
     let _heap_reserve = HeapReserve::start_thread().map_err(ReplicaError::System)?;
     configure_background_pool();
-    let replica = Replica::start_threads(config, environment)?;
+    let replica = Replica::start_with_stop_flag(config, environment, &is_stop_requested)?;
     let _pid_file = PidFile::create_file(&config.pid_file)?;
     let mut reported_phase = None;
     let (mut reloaded_at, mut has_reload_failed) = (Instant::now(), false);

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -19,16 +20,36 @@ const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
 pub struct RetryingFileSystem {
     inner: Arc<dyn FileSystem>,
     timeout: Duration,
+    is_stop_requested: Arc<AtomicBool>,
 }
 
 impl RetryingFileSystem {
-    /// A call that still fails after `timeout` returns its error.
-    pub fn new(inner: Arc<dyn FileSystem>, timeout: Duration) -> Self {
-        Self { inner, timeout }
+    /// A call that still fails after `timeout`, or once `is_stop_requested` is set, returns its error.
+    pub fn new(
+        inner: Arc<dyn FileSystem>,
+        timeout: Duration,
+        is_stop_requested: Arc<AtomicBool>,
+    ) -> Self {
+        Self {
+            inner,
+            timeout,
+            is_stop_requested,
+        }
     }
 
     fn retry_call<T>(&self, call: impl Fn() -> Result<T, IoError>) -> Result<T, IoError> {
-        retry_call_if(self.timeout, IoError::is_exhaustion, call)
+        self.retry_until_stop(IoError::is_exhaustion, call)
+    }
+
+    fn retry_until_stop<T>(
+        &self,
+        is_retryable: impl Fn(&IoError) -> bool,
+        call: impl Fn() -> Result<T, IoError>,
+    ) -> Result<T, IoError> {
+        let should_retry = |error: &IoError| {
+            is_retryable(error) && !self.is_stop_requested.load(Ordering::Relaxed)
+        };
+        retry_call_if(self.timeout, should_retry, call)
     }
 }
 
@@ -90,9 +111,7 @@ impl FileSystem for RetryingFileSystem {
                 Some(Errno::MFILE | Errno::NFILE)
             )
         };
-        retry_call_if(self.timeout, has_not_started, || {
-            self.inner.sync_directory(path)
-        })
+        self.retry_until_stop(has_not_started, || self.inner.sync_directory(path))
     }
 
     fn sync_files(&self, files: &[Arc<dyn File>]) -> Result<(), IoError> {
@@ -109,5 +128,39 @@ impl FileSystem for RetryingFileSystem {
 
     fn get_free_space(&self, path: &Path) -> Result<u64, IoError> {
         self.retry_call(|| self.inner.get_free_space(path))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+    use crate::{IoOperation, OsFileSystem};
+
+    #[test]
+    fn repeat_no_call_after_a_stop_request() {
+        let is_stop_requested = Arc::new(AtomicBool::new(false));
+        let file_system = RetryingFileSystem::new(
+            Arc::new(OsFileSystem),
+            Duration::MAX,
+            Arc::clone(&is_stop_requested),
+        );
+        let call_count = Cell::new(0);
+        let result: Result<(), _> = file_system.retry_call(|| {
+            call_count.set(call_count.get() + 1);
+            assert!(
+                call_count.get() <= 3,
+                "the call is repeated after the stop request"
+            );
+            is_stop_requested.store(call_count.get() == 3, Ordering::Relaxed);
+            Err(IoError::new(
+                IoOperation::Open,
+                Path::new("file"),
+                Errno::MFILE,
+            ))
+        });
+        assert!(result.unwrap_err().is_exhaustion());
+        assert_eq!(call_count.get(), 3);
     }
 }

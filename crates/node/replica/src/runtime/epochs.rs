@@ -1,6 +1,7 @@
 //! The epoch in which a replica starts, the storage of each new one, and the search for missed proofs.
 
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -74,6 +75,8 @@ pub(super) struct EpochFiles {
     pub file_system: Arc<dyn FileSystem>,
     pub state_path: PathBuf,
     pub key_file: PathBuf,
+    /// Ends the retries of a failed save, for which a stop would otherwise wait.
+    pub is_stop_requested: Arc<AtomicBool>,
 }
 
 impl EpochFiles {
@@ -108,7 +111,10 @@ impl EpochFiles {
         let mut result = save_committee(&self.key_file, committee).inspect_err(
             |error| tracing::warn!(%error, timeout = ?EXHAUSTION_TIMEOUT, "repeating the call"),
         );
-        while result.is_err() && Instant::now() < deadline {
+        while result.is_err()
+            && Instant::now() < deadline
+            && !self.is_stop_requested.load(Ordering::Relaxed)
+        {
             std::thread::sleep(SAVE_RETRY_INTERVAL);
             result = save_committee(&self.key_file, committee);
         }

@@ -22,6 +22,7 @@ mod worker;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::Receiver;
@@ -86,11 +87,20 @@ impl Replica {
         config: &ReplicaConfig,
         environment: Environment,
     ) -> Result<Self, ReplicaError> {
-        match startup::start_replica(config, environment.clone()) {
+        Self::start_with_stop_flag(config, environment, &Arc::default())
+    }
+
+    /// Like [`Self::start_threads`]. Once `is_stop_requested` is set, no failed call on a file is retried.
+    pub(crate) fn start_with_stop_flag(
+        config: &ReplicaConfig,
+        environment: Environment,
+        is_stop_requested: &Arc<AtomicBool>,
+    ) -> Result<Self, ReplicaError> {
+        match startup::start_replica(config, environment.clone(), is_stop_requested) {
             Err(ReplicaError::Epoch(EpochRefusal::RecordAhead(epoch)))
                 if epochs::fetch_missing_proofs(config, epoch)? =>
             {
-                startup::start_replica(config, environment)
+                startup::start_replica(config, environment, is_stop_requested)
             }
             result => result,
         }

@@ -2,6 +2,7 @@
 
 use std::num::NonZeroUsize;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, bounded, unbounded};
@@ -51,6 +52,7 @@ pub(super) const EXHAUSTION_TIMEOUT: Duration = Duration::from_secs(60);
 pub(super) fn start_replica(
     config: &ReplicaConfig,
     environment: Environment,
+    is_stop_requested: &Arc<AtomicBool>,
 ) -> Result<Replica, ReplicaError> {
     let genesis = Genesis::read_file(&config.genesis_file)?;
     let (keys, newest) = load_identity(config, &genesis)?;
@@ -67,6 +69,7 @@ pub(super) fn start_replica(
             Arc::new(RetryingFileSystem::new(
                 environment.file_system,
                 EXHAUSTION_TIMEOUT,
+                Arc::clone(is_stop_requested),
             )),
             directory.get_archive_path(),
             ARCHIVE_TIMEOUT,
@@ -115,6 +118,7 @@ pub(super) fn start_replica(
         file_system: file_system.clone(),
         state_path: replica.data_directory.get_state_path(),
         key_file: config.tls_key_file.clone(),
+        is_stop_requested: Arc::clone(is_stop_requested),
     };
     let stage = replica.start_wal_stage(config, &genesis, &keys, &epoch_files, inputs.wal_queue)?;
     let committee = stage.get_committee().clone();

@@ -1,6 +1,10 @@
 //! No program runs without a directory for the epoch proofs, and a replica fetches those that it has lost.
 
 use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use rustix::process::Signal;
 
 use super::*;
 
@@ -116,9 +120,8 @@ fn find_peers_that_have_all_moved_after_the_loss_of_the_disk_and_the_proofs() {
     network.wait_for_epoch(3, 0..4);
 }
 
-#[test]
-fn keep_running_while_the_proofs_briefly_cannot_be_saved() {
-    let mut network = start_small_network();
+/// Returns replica 3 while it retries saving the proof of epoch 1, and the directory that has the path of its proof file.
+fn start_failing_save(network: &mut Network) -> (BackgroundCommand, PathBuf) {
     network.cluster.stop_replica(3);
     let root = network.cluster.directory.get_root().to_owned();
     let mut replica =
@@ -132,12 +135,37 @@ fn keep_running_while_the_proofs_briefly_cannot_be_saved() {
     );
     network.enact_section("Admit an observer", "0 1 2", &variables);
     replica.wait_for_message("cannot save the epoch proofs");
+    (replica, proof_path)
+}
+
+#[test]
+fn keep_running_while_the_proofs_briefly_cannot_be_saved() {
+    let mut network = start_small_network();
+    let (mut replica, proof_path) = start_failing_save(&mut network);
     fs::remove_dir(&proof_path).unwrap();
     wait_until("the replica has saved the proofs", || {
         replica.expect_running();
         proof_path.exists()
     });
     network.wait_for_epoch(1, 0..4);
+}
+
+#[test]
+fn exit_on_sigterm_while_the_proofs_cannot_be_saved() {
+    let mut network = start_small_network();
+    let (replica, proof_path) = start_failing_save(&mut network);
+    let signaled_at = Instant::now();
+    replica.send_signal(Signal::TERM);
+    let result = replica.wait_for_exit();
+    // Without a signal, the retries last 60 s.
+    let elapsed = signaled_at.elapsed();
+    assert!(elapsed < Duration::from_secs(45), "elapsed={elapsed:?}");
+    assert!(matches!(result.exit_code, Some(0 | 1)), "{result:#?}");
+
+    fs::remove_dir(&proof_path).unwrap();
+    network.cluster.restart_replicas([3]);
+    network.wait_for_epoch(1, 0..4);
+    assert!(proof_path.is_file());
 }
 
 #[test]

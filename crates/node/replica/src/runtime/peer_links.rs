@@ -5,9 +5,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use heronfield_admission::get_limits;
-use heronfield_protocol::{Committee, ReplicaIndex};
+use heronfield_protocol::{Committee, PublicKey, ReplicaIndex};
 use heronfield_transport::{
-    CloseReason, ConnectionId, ConnectionKind, Connections, DialOptions, Hello, Identity, Secret,
+    CloseReason, ConnectionId, ConnectionKind, Connections, DialOptions, Hello, Identity, Peer,
+    Secret,
 };
 
 use super::router::Router;
@@ -158,7 +159,16 @@ impl PeerLinks {
         for (peer, link) in (0..).map(ReplicaIndex).zip(&mut self.links) {
             let is_blocked = self.router.is_peer_blocked(peer);
             if let Some(id) = link.id {
-                if is_blocked {
+                // A promoted observer keeps its connection, but `blocked_peers` then has its index as a voter.
+                let is_key_blocked = |remote: &Peer| {
+                    let index = self
+                        .committee
+                        .find_participant(PublicKey(remote.public_key));
+                    index.is_some_and(|index| self.router.is_peer_blocked(index))
+                };
+                if is_blocked
+                    || peer.is_observer() && connections.get_peer(id).is_some_and(is_key_blocked)
+                {
                     connections.close_connection(id);
                 }
                 continue;

@@ -43,6 +43,15 @@ impl Network {
 
     /// Connects to voter 5 with the TLS key in `directory`.
     fn connect_with_key(&self, directory: &str, kind: ConnectionKind) -> QueryConnection {
+        self.connect_to_voter(5, directory, kind)
+    }
+
+    fn connect_to_voter(
+        &self,
+        voter_index: usize,
+        directory: &str,
+        kind: ConnectionKind,
+    ) -> QueryConnection {
         let committee = Genesis::read_file(&self.cluster.directory.get_genesis_path())
             .unwrap()
             .build_committee();
@@ -62,7 +71,7 @@ impl Network {
         let hello = Hello::new(committee.get_cluster_id().0.0, kind);
         let addresses = (0..7).map(|index| self.format_address(index));
         let mut targets = list_dial_options(&committee, addresses, &key, hello, limits).unwrap();
-        QueryConnection::start_dial(targets.remove(5)).unwrap()
+        QueryConnection::start_dial(targets.remove(voter_index)).unwrap()
     }
 
     #[track_caller]
@@ -240,6 +249,8 @@ fn answer_a_promoted_observer_on_its_connection_until_the_next_epoch() {
     network.wait_for_epoch(1, 0..7);
     let connection = network.connect_with_key("standby", ConnectionKind::StateTransfer);
     request_checkpoint(&connection).unwrap();
+    let blocked_connection = network.connect_to_voter(4, "standby", ConnectionKind::StateTransfer);
+    request_checkpoint(&blocked_connection).unwrap();
 
     let script = "heronfield governance propose promote.json replace-replica --index 6 \
         --descriptor standby/descriptor.json --address $ADDRESS; enact_proposal promote";
@@ -247,6 +258,19 @@ fn answer_a_promoted_observer_on_its_connection_until_the_next_epoch() {
     assert_eq!(result.exit_code, Some(0), "{result:#?}");
     network.wait_for_epoch(2, 0..6);
     request_checkpoint(&connection).unwrap();
+
+    // `blocked_peers` names it by its index as a voter.
+    request_checkpoint(&blocked_connection).unwrap();
+    let config_path = network.cluster.directory.get_replica_config_path(4);
+    let mut config = ReplicaConfig::read_file(&config_path).unwrap();
+    config.blocked_peers = [ReplicaIndex(6)].into();
+    config.write_file(&config_path).unwrap();
+    wait_until("voter 4 closes the connection of the blocked peer", || {
+        matches!(
+            request_checkpoint(&blocked_connection),
+            Err(QueryError::Closed(_))
+        )
+    });
 
     let variables = format!(
         "NEW=other INDEX=100 ADDRESS={} APPROVE_OPTIONS=--max-stopped=1 SUBMIT_OPTIONS=--max-stopped=1",

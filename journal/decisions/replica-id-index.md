@@ -57,6 +57,7 @@ The probes now run [when a block is proposed](old-reads.md#reading-at-the-propos
 
 - **The record of a later date took a sequence number.** It was a `Tombstone` write, as the banks' index sends. The history checker then found writes that no call explained, in 171 of 1,000 seeds. It is now a repeat record.
 - **Dropped files went after two seconds.** With a silent peer, a transfer learned only after its expiry that the others lacked a piece. They now stay for 64 steps.
+  So do the manifests, which therefore need no pin, by reading: one is a single answer, is requested right after the segment roots, and a refusal moves the transfer to a newer target with its verified partitions.
 - **Catching up fetched the new partitions.** Merges write more than the history does, so on a slow link the transfers never ended. A replica with an earlier index now makes the steps itself.
 - **Partitions had a fixed size.** Networks with small segments then never reached a partial merge, and one damaged file cost several times the usual repair. Every size now follows the segment.
 - **Steps wrote their files at once** in the first design. With slow syncs and small segments that would have stopped execution, so small partitions stay in memory until a checkpoint is stored.

@@ -164,6 +164,8 @@ pub struct Directory {
     io_size: IoSize,
     /// The free space that writes leave to a running replica.
     reserved_bytes: u64,
+    /// What [`Self::write_replacement`] adds to a name. It ends in [`TEMPORARY_EXTENSION`].
+    temporary_extension: &'static str,
 }
 
 impl Directory {
@@ -174,6 +176,7 @@ impl Directory {
             path: path.to_owned(),
             io_size: IoSize::Large,
             reserved_bytes: 0,
+            temporary_extension: TEMPORARY_EXTENSION,
         }
     }
 
@@ -190,6 +193,15 @@ impl Directory {
     pub fn with_reserved_bytes(&self, reserved_bytes: u64) -> Self {
         Self {
             reserved_bytes,
+            ..self.clone()
+        }
+    }
+
+    /// Returns the same directory for a command that replaces files which a running replica may write too. With one
+    /// temporary name, each could rename the other's unfinished file.
+    pub fn with_separate_temporary_names(&self) -> Self {
+        Self {
+            temporary_extension: "tmp.tmp",
             ..self.clone()
         }
     }
@@ -403,7 +415,7 @@ impl Directory {
     ) -> Result<UnsyncedFile, IoError> {
         self.check_free_space(contents.len() as u64)?;
         let path = self.get_path(file);
-        let temporary_path = path.with_added_extension(TEMPORARY_EXTENSION);
+        let temporary_path = path.with_added_extension(self.temporary_extension);
         let file_system = &self.file_system;
         let handle = file_system.open_file(&temporary_path, OpenMode::Create)?;
         let (sectors, rest) = contents.split_at(contents.len() - contents.len() % SECTOR_SIZE);

@@ -17,6 +17,7 @@ use std::collections::BTreeSet;
 use std::fs::{File, TryLockError};
 use std::io::ErrorKind;
 use std::ops::Range;
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -109,21 +110,32 @@ impl Summary {
 /// the result is dropped. The directory itself is locked, because a full disk must not prevent pruning.
 pub fn lock_archive(files: &ReplicaFiles) -> Result<File> {
     files.verify_archive_mount()?;
-    let path = files.get_state_path();
-    let lock_directory = || {
-        let directory = File::open(&path)?;
+    lock_directory(&files.get_state_path(), "export or fetch")
+}
+
+/// Like [`lock_archive`] for the runs of `archive index-ids`, which write and remove files of the same names. It is
+/// another lock, because a run of hours must not delay pruning.
+pub fn lock_id_import(files: &ReplicaFiles) -> Result<File> {
+    lock_directory(&files.directory, "index-ids run")
+}
+
+fn lock_directory(path: &Path, holder_name: &str) -> Result<File> {
+    let acquire_lock = || {
+        let directory = File::open(path)?;
         match directory.try_lock() {
             Err(TryLockError::WouldBlock) => {
-                tracing::warn!("waiting for another export or fetch of this replica");
+                tracing::warn!("waiting for another {holder_name} of this replica");
                 directory.lock()?;
             }
-            // A file system without locks on directories must not prevent every export.
-            Err(error) => tracing::warn!(%error, "cannot exclude other exports of this replica"),
+            // A file system without locks on directories must not prevent every run.
+            Err(error) => {
+                tracing::warn!(%error, "cannot exclude another {holder_name} of this replica")
+            }
             Ok(()) => {}
         }
         std::io::Result::Ok(directory)
     };
-    lock_directory().with_context(|| format!("cannot lock {}", path.display()))
+    acquire_lock().with_context(|| format!("cannot lock {}", path.display()))
 }
 
 /// Fills the gaps in the archive among `numbers` from `source`, and then those in their payment details.

@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use heronfield_protocol::record::{RecordHeader, take_record};
 use heronfield_protocol::{IdImport, Parameters, Timestamp};
 use heronfield_state_files::certified::read_certified_state;
-use heronfield_state_files::directory::StateFile;
+use heronfield_state_files::directory::{Directory, StateFile};
 use heronfield_state_files::history::Segment;
 use heronfield_state_files::ids::{
     BuildError, IdGeometry, IdIndex, IdManifest, PartitionError, SegmentIds,
@@ -75,6 +75,8 @@ impl StoredState {
             "Indexing segments",
             end_segment - index.manifest.end_segment,
         );
+        // The replica fetches the same files if the import is enacted during this run.
+        let directory = self.directory.with_separate_temporary_names();
         let first_start = index.manifest.end_segment;
         // A complete index is not written again, because the replica may be importing it.
         while !is_stored || index.manifest.end_segment < end_segment {
@@ -92,7 +94,7 @@ impl StoredState {
             }
             let result = segments.iter().try_fold(index, |index, segment| {
                 progress.inc(1);
-                index.add_segment(&self.directory, segment)
+                index.add_segment(&directory, segment)
             });
             // After the import, the files are the replica's, which removes those that it merges.
             let current = read_certified_state(&self.directory, &self.committee, &self.opening)?;
@@ -106,7 +108,7 @@ impl StoredState {
                 }
                 result => result?,
             };
-            self.store_import(&index)?;
+            store_import(&directory, &index)?;
             is_stored = true;
         }
         // An earlier run may have been killed before this.
@@ -252,15 +254,15 @@ impl StoredState {
         }
         Ok(None)
     }
+}
 
-    /// Makes `index` durable, and removes the files of earlier ones.
-    fn store_import(&self, index: &IdIndex) -> Result<()> {
-        index.write_files(&self.directory)?;
-        for file in self.directory.list_files()? {
-            if index.manifest.has_dropped_file(file) {
-                self.directory.remove_file(file)?;
-            }
+/// Makes `index` durable, and removes the files of earlier ones.
+fn store_import(directory: &Directory, index: &IdIndex) -> Result<()> {
+    index.write_files(directory)?;
+    for file in directory.list_files()? {
+        if index.manifest.has_dropped_file(file) {
+            directory.remove_file(file)?;
         }
-        Ok(())
     }
+    Ok(())
 }

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use clap::Args;
 use heronfield_admin::ImportOptions;
+use heronfield_admin::archive::lock_id_import;
 use heronfield_console::Output;
 use heronfield_console::progress::start_item_progress;
 use heronfield_replica::{ArchivePolicy, ReplicaConfig};
@@ -35,6 +36,7 @@ pub(super) fn run_index_ids(arguments: &IndexIdsArguments, output: &Output) -> R
     );
     let files = locate_replica_files(&arguments.config)?;
     files.verify_archive_mount()?;
+    let _lock = lock_id_import(&files)?;
     let options = ImportOptions {
         first_segment: arguments.first_segment,
         accepts_gap: arguments.accept_gap,

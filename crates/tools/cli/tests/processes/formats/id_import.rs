@@ -7,7 +7,7 @@ use heronfield_protocol::{AccountId, Operation, Timestamp};
 use serde_json::Value;
 
 use super::network::{CHECKPOINT_OPERATION_COUNT, assert_balances, copy_network};
-use crate::support::{CommandResult, TestCluster, list_entries, wait_until};
+use crate::support::{BackgroundCommand, CommandResult, TestCluster, list_entries, wait_until};
 
 /// Replica 3 runs no command, so it fetches the index from the others.
 const APPROVER_COUNT: usize = 3;
@@ -186,6 +186,52 @@ fn approve_only_a_whole_index_or_offline() {
     approve_import(&cluster, "import", 1).expect_failure("pass --offline");
     let approve = "governance approve import.json --config replica-1/operator.toml --output import-1.json --offline";
     cluster.run_command(approve).expect_success();
+}
+
+/// Two runs would share their temporary files, and with different values of `--first-segment` also their final names.
+#[test]
+fn wait_for_another_index_ids_run_but_for_no_export() {
+    let (cluster, _) = copy_network("format-3-network");
+    let data_directory = cluster.directory.get_data_directory(0);
+    let [run_lock, _export_lock] = [&data_directory, &data_directory.join("state")].map(|path| {
+        let directory = fs::File::open(path).unwrap();
+        directory.lock().unwrap();
+        directory
+    });
+    let arguments = "archive index-ids --config replica-0/replica.toml";
+    let mut command = BackgroundCommand::start_program(cluster.directory.get_root(), arguments);
+    command.wait_for_message("waiting for another index-ids");
+    command.expect_running();
+    assert_eq!(list_id_files(&cluster, 0), [""; 0]);
+    run_lock.unlock().unwrap();
+    command.wait_for_exit().expect_success();
+}
+
+/// The replica fetches the same files if the import is enacted during the run.
+#[test]
+fn index_ids_without_replacing_a_temporary_file_of_the_replica() {
+    let (cluster, _) = copy_network("format-3-network");
+    let import = index_ids(&cluster, 0, "").expect_success();
+    let state_path = cluster.directory.get_data_directory(0).join("state");
+    let mut temporary_paths = Vec::new();
+    for name in list_id_files(&cluster, 0) {
+        let temporary_path = state_path.join(format!("{name}.tmp"));
+        fs::rename(state_path.join(name), &temporary_path).unwrap();
+        temporary_paths.push(temporary_path);
+    }
+    assert!(!temporary_paths.is_empty());
+    assert_eq!(index_ids(&cluster, 0, "").expect_success(), import);
+    for path in temporary_paths {
+        assert!(path.exists(), "path={path:?}");
+    }
+}
+
+fn list_id_files(cluster: &TestCluster, index: usize) -> Vec<String> {
+    let paths = list_entries(&cluster.directory.get_data_directory(index).join("state"));
+    let names = paths
+        .iter()
+        .map(|path| path.file_name().unwrap().to_str().unwrap().to_owned());
+    names.filter(|name| name.starts_with("ids-")).collect()
 }
 
 #[test]

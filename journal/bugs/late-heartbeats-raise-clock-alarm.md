@@ -13,6 +13,6 @@ The alarm uses the offset that remains after subtracting each bound. Votes, prop
 
 **Cost.** A fast clock raises the alarm from 5 s plus the outbound delay and up to 50 ms, and not before the peers' first echoes.
 
-**What remains.** Heartbeats that are over 10 s late still give the phase `clock_skewed`. Such a replica also refuses the proposals on those links, so it is rightly not ready.
+**What remains.** Heartbeats that are over 10 s late still gave [the phase `clock_skewed`](late-heartbeats-report-clock-skewed.md). Such a replica also refuses the proposals on those links, so it is rightly not ready.
 
 **Tests.** `raise_no_clock_alarm_for_heartbeats_that_are_6_s_late` was an expected failure. `raise_the_clock_alarm_for_a_wrong_clock_whether_or_not_heartbeats_are_late` guards the alarm.

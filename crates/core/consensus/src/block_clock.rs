@@ -286,6 +286,11 @@ impl BlockClock {
         self.is_far_from_median(now.wall, now)
     }
 
+    /// Like [`Self::is_skewed`], but false if the transit times of the reports can explain that.
+    pub(crate) fn has_proven_skew(&self, now: Now) -> bool {
+        self.compute_proven_offset_us(now).unsigned_abs() > convert_to_microseconds(MAX_CLOCK_SKEW)
+    }
+
     /// Like [`Self::is_skewed`] for a replica whose wall clock shows `wall`.
     pub(crate) fn is_far_from_median(&self, wall: Timestamp, now: Now) -> bool {
         !is_within_skew(wall, self.median_wall.read_time(now.monotonic))

@@ -218,8 +218,14 @@ impl Consensus {
         let is_catching_up = self
             .block_sync
             .is_catching_up(&self.store, round_trip, now.monotonic);
+        // It also refuses proposals if its clock is right and they arrive as late as the heartbeats.
+        let refuses_proposals = self.clock.is_skewed(now);
         let conditions = [
-            (self.clock.is_skewed(now), Phase::ClockSkewed),
+            (
+                refuses_proposals && self.clock.has_proven_skew(now),
+                Phase::ClockSkewed,
+            ),
+            (refuses_proposals, Phase::NotVoting),
             (is_catching_up, Phase::CatchingUp),
             (self.vote_lag.is_lagging(), Phase::NotVoting),
             (self.execution_lag.is_lagging(), Phase::NotExecuting),

@@ -85,7 +85,7 @@ impl Timeline {
             && now - resumed_at < MAX_RESUMPTION_DURATION
             && !(is_current && has_voted)
         {
-            if matches!(phase, Phase::Ready | Phase::ClockSkewed) {
+            if matches!(phase, Phase::Ready | Phase::ClockSkewed | Phase::NotVoting) {
                 *phase = Phase::CatchingUp;
             }
             status.clock_offset_us = offset_us;
@@ -175,6 +175,21 @@ mod tests {
             timeline.record_status(&mut status, origin + Duration::from_millis(time_ms));
             assert_eq!(status.progress.phase, expected_phase, "time_ms={time_ms}");
         }
+    }
+
+    #[test]
+    fn report_a_resumed_replica_that_refuses_queued_proposals_as_catching_up() {
+        let origin = Instant::now();
+        let mut timeline = Timeline::new(origin);
+        record_statuses(&mut timeline, origin, 0..=1000, 0);
+        let mut status = ReplicaStatus {
+            is_ready: true,
+            clock_offset_us: 24_000_000,
+            ..ReplicaStatus::default()
+        };
+        status.progress.phase = Phase::NotVoting;
+        timeline.record_status(&mut status, origin + Duration::from_secs(26));
+        assert_eq!(status.progress.phase, Phase::CatchingUp);
     }
 
     #[test]

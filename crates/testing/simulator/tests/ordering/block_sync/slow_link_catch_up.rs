@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use heronfield_consensus_stage::{ConsensusConfig, OrderingAction, OrderingInput};
 use heronfield_pipeline::StateCommand;
+use heronfield_protocol::status::Phase;
 use heronfield_protocol::*;
 use heronfield_simulator::Settings;
 
@@ -295,6 +296,52 @@ fn raise_the_clock_alarm_for_a_wrong_clock_whether_or_not_heartbeats_are_late() 
                 .contains_key("clock_offset"),
             "`clock_offset` is not raised with delay_s={delay_s}, offset_ms={offset_ms}"
         );
+    }
+}
+
+/// Returns the phase of the slow replica after its input has been `delay_s` late for 6 s, with a clock that is
+/// `offset_s` ahead. No block body reaches it, so it also lacks committed blocks.
+fn get_phase_with_late_input(delay_s: u32, offset_s: i32) -> Phase {
+    let mut cluster = start_cluster(96 << 20);
+    cluster.set_link_filter(move |_, receiver, message| match (receiver, message) {
+        (SLOW_INDEX, PeerMessage::InlineRequests(_) | PeerMessage::Bodies { .. }) => None,
+        (SLOW_INDEX, _) => Some(delay_s * SECOND),
+        _ => Some(Duration::ZERO),
+    });
+    for (index, clock_lag) in cluster.clock_lags.iter_mut().enumerate() {
+        let is_lagging = (index == SLOW_INDEX) == (offset_s < 0);
+        *clock_lag = offset_s.unsigned_abs() * SECOND * u32::from(is_lagging);
+    }
+    (0..120).for_each(|_| run_load_step(&mut cluster, 1_000));
+    cluster.run_for(delay_s * SECOND);
+    cluster.get_status(SLOW_INDEX).progress.phase
+}
+
+#[test]
+fn report_a_skewed_clock_only_if_late_heartbeats_cannot_explain_the_offset() {
+    for (delay_s, offset_s, expected_phase) in [
+        (12, 0, Phase::NotVoting),
+        (6, 6, Phase::NotVoting),
+        (0, 11, Phase::ClockSkewed),
+        (0, -11, Phase::ClockSkewed),
+        (12, 11, Phase::ClockSkewed),
+        (12, -23, Phase::ClockSkewed),
+    ] {
+        assert_eq!(
+            get_phase_with_late_input(delay_s, offset_s),
+            expected_phase,
+            "delay_s={delay_s}, offset_s={offset_s}"
+        );
+    }
+}
+
+/// A replica defers the banks' backlogs only in the phase `catching_up`.
+#[test]
+#[should_panic(expected = "delay_s=12")]
+fn report_a_catch_up_while_heartbeats_are_12_s_late() {
+    for delay_s in [6, 12] {
+        let phase = get_phase_with_late_input(delay_s, 0);
+        assert_eq!(phase, Phase::CatchingUp, "delay_s={delay_s}");
     }
 }
 

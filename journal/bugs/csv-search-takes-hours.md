@@ -10,6 +10,6 @@ A search is refused if it would have over 200 million writes. No query counts a 
 **Cost.** A bank with over 330 writes a second needs UUIDs or `--new-payments` wherever its week must be read. A refused search is not recorded, so on an upgraded network that is every file with text ids.
 
 **Open.** The repeated read. A marker for each block of records that has such a row would confine it to those blocks. A repeat does not renew a marker, so one could leave the id index before the marker of the search does,
-which would pay a row twice. This was not built.
+which would pay a row twice. This was not built; a [later fix](busy-bank-csv-refused-on-upgraded-network.md) marks only complete blocks.
 
 **Tests.** `stop_a_search_whose_estimate_exceeds_the_limit` and `continue_a_long_search_after_an_outage`; the expected failure `search_the_records_after_a_row_of_release_0_4_once`.

@@ -5,17 +5,21 @@ use std::sync::OnceLock;
 
 use heronfield_client::{Client, QueryError};
 use heronfield_formats::text::Quoted;
+use heronfield_protocol::record::RecordedWrite;
 use heronfield_protocol::{AccountId, Amount, Command, OperationId, ResultCode, Timestamp};
 use heronfield_submission::Progress;
-use heronfield_submission::duplicates::{NewPayment, find_duplicates, hash_id_pattern};
+use heronfield_submission::duplicates::{NewPayment, WriteLimit, find_duplicates, hash_id_pattern};
 use heronfield_submission::execution::{get_result_code, look_up_ids};
 use heronfield_submission::spelling_markers::{
     OwnSpellings, derive_spelling_id, has_earlier_releases,
 };
 
-use super::converted_ids::find_converted_rows;
+use super::converted_ids::{WRITE_LIMIT, find_converted_rows, index_earlier_rows};
 use super::file_lock::FileLock;
 use super::{SubmissionError, TransferFile, TransferRow};
+
+/// How often the writes are indexed before a file is refused. Each round reads those that were made during the one before.
+const MAX_INDEXING_ROUND_COUNT: usize = 3;
 
 /// The debited account, the credited account and the amount.
 pub(super) type Movement = (AccountId, AccountId, Amount);
@@ -71,6 +75,18 @@ impl TransferFile {
         client: &Client,
         report_progress: impl Fn(Progress),
     ) -> Result<Option<FileLock>, SubmissionError> {
+        self.check_duplicates_with_limit(client, WRITE_LIMIT, report_progress)
+            .await
+    }
+
+    /// Like [`Self::check_duplicates`], for tests with a small `limit`.
+    #[doc(hidden)]
+    pub async fn check_duplicates_with_limit(
+        &mut self,
+        client: &Client,
+        limit: WriteLimit,
+        report_progress: impl Fn(Progress),
+    ) -> Result<Option<FileLock>, SubmissionError> {
         let rows = &self.rows;
         let mut indexes =
             Vec::from_iter((0..rows.len()).filter(|&index| rows[index].has_text_id()));
@@ -89,7 +105,7 @@ impl TransferFile {
             return Ok(None);
         };
         let new_rows = Vec::from_iter(indexes.iter().map(|&index| &rows[index]));
-        match explain_duplicates(client, rows, &new_rows, &payments, report_progress).await {
+        match explain_duplicates(client, rows, &new_rows, &payments, limit, report_progress).await {
             Ok(reasons) if reasons.is_empty() => {
                 let lock = FileLock::acquire_lock(client, rows, indexes, &payments).await?;
                 if lock.is_some() {
@@ -135,19 +151,33 @@ async fn explain_duplicates(
     rows: &[TransferRow],
     new_rows: &[&TransferRow],
     payments: &[NewPayment],
+    limit: WriteLimit,
     report_progress: impl Fn(Progress),
 ) -> Result<BTreeMap<usize, String>, SubmissionError> {
     let row_index = RowIndex::new(rows);
-    let mut content = "accounts, amount and created_at";
-    let mut duplicates = find_duplicates(client, payments, None, |recorded| {
+    let is_compared = |recorded: &RecordedWrite<'_>| {
         !matches!(&recorded.write.command, Command::Transfer(paid)
             if row_index.contains_payment(recorded.write.id, (paid.debit_account, paid.credit_account, paid.amount)))
-    }, &report_progress)
-    .await?;
-    if duplicates.is_empty() {
-        content = "accounts and amount";
-        duplicates = find_converted_rows(client, new_rows, &row_index, report_progress).await?;
-    }
+    };
+    let mut round_count = 0;
+    // Indexing may take hours, so both comparisons follow it.
+    let (content, duplicates) = loop {
+        let duplicates =
+            find_duplicates(client, payments, None, is_compared, &report_progress).await?;
+        if !duplicates.is_empty() {
+            break ("accounts, amount and created_at", duplicates);
+        }
+        match find_converted_rows(client, new_rows, &row_index, limit, &report_progress).await {
+            Err(SubmissionError::TooManyWrites { .. })
+                if round_count < MAX_INDEXING_ROUND_COUNT
+                    && index_earlier_rows(client, new_rows, &row_index, &report_progress)
+                        .await? =>
+            {
+                round_count += 1
+            }
+            result => break ("accounts and amount", result?),
+        }
+    };
     let describe_transfer = |(index, sequence)| {
         let reason = format!(
             "a transfer with its {content} is already paid under another id (sequence {sequence})"

@@ -232,14 +232,14 @@ impl WriteLimit {
 
 /// Passes to `visit` each transfer among `record_indexes` that the bank has paid under a text id.
 /// A repeated call starts anew, so this one continues after an outage that is shorter than the read before it.
-/// Returns `false` if it has stopped at `limit`.
+/// Returns the number of the bank's writes, or `None` if it has stopped at `limit`.
 pub async fn read_paid_range(
     client: &Client,
     record_indexes: std::ops::Range<u64>,
     limit: Option<WriteLimit>,
     mut visit: impl FnMut(&RecordedWrite<'_>, &NewPayment),
     report_progress: impl Fn(Progress),
-) -> Result<bool, QueryError> {
+) -> Result<Option<u64>, QueryError> {
     let (start_index, end_index) = (record_indexes.start, record_indexes.end);
     let mut reader = client.open_write_reader(record_indexes);
     let (mut next_index, mut write_count) = (start_index, 0);
@@ -249,7 +249,7 @@ pub async fn read_paid_range(
         let [read_count, record_count] =
             [next_index, end_index].map(|index| index.saturating_sub(start_index));
         if limit.is_some_and(|limit| limit.is_exceeded(write_count, read_count, record_count)) {
-            return Ok(false);
+            return Ok(None);
         }
         report_progress(Progress::CheckingDuplicates {
             read_count,
@@ -257,7 +257,7 @@ pub async fn read_paid_range(
         });
         let page = match reader.read_page().await {
             Ok(Some(page)) => page,
-            Ok(None) => return Ok(true),
+            Ok(None) => return Ok(Some(write_count)),
             Err(QueryError::Timeout(_) | QueryError::Refused(ResultCode::Throttled))
                 if progressed_at.elapsed() < progressed_at - started_at
                     && !client.get_remaining_time().is_zero() =>

@@ -10,8 +10,8 @@ use heronfield_protocol::{Digest, OperationId, TermsDigest};
 use heronfield_submission::duplicates::{MAX_EXACT_DIGIT_COUNT, hash_digit_mask, is_row_digest};
 
 use super::id_form::{
-    IdForm, IdLetters, has_serial_suffix, may_be_day_number, may_be_rounded, may_name_day,
-    may_name_month,
+    IdForm, IdLetters, has_serial_suffix, lacks_month, may_be_day_number, may_be_rounded,
+    may_name_day, may_name_month,
 };
 use crate::TransferRow;
 use crate::duplicate_check::Movement;
@@ -142,11 +142,8 @@ fn list_spellings(text: &str) -> Vec<String> {
             .map(move |separator| format!("{first}{separator}{second}"))
     });
     let mut spellings = Vec::from_iter(padded.chain(separated));
-    if has_serial_suffix(text) {
-        let prefix = text.trim_end_matches(|next: char| next.is_ascii_digit());
-        let suffix = text[prefix.len()..].trim_start_matches('0');
-        let widths = suffix.len().max(1)..=MAX_SERIAL_DIGIT_COUNT;
-        spellings.extend(widths.map(|width| format!("{prefix}{suffix:0>width$}")));
+    if has_serial_suffix(text) || lacks_month(text) {
+        spellings.extend(list_suffix_paddings(text));
     }
     if may_be_rounded(text) && text.len() <= MAX_LISTED_DIGIT_COUNT {
         let (prefix, width) = (
@@ -158,6 +155,14 @@ fn list_spellings(text: &str) -> Vec<String> {
         );
     }
     spellings
+}
+
+/// Lists `text` with any leading zeros in its last number.
+fn list_suffix_paddings(text: &str) -> impl Iterator<Item = String> {
+    let prefix = text.trim_end_matches(|next: char| next.is_ascii_digit());
+    let suffix = text[prefix.len()..].trim_start_matches('0');
+    let widths = suffix.len().max(1)..=MAX_SERIAL_DIGIT_COUNT;
+    widths.map(move |width| format!("{prefix}{suffix:0>width$}"))
 }
 
 /// Returns whether `mask` is that of `text` with any length of its last number, as `invoice-99` is for `invoice-100`.
@@ -214,6 +219,8 @@ pub(super) struct ConversionFinder<'a> {
     paid_masks: HashMap<(Movement, Group), HashMap<IdLetters, PaidMasks>>,
     /// The sequence numbers of the transfers whose digits the ledger lacks, by their ids.
     earlier_ids: HashMap<Movement, HashMap<OperationId, u64>>,
+    /// The same for the convertible ids without ASCII letters. The digits of `20270109-01` differ from those of `20270109-1`.
+    convertible_ids: HashMap<Movement, HashMap<OperationId, u64>>,
     /// The result of [`build_predecessor_masks`], once a transfer without a digest needs it.
     predecessor_masks: Option<HashMap<OperationId, Fingerprint>>,
     /// The result of [`build_plain_masks`], once a transfer of release 0.4 needs it.
@@ -227,6 +234,7 @@ impl<'a> ConversionFinder<'a> {
             movements: rows.iter().map(|row| row.get_movement()).collect(),
             paid_masks: HashMap::new(),
             earlier_ids: HashMap::new(),
+            convertible_ids: HashMap::new(),
             predecessor_masks: None,
             plain_masks: None,
         }
@@ -271,6 +279,9 @@ impl<'a> ConversionFinder<'a> {
                         .entry(movement)
                         .or_default()
                         .insert(id, sequence);
+                } else if !form.is_plain() && letters == no_letters {
+                    let ids = self.convertible_ids.entry(movement).or_default();
+                    ids.insert(id, sequence);
                 }
                 groups
             }
@@ -334,9 +345,16 @@ impl<'a> ConversionFinder<'a> {
                 }
                 _ => false,
             };
+            // The name of a month may be translated. `Okt-27` has the shape of everyday ids, but `1-Okt` does not.
+            let may_be_translation = |paid: IdLetters| {
+                matches!(group, Group::Form(IdForm::Plain(_)))
+                    && paid.has_month()
+                    && may_name_month(text)
+                    && text.starts_with(|next: char| next.is_ascii_digit())
+            };
             let entries = self.paid_masks.get(&(movement, group))?.iter();
             let masks = entries
-                .filter(|entry| entry.0.may_convert_to(letters))
+                .filter(|entry| entry.0.may_convert_to(letters) || may_be_translation(*entry.0))
                 .flat_map(|entry| entry.1);
             let repeated = masks.filter(|entry| !entry.0.is_some_and(is_other_payment));
             repeated.map(|entry| entry.1).min()
@@ -349,6 +367,13 @@ impl<'a> ConversionFinder<'a> {
                 list_spellings(text)
                     .iter()
                     .find_map(|text| ids.get(&derive_id(text)).copied())
+            })
+            .or_else(|| {
+                let ids = self
+                    .convertible_ids
+                    .get(&movement)
+                    .filter(|_| lacks_month(text))?;
+                list_suffix_paddings(text).find_map(|text| ids.get(&derive_id(&text)).copied())
             })
     }
 

@@ -115,7 +115,7 @@ impl IdLetters {
 }
 
 /// Returns whether `text` is two numbers of which neither is a month, such as `2027-0017`, or one exceeds a year, such as `20270109-1`.
-fn lacks_month(text: &str) -> bool {
+pub(super) fn lacks_month(text: &str) -> bool {
     text.split_once(['-', '/']).is_some_and(|(first, second)| {
         let numbers = [first, second].map(|part| part.parse::<u128>().ok().filter(|_| is_digits(part)));
         matches!(numbers, [Some(first), Some(second)] if first.min(second) > 12 || first.max(second) > 9999)

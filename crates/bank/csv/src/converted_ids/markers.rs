@@ -4,7 +4,7 @@
 //! contains the hour of its submission. The index counts its seven days from a record that is at least an hour old.
 
 use std::collections::BTreeSet;
-use std::ops::{Range, RangeInclusive};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use heronfield_client::{Client, ClientError};
@@ -14,17 +14,13 @@ use heronfield_protocol::{Digest, OperationId, ResultCode, Timestamp};
 use heronfield_submission::execution::{get_result_code, look_up_ids, write_markers};
 
 use super::id_form::{IdForm, expand_exponent, may_be_day_number, may_be_rounded, may_spell_day};
-use crate::{SubmissionError, TransferRow};
+use crate::TransferRow;
 
 /// How long after its payment a row is compared.
 pub(super) const WINDOW: Duration = Duration::from_secs(7 * 24 * 3600);
 const HOUR_US: u64 = 3_600_000_000;
 /// How many past hours may have a marker of a row within [`WINDOW`]. A submission may outlast its hour by up to a day.
 const MARKED_HOUR_COUNT: u64 = 8 * 24;
-/// A search for rows of earlier releases is recorded up to the last multiple of each of these record counts.
-const SEARCH_STEPS: [u64; 5] = [1 << 16, 1 << 20, 1 << 24, 1 << 28, 1 << 32];
-/// How many multiples of each step are looked up. So a search repeats at most a third of the records since the last one.
-pub(super) const SEARCH_LOOKUP_COUNT: u64 = 64;
 const PADDED_WIDTHS: RangeInclusive<u64> = 2..=20;
 
 /// A kind of ids that programs convert. Each has its own marker for an hour.
@@ -55,6 +51,11 @@ impl IdKind {
             Self::Other => Digest::compute_encoded("heronfield/convertible-ids", &hour),
         })
     }
+}
+
+/// Returns whether a marker may leave the id index within [`WINDOW`], so that its absence proves nothing.
+pub(super) fn has_short_id_retention(client: &Client) -> bool {
+    Duration::from_micros(client.get_genesis().parameters.id_retention_us) < WINDOW
 }
 
 fn get_hour(time: Timestamp) -> u64 {
@@ -98,7 +99,10 @@ fn derive_numeric_row_id(hour: u64, value_form: Option<IdForm>, row: &TransferRo
 }
 
 /// Returns whether the bank has used each of `ids`, even if its record has expired.
-async fn check_used_ids(client: &Client, ids: Vec<OperationId>) -> Result<Vec<bool>, ClientError> {
+pub(super) async fn check_used_ids(
+    client: &Client,
+    ids: Vec<OperationId>,
+) -> Result<Vec<bool>, ClientError> {
     let lookups = Vec::from_iter(ids.into_iter().map(|id| (id, Timestamp(u64::MAX))));
     let answers = look_up_ids(client, lookups).await?;
     Ok(answers
@@ -108,7 +112,7 @@ async fn check_used_ids(client: &Client, ids: Vec<OperationId>) -> Result<Vec<bo
 }
 
 /// Returns those of `keys` whose id, by `derive_id`, the bank has used.
-async fn filter_used_keys<Key: Copy>(
+pub(super) async fn filter_used_keys<Key: Copy>(
     client: &Client,
     keys: impl IntoIterator<Item = Key>,
     derive_id: impl Fn(Key) -> OperationId,
@@ -169,7 +173,7 @@ pub(crate) async fn record_convertible_ids(
     entries.try_for_each(|(error, is_used)| is_used.then_some(()).ok_or(error))
 }
 
-fn get_min_created_at(rows: &[&TransferRow]) -> Timestamp {
+pub(super) fn get_min_created_at(rows: &[&TransferRow]) -> Timestamp {
     let times = rows.iter().map(|row| row.created_at);
     times.min().unwrap_or_default()
 }
@@ -285,52 +289,4 @@ fn list_padded_originals(rows: &[&TransferRow], width: usize) -> Option<Vec<Oper
         ids.extend((original != text && original.starts_with('0')).then(|| derive_id(&original)));
     }
     Some(ids)
-}
-
-/// Returns the id of the marker which says that no row of an earlier release is to be found before `record_index`.
-fn derive_search_id(record_index: u64) -> OperationId {
-    convert_to_id(Digest::compute_encoded(
-        "heronfield/searched-records",
-        &record_index,
-    ))
-}
-
-/// Returns the `count` highest positive multiples of each of [`SEARCH_STEPS`] up to `end_index`.
-pub(super) fn list_search_indexes(end_index: u64, count: u64) -> BTreeSet<u64> {
-    let list_multiples = |step: u64| {
-        let factors = (1..=end_index / step).rev().take(count as usize);
-        factors.map(move |factor| factor * step)
-    };
-    SEARCH_STEPS.into_iter().flat_map(list_multiples).collect()
-}
-
-/// Returns the index from which the records must be searched for rows of earlier releases.
-pub(super) async fn find_unsearched_index(client: &Client) -> Result<u64, SubmissionError> {
-    let end_index = client.find_range(None, None, None).await?.end_index;
-    let filter_recorded = |indexes| filter_used_keys(client, indexes, derive_search_id);
-    Ok(select_unsearched_index(end_index, filter_recorded).await?)
-}
-
-/// Like [`find_unsearched_index`], among `end_index` records. `filter_recorded` keeps the indexes that have a marker.
-pub(super) async fn select_unsearched_index<
-    Lookup: Future<Output = Result<Vec<u64>, ClientError>>,
->(
-    end_index: u64,
-    filter_recorded: impl FnOnce(BTreeSet<u64>) -> Lookup,
-) -> Result<u64, ClientError> {
-    let searched_indexes =
-        filter_recorded(list_search_indexes(end_index, SEARCH_LOOKUP_COUNT)).await?;
-    Ok(searched_indexes.last().copied().unwrap_or(0))
-}
-
-/// Records that the search of `indexes` for `rows` has found no row of an earlier release. After a failure, the next search
-/// only reads more.
-pub(super) async fn record_search(client: &Client, indexes: Range<u64>, rows: &[&TransferRow]) {
-    let new_indexes = list_search_indexes(indexes.end, 1).split_off(&(indexes.start + 1));
-    let markers = Vec::from_iter(
-        new_indexes
-            .into_iter()
-            .map(|index| (derive_search_id(index), None)),
-    );
-    write_markers(client, &markers, get_min_created_at(rows)).await;
 }

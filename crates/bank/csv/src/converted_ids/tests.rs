@@ -73,6 +73,9 @@ fn find_a_conversion_in_either_direction() {
         ("01.03.2027", "46447"),
         ("20270109.10", "20270109.1"),
         ("2027-01-09-09", "2027-01-09-9"),
+        ("20270109-01", "20270109-1"),
+        ("20270109/0001", "20270109/01"),
+        ("2027-0017", "2027-17"),
         ("01.03.27", "01.03.2027"),
         ("2027-01-09 09:30:00", "1/9/2027 9:30"),
         ("2027-01-09 09:30:00", "1/9/2027 9:30 AM"),
@@ -100,6 +103,8 @@ fn find_a_conversion_in_either_direction() {
         ("06JAN2027", "46393"),
         ("Jan 7, 2027", "46394"),
         ("JAN27", "46388"),
+        ("OCT1", "1-Okt"),
+        ("MAY12", "12-Mai"),
         ("MARCH1", "46447"),
         ("12E3", "12000"),
         ("1.25e4", "12500"),
@@ -125,7 +130,7 @@ fn find_a_conversion_between_plain_ids() {
 #[should_panic(expected = "found_count=0")]
 fn find_a_translated_month_a_rounded_integer_and_an_id_without_a_digest() {
     let conversions = [
-        ("OCT1", "1-Okt", CURRENT_RELEASE),
+        ("OCT27", "Okt-27", CURRENT_RELEASE),
         (
             "3234567890123456789",
             "3234567890123460000",
@@ -173,7 +178,8 @@ fn share_no_marker_with_a_submission_of_an_hour_before() {
 
 #[tokio::test]
 async fn search_an_hour_at_70000_records_per_second_for_rows_of_release_0_4() {
-    let start_index = markers::select_unsearched_index(70_000 * 3600, |_| async { Ok(Vec::new()) });
+    let start_index =
+        earlier_rows::select_unsearched_index(70_000 * 3600, |_| async { Ok(Vec::new()) });
     assert_eq!(start_index.await, Ok(0));
 }
 
@@ -181,6 +187,8 @@ async fn search_an_hour_at_70000_records_per_second_for_rows_of_release_0_4() {
 fn pass_the_next_serial_number_after_a_date() {
     for (first, second) in [
         ("20270109-9", "20270109-10"),
+        ("20270109-01", "20270109-2"),
+        ("20270109-01", "20270110-1"),
         ("2027-01-09-9", "2027-01-09-10"),
         ("4711.2027.99", "4711.2027.100"),
         ("2027/01/999", "2027/01/1000"),
@@ -197,12 +205,12 @@ fn pass_the_next_serial_number_after_a_date() {
 #[test]
 fn continue_a_search_for_rows_of_release_0_4_after_a_week_at_70000_records_per_second() {
     for searched_index in [1 << 16, 123_456_789, (1 << 40) - 1] {
-        let recorded_indexes = markers::list_search_indexes(searched_index, 1);
+        let recorded_indexes = earlier_rows::list_search_indexes(searched_index, 1);
         for duration_s in [0, 1, 60, 240, 3600, 24 * 3600, 7 * 24 * 3600] {
             let new_count = 70_000 * duration_s;
-            let lookups = markers::list_search_indexes(
+            let lookups = earlier_rows::list_search_indexes(
                 searched_index + new_count,
-                markers::SEARCH_LOOKUP_COUNT,
+                earlier_rows::SEARCH_LOOKUP_COUNT,
             );
             let start_index = *lookups.intersection(&recorded_indexes).last().unwrap_or(&0);
             assert!(
@@ -227,6 +235,9 @@ fn pass_equal_amounts_under_other_ids() {
         ("2028-0017", "rent-55"),
         ("2027/99", "2027/100"),
         ("Rent-1", "Fee-1"),
+        ("1-Rent", "1-Fee"),
+        ("Parking-01", "Rent-01"),
+        ("OCT1", "2-Okt"),
         ("2027-01-08-15", "2027-01-09-3"),
         ("20270109-0001", "INV-77"),
         ("12E3", "12001"),

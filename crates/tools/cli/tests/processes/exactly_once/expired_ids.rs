@@ -283,6 +283,30 @@ fn refuse_a_copy_of_a_row_whose_markers_have_left_the_id_index() {
     assert_eq!(cluster.read_balance(2), "1000000007.00");
 }
 
+/// Neither the id index nor an archive has anything of the row, so even its unchanged id would be paid under a new date.
+#[test]
+#[should_panic(expected = "is_paid_twice")]
+fn refuse_a_copy_of_a_row_whose_markers_and_record_are_gone() {
+    let mut cluster = TestCluster::start_cluster(
+        "--parameter segment_record_count=256 --parameter retention_bytes=50000 --parameter min_retention_us=0 \
+         --parameter id_retention_us=1 --parameter id_span_segment_count=4 --replica-setting archive=\"keep\"",
+    );
+    let content = format!("{CSV_HEADER}Kraków-1,{FIRST_DATE},1,2,7,\n");
+    cluster.submit_csv(content, "").expect_success();
+    let payer = cluster.connect_bank(1);
+    // The markers precede the row.
+    let lookup = payer.build_lookup(derive_id("Kraków-1"), Some(Timestamp(u64::MAX)));
+    wait_until("the id has left the id index", || {
+        expire_records(&cluster);
+        get_result_code(&block_on(payer.execute_operation(lookup.clone())))
+            == Some(ResultCode::NotFound)
+    });
+    delete_records(&mut cluster);
+    cluster.submit_csv(format!("{CSV_HEADER}Krakow-1,{LATER_DATE},1,2,7,\n"), "");
+    let is_paid_twice = cluster.read_balance(2) == "1000000014.00";
+    assert!(!is_paid_twice);
+}
+
 #[test]
 fn repeat_a_file_whose_markers_exceed_the_retention() {
     let cluster = start_cluster("keep");

@@ -36,6 +36,8 @@ fn refuse_a_paid_row_under_a_rewritten_id() {
         ("ΤΙΜ-1001", "TIM-1001", TIME),
         ("12345678901234567", "12345678901234500", TIME),
         ("007", "7", "2026-12-15 09:30"),
+        ("20270109-01", "20270109-1", "2026-12-15T09:40:45Z"),
+        ("OCT1", "1-Okt", "2026-12-15T09:40:45Z"),
     ];
     for (amount, (original, copy, copy_time)) in (1..).zip(cases) {
         let original = format_file(original, TIME, amount);
@@ -47,7 +49,7 @@ fn refuse_a_paid_row_under_a_rewritten_id() {
             .expect_failure("--new-payments");
         cluster.submit_csv(&original, "").expect_success();
     }
-    assert_eq!(cluster.read_balance(2), format_balance(4500));
+    assert_eq!(cluster.read_balance(2), format_balance(6600));
 }
 
 #[test]
@@ -225,7 +227,8 @@ fn stop_a_search_whose_estimate_exceeds_the_limit() {
             }
         };
         let read = read_paid_range(&client, 0..70_000, Some(limit), |_, _| {}, record_progress);
-        assert_eq!(pollster::block_on(read), Ok(expected), "limit={limit:?}");
+        let is_complete = pollster::block_on(read).map(|write_count| write_count.is_some());
+        assert_eq!(is_complete, Ok(expected), "limit={limit:?}");
         assert_eq!(last_count.get() > 1000, expected, "limit={limit:?}");
     }
 }
@@ -265,7 +268,8 @@ fn continue_a_long_search_after_an_outage() {
         |_, _| {},
         inject_outage,
     ));
-    assert_eq!((result, has_restarted.get()), (Ok(true), true));
+    let is_complete = result.map(|write_count| write_count.is_some());
+    assert_eq!((is_complete, has_restarted.get()), (Ok(true), true));
     assert_eq!(read_counts.borrow().last(), Some(&70_000));
 }
 
@@ -274,16 +278,110 @@ fn search_the_records_once_for_rows_of_earlier_releases() {
     expect_single_search(&TestCluster::start_cluster("--rules-version 4"));
 }
 
+fn pay_row_of_release_0_4(client: &Client, id: &str, amount: i64) {
+    let mask = vec![hash_digit_mask(id)].try_into().unwrap();
+    let digest = TermsDigest::hash_fields(&["csv"]).with_fingerprints(mask);
+    let write = build_transfer(derive_id(id), Timestamp::read_clock(), amount)
+        .with_terms_digest(Some(digest));
+    pollster::block_on(client.execute_operation(write)).unwrap();
+}
+
 #[test]
-#[should_panic(expected = "record_counts")]
 fn search_the_records_after_a_row_of_release_0_4_once() {
     let cluster = TestCluster::start_cluster("--rules-version 4");
-    let mask = vec![hash_digit_mask("rent-01")].try_into().unwrap();
-    let digest = TermsDigest::hash_fields(&["csv"]).with_fingerprints(mask);
-    let write = build_transfer(derive_id("rent-01"), Timestamp::read_clock(), 500)
-        .with_terms_digest(Some(digest));
-    pollster::block_on(cluster.connect_bank(1).execute_operation(write)).unwrap();
+    pay_row_of_release_0_4(&cluster.connect_bank(1), "Kraków-1", 500);
     expect_single_search(&cluster);
+    cluster
+        .submit_csv(format_file("Krakow-1", TIME, 5), "")
+        .expect_failure("already paid under another id");
+}
+
+/// Checks a file with one row under a limit of 60,000 writes. Drops the check when a second read passes `stop_count`
+/// records; the first is that for equal times. Returns the error of the file, if any, and each new record count of a read.
+fn check_row_with_limit(
+    client: &Client,
+    id: &str,
+    amount: i64,
+    stop_count: u64,
+) -> (String, Vec<u64>) {
+    let limit = WriteLimit {
+        sample_count: 1000,
+        max_count: 60_000,
+    };
+    let text = format_file(id, TIME, amount);
+    let mut file = TransferFile::read_file(text.as_bytes(), Default::default()).unwrap();
+    let (stop_signal, record_counts) = (tokio::sync::Notify::new(), RefCell::new(Vec::new()));
+    let (last_read_count, pass_count) = (Cell::new(0), Cell::new(0));
+    let record_progress = |progress| {
+        let Progress::CheckingDuplicates {
+            read_count,
+            record_count,
+        } = progress
+        else {
+            return;
+        };
+        record_counts.borrow_mut().push(record_count);
+        record_counts.borrow_mut().dedup();
+        if last_read_count.replace(read_count) < stop_count
+            && read_count >= stop_count
+            && pass_count.replace(pass_count.get() + 1) == 1
+        {
+            stop_signal.notify_one();
+        }
+    };
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        tokio::select! {
+            biased;
+            () = stop_signal.notified() => {}
+            result = file.check_duplicates_with_limit(client, limit, record_progress) => {
+                result.unwrap();
+            }
+        }
+    });
+    let error = file.get_errors().map(ToString::to_string);
+    (error.unwrap_or_default(), record_counts.into_inner())
+}
+
+#[test]
+fn index_more_writes_than_the_limit_once_and_resume_after_an_interruption() {
+    let cluster = TestCluster::start_cluster("--rules-version 4");
+    let client = cluster.connect_bank(1);
+    for (id, amount) in [("Kraków-1", 500), ("Poznań-1", 600)] {
+        pay_row_of_release_0_4(&client, id, amount);
+        write_70000_markers(&client);
+    }
+    // Only the search for rows of earlier releases is exempt from the limit.
+    let (error, _) = check_row_with_limit(&client, "Łódź-1", 1, u64::MAX);
+    assert!(error.contains("or more writes"), "error={error}");
+    let (error, record_counts) = check_row_with_limit(&client, "invoice-1", 1, 100_000);
+    assert!(
+        error.is_empty() && record_counts.last() > Some(&140_000),
+        "error={error} record_counts={record_counts:?}"
+    );
+    let (error, record_counts) = check_row_with_limit(&client, "invoice-1", 1, u64::MAX);
+    assert!(
+        error.is_empty()
+            && (70_000..100_000).contains(&record_counts[1])
+            && record_counts.last() < Some(&30_000),
+        "error={error} record_counts={record_counts:?}"
+    );
+    for (id, amount) in [("Krakow-1", 5), ("Poznan-1", 6)] {
+        let (error, record_counts) = check_row_with_limit(&client, id, amount, u64::MAX);
+        assert!(
+            error.contains("already paid under another id") && record_counts[1] < 30_000,
+            "error={error} record_counts={record_counts:?}"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "or more writes")]
+fn pay_a_zero_padded_id_after_more_writes_than_the_limit() {
+    let cluster = TestCluster::start_cluster("");
+    let client = cluster.connect_bank(1);
+    write_70000_markers(&client);
+    let (error, _) = check_row_with_limit(&client, "000017", 1, u64::MAX);
+    assert!(error.is_empty(), "error={error}");
 }
 
 /// Checks that of two files, only the first reads the 70,000 writes before them.

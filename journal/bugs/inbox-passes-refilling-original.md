@@ -14,4 +14,4 @@ Such a wait is not charged to the sender's budget, because the repeated read wou
 
 **Not changed.** A replica that has not yet listed its archive answers a refill poll with no segments, so its peers report a gap until their next poll. The reader now waits for that replica too.
 
-**Test.** `pass_no_original_that_an_unreachable_replica_may_have`.
+**Test.** `pass_no_original_that_an_unreachable_replica_may_have`. `pass_a_false_return_that_names_a_gap_while_a_replica_is_down` is an expected failure for the cost.

@@ -1,6 +1,7 @@
 //! Export, pruning and fetching of expired history, and the audit that reaches into it.
 
 mod damaged_copies;
+mod feed_gaps;
 mod only_copy;
 mod other_tools;
 mod refill;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use heronfield_protocol::{Command, Operation, OperationId, Timestamp};
+use heronfield_protocol::{Command, HoldPosting, Operation, OperationId, TermsDigest, Timestamp};
 use uuid::Uuid;
 
 use crate::Client;
@@ -59,6 +59,13 @@ impl WriteId {
     /// Builds the operation that executes `command` under this identity.
     pub fn build_write(self, command: Command<'_>) -> Operation<'_> {
         Operation::build_write(self.id, self.created_at, command)
+    }
+
+    /// Builds the write of `posting`. Its record has no currency, so a terms digest makes `posting.currency` a term.
+    pub fn build_posting(self, posting: HoldPosting<'_>) -> Operation<'_> {
+        let digest = TermsDigest::hash_fields(&[&posting.currency.to_string()]);
+        self.build_write(Command::PostHoldInCurrency(Box::new(posting)))
+            .with_terms_digest(Some(digest))
     }
 
     /// Builds the operation that looks up the outcome of this write.

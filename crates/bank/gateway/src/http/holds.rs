@@ -5,8 +5,8 @@ use axum::extract::{Path, State};
 use heronfield_formats::time::format_time;
 use heronfield_protocol::operation::MAX_HOLD_TIMEOUT_US;
 use heronfield_protocol::{
-    Command, Detail, Digest, HoldPosting, HoldState, Operation, OperationId, ResultCode,
-    TermsDigest, Timestamp, Transfer,
+    Command, Detail, Digest, HoldPosting, HoldState, Operation, OperationId, ResultCode, Timestamp,
+    Transfer,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -235,11 +235,7 @@ pub(super) async fn post_hold(
             ) => {}
         Err(error) => return build_response(write_id, Err(error)),
     }
-    // The record has no currency, so the digest makes it a term.
-    let digest = TermsDigest::hash_fields(&[&posting.currency.to_string()]);
-    let operation = write_id
-        .build_write(Command::PostHoldInCurrency(Box::new(posting)))
-        .with_terms_digest(Some(digest));
+    let operation = write_id.build_posting(posting);
     build_response(write_id, gateway.client.execute_operation(operation).await)
 }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Subcommand;
+use heronfield_client::WriteId;
 use heronfield_console::parsers::parse_seconds;
 use heronfield_console::{Output, TextFormat};
 use heronfield_formats::time::format_time;
@@ -125,14 +126,14 @@ impl HoldCommand {
                 reference,
                 options,
             } => {
-                let build_command = |connection: &BankConnection| {
+                let build_write = |connection: &BankConnection, write_id: WriteId| {
                     let reference = reference.parse_reference()?;
                     let Some(text) = amount else {
-                        return Ok(Command::PostHold {
+                        return Ok(write_id.build_write(Command::PostHold {
                             hold_id,
                             amount: None,
                             reference,
-                        });
+                        }));
                     };
                     let currency = match currency {
                         Some(currency) => currency,
@@ -143,14 +144,14 @@ impl HoldCommand {
                                 subject_id: hold_id.to_string(),
                             })?,
                     };
-                    Ok(Command::PostHoldInCurrency(Box::new(HoldPosting {
+                    Ok(write_id.build_posting(HoldPosting {
                         hold_id,
                         amount: Some(Amount::parse_decimal(&text, currency)?),
                         currency,
                         reference,
-                    })))
+                    }))
                 };
-                options.execute_after_reads(build_command, output)
+                options.execute_write_after_reads(build_write, output)
             }
             Self::List(options) => super::lists::print_holds(&options, output),
             Self::Void { hold_id, options } => {

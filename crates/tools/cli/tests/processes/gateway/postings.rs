@@ -32,6 +32,44 @@ fn refuse_a_posting_in_another_currency_than_the_hold() {
 }
 
 #[test]
+fn report_a_conflict_for_a_posting_id_in_another_currency() {
+    let cluster = TestCluster::start_cluster("");
+    let gateway = Gateway::start_gateway(&cluster, 1, "");
+    let (in_euros, in_dollars, in_yen) = (("12.50", "EUR"), ("12.50", "USD"), ("1250", "JPY"));
+    for (first_terms, first_result, other_terms) in [
+        (in_euros, "ok", [in_dollars, in_yen]),
+        (in_dollars, "currency_mismatch", [in_yen, in_euros]),
+    ] {
+        let [hold_id, id] = [(); 2].map(|()| heronfield_client::WriteId::generate_unique().id);
+        let config = "--config bank-1/bank.toml";
+        let creation = format!(
+            "hold create --from 1 --to 2 --amount 50 --expires-in 600 --id {hold_id} {config}"
+        );
+        cluster.run_command(&creation).expect_success();
+        let post_hold = |(amount, currency): (&str, &str)| {
+            let command = format!(
+                "hold post {hold_id} --amount {amount} --currency {currency} --id {id} {config}"
+            );
+            cluster.run_command(&command).parse_json()["result"].clone()
+        };
+        assert_eq!(post_hold(first_terms), first_result);
+        for terms in other_terms {
+            assert_eq!(post_hold(terms), "id_conflict", "terms={terms:?}");
+        }
+        assert_eq!(post_hold(first_terms), first_result);
+        // The gateway has the same digest.
+        let path = format!("/v1/holds/{hold_id}/post");
+        let posting = json!({ "id": id, "amount": "12.50", "currency": "EUR" });
+        let expected = if first_terms == in_euros {
+            "ok"
+        } else {
+            "id_conflict"
+        };
+        assert_eq!(gateway.post_write(&path, posting), expected);
+    }
+}
+
+#[test]
 fn reject_a_partial_posting_of_an_unknown_hold_for_good() {
     let cluster = TestCluster::start_cluster("");
     let [hold_id, id] = [(); 2].map(|()| heronfield_client::WriteId::generate_unique().id);

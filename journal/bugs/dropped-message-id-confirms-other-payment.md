@@ -6,7 +6,7 @@
 
 **Cause.** The comparison dropped the reset's label from the record id, so that messages of release 0.4 could still be answered.
 
-**Fix.** The whole record id must fit. The bare index fits too only for a record before rules 5.
+**Fix.** The whole record id must fit. The bare index still fitted for a record before rules 5, which [was wrong too](dropped-message-id-still-accepted.md).
 
 **Cost.** In a network that has had a reset, one more query per chunk of messages that quote such an id. An id that a 0.4 inbox assigns after a reset and under rules 5 is refused by this release, because it cannot be told from a dropped one.
 

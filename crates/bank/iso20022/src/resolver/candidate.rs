@@ -17,7 +17,7 @@ pub(crate) struct Candidate {
     pub(crate) allows_other_date: bool,
     /// Only the paying bank knows of them.
     pub(crate) rivals: Vec<Rival>,
-    /// The record ids under which the inbox may have delivered it. They are read only if the message states one.
+    /// Its record id, and that of the stated recall if that recalls it. They are read only if the message states one.
     pub(super) record_ids: Option<Vec<u64>>,
     /// It takes a query, so it is read only if `write` does not confirm the message.
     pub(super) content: Option<Content>,
@@ -61,6 +61,11 @@ impl Candidate {
             held_transfer: None,
         };
         Self::new(payment.key, write, payment.credit_bank_id)
+    }
+
+    pub(super) fn has_record_id(&self, record_id: u64) -> bool {
+        let record_ids = self.record_ids.as_ref();
+        record_ids.is_none_or(|ids| ids.contains(&record_id))
     }
 
     pub(crate) fn has_unreadable_details(&self) -> bool {

@@ -68,9 +68,17 @@ fn filter_provided(text: &Option<Box<str>>) -> Option<&str> {
 impl<'a> Naming<'a> {
     fn get_message(&self) -> Option<&'a MessageIdentity> {
         let message = self.references.message.as_deref();
-        message.filter(|message| {
-            !(self.terms.may_name_recall && is_message_type(&message.name, "camt.056"))
-        })
+        message.filter(|message| !self.is_recall(message))
+    }
+
+    fn is_recall(&self, message: &MessageIdentity) -> bool {
+        self.terms.may_name_recall && is_message_type(&message.name, "camt.056")
+    }
+
+    /// Returns the record id of the camt.056 that is stated instead of the payment's message, if the inbox has assigned its id.
+    pub(super) fn get_recall_record_id(&self) -> Option<u64> {
+        let message = self.references.message.as_deref();
+        parse_record_id(&message.filter(|message| self.is_recall(message))?.id)
     }
 
     pub(crate) fn get_message_id(&self) -> Option<&'a str> {
@@ -156,6 +164,11 @@ impl<'a> Naming<'a> {
         let first = [
             Comparison::from_match("IntrBkSttlmAmt", self.has_amount(candidate)),
             self.compare_messages(candidate, stored, candidate.allows_other_date),
+            Comparison::from_match(
+                "OrgnlGrpInf",
+                self.get_recall_record_id()
+                    .is_none_or(|record_id| candidate.has_record_id(record_id)),
+            ),
         ];
         first
             .into_iter()
@@ -171,8 +184,10 @@ impl<'a> Naming<'a> {
 
     /// Returns whether the message states a message id that the inbox has assigned.
     pub(super) fn has_record_id(&self) -> bool {
-        self.list_messages()
-            .any(|message| parse_record_id(&message.id).is_some())
+        self.get_recall_record_id().is_some()
+            || self
+                .list_messages()
+                .any(|message| parse_record_id(&message.id).is_some())
     }
 
     fn has_amount(&self, candidate: &Candidate) -> bool {
@@ -220,8 +235,7 @@ impl<'a> Naming<'a> {
         } else if let Some(record_id) = record_id
             && get_record_index(record_id) == candidate.write.record_index
         {
-            let record_ids = candidate.record_ids.as_ref();
-            Comparison::from_match(NAME, record_ids.is_none_or(|ids| ids.contains(&record_id)))
+            Comparison::from_match(NAME, candidate.has_record_id(record_id))
         } else if is_message_among(message, delivered) {
             Comparison::Confirmed
         } else if !stored.is_empty() || record_id.is_some() {

@@ -1,10 +1,15 @@
-//! Reads what a look-up does not return of a candidate: its record id, its details and its end.
+//! Reads what a look-up does not return of a candidate: its record id, its recall, its details and its end.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
-use heronfield_client::Client;
+use futures_util::{StreamExt, stream};
 use heronfield_client::payments::{FeedEntry, PaymentError};
-use heronfield_protocol::{PaymentEnd, WriteKind};
+use heronfield_client::{Client, QueryError};
+use heronfield_protocol::activity::MAX_PAGE_ENTRIES;
+use heronfield_protocol::{
+    ActivityQuery, Command, Event, NoticeKind, PaymentEnd, PaymentKey, WriteKind,
+};
 
 use super::candidate::End;
 use super::content::Content;
@@ -14,6 +19,8 @@ use crate::{RecordedPayment, decode_details};
 
 /// Bounds the memory of the details.
 const CHUNK_LENGTH: usize = 2048;
+/// The queries for recalls that are in flight.
+const RECALL_QUERY_COUNT: usize = 32;
 
 /// Completes each candidate that its message does not confirm yet.
 pub(crate) async fn read_missing_evidence(
@@ -45,17 +52,79 @@ async fn read_record_ids(
     if entries.is_empty() {
         return Ok(());
     }
-    let lineage = client.read_lookup_lineage().await;
     for (_, candidate) in &mut entries {
-        let index = candidate.write.record_index;
-        let record_ids = candidate.record_ids.insert(Vec::new());
-        if let Ok(lineage) = &lineage {
-            record_ids.push(lineage.build_record_id(index));
-            // Release 0.4 has delivered every record under its index.
-            record_ids.extend((!client.is_under_link_rules(index)).then_some(index));
-        }
+        candidate.record_ids = Some(Vec::new());
     }
-    Ok(lineage.map(drop)?)
+    let lineage = client.read_lookup_lineage().await?;
+    // A recall follows its payment, in the same history.
+    let find_recall_index = |naming: &Naming<'_>, candidate: &Candidate| {
+        let index = lineage.resolve_cursor(naming.get_recall_record_id()?).ok();
+        index.filter(|&index| index > candidate.write.record_index)
+    };
+    let recall_indexes = entries
+        .iter()
+        .filter_map(|(naming, candidate)| find_recall_index(naming, candidate));
+    let recalled_keys = read_recalled_keys(client, recall_indexes.collect()).await?;
+    for (naming, candidate) in entries {
+        let recall_index = find_recall_index(naming, candidate)
+            .filter(|index| recalled_keys.get(index) == Some(&candidate.key));
+        let indexes = recall_index
+            .into_iter()
+            .chain([candidate.write.record_index]);
+        candidate.record_ids = Some(
+            indexes
+                .map(|index| lineage.build_record_id(index))
+                .collect(),
+        );
+    }
+    Ok(())
+}
+
+/// Returns the key of the recalled payment for each of `indexes` at which the bank's feed has a recall.
+async fn read_recalled_keys(
+    client: &Client,
+    indexes: BTreeSet<u64>,
+) -> Result<BTreeMap<u64, PaymentKey>, QueryError> {
+    // Neighbours share a short read, which costs little of the read budget.
+    let mut windows = BTreeMap::new();
+    for index in indexes {
+        let window = windows.entry(index / ActivityQuery::SHORT_READ_RECORD_COUNT);
+        window.or_insert(index..index).end = index + 1;
+    }
+    let mut reads = stream::iter(windows.into_values())
+        .map(|window| read_recalls(client, window))
+        .buffer_unordered(RECALL_QUERY_COUNT);
+    let mut keys = BTreeMap::new();
+    while let Some(recalls) = reads.next().await {
+        keys.extend(recalls?);
+    }
+    Ok(keys)
+}
+
+async fn read_recalls(
+    client: &Client,
+    mut indexes: Range<u64>,
+) -> Result<Vec<(u64, PaymentKey)>, QueryError> {
+    let mut recalls = Vec::new();
+    while !indexes.is_empty() {
+        let page = client
+            .read_page(None, indexes.clone(), MAX_PAGE_ENTRIES)
+            .await?;
+        for (index, record) in page.entries.iterate_records() {
+            if let Event::Write(write) = &record.event
+                && let Command::SendNotice(notice) = &write.command
+                && notice.kind == NoticeKind::Recall
+            {
+                recalls.push((index, notice.original.key));
+            }
+        }
+        // The history ends before `indexes`.
+        if page.end_index <= indexes.start {
+            break;
+        }
+        indexes.start = page.end_index;
+    }
+    Ok(recalls)
 }
 
 /// A rejected write is in no feed, and has no details.

@@ -1,6 +1,7 @@
 //! The operators' procedure after more than f lost voting records.
 
 mod cursors;
+mod dropped_messages;
 mod message_ids;
 mod payments;
 mod restrictions;

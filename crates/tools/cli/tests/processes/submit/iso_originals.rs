@@ -78,6 +78,39 @@ fn return_only_the_payment_that_has_all_stated_elements() {
 }
 
 #[test]
+fn answer_only_a_recall_of_the_named_payment() {
+    let cluster = TestCluster::start_cluster("");
+    let transaction_ids = ["TILL01", "TILL02"];
+    for id in transaction_ids {
+        let payment = IsoPayment::FIRST.format_payment().replace("TILL01", id);
+        assert_eq!(submit_document(&cluster, 1, &payment), "0 ACSC");
+    }
+    for id in transaction_ids {
+        let recall = format_recall(&TRANSACTION_ID.replace("TILL01", id));
+        assert_eq!(submit_document(&cluster, 1, &recall), "0 RCVD");
+    }
+    let recall_ids = list_inbox_values(&cluster, 2, "camt.056", &["Id"]);
+    let [own_id, other_id] = [0, 1].map(|index| recall_ids[index].split(',').next().unwrap());
+    assert!(own_id.starts_with("HF-"), "own_id={own_id}");
+    for (message_id, expected) in [
+        (other_id, ["1 PDNG AG09"; 2]),
+        ("HF-99999999-camt.056", ["1 PDNG AG09"; 2]),
+        (own_id, ["0 RCVD", "0 ACSC"]),
+    ] {
+        let original = format_group(message_id, "camt.056.001.08") + TRANSACTION_ID;
+        let refusal = format!(
+            "<RsltnOfInvstgtn><Assgnmt><Id>N</Id><Assgne>{}</Assgne></Assgnmt><Sts><Conf>RJCR</Conf></Sts>\
+             <CxlDtls><TxInfAndSts>{original}</TxInfAndSts></CxlDtls></RsltnOfInvstgtn>",
+            format_agent("Agt", "1")
+        );
+        let statuses =
+            [refusal, format_return(&original)].map(|text| submit_document(&cluster, 2, &text));
+        assert_eq!(statuses, expected, "message_id={message_id}");
+    }
+    assert_eq!(cluster.read_balance(2), format_balance(1600));
+}
+
+#[test]
 fn recall_no_payment_that_has_taken_the_id_of_the_named_one() {
     let cluster = TestCluster::start_cluster("");
     let first = IsoPayment::FIRST.format_payment();

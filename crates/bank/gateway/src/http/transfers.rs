@@ -302,7 +302,8 @@ async fn describe_recorded_write(
     let Detail::StoredWrite(stored) = outcome.detail else {
         let result = outcome.result;
         let detail = format!(
-            "write {id}: {result}; a delayed attempt may still be applied, so POST /v1/transfers/{id}/resolve before paying under another id"
+            "write {id}: {result}; a delayed attempt may still be applied, so POST /v1/transfers/{id}/resolve before paying under another id; \
+             a delegate, an operator or a key without the role pay repeats the write instead"
         );
         return Err(Problem::new(StatusCode::NOT_FOUND, result.as_str(), detail));
     };

@@ -161,6 +161,23 @@ fn get_last_event(gateway: &Gateway) -> Value {
     page["events"].as_array_mut().unwrap().pop().unwrap()
 }
 
+/// Known issue: `CancelId` needs the role `pay`.
+#[test]
+#[should_panic(expected = "status=403")]
+fn resolve_the_id_of_a_funder() {
+    let cluster = TestCluster::start_cluster("");
+    delegate_role(
+        &cluster,
+        9003,
+        "funder",
+        "--daily-limit 1000 --currency EUR",
+    );
+    let funder = Gateway::start_with_config(&cluster, "funder/bank.toml", "");
+    let path = format!("/v1/transfers/{}/resolve", WriteId::generate_unique().id);
+    let (status, body) = funder.post_json(&path, &json!({}));
+    assert!(status == 200, "status={status} body={body}");
+}
+
 #[test]
 fn resolve_a_failing_bank_through_gateways() {
     let cluster = start_delegated_cluster();

@@ -238,8 +238,8 @@ fn remove_unneeded_files(
     directory: &Directory,
     is_needed: impl Fn(StateFile) -> bool,
 ) -> Result<(), OfflineError> {
-    for file in directory.list_files()? {
-        if matches!(
+    let is_unneeded = |&file: &StateFile| {
+        matches!(
             file,
             StateFile::Segment(_)
                 | StateFile::Details(_)
@@ -248,9 +248,16 @@ fn remove_unneeded_files(
                 | StateFile::IdManifest(_)
                 | StateFile::IdPartition(_)
         ) && !is_needed(file)
-        {
-            directory.remove_file(file)?;
-        }
+    };
+    // An interruption must leave no segment without its details, which an audit reports as damage.
+    let (segments, other_files): (Vec<_>, Vec<_>) = (directory.list_files()?.into_iter())
+        .filter(is_unneeded)
+        .partition(|file| matches!(file, StateFile::Segment(_)));
+    for files in [segments, other_files] {
+        files
+            .into_iter()
+            .try_for_each(|file| directory.remove_file(file))?;
+        directory.sync_entries()?;
     }
-    Ok(directory.sync_entries()?)
+    Ok(())
 }

@@ -61,6 +61,23 @@ fn restore_online_backup_and_vote_again() {
     load.verify_ledger();
 }
 
+/// An audit reports a segment without its details as damage.
+#[test]
+fn remove_a_segment_from_a_backup_before_its_details() {
+    let cluster = TestCluster::init_cluster("");
+    let create = format!("backup create saved {CONFIG}");
+    cluster.run_command(&create).expect_success();
+    let state_path = cluster.directory.get_root().join("saved/state");
+    let segment_path = state_path.join("segment-0000009999.v1");
+    fs::write(&segment_path, "").unwrap();
+    // A directory interrupts the cleanup, because it cannot be unlinked.
+    fs::create_dir(state_path.join("details-0000009999.v1")).unwrap();
+    cluster
+        .run_command(&create)
+        .expect_failure("details-0000009999.v1");
+    assert!(!segment_path.exists());
+}
+
 #[test]
 fn refuse_damaged_or_foreign_backup() {
     let cluster = TestCluster::init_cluster("--history-size 1MB");

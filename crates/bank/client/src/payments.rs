@@ -227,6 +227,14 @@ fn hash_message_id(message_id: &[u8]) -> TermsDigest {
     TermsDigest::from_bytes(digest.0.as_chunks().0[0])
 }
 
+/// Returns `message_digest` with a random nonce as its fingerprints. Concurrent calls derive one id and may read one time,
+/// so only the nonce lets the ledger tell the repeat by another call from a retransmission.
+fn add_call_nonce(message_digest: Option<TermsDigest>) -> TermsDigest {
+    message_digest
+        .unwrap_or_else(|| TermsDigest::from_bytes(TermsDigest::NO_MESSAGE_ID))
+        .with_call_nonce(rand::random())
+}
+
 impl Client {
     /// Returns `error` for a read that follows a write of the same call. It must not look like a refusal of that write.
     pub fn mark_as_sent(&self, error: PaymentError) -> PaymentError {

@@ -91,7 +91,9 @@ pub(super) fn get_message_digest(write: &StoredWrite) -> Option<&TermsDigest> {
 
 /// Returns the fingerprints of the elements of the payment in `write`, if it has any.
 pub(super) fn get_element_fingerprints(write: &StoredWrite) -> &[Fingerprint] {
-    get_message_digest(write).map_or(&[], |digest| Origin::split_fingerprints(digest).1)
+    get_message_digest(write)
+        .filter(|digest| !digest.has_call_nonce())
+        .map_or(&[], |digest| Origin::split_fingerprints(digest).1)
 }
 
 fn hash_element<'a>(name: &'a str, leaves: &[(&str, &str)]) -> Element<'a> {

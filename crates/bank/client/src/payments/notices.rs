@@ -7,7 +7,7 @@ use heronfield_protocol::{
 
 use super::encryption::Binding;
 use super::returns::require_returnable;
-use super::{PaymentError, hash_message_id};
+use super::{PaymentError, add_call_nonce, hash_message_id};
 use crate::{Client, WriteId};
 
 /// A recall or its refusal.
@@ -161,7 +161,7 @@ impl Client {
                 .await?;
             let write = write_id.build_write(Command::SendNotice(Box::new(notice)));
             let write = write
-                .with_terms_digest(terms_digest.clone())
+                .with_terms_digest(Some(add_call_nonce(terms_digest.clone())))
                 .with_details(details);
             client.execute_dependent_write(original, write).await
         };

@@ -7,7 +7,7 @@ use heronfield_protocol::{
 
 use super::encryption::Binding;
 use super::return_search::{ReturnLocation, get_return_key};
-use super::{PaymentError, hash_message_id};
+use super::{PaymentError, add_call_nonce, hash_message_id};
 use crate::{Client, WriteId};
 
 /// How to return a payment.
@@ -160,7 +160,9 @@ impl Client {
             .await?
             .detail
         {
-            Detail::StoredWrite(write) => Ok(write.terms_digest),
+            Detail::StoredWrite(write) => {
+                Ok(write.terms_digest.filter(TermsDigest::has_message_id))
+            }
             _ => Err(PaymentError::Rejected(ResultCode::BeyondIdWindow)),
         }
     }
@@ -195,7 +197,7 @@ impl Client {
             created_at: Timestamp::read_clock(),
         };
         let write = write_id.build_write(command).with_details(details);
-        let write = write.with_terms_digest(terms_digest);
+        let write = write.with_terms_digest(Some(add_call_nonce(terms_digest)));
         // The ledger refuses a return whose id it may have forgotten.
         Ok(self.execute_dependent_write(original, write).await??)
     }

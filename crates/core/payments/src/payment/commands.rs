@@ -6,6 +6,7 @@ use heronfield_primitives::compact::{Compact, implement_compact_enum, implement_
 use heronfield_primitives::{BankId, Timestamp};
 
 use super::{PaymentRef, ReasonCode};
+use crate::operation::Fingerprint;
 use crate::{OperationId, TermsDigest, Transfer};
 
 /// The valid timeouts of an [`Offer`]: 1 to 60 s.
@@ -52,6 +53,29 @@ pub struct PaymentReturn<'a> {
 }
 
 implement_compact_struct!(<'a> PaymentReturn<'a> { transfer, original, attempt, reason });
+
+const CALL_NONCE_TAG: Fingerprint = *b"CALL";
+
+impl TermsDigest {
+    /// The value for a return or a notice without a message id, whose digest only carries fingerprints.
+    pub const NO_MESSAGE_ID: [u8; 8] = [0; 8];
+
+    /// Returns whether this digest of a return or a notice is that of a message id.
+    pub fn has_message_id(&self) -> bool {
+        self.to_bytes() != Self::NO_MESSAGE_ID
+    }
+
+    /// Replaces the fingerprints with `nonce`, which tells one call for a return or a notice from another.
+    pub fn with_call_nonce(self, nonce: [Fingerprint; 2]) -> Self {
+        let fingerprints = vec![CALL_NONCE_TAG, nonce[0], nonce[1]].try_into();
+        self.with_fingerprints(fingerprints.expect("3 is below MAX_FINGERPRINTS"))
+    }
+
+    /// Returns whether the fingerprints are from [`Self::with_call_nonce`], and so describe no attribute.
+    pub fn has_call_nonce(&self) -> bool {
+        matches!(self.get_fingerprints(), [CALL_NONCE_TAG, _, _])
+    }
+}
 
 /// What a [`Notice`] says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -105,8 +129,9 @@ impl Notice {
             .derive_id("heronfield/notice-id", &self.encode_to_vec())
     }
 
-    /// Like [`Self::derive_id`], for a write whose `terms_digest` tells one message from another.
+    /// Like [`Self::derive_id`], for a write whose `terms_digest` may tell one message from another.
     pub fn derive_message_id(&self, terms_digest: Option<&TermsDigest>) -> OperationId {
+        let terms_digest = terms_digest.filter(|digest| digest.has_message_id());
         terms_digest.map_or(self.derive_id(), |digest| {
             let suffix = [&self.encode_to_vec()[..], &digest.to_bytes()].concat();
             self.original.derive_id("heronfield/message-id", &suffix)

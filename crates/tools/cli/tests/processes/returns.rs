@@ -278,6 +278,56 @@ fn treat_only_the_same_message_as_a_repeat() {
     });
 }
 
+/// A second call that reads the time of the first differs from it at most in its `terms_digest`. This test takes that
+/// from the SDK's write for another payment.
+#[test]
+fn report_a_repeat_to_a_second_call_that_has_read_the_same_time() {
+    run_with_both_rules("", |[payer, payee, _], _| {
+        let read_last_write = |client: &Client, start_index| {
+            let end_index = read_range(client).record_count;
+            let page = block_on(client.read_writes(start_index..end_index, 100)).unwrap();
+            let (index, record) = page.entries.iterate_records().last().unwrap();
+            let recorded = record.into_recorded_write(index).unwrap();
+            let command = match &recorded.write.command {
+                Command::ReturnPayment(link) => Command::ReturnPayment(Box::new(PaymentReturn {
+                    transfer: link.transfer.clone().into_owned(),
+                    ..**link
+                })),
+                Command::SendNotice(notice) => Command::SendNotice(notice.clone()),
+                command => panic!("command={command:?}"),
+            };
+            let write =
+                Operation::build_write(recorded.write.id, recorded.get_created_at(), command);
+            (write, recorded.write.terms_digest)
+        };
+        for message_id in [None, Some(&b"M-1"[..])] {
+            let [first_writes, second_writes] = [(); 2].map(|()| {
+                let original = send_transfer(&payer);
+                let recall = NewNotice {
+                    kind: NoticeKind::Recall,
+                    key: original.key,
+                    reason: REASON,
+                    details: None,
+                    message_id,
+                };
+                block_on(payer.send_notice(recall)).unwrap();
+                block_on(payee.return_found_payment(&original, REASON.into(), message_id)).unwrap();
+                [&payer, &payee].map(|client| read_last_write(client, original.record_index))
+            });
+            for (index, client) in [&payer, &payee].into_iter().enumerate() {
+                let (write, first_digest) = &first_writes[index];
+                let repeats = [first_digest, &second_writes[index].1].map(|digest| {
+                    let write = write.clone().with_terms_digest(digest.clone());
+                    let outcome = block_on(client.execute_operation(write)).unwrap();
+                    assert_eq!(outcome.result, ResultCode::Ok);
+                    matches!(outcome.detail, Detail::Repeat { .. })
+                });
+                assert_eq!(repeats, [false, true], "write={write:?}");
+            }
+        }
+    });
+}
+
 #[test]
 fn contradict_a_second_return_and_the_return_of_a_payment_that_has_not_settled() {
     run_with_both_rules("", |[payer, payee, other], version| {

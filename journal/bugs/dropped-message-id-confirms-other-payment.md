@@ -10,7 +10,6 @@
 
 **Cost.** In a network that has had a reset, one more query per chunk of messages that quote such an id. An id that a 0.4 inbox assigns after a reset and under rules 5 is refused by this release, because it cannot be told from a dropped one.
 
-**Still open.** `payment accept` states only the id of an offer, so nothing tells which terms its caller has seen. A look-up in the call would cover only a reset during that call.
-A fix needs the expected terms or the record id as a new argument of the command, the route and the SDK; it was not attempted.
+`payment accept` had [the same mistake](acceptance-by-key-settles-resent-offer.md).
 
-**Tests.** `confirm_no_payment_by_the_message_id_of_another_history`, and the expected failure `accept_by_key_no_offer_that_was_resent_with_other_terms`.
+**Test.** `confirm_no_payment_by_the_message_id_of_another_history`.

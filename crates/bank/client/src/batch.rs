@@ -47,10 +47,12 @@ fn needs_retry(result: &CallResult) -> bool {
     )
 }
 
-/// Returns whether `operation` is a `RequireHistory` that has failed, as every repeat of it would.
-pub(crate) fn is_outdated_history(operation: &Operation<'_>, result: &CallResult) -> bool {
-    matches!(operation, Operation::RequireHistory { .. })
-        && crate::get_result_code(result) == Some(ResultCode::NotFound)
+/// Returns whether `operation` is a `RequireHistory` or a `RequireNoLoss` that has failed, as every repeat of it would.
+fn is_outdated_history(operation: &Operation<'_>, result: &CallResult) -> bool {
+    matches!(
+        operation,
+        Operation::RequireHistory { .. } | Operation::RequireNoLoss { .. }
+    ) && crate::get_result_code(result) == Some(ResultCode::NotFound)
 }
 
 /// Returns whether `operation` is a look-up and `result` is `not_found`.

@@ -149,8 +149,30 @@ impl Client {
 
     /// Accepts an offer to this bank, and returns its final state. That is not `Settled` if the offer
     /// had ended otherwise, or if an account was blocked or a bank suspended meanwhile.
+    ///
+    /// It fails with [`PaymentError::AmbiguousOffer`] if a view reset may have dropped another offer with `key`.
+    /// [`Self::accept_offer`] and [`Self::answer_found_payment`] work then too.
     pub async fn accept_payment(&self, key: PaymentKey) -> Result<PaymentState, PaymentError> {
         self.answer_payment(key, None, None).await
+    }
+
+    /// Like [`Self::accept_payment`], for the offer that the caller has seen as pending until `expires_at`. An offer that
+    /// was resent after a view reset has another time, and is [`PaymentError::AmbiguousOffer`].
+    pub async fn accept_offer(
+        &self,
+        key: PaymentKey,
+        expires_at: Timestamp,
+    ) -> Result<PaymentState, PaymentError> {
+        let client = self.with_shared_timeout();
+        let offer = client.get_payment(key).await?;
+        client.require_credited_bank(&offer)?;
+        match offer.state {
+            PaymentState::Pending { expires_at: time } if time != expires_at => {
+                Err(PaymentError::AmbiguousOffer)
+            }
+            state if state.is_final() => Ok(state),
+            _ => client.answer_found_payment(&offer, None).await,
+        }
     }
 
     /// Refuses an offer to this bank, and returns its final state. That is `Settled` if it had been
@@ -183,11 +205,14 @@ impl Client {
         loop {
             let answer =
                 WriteId::generate_unique().build_write(Command::AnswerPayment { key, refusal });
-            let outcome = match offer {
-                Some(offer) => client.execute_dependent_write(offer, answer).await?,
-                None => client.execute_operation(answer).await,
+            let outcome = match (offer, refusal) {
+                (Some(offer), _) => Some(client.execute_dependent_write(offer, answer).await?),
+                (None, None) => client.execute_acceptance_by_key(key, answer).await,
+                (None, Some(_)) => Some(client.execute_operation(answer).await),
             };
-            return Ok(match outcome?.result {
+            let is_ambiguous = outcome.is_none();
+            let result = outcome.transpose()?.map(|outcome| outcome.result);
+            return Ok(match result.unwrap_or(ResultCode::UnknownPayment) {
                 ResultCode::Ok => refusal.map_or(PaymentState::Settled, PaymentState::Refused),
                 ResultCode::AlreadySettled => PaymentState::Settled,
                 ResultCode::PaymentExpired => PaymentState::Expired,
@@ -199,6 +224,9 @@ impl Client {
                         .map_err(|error| client.mark_as_sent(error))?;
                     client.require_credited_bank(&payment)?;
                     match payment.state {
+                        PaymentState::Pending { .. } if is_ambiguous => {
+                            return Err(PaymentError::AmbiguousOffer);
+                        }
                         // The offer was executed after the answer.
                         PaymentState::Pending { .. } => continue,
                         PaymentState::Queued { .. } => {

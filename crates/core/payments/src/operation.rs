@@ -130,6 +130,14 @@ pub enum Operation<'a> {
         /// How many of the next operations depend on it.
         dependent_count: u32,
     },
+    /// Like [`Self::RequireHistory`], for a bank that knows only when a record was written at the earliest. It fails
+    /// if a lossy reset under rules version 5 or later may have dropped a record from `since` on.
+    RequireNoLoss {
+        /// It is compared with the time of each such reset's reports.
+        since: Timestamp,
+        /// How many of the next operations depend on it.
+        dependent_count: u32,
+    },
 }
 
 implement_compact_enum!(<'a> Operation<'a> {
@@ -146,6 +154,7 @@ implement_compact_enum!(<'a> Operation<'a> {
     10 => CheckOwner { account_id, owner },
     11 => RequireOrder { follows_deferral, dependent_count },
     12 => RequireHistory { reset_number, dependent_count },
+    13 => RequireNoLoss { since, dependent_count },
     40 => GetPayment(key),
     41 => GetReceiver(name),
     42 => FindLink(link),
@@ -168,6 +177,9 @@ impl<'a> Operation<'a> {
             }
             | Self::RequireHistory {
                 dependent_count, ..
+            }
+            | Self::RequireNoLoss {
+                dependent_count, ..
             } => dependent_count as usize,
             _ => 0,
         }
@@ -189,7 +201,9 @@ impl<'a> Operation<'a> {
     pub fn get_min_rules(&self) -> RulesVersion {
         let is_long = |reference: &Reference| reference.as_str().len() > MAX_V3_REFERENCE_BYTES;
         match self {
-            Self::FindLink(_) | Self::RequireHistory { .. } => RulesVersion::V5,
+            Self::FindLink(_) | Self::RequireHistory { .. } | Self::RequireNoLoss { .. } => {
+                RulesVersion::V5
+            }
             Self::Write(
                 Write {
                     details: Some(_), ..

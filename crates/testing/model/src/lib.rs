@@ -308,6 +308,15 @@ impl Model {
                 self.skipped_count = verdict.map_or(dependent_count, |()| 0);
                 verdict.map(|()| Detail::None)
             }
+            Operation::RequireNoLoss {
+                since,
+                dependent_count,
+            } => {
+                let verdict =
+                    require_condition(since >= self.state.min_grant_time, ResultCode::NotFound);
+                self.skipped_count = verdict.map_or(dependent_count, |()| 0);
+                verdict.map(|()| Detail::None)
+            }
             Operation::RequireOrder { .. } => Ok(Detail::None),
             Operation::Query(query) => return self.check_query(bank_id, query, actual),
             Operation::GetAccount(id) => self

@@ -36,7 +36,7 @@ impl Client {
     /// A call with both reads and writes starts with one more read.
     ///
     /// A `RequireWrite` is repeated like a throttled operation while its write has no outcome. A query, a
-    /// `RequireIndex`, a `RequireHistory` or a `RequireOrder` beside other operations fails the call with `NotSent`.
+    /// `RequireIndex`, a `RequireHistory`, a `RequireNoLoss` or a `RequireOrder` beside other operations fails the call with `NotSent`.
     pub async fn execute_in_order(
         &self,
         operations: &[Operation<'_>],
@@ -59,6 +59,7 @@ impl Client {
                 Operation::Query(_)
                     | Operation::RequireIndex { .. }
                     | Operation::RequireHistory { .. }
+                    | Operation::RequireNoLoss { .. }
                     | Operation::RequireOrder { .. }
             )
         };

@@ -34,6 +34,11 @@ pub enum PaymentError {
     /// The payment has this state, so there is nothing to return or recall.
     #[error("the payment is {}, and only a settled one can be returned or recalled", .0.as_str())]
     NotSettled(PaymentState),
+    /// The pending offer may not be the one that the caller has seen, and was not accepted.
+    #[error(
+        "the offer may differ from one with its id that a view reset has dropped; look it up, check its terms, and accept it with its expires_at"
+    )]
+    AmbiguousOffer,
     /// The payment is itself a return.
     #[error("the payment is a return, which cannot be returned or recalled; send a new payment")]
     IsReturn,

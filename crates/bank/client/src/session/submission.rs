@@ -66,6 +66,7 @@ pub(super) fn is_read(operation: &Operation<'_>) -> bool {
             | Operation::RequireWrite { .. }
             | Operation::RequireIndex { .. }
             | Operation::RequireHistory { .. }
+            | Operation::RequireNoLoss { .. }
             | Operation::RequireOrder { .. }
     )
 }

@@ -64,6 +64,7 @@ impl From<PaymentError> for Problem {
             }
             PaymentError::WrongParty(_) => (StatusCode::CONFLICT, "wrong_party"),
             PaymentError::NotSettled(_) => (StatusCode::CONFLICT, "not_settled"),
+            PaymentError::AmbiguousOffer => (StatusCode::CONFLICT, "ambiguous_offer"),
             PaymentError::IsReturn => (StatusCode::CONFLICT, "is_return"),
             PaymentError::AlreadyReturned(_) => (StatusCode::CONFLICT, "already_returned"),
             PaymentError::NoEncryptionKey(_) => {
@@ -216,30 +217,41 @@ pub(super) async fn get_payment(
     Ok(Json(PaymentView::read_view(client, &payment).await?))
 }
 
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub(super) struct AcceptanceRequest {
+    /// The `expires_at` of the offer that the bank has checked. Another pending offer with its id is `ambiguous_offer`.
+    /// Without it, so is any whose id a view reset may have dropped.
+    expires_at: Option<Time>,
+}
+
 /// Accept a pending payment to the bank.
 ///
-/// The request has no body.
+/// The body is optional.
 #[utoipa::path(post, path = "/v1/payments/{debit_bank_id}/{id}/accept", tag = "payments", params(("debit_bank_id" = u32, Path, maximum = 4294967295_u32), ("id" = Id, Path)),
+    request_body = Option<AcceptanceRequest>,
     responses((status = OK, description = "The payment has settled.", body = PaymentStatus)))]
 pub(super) async fn accept_payment(
     State(gateway): SharedGateway,
     path: KeyPath,
     body: RawBody,
 ) -> Result<Json<PaymentStatus>, Problem> {
-    if !matches!(body.trim_ascii(), b"" | b"{}") {
-        return Err(Problem::from_field(
-            "body",
-            "expected none; an acceptance has no terms",
-        ));
-    }
-    let key = get_key(path);
-    match gateway.client.accept_payment(key).await? {
+    let request: Option<AcceptanceRequest> = match body.trim_ascii() {
+        b"" => None,
+        text => serde_json::from_slice(text).map_err(|error| Problem::from_field("body", error))?,
+    };
+    let (client, key) = (&gateway.client, get_key(path));
+    let state = match request.and_then(|request| request.expires_at) {
+        Some(Time(expires_at)) => client.accept_offer(key, expires_at).await?,
+        None => client.accept_payment(key).await?,
+    };
+    match state {
         state @ PaymentState::Settled => Ok(Json(PaymentStatus::new(key, state))),
         state => Err(describe_end(key, state)),
     }
 }
 
-/// Under this name, the OpenAPI document gets no request body.
+/// Under this name, the OpenAPI document does not infer a binary request body.
 type RawBody = Bytes;
 
 #[derive(Deserialize, ToSchema)]

@@ -24,7 +24,7 @@ pub(super) struct Problem {
     /// The reason phrase of `status`.
     title: &'static str,
     /// A result of the ledger, or `invalid_request`, `invalid_token`, `key_changes_disabled`,
-    /// `not_an_operator`, `not_approved`, `proposal_refused`, `wrong_party`, `not_settled`, `already_returned`, `no_encryption_key`,
+    /// `not_an_operator`, `not_approved`, `proposal_refused`, `wrong_party`, `not_settled`, `already_returned`, `ambiguous_offer`, `no_encryption_key`,
     /// `missing_key_file`, `clock_ahead`, `busy` or `no_reply`.
     #[schema(examples("insufficient_funds"))]
     code: &'static str,

@@ -263,6 +263,7 @@ impl<'a> Decider<'a> {
             | Operation::RequireWrite { .. }
             | Operation::RequireIndex { .. }
             | Operation::RequireHistory { .. }
+            | Operation::RequireNoLoss { .. }
             | Operation::RequireOrder { .. }
             | Operation::Query(_) => {
                 unreachable!("these need the history")

@@ -223,6 +223,13 @@ impl Runner<'_, '_> {
                 };
                 return Ok(self.answer_requirement(request, operation_index, result, encoder));
             }
+            Operation::RequireNoLoss { since, .. } => {
+                let result = match self.recorder.get_tables().precedes_lossy_reset(since) {
+                    true => ResultCode::NotFound,
+                    false => ResultCode::Ok,
+                };
+                return Ok(self.answer_requirement(request, operation_index, result, encoder));
+            }
             Operation::RequireIndex {
                 end_index,
                 dependent_count,

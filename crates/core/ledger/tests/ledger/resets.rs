@@ -103,7 +103,14 @@ fn agree_with_the_model_across_resets_and_restarts() {
                     dependent_count: 1,
                 };
                 let dependent = Operation::GetPosition(Currency::EUR);
-                requests.push(ledger.build_request(0, &[requirement, dependent]));
+                requests.push(ledger.build_request(0, &[requirement, dependent.clone()]));
+                for since in [Timestamp(0), ledger.now] {
+                    let requirement = Operation::RequireNoLoss {
+                        since,
+                        dependent_count: 1,
+                    };
+                    requests.push(ledger.build_request(0, &[requirement, dependent.clone()]));
+                }
                 model.start_block(ledger.now);
                 for (request, outcomes) in requests.iter().zip(ledger.execute_block(&requests)) {
                     let result = model.check_request(&request.header, &request.payload, &outcomes);

@@ -57,6 +57,37 @@ fn execute_no_dependent_of_a_history_from_before_a_reset() {
 }
 
 #[test]
+fn execute_no_dependent_of_a_time_before_a_lossy_reset() {
+    use ResultCode::{NotFound, Ok, Throttled};
+    let mut ledger = TestLedger::new(Parameters::default());
+    let submit_transfer = |ledger: &mut TestLedger, since| {
+        let requirement = Operation::RequireNoLoss {
+            since,
+            dependent_count: 1,
+        };
+        let write = Operation::Write(ledger.build_write(build_transfer_command(1, 2, 5)));
+        list_results(&ledger.submit_operations(1, &[requirement, write]))
+    };
+    crate::resets::execute_reset(&mut ledger, 1, &[]);
+    assert_eq!(submit_transfer(&mut ledger, Timestamp(0)), [Ok, Ok]);
+    let reported_at = ledger.now;
+    let ending = CarriedRestriction {
+        restriction: Restriction::EndAuthorizations { reported_at },
+        proposal_id: None,
+        signer: None,
+    };
+    crate::resets::execute_reset(&mut ledger, 2, &[ending]);
+    crate::resets::execute_reset(&mut ledger, 3, &[]);
+    let earlier_time = Timestamp(reported_at.0 - 1);
+    assert_eq!(
+        submit_transfer(&mut ledger, earlier_time),
+        [NotFound, Throttled]
+    );
+    assert_eq!(submit_transfer(&mut ledger, reported_at), [Ok, Ok]);
+    assert_eq!(ledger.get_balance(1), OPENING_BALANCE - 2 * 5);
+}
+
+#[test]
 fn record_each_rejection_with_a_sequence_number() {
     let mut ledger = TestLedger::default();
     let in_dollars = Transfer {

@@ -5,11 +5,12 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::{Args, Subcommand};
 use heronfield_client::payments::{NewNotice, PaymentError, ReturnOptions};
 use heronfield_client::{Client, WriteId};
-use heronfield_console::parsers::parse_id;
+use heronfield_console::parsers::{parse_id, parse_timestamp};
 use heronfield_console::{Output, UnknownOutcome};
 use heronfield_gateway::http::{PaymentStatus, PaymentView};
 use heronfield_protocol::{
     Amount, BankName, NoticeKind, OperationId, PaymentKey, PaymentState, ReasonCode, ReceivingMode,
+    Timestamp,
 };
 use serde_json::json;
 
@@ -28,7 +29,7 @@ pub enum PaymentCommand {
     #[command(
         after_help = "Example:\n  heronfield payment accept 01a2b3c4-d5e6-7f80-9a1b-2c3d4e5f6071 --from-bank 1 --config bank.toml"
     )]
-    Accept(Target),
+    Accept(AcceptArguments),
     /// Reject a pending payment to the bank
     #[command(
         after_help = "Example:\n  heronfield payment reject 01a2b3c4-d5e6-7f80-9a1b-2c3d4e5f6071 --from-bank 1 --reason AC04 --config bank.toml"
@@ -71,6 +72,16 @@ pub struct Target {
     from_bank: Option<BankName>,
     #[command(flatten)]
     connection: ConnectionOptions,
+}
+
+/// The arguments of `payment accept`.
+#[derive(Debug, Args)]
+pub struct AcceptArguments {
+    #[command(flatten)]
+    target: Target,
+    /// The expires_at of the offer that you have checked; required if a view reset may have dropped one with its id
+    #[arg(long, value_name = "TIME", value_parser = parse_timestamp)]
+    expires_at: Option<Timestamp>,
 }
 
 /// The arguments of `payment get`.
@@ -140,9 +151,11 @@ impl PaymentCommand {
             Self::Get(arguments) => run_call(&arguments.connection, async |client| {
                 print_payment(client, &arguments, output).await
             }),
-            Self::Accept(target) => answer_payment(&target, None, output),
+            Self::Accept(AcceptArguments { target, expires_at }) => {
+                answer_payment(&target, None, expires_at, output)
+            }
             Self::Reject(ReasonArguments { target, reason }) => {
-                answer_payment(&target, Some(reason), output)
+                answer_payment(&target, Some(reason), None, output)
             }
             Self::Return(arguments) => return_payment(&arguments, output),
             Self::Recall(arguments) => send_notice(&arguments, NoticeKind::Recall, output),
@@ -223,11 +236,17 @@ impl Target {
 }
 
 /// Prints the payment's final state, and fails unless money has moved exactly if that was asked.
-fn answer_payment(target: &Target, refusal: Option<ReasonCode>, output: &Output) -> Result<()> {
+fn answer_payment(
+    target: &Target,
+    refusal: Option<ReasonCode>,
+    expires_at: Option<Timestamp>,
+    output: &Output,
+) -> Result<()> {
     target.run_call(async |client, key| {
-        let state = match refusal {
-            None => client.accept_payment(key).await?,
-            Some(reason) => client.reject_payment(key, reason).await?,
+        let state = match (refusal, expires_at) {
+            (None, None) => client.accept_payment(key).await?,
+            (None, Some(expires_at)) => client.accept_offer(key, expires_at).await?,
+            (Some(reason), _) => client.reject_payment(key, reason).await?,
         };
         output.print_fields(&json!(PaymentStatus::new(key, state)))?;
         let is_settled = state == PaymentState::Settled;

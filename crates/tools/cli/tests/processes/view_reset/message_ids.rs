@@ -3,13 +3,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use heronfield_client::WriteId;
-use heronfield_client::payments::NewPayment;
+use heronfield_client::payments::{NewPayment, PaymentError};
+use heronfield_client::{WriteId, generate_undated_id};
 use heronfield_protocol::*;
 use pollster::block_on;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use super::{create_backup, reset_stopped_cluster, reset_view, restore_backup};
+use crate::gateway::Gateway;
 use crate::submit::list_values;
 use crate::support::{IsoPayment, TestCluster};
 
@@ -100,14 +101,22 @@ fn confirm_no_payment_by_the_message_id_of_another_history() {
 
 /// An answer by key states nothing else of the offer.
 #[test]
-#[should_panic(expected = "the resent offer has settled")]
 fn accept_by_key_no_offer_that_was_resent_with_other_terms() {
-    let mut cluster = TestCluster::start_cluster("");
+    check_acceptance_of_resent_offer(5);
+}
+
+#[test]
+fn accept_by_key_no_offer_after_a_reset_under_rules_4() {
+    check_acceptance_of_resent_offer(4);
+}
+
+fn check_acceptance_of_resent_offer(rules_version: u32) {
+    let mut cluster = TestCluster::start_cluster(&format!("--rules-version {rules_version}"));
     let set_mode = "payment receiving answer --config bank-2/bank.toml";
     cluster.run_command(set_mode).expect_success();
     create_backup(&mut cluster);
     let write_id = WriteId::generate_unique();
-    let send_offer = |cluster: &TestCluster, amount| {
+    let send_offer = |cluster: &TestCluster, write_id, amount| {
         let transfer = Transfer {
             debit_account: AccountId(1),
             credit_account: AccountId(2),
@@ -121,20 +130,56 @@ fn accept_by_key_no_offer_that_was_resent_with_other_terms() {
         };
         block_on(cluster.connect_bank(1).send_payment(payment)).unwrap();
     };
-    send_offer(&cluster, Amount(100_000));
+    send_offer(&cluster, write_id, Amount(100_000));
     let key = PaymentKey {
         debit_bank_id: BankId(1),
         id: write_id.id,
     };
     let payee = cluster.connect_bank(2);
+    let target = format!("{} --from-bank 1 --config bank-2/bank.toml", key.id);
+    let read_expiry = |cluster: &TestCluster| {
+        let offer = cluster.run_command(&format!("payment get {target}"));
+        offer.expect_success()["expires_at"]
+            .as_str()
+            .unwrap()
+            .to_owned()
+    };
+    let dropped_expiry = read_expiry(&cluster);
     block_on(payee.get_payment(key)).unwrap();
     restore_backup(&mut cluster, false);
     reset_stopped_cluster(&mut cluster);
-    send_offer(&cluster, Amount(100));
+    let gateway = Gateway::start_gateway(&cluster, 2, "");
+    send_offer(&cluster, write_id, Amount(100));
     let result = block_on(payee.accept_payment(key));
-    assert_ne!(
-        result,
-        Ok(PaymentState::Settled),
-        "the resent offer has settled"
-    );
+    assert_eq!(result, Err(PaymentError::AmbiguousOffer));
+    let path = format!("/v1/payments/1/{}/accept", key.id);
+    for body in [json!({}), json!({ "expires_at": dropped_expiry })] {
+        let (status, problem) = gateway.post_json(&path, &body);
+        assert_eq!((status, &problem["code"]), (409, &json!("ambiguous_offer")));
+    }
+    let accept_offer =
+        |options: &str| cluster.run_command(&format!("payment accept {target} {options}"));
+    accept_offer("").expect_failure("a view reset has dropped");
+
+    let option = format!("--expires-at {}", read_expiry(&cluster));
+    assert_eq!(accept_offer(&option).expect_success()["state"], "settled");
+    assert_eq!(gateway.post_json(&path, &json!({})).1["state"], "settled");
+    assert_eq!(cluster.read_balance(2), "1000000001.00");
+
+    // Only rules 5 can tell that a UUIDv7 is newer than the reset.
+    let undated_id = WriteId {
+        id: generate_undated_id(),
+        created_at: Timestamp::read_clock(),
+    };
+    for (write_id, is_accepted) in [
+        (undated_id, false),
+        (WriteId::generate_unique(), rules_version == 5),
+    ] {
+        send_offer(&cluster, write_id, Amount(100));
+        let path = format!("/v1/payments/1/{}", write_id.id);
+        let body = json!({ "expires_at": gateway.get_json(&path).1["expires_at"] });
+        let statuses =
+            [json!({}), body].map(|body| gateway.post_json(&format!("{path}/accept"), &body).0);
+        assert_eq!(statuses, [if is_accepted { 200 } else { 409 }, 200]);
+    }
 }

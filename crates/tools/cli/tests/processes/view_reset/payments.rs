@@ -1,10 +1,14 @@
 //! Writes about payments that were looked up before a lossy reset.
 
+use std::pin::pin;
+use std::sync::{Arc, mpsc};
+use std::task::{Context, Wake, Waker};
 use std::time::Duration;
 
 use heronfield_client::payments::{NewNotice, NewPayment, PaymentError};
-use heronfield_client::{Client, WriteId};
+use heronfield_client::{BankConfig, Client, Limits, WriteId};
 use heronfield_protocol::*;
+use heronfield_setup::cluster::Signal;
 use pollster::block_on;
 
 use super::{create_backup, reset_stopped_cluster, restore_backup};
@@ -33,8 +37,9 @@ fn send_offer(payer: &Client, write_id: WriteId) -> PaymentKey {
 }
 
 fn settle_offer(payee: &Client, key: PaymentKey) -> Payment {
+    let offer = block_on(payee.get_payment(key)).unwrap();
     assert_eq!(
-        block_on(payee.accept_payment(key)),
+        block_on(payee.answer_found_payment(&offer, None)),
         Ok(PaymentState::Settled)
     );
     block_on(payee.get_payment(key)).unwrap()
@@ -99,15 +104,14 @@ fn answer_return_and_recall_only_a_payment_that_the_reset_has_kept() {
     }
 }
 
-/// Known issue: rules 4 lack `RequireHistory`.
+/// Rules 4 lack `RequireHistory`.
 #[test]
-#[should_panic(expected = "a dropped payment was returned")]
 fn return_no_dropped_payment_under_rules_4() {
     let mut cluster = TestCluster::start_cluster("--rules-version 4");
     let [payer, payee] = [1, 2].map(|bank_id| cluster.connect_bank(bank_id));
     let set_mode = "payment receiving answer --config bank-2/bank.toml";
     cluster.run_command(set_mode).expect_success();
-    settle_offer(&payee, send_offer(&payer, WriteId::generate_unique()));
+    let kept = settle_offer(&payee, send_offer(&payer, WriteId::generate_unique()));
     create_backup(&mut cluster);
     let dropped = settle_offer(&payee, send_offer(&payer, WriteId::generate_unique()));
     restore_backup(&mut cluster, false);
@@ -119,4 +123,62 @@ fn return_no_dropped_payment_under_rules_4() {
         balance,
         "a dropped payment was returned: {result:?}"
     );
+    assert_eq!(result, Err(PaymentError::UnknownPayment(dropped.key)));
+    let outcome = block_on(payee.return_found_payment(&kept, REASON.into(), None));
+    assert!(!outcome.unwrap().is_repeat);
+}
+
+/// The future is not polled from the execution of its marker until after the reset.
+#[test]
+fn send_no_recall_whose_marker_a_reset_has_dropped_under_rules_4() {
+    let mut cluster = TestCluster::start_cluster("--rules-version 4");
+    let config = BankConfig::load_file(cluster.directory.get_bank_config_path(1)).unwrap();
+    let limits = Limits {
+        timeout: Duration::from_secs(600),
+        ..Limits::default()
+    };
+    let payer = Client::connect_with_limits(&config, limits).unwrap();
+    create_backup(&mut cluster);
+    let key = send_offer(&payer, WriteId::generate_unique());
+    let dropped = block_on(payer.get_payment(key)).unwrap();
+    let notice = NewNotice {
+        kind: NoticeKind::Recall,
+        key,
+        reason: REASON,
+        details: None,
+        message_id: None,
+    };
+    let mut recall = pin!(payer.send_found_notice(&dropped, notice));
+    let read_sequence = || {
+        let outcome = block_on(payer.execute_operation(Operation::CheckTime(Timestamp(0))));
+        outcome.unwrap().sequence
+    };
+    let first_sequence = read_sequence();
+    let (sender, receiver) = mpsc::channel();
+    let waker = Waker::from(Arc::new(ChannelWaker(sender)));
+    // Paused replicas cannot answer the marker within the first poll.
+    let signal_replicas = |cluster: &mut TestCluster, signal| {
+        (0..7).for_each(|index| cluster.processes.send_signal(index, signal).unwrap());
+    };
+    signal_replicas(&mut cluster, Signal::STOP);
+    assert!(
+        recall
+            .as_mut()
+            .poll(&mut Context::from_waker(&waker))
+            .is_pending()
+    );
+    signal_replicas(&mut cluster, Signal::CONT);
+    receiver.recv().unwrap();
+    assert_eq!(read_sequence(), first_sequence + 1);
+    restore_backup(&mut cluster, false);
+    reset_stopped_cluster(&mut cluster);
+    assert_eq!(block_on(recall), Err(PaymentError::UnknownPayment(key)));
+}
+
+struct ChannelWaker(mpsc::Sender<()>);
+
+impl Wake for ChannelWaker {
+    fn wake(self: Arc<Self>) {
+        _ = self.0.send(());
+    }
 }

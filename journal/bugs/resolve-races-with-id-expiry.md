@@ -8,4 +8,4 @@
 
 **Fix.** It answers from that look-up.
 
-**Test.** `pay_no_request_that_a_proxy_delivers_after_its_id_was_resolved` has that path, but not the race. Only the tester's script showed the race.
+**Test.** `send_no_cancellation_for_an_id_that_the_look_up_has_found`. It needs no expiry: the write is dated before its id, so a cancellation would leave a `Repeat` record. Only the tester's script has shown the wrong answer itself.

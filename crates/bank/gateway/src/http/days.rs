@@ -1,7 +1,6 @@
 //! The statement of a business day for all of the bank's accounts.
 
 use axum::Extension;
-use axum::body::Body;
 use axum::extract::{Path, State};
 use axum::http::{Version, header};
 use axum::response::{IntoResponse, Response};
@@ -13,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::problem::Problem;
-use super::statements::acquire_export_permit;
+use super::statements::{acquire_export_permit, start_export_body};
 use super::tokens::Caller;
 use super::{Gateway, SharedGateway};
 
@@ -70,7 +69,6 @@ pub(super) async fn get_day_balances(
     stream_day(&gateway, &caller, version, path, DayFormat::Json).await
 }
 
-/// An error after the start aborts the response, so that a partial file never looks complete.
 async fn stream_day(
     gateway: &Gateway,
     caller: &Caller,
@@ -98,7 +96,7 @@ async fn stream_day(
     };
     Ok((
         [(header::CONTENT_TYPE, content_type)],
-        Body::from_stream(chunks),
+        start_export_body(chunks).await?,
     )
         .into_response())
 }

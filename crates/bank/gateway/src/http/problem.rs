@@ -5,6 +5,7 @@ use std::fmt::Display;
 use axum::Json;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use heronfield_client::session::MAX_VALIDITY_AFTER_ATTEMPT;
 use heronfield_client::{ClientError, OutcomeUnknown, QueryError};
 use heronfield_protocol::ResultCode;
 use serde::Serialize;
@@ -101,7 +102,11 @@ impl Problem {
 }
 
 impl From<ClientError> for Problem {
-    fn from(error: ClientError) -> Self {
+    fn from(mut error: ClientError) -> Self {
+        // The gateway's calls have a bounded validity, which ends them before a longer `--timeout`.
+        if let ClientError::OutcomeUnknown(OutcomeUnknown::Timeout { timeout, .. }) = &mut error {
+            *timeout = MAX_VALIDITY_AFTER_ATTEMPT.min(*timeout);
+        }
         match (error, error.get_result_code()) {
             (ClientError::NotSent(_), _) => {
                 Self::new(StatusCode::SERVICE_UNAVAILABLE, "busy", error)
@@ -239,6 +244,26 @@ pub(super) fn add_problem_responses(document: &mut OpenApi) {
                 .responses
                 .responses
                 .insert(status.to_string(), response.into());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn name_no_timeout_beyond_the_validity_of_a_call() {
+        for (timeout_seconds, expected) in [(10, "within 10s"), (60, "within 20s")] {
+            let problem = Problem::from(ClientError::from(OutcomeUnknown::Timeout {
+                timeout: Duration::from_secs(timeout_seconds),
+                connected_count: 0,
+                last_refusal: None,
+            }));
+            assert_eq!(problem.status, 504);
+            assert!(problem.detail.contains(expected), "{problem:?}");
         }
     }
 }

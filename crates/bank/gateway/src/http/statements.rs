@@ -8,6 +8,7 @@ use axum::body::Body;
 use axum::extract::{Path, Query, State};
 use axum::http::{StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
+use futures_util::{Stream, StreamExt, TryStreamExt};
 use heronfield_client::{Client, QueryError, get_record_index};
 use heronfield_iso20022::{DetailsSummary, PaymentDetails};
 use heronfield_protocol::{AccountId, Amount, Currency, Receipt, Timestamp};
@@ -375,7 +376,19 @@ pub(super) fn acquire_export_permit(
     gateway.acquire_stream_permit(caller)
 }
 
-/// An error after the start aborts the response, so that a partial file never looks complete.
+/// Reads the first of `chunks` before the response starts, so that its error is a problem document. A later error aborts
+/// the response, so that a partial file never looks complete.
+pub(super) async fn start_export_body(
+    chunks: impl Stream<Item = Result<Vec<u8>, StatementError>> + Send + 'static,
+) -> Result<Body, Problem> {
+    let mut chunks = Box::pin(chunks.fuse());
+    let first_chunk = chunks.try_next().await?;
+    let later_chunks =
+        chunks.inspect_err(|error| tracing::warn!(%error, "a statement export is aborted"));
+    let chunks = futures_util::stream::iter(first_chunk.map(Ok)).chain(later_chunks);
+    Ok(Body::from_stream(chunks))
+}
+
 async fn stream_statement(
     gateway: &Gateway,
     caller: &Caller,
@@ -401,7 +414,7 @@ async fn stream_statement(
                 .map(|chunk| (chunk, (export, permit))),
         )
     });
-    Ok(Body::from_stream(chunks))
+    start_export_body(chunks).await
 }
 
 /// Get transferable proof of a record.

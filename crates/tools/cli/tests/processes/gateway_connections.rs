@@ -7,8 +7,9 @@ use std::time::{Duration, Instant};
 use heronfield_client::WriteId;
 use heronfield_client::session::REQUEST_LIFETIME;
 use heronfield_formats::time::format_time;
-use heronfield_protocol::Timestamp;
+use heronfield_protocol::{Event, Timestamp};
 use heronfield_setup::cluster::Signal;
+use pollster::block_on;
 use serde_json::json;
 
 use crate::gateway::Gateway;
@@ -268,6 +269,40 @@ fn pay_no_request_that_a_proxy_delivers_after_its_id_was_resolved() {
     let path = format!("/v1/transfers/{id}/resolve");
     assert_eq!(gateway.post_json(&path, &json!({})), (200, record));
     assert_eq!(cluster.read_balance(2), "1000000001.00");
+}
+
+/// A cancellation after the look-up would be recorded as the outcome if the id left the index between the two.
+/// One that is dated after the write leaves a `Repeat` record at any other time, which shows that it was sent.
+#[test]
+fn send_no_cancellation_for_an_id_that_the_look_up_has_found() {
+    let cluster = TestCluster::start_cluster("");
+    let (gateway, client) = (
+        Gateway::start_gateway(&cluster, 1, ""),
+        cluster.connect_bank(1),
+    );
+    let WriteId { id, created_at } = WriteId::generate_unique();
+    let earlier_time = format_time(created_at.saturating_sub(Duration::from_millis(1)));
+    let body = json!({ "id": id, "created_at": earlier_time.to_string(), "debit_account": "1", "credit_account": "2", "amount": "1.00", "currency": "EUR" });
+    assert_eq!(gateway.post_json("/v1/transfers", &body).0, 200);
+    let count_repeats = |body| {
+        let (status, record) = gateway.post_json(&format!("/v1/transfers/{id}/resolve"), &body);
+        assert_eq!((status, &record["write"]["result"]), (200, &json!("ok")));
+        let end_index = block_on(client.find_range(None, None, None))
+            .unwrap()
+            .record_count;
+        let start_index = record["record_index"].as_u64().unwrap();
+        let page = block_on(client.read_writes(start_index..end_index, 100)).unwrap();
+        let records = page.entries.iterate_records();
+        records
+            .filter(|(_, record)| matches!(record.event, Event::Repeat(_)))
+            .count()
+    };
+    assert_eq!(count_repeats(json!({})), 0);
+    // With a date there is no look-up first.
+    assert_eq!(
+        count_repeats(json!({ "created_at": format_time(created_at).to_string() })),
+        1
+    );
 }
 
 #[test]

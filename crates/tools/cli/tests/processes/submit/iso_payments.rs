@@ -471,7 +471,12 @@ fn advance_no_cursor_while_an_encryption_key_file_is_unreadable() {
         assert!(!result.stdout.contains(r#""cursor""#), "{result:#?}");
     }
     let gateway = Gateway::start_gateway(&cluster, 2, "");
-    for path in ["/v1/inbox?cursor=0", "/v1/feed-pages?cursor=0"] {
+    for path in [
+        "/v1/inbox?cursor=0",
+        "/v1/feed-pages?cursor=0",
+        "/v1/accounts/2/statement.csv",
+        "/v1/accounts/2/statement.xml",
+    ] {
         let (status, problem) = gateway.get_json(path);
         assert_eq!(
             (status, &problem["code"]),

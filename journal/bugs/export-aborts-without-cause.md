@@ -1,6 +1,6 @@
 # A statement export broke off without a cause, and a 504 named the wrong timeout
 
-**Found by** independent model testers of the gateway.
+**Found** as two leads of an earlier test, and confirmed on real processes.
 
 **How it showed.** With an unreadable encryption key file, `statement.csv` and `statement.xml` closed the connection, while the JSON statement answered `missing_key_file`. With `--timeout 60`, a write got its 504 after about 20 s, with the text "within 60s".
 

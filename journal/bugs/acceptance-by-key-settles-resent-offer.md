@@ -11,6 +11,8 @@ the offer's UUIDv7; any other id counts as older. A caller that states the offer
 
 Rules 4 record neither that time nor whether a reset was lossy, so under them every acceptance by key is refused after any reset. A [marker](return-of-dropped-payment-settles.md) covers a reset during the call.
 
+The comparison with the model then showed that the ledger kept the last of two report times in one reset, and the model the latest. A plan has only one; the ledger now keeps the latest too.
+
 **Rejected.**
 
 - A look-up within the call covers only a reset during that call, not the retry of a caller.

@@ -54,7 +54,8 @@ impl Tables {
     /// Applies [`Event::AuthorizationsEnded`], which follows the record of its reset.
     pub(super) fn end_authorizations(&mut self, reported_at: Timestamp) -> Result<(), ApplyError> {
         if let Some((row_index, _)) = self.resets.iterate_rows().last() {
-            self.resets.get_row_mut(row_index).reported_at = reported_at.0;
+            let row = self.resets.get_row_mut(row_index);
+            row.reported_at = row.reported_at.max(reported_at.0);
         }
         let bank_ids = self.banks.iterate_rows().map(|(_, bank)| bank.bank_id);
         Vec::from_iter(bank_ids)

@@ -68,16 +68,19 @@ fn execute_no_dependent_of_a_time_before_a_lossy_reset() {
         let write = Operation::Write(ledger.build_write(build_transfer_command(1, 2, 5)));
         list_results(&ledger.submit_operations(1, &[requirement, write]))
     };
-    crate::resets::execute_reset(&mut ledger, 1, &[]);
-    assert_eq!(submit_transfer(&mut ledger, Timestamp(0)), [Ok, Ok]);
-    let reported_at = ledger.now;
-    let ending = CarriedRestriction {
-        restriction: Restriction::EndAuthorizations { reported_at },
+    let carry_restriction = |restriction| CarriedRestriction {
+        restriction,
         proposal_id: None,
         signer: None,
     };
+    // A reset counts as lossy only with `EndAuthorizations`.
+    let release = carry_restriction(Restriction::ReleaseHolds { bank_id: BankId(2) });
+    crate::resets::execute_reset(&mut ledger, 1, &[release]);
+    assert_eq!(submit_transfer(&mut ledger, Timestamp(0)), [Ok, Ok]);
+    let reported_at = ledger.now;
+    let ending = carry_restriction(Restriction::EndAuthorizations { reported_at });
     crate::resets::execute_reset(&mut ledger, 2, &[ending]);
-    crate::resets::execute_reset(&mut ledger, 3, &[]);
+    crate::resets::execute_reset(&mut ledger, 3, &[release]);
     let earlier_time = Timestamp(reported_at.0 - 1);
     assert_eq!(
         submit_transfer(&mut ledger, earlier_time),

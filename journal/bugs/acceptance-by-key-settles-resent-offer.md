@@ -7,7 +7,7 @@
 **Cause.** They state only the id, and neither a command nor a gateway knows what its caller has seen.
 
 **Fix.** An acceptance by key is refused with `ambiguous_offer` if an offer with that id may have been dropped. Rules 5 already keep the time of a lossy reset's reports, and the new operation `RequireNoLoss` compares it with the time in
-the offer's UUIDv7; any other id counts as older. A caller that states the offer's `expires_at` can accept any offer. Feed events and look-ups of 0.4 already have that time, and it derives from the block time of the offer.
+the offer's UUIDv7; any other id, and one that is over 60 s ahead of the clock, counts as older. A caller that states the offer's `expires_at` can accept any offer. Feed events and look-ups of 0.4 already have that time, and it derives from the block time of the offer.
 
 Rules 4 record neither that time nor whether a reset was lossy, so under them every acceptance by key is refused after any reset. A [marker](return-of-dropped-payment-settles.md) covers a reset during the call.
 
@@ -26,7 +26,7 @@ The comparison with the model then showed that the ledger kept the last of two r
 
 **Not covered,** by reading:
 
-- Without `expires_at`: a UUIDv7 that its payer has dated beyond a later reset, and a reset under rules 4 that is followed by the activation of rules 5 before the acceptance. No surviving record shows either.
+- Without `expires_at`: a UUIDv7 that its payer has postdated to a time between a later reset and 60 s after the acceptance, and a reset under rules 4 that is followed by the activation of rules 5 before the acceptance. No surviving record shows either.
 - With it: a payer can repeat the time through `deadline`, but only if the outage and the reset end within the 60 s of the dropped offer.
 - An offer that has ended reports its state, whatever its terms. The acceptance then has no effect.
 

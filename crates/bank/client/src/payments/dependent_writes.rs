@@ -3,12 +3,17 @@
 //! The ledger does not read the payment that a return or a notice names, and a lossy view reset may drop it, or its
 //! settlement, between the look-up and the execution of the write.
 
+use std::time::Duration;
+
 use heronfield_protocol::{
-    Command, Operation, Payment, PaymentKey, PaymentState, ResultCode, RulesVersion,
+    Command, Operation, Payment, PaymentKey, PaymentState, ResultCode, RulesVersion, Timestamp,
 };
 
 use super::PaymentError;
 use crate::{CallResult, Client, ClientError, WriteId, get_result_code};
+
+/// A UUIDv7 that is dated further ahead of this bank's clock says nothing about when it was first used.
+const MAX_ID_CLOCK_LEAD: Duration = Duration::from_secs(60);
 
 impl Client {
     /// Executes `write` only in a history that has `original`.
@@ -59,8 +64,10 @@ impl Client {
         acceptance: Operation<'_>,
     ) -> Option<CallResult> {
         if self.has_history_requirements() {
+            let max_time = Timestamp::read_clock().saturating_add(MAX_ID_CLOCK_LEAD);
+            let id_time = key.id.get_created_at().filter(|&time| time <= max_time);
             let requirement = Operation::RequireNoLoss {
-                since: key.id.get_created_at().unwrap_or_default(),
+                since: id_time.unwrap_or_default(),
                 dependent_count: 1,
             };
             return self.execute_if_met(requirement, acceptance).await;

@@ -171,8 +171,13 @@ fn check_acceptance_of_resent_offer(rules_version: u32) {
         id: generate_undated_id(),
         created_at: Timestamp::read_clock(),
     };
+    let postdated_id = WriteId {
+        id: "7fffffff-0000-7000-8000-000000000000".parse().unwrap(),
+        ..undated_id
+    };
     for (write_id, is_accepted) in [
         (undated_id, false),
+        (postdated_id, false),
         (WriteId::generate_unique(), rules_version == 5),
     ] {
         send_offer(&cluster, write_id, Amount(100));

@@ -227,7 +227,7 @@ impl PageJob {
                     (Absence::Unavailable, _) => ResultCode::HistoryUnavailable,
                     // The page may have no entry in the pruned segment.
                     (Absence::Pruned, Task::ReadPage(pager))
-                        if !pager.has_span_index(source, index) =>
+                        if pager.needs_span_index(source, index) =>
                     {
                         ResultCode::HistoryUnavailable
                     }

@@ -74,11 +74,15 @@ impl Pager {
         }
     }
 
-    /// Returns whether the index above the segment of `record_index` can be used for this page.
-    pub fn has_span_index(&self, source: &impl PageSource, record_index: u64) -> bool {
-        let span = Span::from_segment(1, record_index / self.search.segment_record_count);
-        matches!(self.search.subject, Subject::AllBanks)
-            || self.search.find_stored_activity(source, span).is_some()
+    /// Returns whether the index above the segment of `record_index` is unusable, and might let this page
+    /// skip that segment. A page within one segment reads no such index.
+    pub fn needs_span_index(&self, source: &impl PageSource, record_index: u64) -> bool {
+        let (search, segment_size) = (&self.search, self.search.segment_record_count);
+        let Range { start, end } = search.record_indexes;
+        let span = Span::from_segment(1, record_index / segment_size);
+        end.div_ceil(segment_size) > start / segment_size + 1
+            && !matches!(search.subject, Subject::AllBanks)
+            && search.find_stored_activity(source, span).is_none()
     }
 
     pub fn is_complete(&self) -> bool {

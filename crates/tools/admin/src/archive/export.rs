@@ -1,5 +1,7 @@
 //! `archive export`: copies the archive to a store, and prunes what the store holds.
 
+mod span_indexes;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::ErrorKind;
 use std::path::Path;
@@ -196,6 +198,12 @@ pub fn export_segments(
     }
     export.record_progress(&exported_gaps)?;
     export.summary.failed_segments.sort_unstable();
+    // The indexes are derived data, so their failure is not one of the export.
+    if options.has_archive
+        && let Err(error) = export.restore_span_indexes(options, start_progress)
+    {
+        tracing::warn!("cannot index the pruned segments: {error:#}");
+    }
     Ok(export.summary)
 }
 

@@ -33,7 +33,8 @@ pub enum ArchiveCommand {
     ///
     /// The export verifies each object that is new to it, has changed or was last read 90 days ago, and replaces a damaged one, so after a disk
     /// replacement it reads the whole store. If a segment has no intact copy or cannot be written, it exports the
-    /// others and then fails with that one in `failed_segments`.
+    /// others and then fails with that one in `failed_segments`. So a new replica needs a copy of another operator's store,
+    /// without its `store-id-N`, if all peers have pruned. The export also rebuilds the missing indexes by which feeds skip pruned segments.
     ///
     /// It refuses a store that is the archive or lies in the data directory. With --prune-above it refuses a store
     /// without the `store-id-N` of the first export, such as an unmounted one; if you have replaced the store, delete

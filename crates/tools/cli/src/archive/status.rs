@@ -73,7 +73,8 @@ pub fn run_status(arguments: &StatusArguments, output: &Output) -> Result<()> {
     output.print_result(&status, text)?;
     ensure!(
         status.missing_count == 0,
-        "the archive of replica {index} is incomplete (missing_segments={:?}); pass --wait, and `archive fetch STORE` supplies what no peer has",
+        "the archive of replica {index} is incomplete (missing_segments={:?}); pass --wait, and `archive fetch STORE` supplies what no peer has; \
+         if the peers have pruned those segments, copy one of their stores into yours, without its store-id-N, and run `archive export --prune-above`",
         status.missing_segments
     );
     ensure!(

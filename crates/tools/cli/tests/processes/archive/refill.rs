@@ -2,9 +2,13 @@
 
 use std::fs;
 
+use heronfield_client::QueryError;
+use heronfield_protocol::ResultCode;
+use pollster::block_on;
 use serde_json::{Value, json};
 
-use super::{CONFIG, FIRST_SEGMENT_NAME, start_expiring_cluster};
+use super::{CONFIG, EXPIRING_TRANSFER, FIRST_SEGMENT_NAME, start_expiring_cluster};
+use crate::exactly_once::expired_ids::expire_records;
 use crate::support::{Load, TestCluster, list_entries, wait_until};
 
 const STATEMENT: &str = "statement 1 --from 2020-01-01T00:00:00Z --config bank-1/bank.toml";
@@ -160,6 +164,128 @@ fn record_earlier_pruning_at_the_next_export() {
     .unwrap();
     run_on_replica(&cluster, 0, prune);
     cluster.restart_replicas([0]);
+    run_on_replica(&cluster, 0, "archive status --wait 50");
+    assert!(!has_first_segment(&cluster, 0));
+}
+
+fn replace_disk(cluster: &mut TestCluster, index: usize) {
+    cluster.stop_replica(index);
+    fs::remove_dir_all(cluster.directory.get_data_directory(index)).unwrap();
+    cluster.restart_replicas([index]);
+}
+
+/// An export fails until the replica has stored a checkpoint, and has refilled the gaps that `store_name` lacks.
+fn prune_after_refill(cluster: &TestCluster, index: usize, store_name: &str) {
+    let export = format!(
+        "archive export {store_name} --prune-above 0 --config replica-{index}/replica.toml"
+    );
+    wait_until("the export succeeds", || {
+        cluster.run_command(&export).exit_code == Some(0)
+    });
+}
+
+/// Writes until no state directory has a segment of the span that holds the newest record.
+fn archive_newest_span(cluster: &TestCluster) {
+    let client = cluster.connect_bank(3);
+    let range = block_on(client.find_range(None, None, None)).unwrap();
+    let newest_number = range.record_count / client.get_genesis().parameters.segment_record_count;
+    let last_number = (newest_number + 1).next_multiple_of(16) - 1;
+    wait_until("the span is archived", || {
+        expire_records(cluster);
+        cluster.is_segment_only_in_archives(last_number)
+    });
+}
+
+#[test]
+fn skip_pruned_segments_after_five_disks_are_replaced() {
+    let mut cluster = TestCluster::start_cluster(
+        "--parameter segment_record_count=256 --parameter retention_bytes=50000 --parameter min_retention_us=0",
+    );
+    cluster.run_command(EXPIRING_TRANSFER).expect_success();
+    archive_newest_span(&cluster);
+    let data_directory = cluster.directory.get_data_directory(0);
+    let read_first_index = || {
+        let mut paths = ["state", "archive"]
+            .map(|name| data_directory.join(name).join("index-0000000000.l1.v1"))
+            .into_iter();
+        paths.find_map(|path| fs::read(path).ok())
+    };
+    let mut expected_index = None;
+    wait_until("the first span is indexed", || {
+        expected_index = read_first_index();
+        expected_index.is_some()
+    });
+    let export_archives = |cluster: &TestCluster, options: &str| {
+        for index in 0..7 {
+            let export = format!("archive export store-{index} {options}");
+            run_on_replica(cluster, index, &export);
+        }
+    };
+    export_archives(&cluster, "--prune-above 0");
+    // Each store must have every segment that replicas 5 and 6 have pruned.
+    archive_newest_span(&cluster);
+    export_archives(&cluster, "");
+    for index in 0..5 {
+        replace_disk(&mut cluster, index);
+        prune_after_refill(&cluster, index, &format!("store-{index}"));
+    }
+    assert!(read_first_index() == expected_index);
+
+    // The last span with a pruned segment is indexed from the store and the archive.
+    archive_newest_span(&cluster);
+    let clients = [4, 2].map(|bank_id| cluster.connect_bank(bank_id));
+    let read_feed = |index: usize| block_on(clients[index].read_page(None, 0..u64::MAX, 100));
+    (0..5).for_each(|index| _ = run_on_replica(&cluster, index, "archive status --wait 50"));
+    export_archives(&cluster, "");
+    wait_until("the feed without a pruned entry is served", || {
+        read_feed(0).is_ok()
+    });
+    wait_until("the feed with a pruned entry is too_old", || {
+        read_feed(1).unwrap_err() == QueryError::Refused(ResultCode::TooOld)
+    });
+}
+
+#[test]
+fn answer_too_old_for_a_repeat_of_a_pruned_transfer_without_a_span_index() {
+    let (mut cluster, _) = start_idle_cluster();
+    for index in 0..7 {
+        cluster.stop_replica(index);
+        let export = format!("archive export store-{index} --prune-above 0");
+        run_on_replica(&cluster, index, &export);
+        for name in ["state", "archive"] {
+            let directory = cluster.directory.get_data_directory(index).join(name);
+            _ = fs::remove_file(directory.join("index-0000000000.l1.v1"));
+        }
+    }
+    cluster.restart_replicas(0..7);
+    wait_until("the repeat is too_old", || {
+        let repeat = cluster.run_command(EXPIRING_TRANSFER);
+        repeat.stderr.contains("too_old")
+    });
+}
+
+#[test]
+fn complete_an_empty_archive_and_store_with_the_store_of_a_pruned_peer() {
+    let (mut cluster, _) = start_idle_cluster();
+    prune_peers_equally(&mut cluster);
+    replace_disk(&mut cluster, 0);
+    wait_until("`archive status` names the remedy", || {
+        let status = cluster.run_command(&format!("archive status {CONFIG}"));
+        status.stderr.contains("copy one of their stores")
+    });
+    let export = format!("archive export store-0 {CONFIG} --prune-above 0");
+    wait_until("the export reports the first segment", || {
+        let export = cluster.run_command(&export);
+        export.stderr.contains(FIRST_SEGMENT_NAME)
+    });
+
+    let root = cluster.directory.get_root();
+    for path in list_entries(&root.join("store-1")) {
+        if !path.ends_with("store-id-1") {
+            fs::copy(&path, root.join("store-0").join(path.file_name().unwrap())).unwrap();
+        }
+    }
+    prune_after_refill(&cluster, 0, "store-0");
     run_on_replica(&cluster, 0, "archive status --wait 50");
     assert!(!has_first_segment(&cluster, 0));
 }

@@ -3,7 +3,7 @@
 import json
 
 import history
-from network import ALL_REPLICAS, REPLICA_COUNT, Entry, parse_time
+from network import ALL_REPLICAS, REPLICA_COUNT, Entry, format_time, parse_time
 from record import LABEL_UNIT, Record
 
 # The checker ignores a record with this event tag.
@@ -447,6 +447,32 @@ def enact_proposal_from_before_loss(record: Record) -> None:
             call["writes"][0]["at"] = created_at
 
 
+def list_acceptances(record: Record, has_expiry: bool) -> list[Entry]:
+    return [
+        call
+        for call in record["action"]
+        if call["action"] == "accept" and ("expires_at" in call["fields"]) == has_expiry
+    ]
+
+
+def refuse_acceptance_with_right_expiry(record: Record) -> None:
+    for call in list_acceptances(record, True):
+        if call["status"] == 200:
+            call.update(status=409, body={"code": "ambiguous_offer"})
+
+
+def accept_offer_with_other_expiry(record: Record) -> None:
+    for call in list_acceptances(record, True):
+        call["fields"]["expires_at"] = format_time(parse_time(call["fields"]["expires_at"]) + 2)
+
+
+def accept_by_id_after_loss(record: Record) -> None:
+    reset_time = find_lossy_reset(record)["end"]
+    for call in list_acceptances(record, True):
+        if call["start"] > reset_time and call["status"] == 200:
+            del call["fields"]["expires_at"]
+
+
 CORRUPTIONS = [
     lose_transfer,
     pay_repeat_again,
@@ -507,4 +533,7 @@ CORRUPTIONS = [
     accept_dropped_cursor,
     change_resume_cursor,
     enact_proposal_from_before_loss,
+    refuse_acceptance_with_right_expiry,
+    accept_offer_with_other_expiry,
+    accept_by_id_after_loss,
 ]

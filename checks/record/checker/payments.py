@@ -1,10 +1,11 @@
 """Compares the reported states of payments, holds and the queue with the model."""
 
 import collections
+import uuid
 
 from checker.base import CheckerBase, parse_terms
 from checker.model import INFINITY, LATE_RESULTS, OPEN_STATES
-from network import parse_amount, parse_time
+from network import Entry, parse_amount, parse_time
 from record import PAYMENT_COMMANDS
 
 # The states that a result may stand for, once an offer or a queued transfer is recorded. Any other result is the reason
@@ -15,6 +16,12 @@ RESULT_STATES = {
     "ok": ("settled",),
     **{result: (state,) for state, result in LATE_RESULTS.items()},
 }
+
+
+def parse_id_time(write_id: str) -> float:
+    """Returns the Unix time in a UUIDv7, or 0 for any other id."""
+    value = uuid.UUID(write_id)
+    return (value.int >> 80) / 1000 if value.version == 7 else 0
 
 
 class PaymentChecks(CheckerBase):
@@ -84,6 +91,45 @@ class PaymentChecks(CheckerBase):
                 target and target["write"],
             )
 
+    def is_ambiguous_acceptance(self, call: Entry, payment: Entry, reset_times: list[float]) -> bool:
+        """Returns whether call must not settle the offer, after lossy resets with reports from reset_times."""
+        if "expires_at" in call["fields"]:
+            return bool(parse_time(call["fields"]["expires_at"]) != payment.get("expires_at"))
+        return any(parse_id_time(call["key"][1]) < reset_time for reset_time in reset_times)
+
+    def check_ambiguous_offer(self, call: Entry, payment: Entry | None) -> None:
+        # The reports precede the end of the reset's entry.
+        reset_times = [reset["end"] for reset in self.lossy_resets.values() if reset["end"] < call["end"]]
+        self.expect(
+            payment
+            and (call["action"], call["bank"]) == ("accept", payment["credit_bank"])
+            and self.is_ambiguous_acceptance(call, payment, reset_times),
+            "ambiguous_offer only for another expires_at or after a loss",
+            call,
+            payment,
+        )
+        self.check_state(call, tuple(call["key"]), ("pending",))
+
+    def check_stored_acceptances(self) -> None:
+        for key, outcomes in self.action_outcomes.items():
+            for outcome in outcomes:
+                if key[1] != "accept" or outcome["result"] != "ok" or not outcome["senders"]:
+                    continue
+                # The reports follow the stop of the replicas.
+                reset_times = [
+                    reset["stopped_at"] for index, reset in self.lossy_resets.items() if index < outcome["record_index"]
+                ]
+                self.expect(
+                    any(
+                        call["kind"] == "iso_action"
+                        or not self.is_ambiguous_acceptance(call, self.model.payments[key[2:]], reset_times)
+                        for call in outcome["senders"]
+                    ),
+                    "no ambiguous acceptance settles an offer",
+                    outcome["write"],
+                    outcome["senders"][:2],
+                )
+
     def check_payments(self):
         for call, key, result in self.state_answers:
             self.check_result_state(call, key, result)
@@ -146,6 +192,8 @@ class PaymentChecks(CheckerBase):
                     call,
                     payment,
                 )
+            elif code == "ambiguous_offer":
+                self.check_ambiguous_offer(call, payment)
             elif action == "read":
                 self.check_payment_view(call, body, payment, low)
             elif action in ("accept", "reject"):
@@ -208,6 +256,9 @@ class PaymentChecks(CheckerBase):
                 for text in ("no matching replies", "history_unavailable", "throttled")
             )
             self.expect(not is_unanswered, "a payment command without an answer exits 3", call)
+            if "accept it with its expires_at" in call["body"].get("error", ""):
+                self.counts["answer to accept: ambiguous offer in a command"] += 1
+                self.check_ambiguous_offer(call, payment)
         elif call["status"] == 0 and call["action"] in ("accept", "reject"):
             self.expect(
                 (call["body"]["state"] == "settled") == (call["action"] == "accept"),

@@ -136,7 +136,7 @@ class BaseClient:
         if payment and self.random.random() < 0.05:
             config, options = (
                 self.get_config(bank_id),
-                [text for name, value in fields.items() for text in (f"--{name}", value)],
+                [text for name, value in fields.items() for text in ("--" + name.replace("_", "-"), value)],
             )
             status, output = run_command(
                 "payment",
@@ -162,7 +162,7 @@ class BaseClient:
                 body=output[-1],
             )
         path = f"/v1/payments/{payment['bank']}/{payment['id']}/{action}" if payment else "/v1/receiving"
-        status, body = send_request(port, "POST", path, None if action == "accept" else fields)
+        status, body = send_request(port, "POST", path, fields or None)
         if status != -1:
             self.recorder.write_entry(
                 "action",

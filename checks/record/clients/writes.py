@@ -6,7 +6,17 @@ import time
 
 from banks import BANK_COUNT, PROBE_ACCOUNT_ID
 from clients.base import BaseClient
-from network import format_amount, get_time, get_time_us, run_command, run_concurrently, send_request
+from network import (
+    Entry,
+    format_amount,
+    format_time,
+    get_time,
+    get_time_us,
+    parse_time,
+    run_command,
+    run_concurrently,
+    send_request,
+)
 
 
 class WriteLoad(BaseClient):
@@ -141,6 +151,14 @@ class WriteLoad(BaseClient):
                     )[1][-1]
             self.recorder.write_entry("end_receipt", start=start, bank=bank_id, key=key, status=status, body=receipt)
 
+    def accept_with_expiry(self, bank_id: int, payment: Entry) -> None:
+        """States the expires_at of a look-up, or sometimes another time."""
+        key = [payment["bank"], payment["id"]]
+        status, view = self.read_path("payment", bank_id, f"/v1/payments/{key[0]}/{key[1]}", key=key)
+        expires_at = parse_time(view["expires_at"]) if status == 200 and "expires_at" in view else get_time_us()
+        offset_us = self.random.choice([-1, 1, 1_000_000]) if self.random.random() < 0.15 else 0
+        self.send_action(bank_id, "accept", payment, expires_at=format_time(expires_at + offset_us))
+
     def pick_action(self, payment, actions):
         """Returns a call of send_action or read_path, mostly by the bank that may make it."""
         action, (_, _, credit_id, amount, currency, *_) = self.random.choice(actions), payment["command"]
@@ -152,6 +170,8 @@ class WriteLoad(BaseClient):
         bank_id = self.pick_bank() if self.random.random() < 0.04 else bank_id
         if action == "read":
             return (self.read_payment, bank_id, payment)
+        if action == "accept" and self.random.random() < 0.4:
+            return (self.accept_with_expiry, bank_id, payment)
         fields = {} if action == "accept" else {"reason": self.random.choice(["AC04", "DUPL"])}
         if action == "return" and self.random.random() < 0.4:
             fields["amount"] = format_amount(self.random.choice([1, amount // 2 + 1, amount, amount + 1]), currency)

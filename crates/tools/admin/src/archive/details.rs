@@ -16,8 +16,14 @@ pub fn compute_details_length(records: &[u8]) -> usize {
 
 /// Returns the first `length` bytes of the object with the details of segment `number`, as far as it can be read.
 pub fn read_details(store: &dyn Store, number: u64, length: usize) -> Result<Vec<u8>> {
+    Ok(try_read_details(store, number, length)?.unwrap_or_default())
+}
+
+/// Like [`read_details`], but returns a media error as the inner one. That may be transient, so only complete details may
+/// replace such an object.
+fn try_read_details(store: &dyn Store, number: u64, length: usize) -> Result<Result<Vec<u8>>> {
     if length == 0 {
-        return Ok(Vec::new());
+        return Ok(Ok(Vec::new()));
     }
     let name = format_details_name(number);
     let contents = store.open_object(&name).and_then(|reader| {
@@ -26,8 +32,8 @@ pub fn read_details(store: &dyn Store, number: u64, length: usize) -> Result<Vec
         })
     });
     match contents {
-        Err(error) if error.downcast_ref().is_some_and(is_media_error) => Ok(Vec::new()),
-        result => result,
+        Err(error) if error.downcast_ref().is_some_and(is_media_error) => Ok(Err(error)),
+        result => result.map(Ok),
     }
 }
 
@@ -40,11 +46,18 @@ pub fn export_details(
     number: u64,
     records: &[u8],
 ) -> Result<()> {
-    let (name, mut contents) = (
-        format_details_name(number),
-        read_details(store, number, compute_details_length(records))?,
-    );
+    let name = format_details_name(number);
+    let (mut contents, media_error) =
+        match try_read_details(store, number, compute_details_length(records))? {
+            Ok(contents) => (contents, None),
+            Err(error) => (Vec::new(), Some(error)),
+        };
     let (initial_count, missing_count) = state.complete_details(number, records, &mut contents)?;
+    if let Some(error) = media_error.filter(|_| missing_count > 0) {
+        return Err(error.context(format!(
+            "{name} is not replaced, because the replica lacks {missing_count} of its payment details"
+        )));
+    }
     if initial_count > missing_count
         || (initial_count == 0
             && !contents.is_empty()
@@ -72,6 +85,14 @@ pub fn fetch_details(
         compute_details_length(records),
         &mut |mut contents| {
             let (_, remaining_count) = state.complete_details(number, records, &mut contents)?;
+            if (1..missing_count).contains(&remaining_count) {
+                // `complete_details` skips an unreadable file, which may hold the remaining details.
+                let Ok(archived_contents) = try_read_details(archive, number, contents.len())?
+                else {
+                    return Ok(false);
+                };
+                copy_intact_details(records, &archived_contents, &mut contents);
+            }
             if remaining_count < std::mem::replace(&mut missing_count, remaining_count) {
                 write_verified_object(archive, &name, &contents)?;
             }
@@ -79,6 +100,16 @@ pub fn fetch_details(
         },
     )?;
     check_missing_count(missing_count, &name)
+}
+
+/// Copies the details of `records` that are intact in `source` into `destination`, which has the file's full length.
+fn copy_intact_details(records: &[u8], source: &[u8], destination: &mut [u8]) {
+    for mut span in DetailsSpan::list_spans(records) {
+        let span_bytes = source.get(span.get_byte_range().start as usize..);
+        for (offset, bytes) in span.take_intact_runs(span_bytes.unwrap_or_default()) {
+            destination[offset as usize..][..bytes.len()].copy_from_slice(bytes);
+        }
+    }
 }
 
 fn check_missing_count(missing_count: usize, name: &str) -> Result<()> {

@@ -46,10 +46,16 @@ impl StoredState {
                 .as_ref()
                 .is_some_and(|manifest| manifest.has_file(file))
         };
+        // A read error may be transient, and the earlier backup may then need any of the files.
+        let is_earlier_unreadable = match &earlier {
+            Some(earlier) => earlier.summary.ids_root.is_some() && earlier_manifest.is_none(),
+            None => destination.list_files()?.contains(&StateFile::Checkpoint),
+        };
         // An interrupted run has left files that neither checkpoint needs.
         remove_unneeded_files(&destination, |file| {
             let mut states = earlier.iter().chain([&self.certified]);
-            states.any(|state| self.is_part_of(&state.summary, file))
+            is_earlier_unreadable
+                || states.any(|state| self.is_part_of(&state.summary, file))
                 || has_file(&earlier_manifest, file)
                 || has_file(&id_manifest, file)
         })?;

@@ -4,6 +4,7 @@ mod damaged_copies;
 mod feed_gaps;
 mod only_copy;
 mod other_tools;
+mod read_errors;
 mod refill;
 mod removed_state;
 mod statement_start;

@@ -32,7 +32,7 @@ fn append_byte(path: &Path) {
 
 /// Returns a stopped cluster in which `backup` holds an earlier checkpoint of replica 0, whose
 /// segments have all reached `store` since.
-fn build_backup_and_store() -> TestCluster {
+pub(super) fn build_backup_and_store() -> TestCluster {
     let (mut cluster, load) = start_expiring_cluster();
     cluster
         .run_command(&format!("backup create backup {CONFIG}"))

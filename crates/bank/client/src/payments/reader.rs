@@ -135,12 +135,6 @@ impl Client {
         self.build_reader().read_details(payments).await
     }
 
-    /// Returns whether the record at `record_index` is under rules that link payments, which release 0.4 lacks.
-    pub fn is_under_link_rules(&self, record_index: u64) -> bool {
-        let first_index = self.build_reader().get_first_link_index();
-        first_index.is_some_and(|first_index| first_index <= record_index)
-    }
-
     pub(super) fn build_reader(&self) -> Reader<'_> {
         Reader {
             client: self,

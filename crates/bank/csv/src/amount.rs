@@ -104,7 +104,7 @@ impl UnresolvedAmount {
         let (integer, fraction) = self.decimal.split_once('.').unwrap_or((&self.decimal, ""));
         Err(format!(
             "\"{integer}.{fraction:0<min_count$}\" is ambiguous unless the currency has {min_count} decimals: \
-             '.' may separate thousands or decimals; add a currency column, or pass --decimal-separator"
+             its mark may separate thousands or decimals; add a currency column, or pass --decimal-separator"
         ))
     }
 }

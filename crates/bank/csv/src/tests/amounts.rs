@@ -60,6 +60,7 @@ fn read_amount_in_currency_of_debit_account() {
     let resolve = |amount, code| resolve_first_amount(&build_file("amount", amount), code);
     for (amount, code, expected) in [
         ("1.250", "KWD", 1250),
+        ("\"1250,000\"", "KWD", 1_250_000),
         ("€12.50", "EUR", 1250),
         ("12.50 EUR", "EUR", 1250),
         ("$12.50", "CAD", 1250),
@@ -70,6 +71,7 @@ fn read_amount_in_currency_of_debit_account() {
     }
     for (amount, code, expected) in [
         ("1.250", "EUR", "is ambiguous"),
+        ("\"1250,000\"", "JPY", "is ambiguous"),
         ("€1.000", "EUR", "is ambiguous"),
         ("€12.50", "USD", "the amount names"),
         ("12.50 CHF", "USD", "the amount names"),

@@ -176,6 +176,11 @@ impl<'a> Cell<'a> {
             Err(NumberError::Ambiguous('.')) if decimal_places >= 3 && self.separator == b',' => {
                 number::normalize_decimal(text, Some(DecimalSeparator::Point))
             }
+            Ok(decimal) if decimal_places < 3 && self.options.decimal_separator.is_none() => {
+                number::find_partial_group_mark(text)
+                    .filter(|&mark| (mark, self.separator) != ('.', b','))
+                    .map_or(Ok(decimal), |mark| Err(NumberError::Ambiguous(mark)))
+            }
             result => result,
         };
         Ok(

@@ -115,7 +115,21 @@ fn infer_decimal_separator(text: &str) -> Result<DecimalSeparator, NumberError> 
     }
 }
 
-/// Accepts groups of three digits, and the Indian grouping `12,34,567`.
+/// Returns the mark of a number such as `1250,000`. Unless the currency has three decimals, it precedes either an excess
+/// zero, or the only group that the writer has separated.
+pub(super) fn find_partial_group_mark(text: &str) -> Option<char> {
+    ['.', ','].into_iter().find(|&mark| {
+        text.split_once(mark).is_some_and(|(before, after)| {
+            is_digits(before)
+                && before.len() > 3
+                && is_digits(after)
+                && after.len() == 3
+                && after.ends_with('0')
+        })
+    })
+}
+
+/// Accepts groups of three digits, and the Indian grouping `12,34,567`, which never uses points.
 fn remove_group_separators(integer: &str) -> Result<String, NumberError> {
     if is_digits(integer) {
         return Ok(integer.to_owned());
@@ -128,9 +142,10 @@ fn remove_group_separators(integer: &str) -> Result<String, NumberError> {
     let [first, middle @ .., last] = &groups[..] else {
         return Err(NumberError::Malformed);
     };
+    let middle_lengths: &[usize] = if separator == '.' { &[3] } else { &[2, 3] };
     let is_valid = is_leading_group(first)
         && last.len() == 3
-        && [2, 3]
+        && middle_lengths
             .iter()
             .any(|&length| middle.iter().all(|group| group.len() == length))
         && groups.iter().all(|group| is_digits(group));

@@ -141,7 +141,11 @@ fn normalize_formatted_amounts() {
         ("1,250,000", "1250000"),
         ("1.250.000", "1250000"),
         ("12,34,567.80", "1234567.8"),
+        ("1,25,000", "125000"),
         ("0,250", "0.25"),
+        ("1250.000", "1250"),
+        ("1250,0000", "1250"),
+        ("1.250,000", "1250"),
         (".5", "0.5"),
         ("(12.50)", "-12.5"),
         ("-€12.50", "-12.5"),
@@ -154,6 +158,10 @@ fn normalize_formatted_amounts() {
         );
     }
     assert_eq!(normalize_amount("1.250", "KWD", ',').as_deref(), Ok("1.25"));
+    assert_eq!(
+        normalize_amount("1250,500", "KWD", ';').as_deref(),
+        Ok("1250.5")
+    );
 }
 
 #[test]
@@ -166,6 +174,9 @@ fn refuse_ambiguous_and_malformed_amounts() {
         ("000,250", "EUR", ';'),
         ("1,250", "KWD", ','),
         ("1.250", "KWD", ';'),
+        ("1250,000", "JPY", ','),
+        ("1250,500", "EUR", ';'),
+        ("1250.000", "EUR", ';'),
     ] {
         let message = normalize_amount(text, currency_code, separator).unwrap_err();
         assert!(message.contains("is ambiguous"), "{message}");
@@ -174,6 +185,7 @@ fn refuse_ambiguous_and_malformed_amounts() {
         "$12.50",
         "1,25,0",
         "1.2.3",
+        "1.25.000",
         "12 50",
         "--1",
         "-",

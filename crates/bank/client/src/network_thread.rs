@@ -220,11 +220,13 @@ impl NetworkThread {
                         .result
                         .map_err(|error| client.signing_queue.explain_error(error));
                     self.base_latency = client.session.get_base_latency();
-                    let reset_number = completion.reset_number;
-                    client
-                        .shared
-                        .reset_number
-                        .store(reset_number, Ordering::Relaxed);
+                    // A failed call has no replies, so its `reset_number` is 0.
+                    if completion.result.is_ok() {
+                        client
+                            .shared
+                            .reset_number
+                            .store(completion.reset_number, Ordering::Relaxed);
+                    }
                     completion.deliver_results(|callback, results| callback(results))
                 }
             }

@@ -12,7 +12,7 @@ use heronfield_setup::cluster::Signal;
 use pollster::block_on;
 
 use super::{create_backup, reset_stopped_cluster, restore_backup};
-use crate::support::TestCluster;
+use crate::support::{TestCluster, wait_until};
 
 const REASON: ReasonCode = ReasonCode::NOT_SPECIFIED;
 
@@ -173,6 +173,28 @@ fn send_no_recall_whose_marker_a_reset_has_dropped_under_rules_4() {
     restore_backup(&mut cluster, false);
     reset_stopped_cluster(&mut cluster);
     assert_eq!(block_on(recall), Err(PaymentError::UnknownPayment(key)));
+}
+
+/// Acceptances and returns under rules 4 read the same number as `read_lookup_lineage`.
+#[test]
+fn keep_the_reset_number_after_a_failed_call() {
+    let mut cluster = TestCluster::start_cluster("--rules-version 4");
+    create_backup(&mut cluster);
+    restore_backup(&mut cluster, false);
+    reset_stopped_cluster(&mut cluster);
+    let config = BankConfig::load_file(cluster.directory.get_bank_config_path(1)).unwrap();
+    let limits = Limits {
+        timeout: Duration::from_secs(3),
+        ..Limits::default()
+    };
+    let client = Client::connect_with_limits(&config, limits).unwrap();
+    let execute_read = || block_on(client.execute_operation(Operation::CheckTime(Timestamp(0))));
+    wait_until("a call is answered", || execute_read().is_ok());
+    cluster.kill_replicas(0..7);
+    assert!(execute_read().is_err());
+    // Only a client that knows of no reset returns a lineage without a query.
+    let lineage = block_on(client.read_lookup_lineage());
+    assert!(lineage.is_err(), "lineage={lineage:?}");
 }
 
 struct ChannelWaker(mpsc::Sender<()>);

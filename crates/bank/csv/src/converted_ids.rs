@@ -205,6 +205,11 @@ impl<'a, 'file, Report: Fn(Progress)> RecordSearch<'a, 'file, Report> {
                 Err(error) => return Err(error),
             }
         }
+        if let Some(index) = &mut self.earlier_rows
+            && !indexes.is_empty()
+        {
+            index.skip_pruned_records(indexes.end);
+        }
         Ok(())
     }
 

@@ -76,6 +76,8 @@ pub(super) struct EarlierRowIndex {
     marked_blocks: BTreeSet<Block>,
     /// The leaves in which the present search has found a row.
     found_leaves: BTreeSet<Block>,
+    /// Whether the present search has skipped pruned records after `unsearched_index`.
+    has_skipped_records: bool,
 }
 
 impl EarlierRowIndex {
@@ -107,7 +109,7 @@ impl EarlierRowIndex {
         Ok(Self {
             unsearched_index,
             marked_blocks,
-            found_leaves: BTreeSet::new(),
+            ..Self::default()
         })
     }
 
@@ -134,6 +136,10 @@ impl EarlierRowIndex {
     pub(super) fn add_row(&mut self, record_index: u64) {
         self.found_leaves
             .insert(Block::from_record(record_index, LEAF_SIZE));
+    }
+
+    pub(super) fn skip_pruned_records(&mut self, end_index: u64) {
+        self.has_skipped_records |= end_index > self.unsearched_index;
     }
 
     pub(super) fn has_too_many_leaves(&self) -> bool {
@@ -174,9 +180,9 @@ impl EarlierRowIndex {
         };
         let blocks = self.list_unmarked_blocks(last_index);
         // Under a short retention, the marker of a block could expire while its rows are still compared.
-        if self.has_too_many_leaves()
-            || (!self.found_leaves.is_empty() && has_short_id_retention(client))
-        {
+        // The skipped records of a bank with such rows may have more, and `archive fetch` can restore them.
+        let may_hide_rows = has_short_id_retention(client) || self.has_skipped_records;
+        if self.has_too_many_leaves() || (!self.found_leaves.is_empty() && may_hide_rows) {
             return Ok(false);
         }
         let block_ids = Vec::from_iter(blocks.iter().map(|block| block.derive_marker_id()));

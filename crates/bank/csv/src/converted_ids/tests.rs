@@ -131,6 +131,7 @@ fn find_a_conversion_between_plain_ids() {
 fn find_a_translated_month_a_rounded_integer_and_an_id_without_a_digest() {
     let conversions = [
         ("OCT27", "Okt-27", CURRENT_RELEASE),
+        ("AUG7", "7-août", CURRENT_RELEASE),
         (
             "3234567890123456789",
             "3234567890123460000",

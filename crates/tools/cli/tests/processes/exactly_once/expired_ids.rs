@@ -923,6 +923,55 @@ fn refuse_a_conversion_of_a_row_of_release_0_4_in_a_gap_after_the_pruned_segment
     assert_eq!(cluster.read_balance(2), "1000000001.00");
 }
 
+/// Prunes a row of 0.4, submits a plain file, restores the row, and submits its conversion.
+fn check_conversion_of_restored_row(has_retained_row: bool) {
+    let mut cluster = TestCluster::start_cluster(UPGRADED_NETWORK);
+    let content = pay_row_of_release_0_4(&cluster);
+    // A search is recorded at a multiple of 65,536 records. The dates stay above the bank's horizon.
+    let build_date = |offset_us| Timestamp(parse_time(FIRST_DATE, None).unwrap().0 + offset_us);
+    let markers = (1..=70_000).map(|number| {
+        let id = derive_id(&format!("marker-{number}"));
+        Operation::build_write(id, build_date(number), Command::Marker)
+    });
+    for chunk in Vec::from_iter(markers).chunks(10_000) {
+        block_on(cluster.connect_bank(1).execute_batch(chunk));
+    }
+    prune_records(&mut cluster);
+    if has_retained_row {
+        let write = build_transfer(derive_id("rent-1"), build_date(70_001), 200);
+        block_on(cluster.connect_bank(1).execute_operation(write)).unwrap();
+    }
+    let plain_content = format!("{CSV_HEADER}invoice-9,{LATER_DATE},1,2,9,\n");
+    cluster.submit_csv(plain_content, "").expect_success();
+    for index in 0..7 {
+        cluster.stop_replica(index);
+        let fetch = format!("archive fetch store-{index} --config replica-{index}/replica.toml");
+        cluster.run_command(&fetch).expect_success();
+    }
+    cluster.restart_replicas(0..7);
+    let client = cluster.connect_bank(1);
+    wait_until("the pruned records are served", || {
+        block_on(client.read_writes(0..u64::MAX, 1)).is_ok()
+    });
+    let balance = cluster.read_balance(2);
+    let result = cluster.submit_csv(content, "");
+    let is_paid_twice = cluster.read_balance(2) != balance;
+    assert!(!is_paid_twice);
+    result.expect_failure("already paid under another id");
+}
+
+#[test]
+fn refuse_a_conversion_of_a_restored_row_of_release_0_4() {
+    check_conversion_of_restored_row(true);
+}
+
+/// Without a recorded search, every file on a network that prunes would read all unpruned writes.
+#[test]
+#[should_panic(expected = "is_paid_twice")]
+fn find_the_only_row_of_release_0_4_if_it_was_pruned_during_a_search() {
+    check_conversion_of_restored_row(false);
+}
+
 /// A refusal would hit every file with text ids on such a network, for good.
 #[test]
 #[should_panic(expected = "is_paid_twice")]

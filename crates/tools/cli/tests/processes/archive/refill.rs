@@ -217,6 +217,7 @@ fn skip_pruned_segments_after_five_disks_are_replaced() {
     });
     let export_archives = |cluster: &TestCluster, options: &str| {
         for index in 0..7 {
+            run_on_replica(cluster, index, "archive status --wait 50");
             let export = format!("archive export store-{index} {options}");
             run_on_replica(cluster, index, &export);
         }
@@ -235,7 +236,6 @@ fn skip_pruned_segments_after_five_disks_are_replaced() {
     archive_newest_span(&cluster);
     let clients = [4, 2].map(|bank_id| cluster.connect_bank(bank_id));
     let read_feed = |index: usize| block_on(clients[index].read_page(None, 0..u64::MAX, 100));
-    (0..5).for_each(|index| _ = run_on_replica(&cluster, index, "archive status --wait 50"));
     export_archives(&cluster, "");
     wait_until("the feed without a pruned entry is served", || {
         read_feed(0).is_ok()

@@ -157,7 +157,7 @@ impl Client {
     }
 
     /// Like [`Self::accept_payment`], for the offer that the caller has seen as pending until `expires_at`. An offer that
-    /// was resent after a view reset has another time, and is [`PaymentError::AmbiguousOffer`].
+    /// was resent after a view reset is [`PaymentError::AmbiguousOffer`], unless it has the same deadline.
     pub async fn accept_offer(
         &self,
         key: PaymentKey,

@@ -155,6 +155,8 @@ An entry describes the code of its time; [`docs/`](../docs) describes the presen
 - [Load, bandwidth and processor time in the simulator](decisions/simulated-load.md)
 - [The simulator](decisions/simulator.md)
 - [The quick test tier](decisions/quick-tests.md)
+- [The checks on eight cores](decisions/tests-on-eight-cores.md)
+- [Power losses at the full load](decisions/power-loss-at-full-load.md)
 - [The tests that changed with version 5, and their checks](decisions/changed-tests-of-version-5.md)
 
 ## Structure

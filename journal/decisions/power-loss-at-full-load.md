@@ -16,3 +16,7 @@ Two alerts were attributed to the harness: a replica that stayed `not_voting` fo
 **Leads, by reading.** A fast link counts as congested, which brings back the wait of 2 s for a hung voter, if its round trip rises for good within an epoch, and for 16 s after an observer's pause.
 
 **Second question for such a machine:** do the reproductions of all earlier bugs, some of which need that load, and the record check pass on the final code?
+
+They do, at 7f90f044, run by a tester who wrote none of the product: 97 of 97 and 110 of 110 reproductions at the first attempt. One of them, `oldest-message-versions-refused`, checks only that the documents no longer promise any version.
+Ten runs of `checks/record` had 162 faults, ten of them lossy resets, and 761,610 writes. Nine were clean, with pauses of at most 2.35 s. In the tenth `bench` could not verify its balances, because a lossy reset had rightly refused its cursor; the other checks held.
+The self-test detected 61 of 62 corruptions on one record, and the last on four others. Clock faults and rules 4 were not drawn.

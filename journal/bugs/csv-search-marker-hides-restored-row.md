@@ -11,5 +11,6 @@
 **Open.** If all rows of 0.4 are pruned, the search is still recorded, as before. Otherwise every file on a network that prunes or discards within seven days would read all unpruned writes, and a busy bank's would be refused.
 
 **Tests.** `refuse_a_conversion_of_a_restored_row_of_release_0_4`, and the expected failure `find_the_only_row_of_release_0_4_if_it_was_pruned_during_a_search`.
+The first version of the former passed without the fix, because it pruned all its writes and so short a search is never recorded. The present one fails without it.
 
 The same tester showed that `AUG7` is still paid again as `7-août`, which the expected failure for translated months now has.

@@ -927,7 +927,8 @@ fn refuse_a_conversion_of_a_row_of_release_0_4_in_a_gap_after_the_pruned_segment
 fn check_conversion_of_restored_row(has_retained_row: bool) {
     let mut cluster = TestCluster::start_cluster(UPGRADED_NETWORK);
     let content = pay_row_of_release_0_4(&cluster);
-    // A search is recorded at a multiple of 65,536 records. The dates stay above the bank's horizon.
+    prune_records(&mut cluster);
+    // Only a search that has read this many writes is recorded. The dates stay above the bank's horizon.
     let build_date = |offset_us| Timestamp(parse_time(FIRST_DATE, None).unwrap().0 + offset_us);
     let markers = (1..=70_000).map(|number| {
         let id = derive_id(&format!("marker-{number}"));
@@ -936,7 +937,6 @@ fn check_conversion_of_restored_row(has_retained_row: bool) {
     for chunk in Vec::from_iter(markers).chunks(10_000) {
         block_on(cluster.connect_bank(1).execute_batch(chunk));
     }
-    prune_records(&mut cluster);
     if has_retained_row {
         let write = build_transfer(derive_id("rent-1"), build_date(70_001), 200);
         block_on(cluster.connect_bank(1).execute_operation(write)).unwrap();

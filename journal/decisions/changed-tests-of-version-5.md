@@ -232,3 +232,5 @@ Each by reading, by a tester who had not made the change.
 | `settle_offer` accepts the offer that it has looked up | As strict. `check_acceptance_of_resent_offer` covers the acceptance by key |
 | An expected failure has `OCT27` instead of `OCT1` | As strict. `OCT1` is fixed, and asserted in two tests |
 | The last version of `keep_evidence_against_equivocating_leader` | The old test required evidence that the liar need not produce, but the new one is slightly weaker. It would be as strict if it retried only when no honest replica has received both versions. That is not done |
+| `skip_pruned_segments_after_five_disks_are_replaced` waits for `archive status` before each export, because a slow replica could still be refilling | As strict. The race was found by reading |
+| The record check allows `ambiguous_offer` (b7f33863) | As strict, and it adds the converse check. It models neither rules 4 nor postdated ids |

@@ -9,4 +9,4 @@ The builds take 15 minutes. The simulator's binaries need about 5,000 s of CPU t
 |---|---|
 | `opt-level = 2` for the workspace | Rejected. On 32 cores, over three alternating runs of a third of the tests each, the simulator and recovery tests took 4,840 instead of 5,340 s of CPU time, but the build 4,200 instead of 3,280 s |
 | Running the simulator beside the process tests | Not tried as such. Builds beside them nearly halved their speed |
-| **No change** | Chosen |
+| **No change** | Chosen. A clean clone took 59 minutes: 19 for builds that shared the machine, without that of release 0.4; 20 for the process tests; 14 for the others; 6 for the checks with outside tools |
